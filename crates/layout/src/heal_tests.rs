@@ -27,8 +27,16 @@ enum Heal {
     Bridged(usize),
     /// The later site's links are accepted first, by a ruling that arrives after the other's links.
     Overruled,
-    /// The same, by a ruling for every fifty. Each link names this attribute of its leader.
-    OverruledBitByBit(&'static str),
+    /// The same, by a ruling for every fifty. Each link names this of its leader.
+    OverruledBitByBit(Reading),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    Place,
+    Edge,
+    /// The same, where a constraint computes every width.
+    ComputedEdge,
 }
 
 /// The obstacles named and the bonds checked for each box, as the later site takes in the other's links and judges them all.
@@ -36,7 +44,19 @@ fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
     let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
     let mut start = Layout::new();
     start.author(Writer::from_random(1), 1, &Request::Batch((0..boxes).map(create).collect())).unwrap();
-    let side = if let Heal::OverruledBitByBit(side) = heal { side } else { "x" };
+    let reading = if let Heal::OverruledBitByBit(reading) = heal { reading } else { Reading::Place };
+    let side = if reading == Reading::Place { "x" } else { "right" };
+    if reading == Reading::ComputedEdge {
+        let square = |at| Request::Define {
+            constraint: format!("w{at}"),
+            eq: format!("S{at}.w = S{at}.h"),
+            adjust: None,
+            computes: None,
+        };
+        start.author(Writer::from_random(1), 2, &Request::Batch((0..boxes).map(square).collect())).unwrap();
+        let verdicts = start.judge_after(&[]);
+        start.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+    }
     let link = |site: usize, at: usize| Request::Define {
         constraint: format!("c{site}_{at}"),
         eq: format!("S{at}.x = S{}.{side} + 1", leaders[site](at)),
@@ -146,11 +166,18 @@ fn loops_through_many_newer_accepted_links_take_work_in_proportion() {
 fn many_rulings_that_turn_the_order_round_take_work_in_proportion() {
     [STAR, ZIGZAG]
         .into_iter()
-        .for_each(|leaders| assert_in_proportion(leaders, Heal::OverruledBitByBit("x")));
+        .for_each(|leaders| assert_in_proportion(leaders, Heal::OverruledBitByBit(Reading::Place)));
 }
 
 /// These read a width too, and so have three terms.
 #[test]
 fn so_do_those_on_links_from_edge_to_edge() {
-    assert_in_proportion(STAR, Heal::OverruledBitByBit("right"));
+    assert_in_proportion(STAR, Heal::OverruledBitByBit(Reading::Edge));
+}
+
+/// A known issue: each of these may have a second loop, through the width.
+#[test]
+#[should_panic(expected = "the work grows with the square")]
+fn so_do_those_whose_widths_are_computed() {
+    assert_in_proportion(STAR, Heal::OverruledBitByBit(Reading::ComputedEdge));
 }

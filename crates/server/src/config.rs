@@ -56,6 +56,8 @@ pub struct Config {
     pub keep_record_us: u64,
     /// How long a silent peer keeps the log from being trimmed, within the disk budget.
     pub keep_for_absent_us: u64,
+    /// How often the live layout is compared with the settled one.
+    pub checkup_interval_us: u64,
     /// The longest time between two checkpoints, each of which has the live layout compared with the data folder.
     pub scrub_interval_us: u64,
     /// How long a snapshot or checkpoint is kept in memory for the next copy or peer that needs one.
@@ -186,6 +188,7 @@ impl Config {
             keep_record_us: loft_record::RETENTION_US,
             keep_rejections_us: loft_layout::REJECTIONS_KEPT_US,
             keep_for_absent_us: 60 * SECOND,
+            checkup_interval_us: 3_600 * SECOND,
             scrub_interval_us: 3_600 * SECOND,
             reuse_us: 10 * SECOND,
             digest_quiet_us: 5 * SECOND,

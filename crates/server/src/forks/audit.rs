@@ -102,6 +102,8 @@ pub(crate) struct Audit {
     began_us: u64,
     /// The last doubt that it has mended ahead of, during the one in hand.
     ahead_of: Option<Span>,
+    /// Whether a scrub has found a difference since the last rebuild began.
+    is_distrusted: bool,
     /// The record's version when the layouts were compared.
     compared_version: u64,
     /// The trailing copy's last ruling then, and the doubts' count of upsets.
@@ -147,6 +149,11 @@ impl Audit {
     pub fn ask_checkup(&mut self, may_mend: bool) -> u64 {
         *self.asked_checkup.get_or_insert(may_mend) |= may_mend;
         self.checkups + 1
+    }
+
+    /// Has the layout mended ahead once more, if a cut is keeping the doubt open.
+    pub fn distrust(&mut self) {
+        self.is_distrusted = true;
     }
 
     pub fn rebuild(&mut self) -> Option<&mut Rebuild> {
@@ -236,11 +243,12 @@ impl Audit {
         let doubted = Reach { batches: self.span.vector.iter().collect(), time_us: self.span.time_us };
         cx.since(since_us) >= AHEAD_SILENCES * cx.config.silence_us
             && !cx.reaches_every_site()
-            && self.ahead_of.as_ref() != Some(&ledger.doubts.raised)
+            && (self.is_distrusted || self.ahead_of.as_ref() != Some(&ledger.doubts.raised))
             && !ledger.rulings.last_cut().covers(&doubted)
     }
 
     fn begin(&mut self, cx: &Context, kind: Kind) {
+        self.is_distrusted = false;
         self.stage = Stage::Rebuilding(kind, Rebuild::new(cx, Purpose::Audit));
     }
 

@@ -1,9 +1,15 @@
-//! Having every copy reload, after a run that the [scrub](crate::workers) ended. Any of them may have opened from its layout.
+//! Acting on a [scrub](crate::workers). After a run that one has ended, every copy reloads, since any may have opened from its layout.
+
+use std::sync::Arc;
 
 use super::Server;
+use crate::Notice;
 use crate::forks::Forks;
 use crate::register::{Change, send_to_arbiter};
-use crate::workers::ScrubTask;
+use crate::stored::Checkpoint;
+use crate::workers::{Finding, ScrubTask};
+
+const DAMAGED: &str = "the layout in memory differs from the one on disk: check this machine's memory";
 
 /// The reload that this server owes.
 #[derive(Default)]
@@ -14,6 +20,17 @@ pub(crate) struct Damage {
 }
 
 impl Server {
+    pub(super) fn scrubbed(&mut self, checkpoint: Arc<Checkpoint>, finding: Finding) {
+        let cx = &mut self.cx;
+        match finding {
+            Finding::Damaged => return self.fail(DAMAGED.into()),
+            Finding::MayHaveForked => self.audit.distrust(),
+            Finding::Equal => {}
+            Finding::Unreadable(cause) => cx.notice(Notice::Unscrubbed(cause)),
+        }
+        self.shelf.scrubbed(cx, checkpoint);
+    }
+
     pub(super) fn tick_damage(&mut self) {
         let (time_us, cx) = (self.clock.date_us(&self.cx), &mut self.cx);
         let Some(damage) = self.damage.as_mut().filter(|_| cx.is_member()) else { return };

@@ -88,6 +88,13 @@ impl Server {
 
     pub(super) fn tick_audit(&mut self) {
         self.is_rebuild_due = false;
+        let ledger = self.cx.replica.ledger();
+        if self.cx.since(self.checked_us) >= self.cx.config.checkup_interval_us
+            && ledger.latest_us <= ledger.rulings.released.time_us + MAX_REPLAYED_US
+        {
+            self.checked_us = self.cx.now_us();
+            self.ask_checkup(false);
+        }
         let (time_us, cx) = (self.clock.date_us(&self.cx), &mut self.cx);
         let sources =
             &mut Sources { settlement: &self.settlement, shelf: &self.shelf, supply: &mut self.supply };

@@ -83,6 +83,8 @@ pub struct Server {
     next_tell_us: u64,
     next_tick_us: u64,
     next_report_us: u64,
+    /// When it last checked its live layout of its own accord.
+    checked_us: u64,
     /// Until copies have reloaded, if an earlier run ended with damaged memory.
     pub(crate) damage: Option<damage::Damage>,
     reports_made: usize,
@@ -139,6 +141,7 @@ impl Server {
             next_tell_us: 0,
             next_tick_us: cx.now_us(),
             next_report_us: 0,
+            checked_us: cx.now_us(),
             damage: None,
             reports_made: 0,
             is_answered: false,
@@ -340,10 +343,7 @@ impl Server {
                 self.copies.snapshot_made(cx, vector, mended_upto, frames)
             }
             Finished::Checkpoint(candidate) => self.shelf.save(candidate),
-            Finished::Scrubbed { checkpoint, unreadable } => {
-                unreadable.into_iter().for_each(|cause| cx.notice(Notice::Unscrubbed(cause)));
-                self.shelf.scrubbed(cx, checkpoint)
-            }
+            Finished::Scrubbed { checkpoint, finding } => self.scrubbed(checkpoint, finding),
             Finished::Base { peer, vector, base } => cx.send(peer, Message::AskPatch { vector, base }),
             Finished::Patch { peer, patch, pending } => self.supply.patch_made(cx, peer, patch, pending),
             Finished::Digest { id, digest } => self.copies.digest_made(cx, id, digest),

@@ -28,7 +28,7 @@ pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::rebuild::RebuildTask;
-pub(crate) use self::scrub::{Candidate, DAMAGE_BLOB, ScrubTask, Scrubber};
+pub(crate) use self::scrub::{Candidate, DAMAGE_BLOB, Finding, ScrubTask, Scrubber};
 pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
 use crate::CopyId;
 use crate::arbiter::Tag;
@@ -165,10 +165,10 @@ pub(crate) enum Finished {
         frames: Vec<Bytes>,
     },
     Checkpoint(Candidate),
-    /// It may be written. `unreadable` says why the folder could not bear it out, if it could not.
+    /// It may be written.
     Scrubbed {
         checkpoint: Arc<Checkpoint>,
-        unreadable: Option<String>,
+        finding: Finding,
     },
     Base {
         peer: usize,

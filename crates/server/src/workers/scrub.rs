@@ -18,8 +18,6 @@ use crate::stored::{self, Checkpoint, Logged};
 /// While the folder has this blob, a run has ended with damaged memory, and copies have yet to reload.
 pub(crate) const DAMAGE_BLOB: &str = "damage";
 
-const DAMAGED: &str = "the layout in memory differs from the one on disk: check this machine's memory";
-
 #[derive(Debug)]
 pub(crate) enum ScrubTask {
     /// The log holds all of the checkpoint, and has nothing before `from` that the last one lacks.
@@ -41,11 +39,16 @@ impl From<ScrubTask> for Task {
     }
 }
 
-enum Finding {
+/// What a scrub found.
+#[derive(Debug)]
+pub(crate) enum Finding {
     Equal,
-    Different,
-    /// The live layout then depends on the order in which the two sides came, and its audit stands in for the scrub.
+    /// The run ends.
+    Damaged,
+    /// They differ, but so they would after a fork: the live layout then depends on the order in which its sides came.
     MayHaveForked,
+    /// The folder cannot be read, for this reason. Memory may have the only sound layout, so the checkpoint is needed all the more.
+    Unreadable(String),
 }
 
 pub(crate) struct Scrubber {
@@ -58,25 +61,19 @@ impl Scrubber {
             self.folder.remove_blob(DAMAGE_BLOB)?;
             return Ok(None);
         };
-        let unreadable = match self.compare(&candidate, from, &config) {
-            Ok(Finding::Equal | Finding::MayHaveForked) => None,
-            Ok(Finding::Different) => {
-                self.folder.write_blob(DAMAGE_BLOB, &[])?;
-                return Err(DAMAGED.into());
-            }
-            // Memory may then have the only sound layout, so the checkpoint is needed all the more.
-            Err(cause) => Some(cause.to_string()),
-        };
-        Ok(Some(Finished::Scrubbed { checkpoint: candidate.checkpoint, unreadable }))
+        let finding = self.compare(&candidate, from, &config);
+        let finding = finding.unwrap_or_else(|cause| Finding::Unreadable(cause.to_string()));
+        if matches!(finding, Finding::Damaged) {
+            self.folder.write_blob(DAMAGE_BLOB, &[])?;
+        }
+        Ok(Some(Finished::Scrubbed { checkpoint: candidate.checkpoint, finding }))
     }
 
     fn compare(&self, candidate: &Candidate, from: Position, config: &Config) -> Result<Finding, Failure> {
         let Ledger { vector: upto, doubts, rulings, .. } = &candidate.checkpoint.ledger;
         let (mut replica, layout) = load_checkpoint(&self.folder, config)?;
         let earlier = &replica.ledger().doubts;
-        if earlier.is_open || doubts.is_open || earlier.raised != doubts.raised {
-            return Ok(Finding::MayHaveForked);
-        }
+        let was_in_doubt = earlier.is_open || doubts.is_open || earlier.raised != doubts.raised;
         let (mut live, mut records) = (Live::new(layout), self.folder.records_from(from));
         replica.learn_saved(upto);
         show(&mut replica, &mut live, upto)?;
@@ -92,9 +89,15 @@ impl Scrubber {
             replica.hold_recovered(config);
             show(&mut replica, &mut live, upto)?;
         }
-        let is_equal = live.solved().digest() == candidate.digest
-            && stored::encode(&replica.ledger().rulings.register) == stored::encode(&rulings.register);
-        Ok(if is_equal { Finding::Equal } else { Finding::Different })
+        Ok(if stored::encode(&replica.ledger().rulings.register) != stored::encode(&rulings.register) {
+            Finding::Damaged
+        } else if live.solved().digest() == candidate.digest {
+            Finding::Equal
+        } else if was_in_doubt {
+            Finding::MayHaveForked
+        } else {
+            Finding::Damaged
+        })
     }
 }
 

@@ -422,6 +422,31 @@ fn forking_again_and_again_reloads_the_cluster_once_a_pause_and_starves_no_sync(
 }
 
 #[test]
+fn a_server_finds_its_own_damaged_live_layout_unasked() {
+    let (mut cluster, ..) = start(|config| config.checkup_interval_us = 5 * SECOND);
+    let live = cluster.parts(0).1[Lane::Live as usize].live_layout().unwrap();
+    live.author(loft_layout::Writer::from_random(5), 0, &set("A.x", 666)).unwrap();
+    cluster.until("it says so", |it| it.status(0).is_damaged);
+    cluster.parts(0).0.ask_checkup(true);
+    cluster.until("it is mended", |it| it.servers().all(|at| !it.status(at).is_damaged));
+}
+
+#[test]
+fn damage_is_mended_while_a_cut_keeps_a_fork_in_doubt() {
+    let (mut cluster, _, twins) = start(|config| config.scrub_interval_us = 10 * SECOND);
+    cluster.isolate(&[2]);
+    cluster.edit(twins[0], set("B.x", 1));
+    cluster.edit(twins[1], set("B.y", 2));
+    cluster.run(40 * SECOND);
+    assert!(cluster.status(0).in_doubt);
+    let live = cluster.parts(0).1[Lane::Live as usize].live_layout().unwrap();
+    live.author(loft_layout::Writer::from_random(5), 0, &set("A.x", 666)).unwrap();
+    cluster.run(30 * SECOND);
+    let reader = cluster.open(0);
+    assert_eq!(["A.x", "B.x", "B.y"].map(|it| cluster.copies[reader].get(it)), [0, 1, 2].map(Some));
+}
+
+#[test]
 fn a_checkup_finds_a_damaged_live_layout_while_edits_flow_and_mends_it_only_if_it_may() {
     let (mut cluster, honest, _) = start(|_| {});
     let checkup = |cluster: &mut Cluster, may_mend| {

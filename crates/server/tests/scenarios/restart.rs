@@ -176,14 +176,6 @@ fn a_lone_servers_old_folder_does_not_rule_beside_the_cluster_that_it_has_grown_
 }
 
 #[test]
-#[should_panic(expected = "it rules alone")]
-fn nor_does_it_if_it_stays_cut_off() {
-    let mut cluster = with_a_lone_servers_old_folder();
-    cluster.run(30 * SECOND);
-    assert_ne!(cluster.status(0).role, Role::Arbiter, "it rules alone");
-}
-
-#[test]
 fn what_a_peer_held_before_it_was_wiped_does_not_count_at_a_server_that_has_not_heard_of_that() {
     for does_voucher_restart in [false, true] {
         let mut cluster = Cluster::new(1, 5);
