@@ -1,5 +1,5 @@
 //! Constraints that count as accepted and do not fit. Only a fork leaves any, where a rebase was ordered before it was
-//! mended, or two edits share an identity. The arbiter then rejects them, though their edits are judged already.
+//! mended, or a claim on an identity came after its rival had left the annals. The arbiter then rejects them, though their edits are judged already.
 
 use crate::{Layout, Rejection, Verdict, Verdicts, WrittenBy};
 

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_solver::{Rank, Texts, reference};
 
 use crate::equation::{Form, Rule, compile};
+use crate::trailing::claims::{MOST_MOVES, overlap};
 use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
 use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
 
@@ -267,6 +268,23 @@ impl Model {
     }
 }
 
+/// Where different edits that make something end up, in the order given: each at the first of its successive places that
+/// meets no other place which any of them has come to.
+pub fn places(makers: &[Edit]) -> Vec<Edit> {
+    let mut paths = Vec::from_iter(makers.iter().map(|edit| vec![edit.clone()]));
+    let is_contested = |paths: &[Vec<Edit>], path: &[Edit]| {
+        let last = &path[path.len() - 1];
+        paths.iter().flatten().any(|other| other != last && overlap(&other.claim(), &last.claim()))
+    };
+    while let Some(index) =
+        paths.iter().position(|path| path.len() <= MOST_MOVES && is_contested(&paths, path))
+    {
+        let next = paths[index][paths[index].len() - 1].clone().set_aside();
+        paths[index].push(next);
+    }
+    paths.into_iter().filter_map(|mut path| path.pop()).collect()
+}
+
 /// What every copy must show once these edits are settled. Duplicates are ignored.
 pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
     replay_from(&Layout::new(), edits, rulings)
@@ -276,7 +294,7 @@ pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
 ///
 /// Those that a ruling calls belated come where it says, and under the last resort.
 pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Picture {
-    replay_placing(start, edits, rulings, |edit| {
+    replay_placing(start, edits, rulings, &BTreeSet::new(), |edit| {
         let is_among =
             |it: &&Belated| it.writer == edit.writer && (it.first_us..=it.last_us).contains(&edit.time);
         rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among)
@@ -285,15 +303,16 @@ pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Pictur
 
 /// The same, with word of which edits were belated: a ruling names times, which twins' edits can share.
 ///
-/// Twins' edits of one turn come in the order given. One with no start of its own is set aside, unless it is the first
-/// of its priority, or the first to make something.
+/// Twins' edits of one turn come in the order given. Those that make something go to their [`places`], but at the `fixed`
+/// priorities. Of the rest, one with no start of its own is set aside, unless it is the first of its priority, or the first to make something.
 pub fn replay_placing<'a>(
     start: &Layout,
     edits: &[Edit],
     rulings: &[Ruling],
+    fixed: &BTreeSet<Priority>,
     belated: impl Fn(&Edit) -> Option<&'a Belated>,
 ) -> Picture {
-    let rejected =
+    let mut rejected: BTreeSet<Id> =
         rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id).collect();
     let mut turns: BTreeMap<_, Vec<&Edit>> = BTreeMap::new();
     for edit in edits {
@@ -301,17 +320,33 @@ pub fn replay_placing<'a>(
         let tied = turns.entry((turn, edit.priority())).or_default();
         tied.extend((!tied.contains(&edit)).then_some(edit));
     }
-    let (mut seen, mut making) = (BTreeSet::new(), BTreeSet::new());
-    let in_order = turns.iter().flat_map(|(&turn, tied)| tied.iter().map(move |&edit| (turn, edit)));
-    let in_order = in_order.map(|(turn, edit)| {
-        let is_first_maker = edit.makes_something() && making.insert(edit.priority());
-        let stays = seen.insert(edit.priority()) || is_first_maker || edit.span().start > edit.priority();
-        (turn, if stays { edit.clone() } else { edit.clone().set_aside() })
-    });
+    let (mut seen, mut makers, mut steps) = (BTreeSet::new(), BTreeMap::<_, Vec<Edit>>::new(), Vec::new());
+    for (&(turn, priority), tied) in &turns {
+        for &edit in tied {
+            let (is_first, makers) = (seen.insert(priority), makers.entry(priority).or_default());
+            let (before, is_first_maker) = (places(makers), makers.is_empty() && edit.makes_something());
+            makers.extend(edit.makes_something().then(|| edit.clone()));
+            if edit.makes_something() && !fixed.contains(&priority) {
+                let after = places(makers);
+                for gone in before.iter().filter(|it| !after.contains(it)) {
+                    rejected.extend(gone.definitions());
+                    steps.push((turn, gone.clone(), true));
+                }
+                if !after.contains(edit) {
+                    rejected.extend(edit.definitions());
+                    steps.extend([false, true].map(|is_taken_back| (turn, edit.clone(), is_taken_back)));
+                }
+                steps.extend(after.into_iter().filter(|it| !before.contains(it)).map(|it| (turn, it, false)));
+            } else {
+                let stays = is_first || is_first_maker || edit.span().start > priority;
+                steps.push((turn, if stays { edit.clone() } else { edit.clone().set_aside() }, false));
+            }
+        }
+    }
     let mut model = Model::of(start);
-    for (index, (((at_us, cut_us), _), edit)) in (0..).zip(in_order) {
+    for (index, ((at_us, cut_us), edit, is_taken_back)) in (0..).zip(steps) {
         let placed = cut_us.map(|_| Priority::new(at_us, Priority::MAX_WRITER, index * PARTS_PER_EDIT));
-        model.apply(&edit, &rejected, placed);
+        model.apply(&if is_taken_back { edit.vacating() } else { edit }, &rejected, placed);
     }
     let Solved { values, outputs, .. } = model.solve();
     Picture {

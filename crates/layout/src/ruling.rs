@@ -10,7 +10,7 @@ use crate::keeps::Slot;
 use crate::{Field, Id, Priority, Writer};
 
 /// A ruling has an entry for each block of so many ops that has a definition.
-const BLOCK_OPS: u32 = 16;
+pub(crate) const BLOCK_OPS: u32 = 16;
 
 /// The verdict on one definition, as a copy reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +42,8 @@ pub enum Standing {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdicts {
     /// Where the judged definitions lie, in order. They are accepted unless listed below. Each entry is the start of a
-    /// block of an edit's ops, since two clones' edits can have one priority. The priority itself stands for the whole edit.
+    /// block of an edit's ops, since two clones' edits can have one priority. In earlier releases' rulings,
+    /// the priority itself stands for the whole edit.
     pub edits: Vec<Priority>,
     /// The rejections, in order of identity. After a fork, one may be of a definition in an earlier edit.
     pub rejected: Vec<Rejection>,
@@ -78,8 +79,9 @@ impl Verdicts {
     }
 }
 
+/// The first block's entry is one past its start, which would stand for every edit of that priority.
 fn block_of(id: Id) -> Priority {
-    id.with_part(id.part() - id.part() % (BLOCK_OPS * Priority::PARTS_PER_OP))
+    id.with_part((id.part() - id.part() % (BLOCK_OPS * Priority::PARTS_PER_OP)).max(1))
 }
 
 /// What one keep slot holds once a cut is settled.

@@ -11,6 +11,7 @@ use std::ops::Range;
 use rustc_hash::FxBuildHasher;
 
 use crate::edit::{PARTS_PER_OP, op_priority, start_of};
+use crate::ruling::BLOCK_OPS;
 use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Request, Value, Writer, WrittenBy};
 
 /// Where an edit may start. Those that do not say lie below.
@@ -103,9 +104,14 @@ impl Layout {
     /// Whether something here has an identity that an edit would give. An edit's own trace does not say: a modified
     /// client's edits may agree on what they make, and differ in what they name.
     pub(crate) fn has_identity_of(&self, edit: &Edit) -> bool {
+        self.taken_identities(edit).next().is_some()
+    }
+
+    /// Those identities.
+    pub(crate) fn taken_identities(&self, edit: &Edit) -> impl Iterator<Item = Id> {
         let is_taken =
-            |(priority, op)| matches!(self.trace_op(priority, op), Trace::Found | Trace::Displaced);
-        edit.parts().filter(|(_, op)| op.makes_something()).any(is_taken)
+            |&(id, op): &(Id, &Op)| matches!(self.trace_op(id, op), Trace::Found | Trace::Displaced);
+        edit.parts().filter(|(_, op)| op.makes_something()).filter(is_taken).map(|(id, _)| id)
     }
 
     fn trace_op(&self, priority: Priority, op: &Op) -> Trace {
@@ -201,7 +207,7 @@ impl Edit {
     }
 
     /// Whether it makes a shape, a constraint or a check, so that applying it twice could bring back what was removed.
-    pub(crate) fn makes_something(&self) -> bool {
+    pub fn makes_something(&self) -> bool {
         self.ops.iter().any(Op::makes_something)
     }
 
@@ -219,6 +225,13 @@ impl Edit {
     pub fn span(&self) -> Range<Priority> {
         let start = start_of(&self.ops);
         op_priority(self.priority(), start)..op_priority(self.priority(), start + self.ops.len())
+    }
+
+    /// Its span, out to whole blocks of ops, since a ruling's verdicts go by those.
+    pub fn claim(&self) -> Range<Priority> {
+        let (block, span) = (BLOCK_OPS * PARTS_PER_OP, self.span());
+        let end = span.end.part().next_multiple_of(block).min(Priority::MAX_PART);
+        span.start.with_part(span.start.part() / block * block)..span.end.with_part(end)
     }
 
     /// The same edit with another start, where its parts are clear of a twin's with the same time.

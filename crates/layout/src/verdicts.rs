@@ -56,6 +56,13 @@ impl Layout {
         }
     }
 
+    /// Takes an edit's definitions off the record with no verdict, since they are to have other identities.
+    pub(crate) fn withdraw_unjudged(&mut self, edit: &crate::Edit) {
+        let mut all = Verdicts::default();
+        edit.definitions().for_each(|id| all.list(id));
+        self.take_judged(&all);
+    }
+
     /// How many definitions have no verdict yet.
     pub fn unjudged_count(&self) -> usize {
         self.unjudged.values().map(Vec::len).sum()

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use loft_layout::lost::Row;
 use loft_layout::{
     Edit, Layout, Rejection, Request, Retention, Ruling, Trailing, Value, Verdicts, Watch, Writer, model,
 };
@@ -31,14 +32,15 @@ fn lock(eq: &str) -> Request {
 struct Server(Trailing, BTreeMap<String, Vec<u8>>);
 
 impl Server {
-    fn settle(&mut self, edits: impl IntoIterator<Item = Edit>, bound_us: u64) {
+    fn settle(&mut self, edits: impl IntoIterator<Item = Edit>, bound_us: u64) -> Vec<Row> {
         let retention = Some(Retention { total_bytes: u64::MAX, volume_bytes: 1 });
         for edit in edits {
             self.0.add(edit);
         }
         self.0.step(0, retention, &mut self.1).unwrap();
-        self.0.cut(bound_us, retention, &mut self.1).unwrap();
+        let rows = self.0.cut(bound_us, retention, &mut self.1).unwrap().rows;
         self.0 = Trailing::load(&self.0.checkpoint()).unwrap();
+        rows
     }
 
     fn shows(&self, name: &str) -> Option<Value> {
@@ -71,7 +73,7 @@ fn however_much_has_been_made_since_a_twins_shape_is_kept_and_a_deleted_one_stay
     let mut office = Layout::new();
     let many = (100..40_000).map(|at| office.author(Writer::from_random(2), at, &create(&format!("S{at}"))));
     let many: Vec<_> = many.map(|authored| authored.unwrap().edit).collect();
-    many.chunks(20_000).for_each(|part| server.settle(part.to_vec(), part[part.len() - 1].time));
+    many.chunks(20_000).for_each(|part| _ = server.settle(part.to_vec(), part[part.len() - 1].time));
 
     server.settle(late.into_iter().chain([deleted]), 60_000);
     assert_eq!(["Late.x", "Deleted.x"].map(|it| server.shows(it)), [Some(Value::Number(7)), None]);
@@ -112,20 +114,112 @@ fn a_twins_shape_from_before_the_stored_past_is_kept_however_much_one_cut_makes_
     assert_eq!(["Late", "Deleted"].map(|it| trailing.layout().shape(it).is_some()), [true, false]);
 }
 
+/// Two edits of one writer and time, as a modified client makes them, each with the layout that has it alone.
+fn sides(base: &Layout, requests: [Request; 2]) -> [(Edit, Layout); 2] {
+    requests.map(|request| {
+        let mut layout = base.clone();
+        (layout.author(Writer::from_random(1), 5, &request).unwrap().edit, layout)
+    })
+}
+
+/// Settles edits in every order that keeps `later` behind a side, in one cut and in several, and gives each result.
+fn in_every_order(base: &[Edit], sides: [&Edit; 2], later: &Edit) -> Vec<(Server, Vec<Row>)> {
+    let [west, east] = sides;
+    let orders = [[west, east, later], [east, west, later], [east, later, west], [west, later, east]];
+    let runs = orders.into_iter().flat_map(|order| [1, 2, 3].map(|per_cut| (order, per_cut)));
+    let settle = |(order, per_cut): ([&Edit; 3], usize)| {
+        let (mut server, mut rows) = (Server::default(), Vec::new());
+        server.settle(base.to_vec(), 4);
+        for (edits, bound_us) in order.chunks(per_cut).zip(10..) {
+            rows.extend(server.settle(edits.iter().map(|&it| it.clone()), bound_us));
+        }
+        // A copied folder sends them again.
+        rows.extend(server.settle(order.map(Edit::clone), 20));
+        (server, rows)
+    };
+    runs.map(settle).collect()
+}
+
 #[test]
-#[should_panic(expected = "a write keeps to the shape that its author saw")]
-fn a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_identity() {
-    let [(west, _), (east, mut colleague)] = ["West", "East"].map(|name| {
-        let mut layout = Layout::new();
-        (layout.author(Writer::from_random(1), 5, &create(name)).unwrap().edit, layout)
-    });
+fn a_write_to_an_identity_that_two_edits_claim_lands_on_neither_and_is_lost_work() {
+    let [(west, _), (east, mut colleague)] = sides(&Layout::new(), ["West", "East"].map(create));
     let write = colleague.author(Writer::from_random(2), 6, &set("East.x", 7)).unwrap().edit;
+    let expected = model::replay(&[west.clone(), east.clone(), write.clone()], &[]);
+    for (server, rows) in in_every_order(&[], [&west, &east], &write) {
+        assert_eq!(["West.x", "East.x"].map(|it| server.shows(it)), [0, 0].map(|x| Some(Value::Number(x))));
+        assert_eq!(model::observe(server.0.layout()), expected);
+        let lost =
+            rows.iter().filter_map(|row| if let Row::Lost(entry) = row { Some(entry.id) } else { None });
+        assert_eq!(Vec::from_iter(lost), [write.span().start]);
+        assert!(
+            rows.iter().any(|row| matches!(row, Row::Buried(it) if it.shape.identity() == west.span().start))
+        );
+    }
+}
+
+#[test]
+fn nor_does_a_deletion_or_a_constraint_land_on_either() {
+    let mut base = Layout::new();
+    let made = base.author(Writer::from_random(3), 1, &create("A")).unwrap().edit;
+    let [(west, _), (east, colleague)] = sides(&base, ["West", "East"].map(create));
+    for request in [Request::Delete { shape: "East".into() }, lock("A.x = East.x + 1")] {
+        let edit = colleague.clone().author(Writer::from_random(2), 6, &request).unwrap().edit;
+        for (server, _) in in_every_order(std::slice::from_ref(&made), [&west, &east], &edit) {
+            assert!(["A.x", "West.x", "East.x"].iter().all(|it| server.shows(it) == Some(Value::Number(0))));
+            assert_eq!((server.0.layout().shapes().count(), server.0.layout().constraints().count()), (3, 0));
+        }
+    }
+}
+
+/// The judge once took such a removal to have made room, where the trailing copy gave the identity to the other side.
+#[test]
+fn the_judge_and_settlement_agree_on_a_constraint_whose_identity_is_claimed_twice_whatever_came_first() {
+    let mut base = Layout::new();
+    let made = base.author(Writer::from_random(3), 1, &create("A")).unwrap().edit;
+    let [(west, _), (east, mut colleague)] = sides(&base, [create("West"), lock("A.x := 25")]);
+    let later = Request::Batch(vec![Request::Remove { constraint: "c".into() }, lock("A.x := 75")]);
+    let later = colleague.author(Writer::from_random(2), 6, &later).unwrap().edit;
+    for (order, settled) in
+        [[&west, &east, &later], [&east, &later, &west]].into_iter().flat_map(|it| [(it, 0), (it, 2)])
+    {
+        let mut server = Server::default();
+        server.settle([made.clone()], 2);
+        for (count, edit) in order.into_iter().enumerate() {
+            let mut judge = server.0.understudy(server.1.clone());
+            judge.apply(edit.clone());
+            let verdicts = judge.layout_mut().judge_after(&[]);
+            server.0.note(&Ruling { verdicts, ..Ruling::default() });
+            server.settle([edit.clone()], if count < settled { 10 + count as u64 } else { 0 });
+        }
+        server.settle([], 20);
+        let constraints = Vec::from_iter(server.0.layout().constraints().map(|it| it.computes().is_some()));
+        assert_eq!(constraints, [true]);
+        assert!(server.shows("West.x").is_some());
+    }
+}
+
+#[test]
+fn an_edit_that_claims_the_place_to_which_another_has_moved_moves_it_again() {
+    let [(west, _), (east, _)] = sides(&Layout::new(), ["West", "East"].map(create));
+    let mut north = model::places(&[west.clone(), east.clone()]).remove(0);
+    let [(other, _), _] = sides(&Layout::new(), ["North", "North"].map(create));
+    north.ops[1] = other.ops[0].clone();
+    let expected = model::replay(&[west.clone(), east.clone(), north.clone()], &[]);
+    for (server, _) in in_every_order(&[], [&west, &east], &north) {
+        assert_eq!(server.0.layout().shapes().count(), 3);
+        assert!(server.0.layout().shapes().all(|shape| !north.claim().contains(&shape.id())));
+        assert_eq!(model::observe(server.0.layout()), expected);
+    }
+}
+
+#[test]
+fn a_cut_of_an_earlier_release_still_leaves_the_identity_with_the_first() {
+    let [(west, _), (east, _)] = sides(&Layout::new(), ["West", "East"].map(create));
     let mut server = Server::default();
-    server.settle([west, east, write], 10);
-    assert!(
-        server.shows("East.x") == Some(Value::Number(7)),
-        "a write keeps to the shape that its author saw"
-    );
+    server.0.set_watching(false);
+    server.settle([west.clone(), east], 10);
+    assert_eq!(server.0.layout().shape("West").unwrap().id(), west.span().start);
+    assert!(server.shows("East.x").is_some());
 }
 
 #[test]
@@ -134,7 +228,8 @@ fn a_late_twins_definition_of_the_same_time_does_not_displace_an_accepted_one() 
     let base = copy.edit(1, create("A"));
     let sides = ["A.x := 1", "A.x := 2"].map(|eq| copy.clone().edit(5, lock(eq)));
     for [first, second] in [[0, 1], [1, 0]].map(|order| order.map(|side| sides[side].clone())) {
-        let (mut judge, late) = (Trailing::new().understudy(), Vec::from_iter(second.definitions()));
+        let (mut judge, late) =
+            (Trailing::new().understudy(BTreeMap::new()), Vec::from_iter(second.definitions()));
         [base.clone(), first].into_iter().for_each(|edit| judge.apply(edit));
         let verdicts = judge.layout_mut().judge_after(&[]);
         judge.layout_mut().apply_ruling(&Ruling { verdicts, ..Ruling::default() });
@@ -264,7 +359,7 @@ fn a_clash_and_its_twin() -> ([Edit; 2], Edit, Edit) {
 #[test]
 fn a_rejected_definition_stays_out_though_its_twin_of_the_same_time_is_settled_between_its_verdict_and_it() {
     let (base, east, west) = a_clash_and_its_twin();
-    let mut judge = Trailing::new().understudy();
+    let mut judge = Trailing::new().understudy(BTreeMap::new());
     base.iter().cloned().for_each(|edit| judge.apply_judged(edit));
     judge.apply(east.clone());
     let verdicts = judge.layout_mut().judge_after(&[]);
@@ -281,7 +376,7 @@ fn a_rejected_definition_stays_out_though_its_twin_of_the_same_time_is_settled_b
 fn a_misfit_is_dropped_though_its_rejection_is_on_record_already() {
     let (base, east, _) = a_clash_and_its_twin();
     let id = east.definitions().next().unwrap();
-    let mut live = Trailing::new().understudy();
+    let mut live = Trailing::new().understudy(BTreeMap::new());
     base.into_iter().for_each(|edit| live.apply_judged(edit));
     let verdicts = Verdicts { edits: Vec::new(), rejected: vec![Rejection::forgotten(id, "d".into())] };
     let ruling = Ruling { verdicts, ..Ruling::default() };

@@ -6,7 +6,7 @@ use loft_layout::Request;
 use loft_server::{Lane, Status};
 
 use crate::checks::{
-    Check, Checked, bounded, clocks, convergence, durability, ensure, forks, oracle, verdicts,
+    Check, Checked, bounded, claims, clocks, convergence, durability, ensure, forks, oracle, verdicts,
 };
 use crate::connections::Callee;
 use crate::copies::Desk;
@@ -237,11 +237,12 @@ impl World<'_> {
         forks::all_kept(history, &expected, &mut self.tally)?;
         forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
-        let verdicts = verdicts::final_and_complete(history, &expected, &mut self.tally)?;
+        let placed = claims::placed(history, &expected, &mut self.tally)?;
+        let verdicts = verdicts::final_and_complete(history, &placed, &expected, &mut self.tally)?;
         oracle::last_resort_had_cause(history)?;
-        oracle::settled(history, &history.saved, &expected, &mut self.tally)?;
+        oracle::settled(history, &placed, &expected, &mut self.tally)?;
         for (copy, desk) in self.desks.iter().enumerate() {
-            verdicts::reported(history, &verdicts, &expected, copy, desk)?;
+            verdicts::reported(history, &placed, &verdicts, &expected, copy, desk)?;
             if let Some(running) = &desk.copy {
                 convergence::equal(&format!("c{copy}"), running.layout(), &expected)?;
             }
@@ -254,6 +255,6 @@ impl World<'_> {
             oracle::follows_trailing(server, trailing, &expected)?;
         }
         forks::syncs_were_final(history, &expected, &mut self.tally)?;
-        self.check_inboxes(&expected)
+        self.check_inboxes(&placed, &expected)
     }
 }

@@ -117,7 +117,7 @@ impl World<'_> {
             Request::Batch(requests) => requests,
             request => vec![request],
         };
-        // Sides of one time share identities. Anywhere else, an edit to a shape of the loser could hit the winner's receipt.
+        // Sides of one time share identities. Should one keep them, an edit to a shape of the other must not hit its receipt.
         requests.insert(0, receipt);
         let request = Request::Batch(requests);
         let Ok(authored) = layout.author(writer, time_us, &request) else { return Ok(None) };

@@ -8,7 +8,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use loft_layout::{Edit, Layout, Ruling, Writer};
+use loft_layout::{Edit, Layout, Ruling, Writer, model};
 use loft_server::{Batch, Decision};
 use loft_wire::{Seals, StreamId, Vector};
 
@@ -142,11 +142,12 @@ impl History {
         self.is_fork(&self.saved)
     }
 
-    /// Whether an edit shares identities with another that was saved, which takes the modified client.
-    pub fn clashes(&self, index: usize) -> bool {
-        let span = self.edits[index].edit.span();
-        let overlaps = |other: &Edit| other.span().start < span.end && span.start < other.span().end;
-        self.is_forged(index) && self.saved.ones().any(|it| it != index && overlaps(&self.edits[it].edit))
+    /// An edit as it takes effect beside those saved so far, which may claim the same identities.
+    pub fn placed(&self, index: usize) -> Edit {
+        let edit = &self.edits[index].edit;
+        let others = self.saved.ones().filter(|&it| it != index).map(|it| &self.edits[it].edit);
+        let rivals = others.filter(|it| it.priority() == edit.priority() && it.makes_something());
+        model::places(&Vec::from_iter([edit].into_iter().chain(rivals).cloned())).swap_remove(0)
     }
 
     /// The edits saved through any of these servers.

@@ -7,6 +7,7 @@ use loft_record::Inbox;
 use loft_server::Lane;
 use loft_wire::{Author, Claims, Role};
 
+use crate::checks::claims::Placed;
 use crate::checks::{Check, Checked, ensure, inbox};
 use crate::world::World;
 
@@ -43,7 +44,7 @@ impl World<'_> {
         self.edit(copy, &Request::Close { key: it.entry.key(), closing: it.side.dismissal() })
     }
 
-    pub fn check_inboxes(&mut self, at_rest: &Layout) -> Checked {
+    pub fn check_inboxes(&mut self, placed: &Placed, at_rest: &Layout) -> Checked {
         let users = BTreeSet::from_iter(self.history.edits.iter().map(|it| inbox::user_of(it.edit.writer)));
         let (first, present) = (self.present()[0], self.present());
         let record = |server: usize| {
@@ -61,6 +62,6 @@ impl World<'_> {
         if record(first).volumes().next().is_some() {
             self.tally.path("the record had volumes");
         }
-        inbox::follow_the_rule(&self.history, at_rest, &entries, &mut self.tally)
+        inbox::follow_the_rule(&self.history, placed, at_rest, &entries, &mut self.tally)
     }
 }

@@ -120,6 +120,12 @@ impl Recorder {
         Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), sure }
     }
 
+    /// Stops watching the writes of an edit that is about to be made again.
+    pub fn forget_writes(&mut self, edit: &Edit) {
+        let span = edit.span();
+        self.open.take_name(span.start..=span.end.with_part(span.end.part() - 1));
+    }
+
     fn take_name(&mut self, layout: &Layout, run: RangeInclusive<Priority>) {
         let (first, last) = (*run.start(), *run.end());
         let ops = ((last.part() - first.part()) / Priority::PARTS_PER_OP) as usize + 1;

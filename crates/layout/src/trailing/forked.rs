@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::annals::{Annals, AnnalsError, Library};
-use crate::{Edit, Id, Layout, Trace, Writer, WrittenBy};
+use super::claims::{Step, Vacated};
+use crate::{Edit, Id, Layout, Priority, Trace, Writer, WrittenBy};
 
 const MAX_WRITERS: usize = 64;
 /// One generation is dropped when a cut ends and the next has this many writers and edits. Cuts wait for every site, so
@@ -28,11 +29,23 @@ struct Makers {
     edits: Vec<(u64, u64)>,
 }
 
+/// The other edits that have an edit's priority and make something.
+pub(super) enum Rivals<'a> {
+    None,
+    /// Those that are known, in their [places](super::claims). It is kept up to date.
+    Among(&'a mut Vec<Edit>),
+    /// They keep their identities, as in the cuts of releases up to 0.3.0.
+    Fixed,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Forked {
     /// The newer first.
     generations: [BTreeMap<Writer, Makers>; 2],
     newer_entries: usize,
+    /// A checkpoint has them apart, since earlier formats lack them.
+    #[serde(skip)]
+    pub vacated: Vacated,
     /// The priority and print of each edit in hand that the annals do not have. It is empty between cuts.
     #[serde(skip)]
     unrecorded: BTreeSet<(Id, u64)>,
@@ -74,6 +87,34 @@ impl Forked {
             && layout.trace_in_contents(edit) <= Trace::Gone
     }
 
+    /// Whether an edit may claim an identity that one which has been applied has claimed.
+    pub fn may_have_rival(&self, layout: &Layout, edit: &Edit) -> bool {
+        layout.has_seen(edit.priority())
+            && edit.makes_something()
+            && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_some())
+            && self.is_new(layout, edit)
+    }
+
+    /// Visits the edits in the annals that make something and still hold their claims, from a time on.
+    pub fn read_holders(
+        &self,
+        annals: &Annals,
+        from_us: u64,
+        library: &mut dyn Library,
+        mut visit: impl FnMut(Edit),
+    ) -> Result<(), AnnalsError> {
+        annals.read_from(from_us, library, |chapter| {
+            for mut recorded in [chapter.overdue, chapter.on_time] {
+                while let Some((edit, _)) = recorded.take()? {
+                    if edit.makes_something() && !self.vacated.meets(&edit.claim()) {
+                        visit(edit);
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Looks up the forgotten edits, and leaves out those that have been applied.
     pub fn recall(
         &mut self,
@@ -112,34 +153,43 @@ impl Forked {
         self.prints_at(priority).is_some()
     }
 
-    /// Counts an edit if it is new, and returns it in the form that the layout must be given next.
-    pub fn admit(&mut self, layout: &Layout, edit: Edit) -> Option<Edit> {
+    /// Counts an edit if it is new, and says what the layout must be given for it.
+    pub fn admit(&mut self, layout: &Layout, edit: Edit, rivals: Rivals) -> Vec<Step> {
         if !self.is_new(layout, &edit) {
-            return None;
+            return Vec::new();
         }
-        let last = layout.progress(edit.writer);
+        let (last, here) = (layout.progress(edit.writer), edit.priority());
         if edit.seq <= last.seq || edit.time <= last.time {
             self.note(&edit);
-            self.unrecorded.remove(&(edit.priority(), edit.print()));
+            self.unrecorded.remove(&(here, edit.print()));
         }
-        // Other edits name what it makes, so that keeps its identity unless a twin's may have it.
-        let is_clear = || {
-            edit.span().start > edit.priority()
-                || edit.makes_something()
-                    && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_none())
+        let is_first_maker = || {
+            edit.makes_something() && self.prints_at(here).is_none_or(|mut prints| prints.next().is_none())
         };
+        let is_first_maker = edit.time <= last.time && is_first_maker();
+        self.remember(&edit, last.time);
+        match rivals {
+            Rivals::Among(holders) if edit.makes_something() => {
+                let has_moved = self.vacated.meets(&(here..here.with_part(Priority::MAX_PART)));
+                if edit.time > last.time || is_first_maker || has_moved || !holders.is_empty() {
+                    return self.vacated.place(layout, edit, holders);
+                }
+            }
+            Rivals::None if is_first_maker => return self.vacated.place(layout, edit, &mut Vec::new()),
+            _ => {}
+        }
+        // Nothing that is in the layout can move, so this edit does if it may be in the way.
         let stays = edit.time > last.time
-            || is_clear()
+            || (edit.span().start > here || is_first_maker)
                 && layout.trace_in_contents(&edit) != Trace::Displaced
                 && !layout.has_identity_of(&edit);
-        self.remember(&edit, last.time);
-        if stays {
-            return Some(edit);
-        }
-        Some(edit.set_aside()).filter(|edit| {
+        let is_free = |edit: &Edit| {
             !matches!(layout.trace_in_contents(edit), Trace::Found | Trace::Displaced)
                 && !layout.has_identity_of(edit)
-        })
+        };
+        Vec::from_iter(
+            if stays { Some(edit) } else { Some(edit.set_aside()).filter(is_free) }.map(Step::Apply),
+        )
     }
 
     /// The prints of the edits that have a priority's writer and time and make something, if they are remembered.

@@ -8,6 +8,7 @@
 //! [annals](annals) finds the keeps that all such edits change, and those become corrections too.
 
 mod annals;
+pub(crate) mod claims;
 mod deferred;
 mod forked;
 mod notes;
@@ -22,8 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use self::annals::{Annals, Draft};
 pub use self::annals::{AnnalsError, Library, Retention, Volume};
+use self::claims::Step;
 use self::deferred::Deferred;
-use self::forked::Forked;
+use self::forked::{Forked, Rivals};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, replay};
 pub use self::stepper::RemovalOrder;
@@ -35,7 +37,7 @@ use crate::{
     Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer, WrittenBy,
 };
 
-/// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work.
+/// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work, and vacates no claim.
 const FORMAT: u8 = 3;
 
 /// What a cut found.
@@ -203,11 +205,11 @@ impl Trailing {
         library: &mut dyn Library,
     ) -> Result<(), AnnalsError> {
         let is_forgotten = |edit| self.forked.has_forgotten(&self.layout, &self.annals, edit);
-        if self.progress.buffered.iter().any(is_forgotten) {
+        if self.progress.buffered.iter().any(is_forgotten) || self.contested().next().is_some() {
             return Ok(());
         }
         let bound_us = bound_us.max(self.progress.bound_us);
-        self.settle_up_to(bound_us, retention.is_some());
+        self.settle_up_to(bound_us, retention.is_some(), BTreeMap::new());
         self.end_step(bound_us, BTreeMap::new(), retention, library)
     }
 
@@ -222,7 +224,8 @@ impl Trailing {
         // A cut of overdue edits alone has waited for no site.
         let has_waited = bound_us > self.progress.bound_us + 1;
         self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
-        self.settle_up_to(bound_us, retention.is_some());
+        let holders = self.recall_holders(library)?;
+        self.settle_up_to(bound_us, retention.is_some(), holders);
         let replayed =
             replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
         let mut amendment = Draft::default();
@@ -270,7 +273,32 @@ impl Trailing {
         Ok(())
     }
 
-    fn settle_up_to(&mut self, bound_us: u64, has_past: bool) {
+    /// Whether the cut in hand [vacates](claims) what two edits claim. That began with the record.
+    fn vacates(&self) -> bool {
+        matches!(self.watch, Watch::On(_))
+    }
+
+    /// The priorities of the buffered edits that may claim what a settled one has.
+    fn contested(&self) -> impl Iterator<Item = Priority> {
+        let may_have_rival = |edit: &&Edit| self.vacates() && self.forked.may_have_rival(&self.layout, edit);
+        self.progress.buffered.iter().filter(may_have_rival).map(Edit::priority)
+    }
+
+    /// The settled edits that those may meet, by priority.
+    fn recall_holders(
+        &self,
+        library: &mut dyn Library,
+    ) -> Result<BTreeMap<Priority, Vec<Edit>>, AnnalsError> {
+        let mut holders = BTreeMap::from_iter(self.contested().map(|priority| (priority, Vec::new())));
+        if let Some(from_us) = holders.keys().next().map(|first| first.time()) {
+            self.forked.read_holders(&self.annals, from_us, library, |edit| {
+                holders.entry(edit.priority()).and_modify(|all| all.push(edit));
+            })?;
+        }
+        Ok(holders)
+    }
+
+    fn settle_up_to(&mut self, bound_us: u64, has_past: bool, mut holders: BTreeMap<Priority, Vec<Edit>>) {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         buffered.sort_by(settling_order);
         buffered.dedup();
@@ -279,15 +307,26 @@ impl Trailing {
         // These were rejected late. An edit below may have the layout forget that.
         let is_on_record = |id: &Id| self.layout.rejections.contains_key(&(id.writer(), *id));
         let dropped = BTreeSet::from_iter(self.progress.rejected.iter().copied().filter(is_on_record));
+        for pair in buffered.windows(2).filter(|pair| pair[0].priority() == pair[1].priority()) {
+            holders.entry(pair[0].priority()).or_default();
+        }
         for edit in buffered {
             if self.layout.has_seen(edit.priority()) {
                 self.deferred.make_all(&mut self.layout);
             }
             // A cut of release 0.1.0 kept one side of a fork.
-            if (has_past || self.layout.is_new(&edit))
-                && let Some(edit) = self.forked.admit(&self.layout, edit)
-            {
-                self.settle(&edit, &mut draft, has_past);
+            if !has_past && !self.layout.is_new(&edit) {
+                continue;
+            }
+            let rivals = match has_past && self.vacates() {
+                true => holders.get_mut(&edit.priority()).map_or(Rivals::None, Rivals::Among),
+                false => Rivals::Fixed,
+            };
+            for step in self.forked.admit(&self.layout, edit, rivals) {
+                match step {
+                    Step::Apply(edit) => self.settle(&edit, &mut draft, has_past),
+                    Step::Vacate(edit) => self.vacate(&edit, &mut draft),
+                }
             }
         }
         self.deferred.make_all(&mut self.layout);
@@ -347,6 +386,15 @@ impl Trailing {
         self.layout.count_edit(edit);
     }
 
+    /// Its definitions leave no keep, and the replay skips them, so that they have never moved anything.
+    fn vacate(&mut self, holder: &Edit, draft: &mut Draft) {
+        let vacating = holder.vacating();
+        draft.notes.rejected.extend(holder.definitions());
+        self.watch.recorder().into_iter().for_each(|recorder| recorder.forget_writes(holder));
+        self.reopened.add(&vacating, false);
+        self.settle(&vacating, draft, true);
+    }
+
     fn reopen(&mut self, edit: &Edit) {
         let (writer, at_us) = (edit.writer, self.annals.horizon_us());
         self.reopened.add(edit, edit.time <= at_us);
@@ -365,6 +413,7 @@ impl Trailing {
         let mut bytes =
             postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals, &self.forked, &self.watch))
                 .expect("a vector takes any bytes");
+        bytes.extend(postcard::to_stdvec(&self.forked.vacated).expect("a vector takes any bytes"));
         bytes.extend(layout);
         bytes
     }
@@ -380,11 +429,14 @@ impl Trailing {
             progress.bound_us <= crate::edit::LATEST_TIME && progress.overdue_removals < Priority::MAX_PART;
         crate::edit::require(in_range, "the trailing copy's bound is out of range")?;
         progress.buffered.iter().try_for_each(Edit::validate)?;
-        let ((annals, forked), rest) = match version {
+        let ((annals, mut forked), rest): ((_, Forked), _) = match version {
             1 => ((Annals::starting_at(progress.bound_us), Forked::default()), rest),
             _ => postcard::take_from_bytes(rest)?,
         };
         let (watch, rest) = if version < 3 { (Watch::Off, rest) } else { postcard::take_from_bytes(rest)? };
+        let (vacated, rest) =
+            if version < 3 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        forked.vacated = vacated;
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         crate::edit::require(in_range, "a count in the trailing copy is out of range")?;
         Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, watch, ..Self::default() })

@@ -3,12 +3,15 @@
 //! The settled layout, with every unsettled edit and later ruling on top, is the live layout. Where they differ,
 //! the trailing copy is right: it is the same on every server, whatever order the edits came in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
-use super::forked::Forked;
+use super::annals::{Annals, Library};
+use super::claims::Step;
+use super::forked::{Forked, Rivals};
 use super::{Trailing, settling_order};
 use crate::apply::Context;
-use crate::{Edit, Id, Layout, Op, Writer};
+use crate::{Edit, Id, Layout, Op, Priority, Writer};
 
 /// A trailing copy's layout on its way to being a live one. It keeps both sides of a fork. Give it the judged edits first.
 pub struct Understudy {
@@ -16,6 +19,26 @@ pub struct Understudy {
     forked: Forked,
     /// Rejected definitions in judged edits that are still to be applied.
     rejected: BTreeSet<Id>,
+    /// The edits that make something, encoded: all that it has been given, and those that it has looked up.
+    makers: BTreeMap<Priority, BTreeSet<Vec<u8>>>,
+    /// The time from which it has looked up each writer's.
+    recalled_us: BTreeMap<Writer, u64>,
+    annals: Annals,
+    library: Remaining,
+}
+
+/// Takes a volume that cannot be read for empty. If it has been dropped since, the trailing copy will do without it too.
+/// If not, the audit after settlement finds the difference.
+struct Remaining(Box<dyn Library + Send>);
+
+impl Library for Remaining {
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        Ok(self.0.read(name).unwrap_or_default())
+    }
+
+    fn write(&mut self, _: &str, _: Vec<u8>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }
 
 impl std::fmt::Debug for Understudy {
@@ -31,9 +54,17 @@ impl Trailing {
     }
 
     /// A layout with every edit that it has been given, and every correction that it has made.
-    pub fn understudy(&self) -> Understudy {
-        let (layout, forked) = (self.layout.clone(), self.forked.clone());
-        let mut understudy = Understudy { layout, forked, rejected: self.progress.rejected.clone() };
+    /// It reads volumes only if two edits may claim one identity.
+    pub fn understudy(&self, library: impl Library + Send + 'static) -> Understudy {
+        let mut understudy = Understudy {
+            layout: self.layout.clone(),
+            forked: self.forked.clone(),
+            rejected: self.progress.rejected.clone(),
+            makers: BTreeMap::new(),
+            recalled_us: BTreeMap::new(),
+            annals: self.annals.clone(),
+            library: Remaining(Box::new(library)),
+        };
         let mut buffered = self.progress.buffered.clone();
         buffered.sort_by(settling_order);
         buffered.into_iter().for_each(|edit| understudy.apply_judged(edit));
@@ -53,7 +84,44 @@ impl Understudy {
     }
 
     fn admit(&mut self, edit: Edit, accepted: bool) {
-        let Some(edit) = self.forked.admit(&self.layout, edit) else { return };
+        let mut holders = self.forked.may_have_rival(&self.layout, &edit).then(|| self.holders_at(&edit));
+        for step in
+            self.forked.admit(&self.layout, edit, holders.as_mut().map_or(Rivals::None, Rivals::Among))
+        {
+            match step {
+                Step::Apply(edit) => {
+                    self.play(&edit, accepted);
+                    if edit.makes_something() {
+                        keep(&mut self.makers, &edit);
+                    }
+                }
+                Step::Vacate(holder) => {
+                    self.layout.withdraw_unjudged(&holder);
+                    self.play(&holder.vacating(), accepted);
+                }
+            }
+        }
+    }
+
+    /// The other edits of its priority that hold their claims.
+    fn holders_at(&mut self, edit: &Edit) -> Vec<Edit> {
+        let Self { forked, makers, recalled_us, annals, library, .. } = self;
+        let from_us = recalled_us.entry(edit.writer).or_insert(u64::MAX);
+        if edit.time < *from_us {
+            *from_us = edit.time;
+            // The trailing copy reports a volume that does not decode.
+            _ = forked.read_holders(annals, edit.time, library, |holder| {
+                if holder.writer == edit.writer {
+                    keep(makers, &holder);
+                }
+            });
+        }
+        let known = makers.get(&edit.priority()).into_iter().flatten();
+        let known = known.map(|bytes| postcard::from_bytes::<Edit>(bytes).expect("it was encoded here"));
+        known.filter(|it| !forked.vacated.meets(&it.claim())).collect()
+    }
+
+    fn play(&mut self, edit: &Edit, accepted: bool) {
         let mut context = Context { accepted, ..Context::new(edit.priority()) };
         for (priority, op) in edit.parts() {
             if !(matches!(op, Op::Define { .. }) && self.rejected.remove(&priority)) {
@@ -61,7 +129,7 @@ impl Understudy {
             }
         }
         self.layout.release_templates(context);
-        self.layout.count_edit(&edit);
+        self.layout.count_edit(edit);
     }
 
     /// The layout, for the rulings that the trailing copy had not come to.
@@ -86,4 +154,9 @@ impl Understudy {
         }
         differs
     }
+}
+
+fn keep(makers: &mut BTreeMap<Priority, BTreeSet<Vec<u8>>>, edit: &Edit) {
+    let bytes = postcard::to_stdvec(edit).expect("an edit can always be encoded");
+    makers.entry(edit.priority()).or_default().insert(bytes);
 }

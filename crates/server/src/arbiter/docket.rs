@@ -72,6 +72,11 @@ impl Docket {
         !self.is_mended(cx) && self.rebuild.as_ref().is_some_and(|rebuild| rebuild.is_stuck(cx))
     }
 
+    /// Changes whenever the judge goes over to another layout.
+    pub fn sitting(&self) -> (u64, bool) {
+        (self.seating.1, self.has_understudy())
+    }
+
     pub fn has_understudy(&self) -> bool {
         matches!(self.seat, Seat::Understudy(_))
     }

@@ -86,8 +86,8 @@ pub(crate) struct Office {
     /// Once there is one, nothing more is heard.
     successor: Option<Membership>,
     has_handed_over: bool,
-    /// The last doubt after which constraints that do not fit have been looked for.
-    reviewed: Span,
+    /// The last doubt after which constraints that do not fit have been looked for, and in which of the judge's layouts.
+    reviewed: Option<(Span, (u64, bool))>,
     last_cut_us: u64,
     /// The time up to which a `Sync` would have the next cut go.
     asked_us: Option<u64>,
@@ -118,7 +118,7 @@ impl Office {
             changes: Vec::new(),
             successor: None,
             has_handed_over: false,
-            reviewed: Span::default(),
+            reviewed: None,
             last_cut_us: 0,
             asked_us: None,
             ageing: Ageing::new(cx, rulings),
@@ -273,8 +273,9 @@ impl Office {
         let is_mended = ledger.doubts.was_ever_raised() && self.docket.is_mended(cx);
         let is_judging = self.docket.is_mended(cx) || decision.rebase;
         let has_heard_all = !is_judging || self.heard.covers(&ledger.settling.batches);
-        if is_mended && self.in_flight.is_empty() && self.reviewed != ledger.doubts.raised {
-            self.reviewed.clone_from(&ledger.doubts.raised);
+        let review = is_mended.then(|| (ledger.doubts.raised.clone(), self.docket.sitting()));
+        if is_mended && self.in_flight.is_empty() && self.reviewed != review {
+            self.reviewed = review;
         } else if is_routine(&decision) && aged.is_none() && has_heard_all {
             return;
         }

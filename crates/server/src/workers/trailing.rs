@@ -294,7 +294,8 @@ impl Settler {
         while self.cutting.is_none()
             && let Some(purpose) = self.rebuilds.pop_first()
         {
-            let (place, understudy) = (self.place.clone(), Box::new(self.trailing.understudy()));
+            let (place, understudy) =
+                (self.place.clone(), Box::new(self.trailing.understudy(Stacks(self.folder.clone()))));
             results.push(Finished::Understudy {
                 purpose,
                 place,

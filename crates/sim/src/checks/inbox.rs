@@ -9,6 +9,7 @@ use loft_layout::{Edit, Field, Id, Layout, Library, Op, Priority, Ref, Value, Wr
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_wire::{Author, Reading, Whose};
 
+use super::claims::Placed;
 use super::{Check, Checked, ensure};
 use crate::Tally;
 use crate::history::History;
@@ -46,15 +47,20 @@ pub fn has_the_verdicts(history: &History, inbox: &Inbox) -> Checked {
 /// `entries` are those of all users.
 pub fn follow_the_rule(
     history: &History,
+    placed: &Placed,
     at_rest: &Layout,
     entries: &[OpenEntry],
     tally: &mut Tally,
 ) -> Checked {
-    let edits = Vec::from_iter(history.saved.ones().map(|index| &history.edits[index].edit));
+    let edits = Vec::from_iter(&placed.edits);
     // Two sides of a fork can give their ops one priority, which then tells no piece of work from another.
-    let sole = Vec::from_iter(
-        history.saved.ones().filter(|&it| !history.clashes(it)).map(|it| history.edits[it].edit.span()),
-    );
+    let is_sole = |edit: &&Edit| {
+        let meets =
+            |other: &Edit| other.span().start < edit.span().end && edit.span().start < other.span().end;
+        !placed.fixed.contains(&edit.priority())
+            && placed.edits.iter().chain(&placed.moved).all(|other| other == *edit || !meets(other))
+    };
+    let sole = Vec::from_iter(placed.edits.iter().filter(is_sole).map(Edit::span));
     let is_one_edits =
         |key: &Key| !history.has_forked() || sole.iter().any(|span| span.contains(&key.priority()));
     let shown =
@@ -92,7 +98,8 @@ pub fn follow_the_rule(
         if let Some(grave) = grave {
             tally.check("an entry had its shape's grave");
             let mut deleters = edits.iter().filter(|edit| edit.priority() == grave.deletion.with_part(0));
-            let is_true = deleters.any(|edit| edit.ops.iter().any(|op| matches!(op, Op::Delete { .. })));
+            let is_true = deleters.any(|edit| edit.ops.iter().any(|op| matches!(op, Op::Delete { .. })))
+                || placed.moved.iter().any(|edit| edit.claim().contains(&grave.shape.identity()));
             ensure!(is_true && entry.winner.is_some(), Check::Inbox, "{entry:?} has the grave {grave:?}");
         }
         let needs_grave = matches!(entry.work, Work::Tie { .. });

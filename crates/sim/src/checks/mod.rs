@@ -1,6 +1,7 @@
 //! The checkers, one a file. They judge from the [`History`](crate::history::History), not from what servers say.
 
 pub mod bounded;
+pub mod claims;
 pub mod clocks;
 pub mod convergence;
 pub mod durability;

@@ -10,6 +10,7 @@ use std::fmt::Write;
 use loft_layout::model::{self, Picture};
 use loft_layout::{Belated, Edit, Layout};
 
+use super::claims::Placed;
 use super::convergence::difference;
 use super::{Check, Checked, ensure, forks};
 use crate::Tally;
@@ -18,7 +19,8 @@ use crate::history::{Edits, History, Ruled};
 /// More than servers keep with an edit of what it displaced.
 const MOST_NOTED_BYTES: u64 = 1_000;
 
-pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Tally) -> Checked {
+pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut Tally) -> Checked {
+    let kept = &history.saved;
     let rulings: Vec<_> = history.rulings.iter().map(|ruled| ruled.ruling.clone()).collect();
     let belated = rulings.iter().flat_map(|ruling| &ruling.belated);
     let belated: Vec<_> =
@@ -30,8 +32,8 @@ pub fn settled(history: &History, kept: &Edits, at_rest: &Layout, tally: &mut Ta
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let replays =
-        forks::orders(edits).map(|edits| model::replay_placing(&Layout::new(), &edits, &rulings, word_of));
+    let replays = forks::orders(edits)
+        .map(|edits| model::replay_placing(&Layout::new(), &edits, &rulings, &placed.fixed, word_of));
     let replayed = replays.clone().find(|it| *it == found);
     let nearest = || replays.min_by_key(|it| compare(&found, it).len());
     let replayed = replayed.or_else(nearest).expect("there is an order");
@@ -87,6 +89,20 @@ pub fn last_resort_had_cause(history: &History) -> Checked {
         }
     }
     Ok(())
+}
+
+/// Whether some cut had one of these edits and not all, by when the past had filled its budget.
+pub fn may_have_dropped_one(history: &History, edits: &[usize]) -> bool {
+    let (mut least_bytes, mut past) = (u64::MAX, Edits::new());
+    history.rulings.iter().any(|Ruled { decision, cut, .. }| {
+        let held = edits.iter().filter(|&&edit| past.contains(edit)).count();
+        past.union_with(cut);
+        if let Some(cut) = decision.cut {
+            least_bytes = least_bytes.min(cut.retention.map_or(0, |retention| retention.total_bytes));
+        }
+        let all = past.ones().map(|it| history.edits[it].bytes.len() as u64 + MOST_NOTED_BYTES);
+        (1..edits.len()).contains(&held) && all.sum::<u64>() > least_bytes
+    })
 }
 
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`

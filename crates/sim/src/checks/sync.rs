@@ -17,7 +17,7 @@ pub fn answered(history: &History, copy: usize, wanted: &Edits, holds: &Contents
     for index in wanted.ones() {
         let edit = &history.edits[index].edit;
         let is_judged = |id| rulings.iter().any(|ruled| ruled.ruling.verdicts.judges(id));
-        let has_verdicts = edit.definitions().all(is_judged) || history.clashes(index);
+        let has_verdicts = [edit, &history.placed(index)].iter().any(|it| it.definitions().all(is_judged));
         ensure!(has_verdicts, Check::Sync, "c{copy} was synced without the verdicts on edit {index}");
         let corrected = || rulings.iter().any(|ruled| ruled.released.contains(index));
         // An edit can change what any later removal keeps.

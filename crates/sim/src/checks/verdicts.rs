@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Verdict, WrittenBy, model};
 use loft_server::Decision;
 
+use super::claims::Placed;
 use super::{Check, Checked, ensure};
 use crate::Tally;
 use crate::copies::Desk;
@@ -15,39 +16,33 @@ use crate::history::History;
 /// Every verdict, by definition. `None` is acceptance.
 pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
 
-/// The priorities of the edits that share identities. Settlement gives one side's definitions other parts.
-fn shared(history: &History) -> BTreeSet<Id> {
-    let clashing = history.saved.ones().filter(|&index| history.clashes(index));
-    clashing.map(|index| history.edits[index].edit.priority()).collect()
-}
-
-/// Those, and the edits that name what they make. The arbiter cannot tell which side these mean.
-fn ambiguous(history: &History) -> BTreeSet<Id> {
-    let (shared, edits) = (shared(history), history.saved.ones().map(|index| &history.edits[index].edit));
-    let naming = edits.filter(|edit| edit.names_any(|id| shared.contains(&id)));
-    naming.map(Edit::priority).chain(shared.iter().copied()).collect()
+/// The priorities at which an identity stayed with the first edit to claim it, and those of the edits that name what was
+/// made there. The arbiter cannot tell which side these mean.
+fn ambiguous(placed: &Placed) -> BTreeSet<Id> {
+    let naming = placed.edits.iter().filter(|edit| edit.names_any(|id| placed.fixed.contains(&id)));
+    naming.map(Edit::priority).chain(placed.fixed.iter().copied()).collect()
 }
 
 /// Every saved definition was judged once, a rejection says who is responsible, and the layout at rest enforces
 /// exactly the accepted constraints that are still there.
 pub fn final_and_complete<'a>(
     history: &'a History,
+    placed: &Placed,
     at_rest: &Layout,
     tally: &mut Tally,
 ) -> Checked<Verdicts<'a>> {
     let mut verdicts = Verdicts::new();
-    for index in history.saved.ones() {
-        let edit = &history.edits[index].edit;
-        let alike = history.saved.ones().filter(|&it| history.edits[it].edit.priority() == edit.priority());
-        let times = if history.clashes(index) { 0..=alike.count() } else { 1..=1 };
+    // A definition that had to move may have been judged before its rival came.
+    let is_due = |edit: &Edit| !placed.fixed.contains(&edit.priority()) && !placed.moved.contains(edit);
+    for edit in placed.edits.iter().chain(&placed.moved) {
         for id in edit.definitions() {
             let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
             let judging: Vec<_> = rulings.filter(|each| each.judges(id)).collect();
+            let times = judging.len();
             ensure!(
-                times.contains(&judging.len()),
+                times == 1 || times == 0 && !is_due(edit),
                 Check::Verdicts,
-                "edit {index} was judged {} times",
-                judging.len()
+                "{id:?} was judged {times} times"
             );
             verdicts.insert(id, judging.iter().find_map(|each| each.rejection(id)));
         }
@@ -55,7 +50,7 @@ pub fn final_and_complete<'a>(
     if history.has_forked() {
         tally.check("no verdict was overturned by a fork");
     }
-    none_overturned_or_groundless(history, &verdicts)?;
+    none_overturned_or_groundless(history, placed, &verdicts)?;
     let active = model::observe(at_rest).computes;
     for (id, rejection) in &verdicts {
         tally.work(match rejection.map(|rejection| rejection.reason) {
@@ -78,11 +73,11 @@ pub fn final_and_complete<'a>(
 }
 
 /// A definition is rejected only by the ruling that judges it, and as `missing` only if one of its shapes has been
-/// deleted, or was never saved. That holds unless it, or one that it clashes with, is ambiguous.
-fn none_overturned_or_groundless(history: &History, verdicts: &Verdicts) -> Checked {
-    let ambiguous = ambiguous(history);
+/// deleted, was never saved, or had an identity that two edits claimed. That holds unless it, or one that it clashes with, is ambiguous.
+fn none_overturned_or_groundless(history: &History, placed: &Placed, verdicts: &Verdicts) -> Checked {
+    let ambiguous = ambiguous(placed);
     let rejections = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected);
-    let parts = || history.saved.ones().flat_map(|index| history.edits[index].edit.parts());
+    let parts = || placed.edits.iter().flat_map(Edit::parts);
     let is_ambiguous = |blamed: &String| {
         let is_named =
             |op: &Op| matches!(op, Op::Define { name, .. } if blamed.split('~').next() == Some(name));
@@ -134,14 +129,14 @@ fn is_overturned(history: &History, told: &Verdict) -> bool {
 /// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
 pub fn reported(
     history: &History,
+    placed: &Placed,
     verdicts: &Verdicts,
     at_rest: &Layout,
     copy: usize,
     desk: &Desk,
 ) -> Checked {
-    let shared = shared(history);
     let mut heard = BTreeSet::new();
-    for told in desk.verdicts.iter().filter(|told| !shared.contains(&told.id.with_part(0))) {
+    for told in desk.verdicts.iter().filter(|told| !placed.fixed.contains(&told.id.with_part(0))) {
         let ruled = verdicts.get(&told.id);
         if is_overturned(history, told) {
             continue;
@@ -165,8 +160,7 @@ pub fn reported(
             && desk.handed_back.iter().all(|it| it.0 != index)
     };
     for &index in desk.own.iter().filter(is_owed) {
-        let mut owed =
-            history.edits[index].edit.definitions().filter(|id| !shared.contains(&id.with_part(0)));
+        let mut owed = history.edits[index].edit.definitions();
         let is_told = owed.all(|id| desk.verdicts.iter().any(|told| told.id == id));
         ensure!(is_told, Check::Verdicts, "c{copy} reported no verdict on its own edit {index}");
     }
