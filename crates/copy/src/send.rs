@@ -35,8 +35,11 @@ impl LocalCopy {
         writers.retain(|&writer| writer != self.writer);
         writers.truncate(MAX_HELLO_WRITERS - 1);
         writers.push(self.writer);
-        let makers =
-            self.trial.makers().chain(self.own.definers().into_iter().filter(|it| !writers.contains(it)));
+        let definers = self.own.definers();
+        // A node shows it no layout that may lack what these have saved.
+        let earlier = self.own.writers().iter().copied().filter(|it| !definers.contains(it));
+        let own = definers.iter().copied().chain(earlier).filter(|it| !writers.contains(it));
+        let makers = self.trial.makers().chain(own);
         let hello = Hello {
             secret: self.config.secret.clone(),
             layout: self.config.layout.clone(),

@@ -40,6 +40,10 @@ impl Relay {
             (_, ToCopy::Relay(ToRelay::Least { copies })) => {
                 self.standing = Some((self.audience.count(), copies))
             }
+            (_, ToCopy::Relay(ToRelay::Unmended(writers))) => {
+                self.audience.set_unmended(desk, &writers);
+                uplink.unmended = writers;
+            }
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
                 let mut items = uplink.line.unpack(&packed)?;
@@ -129,7 +133,7 @@ impl Relay {
             }
             FeedItem::Patch { ref tally, .. } => {
                 self.desk.tally.merge(tally);
-                self.audience.show(item, false);
+                self.audience.show_patch(&mut self.desk, item);
                 Ok(())
             }
             FeedItem::Batch { .. } | FeedItem::Ruling { .. } => Err("the feed is out of order".into()),

@@ -1,5 +1,7 @@
 //! The relay's interface, and the order in which it does its work.
 
+use std::collections::BTreeSet;
+
 use loft_copy::Dialer;
 use loft_copy::pair::{Arrears, Redial};
 use loft_copy::wait::{Phase, Wait, time_to_save_us};
@@ -28,12 +30,22 @@ pub(crate) struct Uplink {
     pub phase: Phase,
     /// The server's id for the last mark.
     pub marked: Option<u64>,
+    /// The writers whose saved edits its server's layout may lack.
+    pub unmended: BTreeSet<u64>,
 }
 
 impl Uplink {
     pub fn new(line: Line, server: usize) -> Self {
         let (dialled_us, arrears) = (line.heard_us, Arrears::default());
-        Self { line, server, dialled_us, arrears, phase: Phase::Greeting, marked: None }
+        Self {
+            line,
+            server,
+            dialled_us,
+            arrears,
+            phase: Phase::Greeting,
+            marked: None,
+            unmended: BTreeSet::new(),
+        }
     }
 }
 
@@ -189,6 +201,9 @@ impl Relay {
         self.set_now(now_us);
         self.audience.poll_edits(&mut self.desk);
         self.poll_uplink();
+        if let Some(uplink) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) {
+            self.audience.set_unmended(&mut self.desk, &uplink.unmended);
+        }
         self.finish_fetch();
         self.audience.poll(&mut self.desk);
         if let Some(Uplink { line, phase: Phase::Live, .. }) = &self.uplink {

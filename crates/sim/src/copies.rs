@@ -47,6 +47,8 @@ pub struct Desk {
     pub handed_back: Vec<(usize, usize)>,
     /// Its own edits that it has taken out of its layout, since they were from the future.
     pub withdrawn: Edits,
+    /// Those that it has reported as saved.
+    told_saved: Edits,
     /// The edits from its folder, while they are set aside.
     aside: Vec<usize>,
     /// Its memory is a clone, or has been cloned.
@@ -117,6 +119,7 @@ impl World<'_> {
             verdicts: Vec::new(),
             handed_back: Vec::new(),
             withdrawn: Edits::new(),
+            told_saved: Edits::new(),
             aside: Vec::new(),
             is_twin: false,
             saved_tickets: 0,
@@ -219,6 +222,17 @@ impl World<'_> {
             // Which of its unsaved edits a clone shows depends on what it has found out.
             let is_plain = !has_met_twin || loaded && self.desks[copy].copy().unsaved() == 0;
             let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
+            if is_due && self.is_twin(copy) {
+                self.tally.check("a clone showed its own saved edits");
+                let desk = &mut self.desks[copy];
+                let saved = desk.told_saved.clone();
+                let unshown = forks::unshown_marks(&self.history, &saved, desk.copy().layout());
+                ensure!(
+                    unshown.is_empty(),
+                    Check::Order,
+                    "c{copy} no longer shows its own saved {unshown:?}"
+                );
+            }
             // Until a fork is mended, a layout depends on which side came first.
             if is_due && is_plain && !self.history.is_fork(&self.desks[copy].holds.edits) {
                 self.tally.check("a copy equals a rebuild from its edits");
@@ -282,7 +296,7 @@ impl World<'_> {
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
         if has_met_twin {
-            // Its own edits may be out of sight, or handed back.
+            // Its unsaved edits may be out of sight, or handed back.
             desk.holds.edits.difference_with(&desk.own.iter().copied().collect());
         } else {
             if events.iter().any(is_load) {
@@ -362,6 +376,7 @@ impl World<'_> {
                     });
                 } else if let Some(mark) = self.history.marks.get(&edit) {
                     self.history.marks_saved.insert(mark.clone());
+                    desk.told_saved.grow_and_insert(edit);
                 }
                 if !is_twin && !desk.withdrawn.contains(edit) || matches!(event, CopyEvent::Saved { .. }) {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;

@@ -48,6 +48,8 @@ pub enum ToRelay {
         /// The page.
         page: Page,
     },
+    /// The writers whose saved edits the server's layout may lack from here on, until a fork is mended. At the welcome, it is none.
+    Unmended(std::collections::BTreeSet<u64>),
 }
 
 /// All that serving copies needs to know about a set of batches and rulings.

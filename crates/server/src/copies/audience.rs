@@ -4,12 +4,12 @@
 //! driver closes it, and it comes back to resume or to load a snapshot. Whatever speaks of "the feed so far"
 //! (`CaughtUp`, `Saved`, `Synced`, `Mark`) is sent straight after the feed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
     ErrorKind, FeedItem, Growth, Hello, InboxRequest, LACKS_EDITS, MAX_HELLO_WRITERS, Page, Position, ToCopy,
-    ToServer, Vector, WINDOW_BYTES, Whose,
+    ToRelay, ToServer, Vector, WINDOW_BYTES, Whose,
 };
 
 use super::feed::{Feed, feed_item_bytes};
@@ -18,6 +18,7 @@ use super::host::{Host, News};
 use super::intake::{Vetted, vet};
 use super::rhythm::Rhythm;
 use super::session::{Session, Stage, message_bytes};
+use super::unmended::Unmended;
 use crate::{CopyId, Entry};
 
 /// More than this is not sent twice: a second connection is closed, and comes back when it has passed.
@@ -50,6 +51,9 @@ pub struct Audience {
     snapshot: Option<Snapshot>,
     is_making_snapshot: bool,
     is_snapshot_stale: bool,
+    /// The one that is being made may be of a layout that has been mended since.
+    is_snapshot_void: bool,
+    unmended: Unmended,
 }
 
 impl Audience {
@@ -227,6 +231,25 @@ impl Audience {
         self.feed.push(item, retires);
     }
 
+    /// Takes a patch that has become visible.
+    pub fn show_patch(&mut self, host: &mut impl Host, patch: FeedItem) {
+        self.unmended.note_patch(host.visible());
+        let held = self.sessions.values_mut().filter(|it| it.is_live() && self.unmended.holds(it));
+        held.for_each(|session| session.stage = Stage::Loading);
+        self.show(patch, false);
+    }
+
+    /// Takes the writers whose saved edits the layout may lack, until a fork is mended.
+    pub fn set_unmended(&mut self, host: &mut impl Host, writers: &BTreeSet<u64>) {
+        if *writers == self.unmended.writers {
+            return;
+        }
+        self.unmended.writers.clone_from(writers);
+        (self.snapshot, self.is_snapshot_void) = (None, self.is_making_snapshot);
+        let is_welcomed = |it: &&mut Session| it.is_relay && !matches!(it.stage, Stage::Waiting { .. });
+        self.sessions.values_mut().filter(is_welcomed).for_each(|relay| tell_unmended(host, relay, writers));
+    }
+
     /// Tells the authors of a batch that has become visible. An author takes its edit in the feed as saved, so it is
     /// told only if the feed must wait.
     pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
@@ -246,6 +269,7 @@ impl Audience {
     /// Starts the feed again from what is visible, after that has leapt ahead.
     pub fn restart_feed(&mut self, host: &impl Host) {
         self.feed = Feed::starting_at(host.visible().clone());
+        self.unmended.forget_patches();
         self.snapshot = None;
         let live = self.sessions.values_mut().filter(|it| it.is_live());
         live.for_each(|session| session.stage = Stage::Loading);
@@ -254,7 +278,12 @@ impl Audience {
     /// Takes the frames that bring an empty copy to `vector` (in full), which is visible.
     pub fn snapshot_made(&mut self, host: &impl Host, vector: Vector, mended_upto: u64, frames: Vec<Bytes>) {
         self.is_making_snapshot = false;
-        self.snapshot = Some(Snapshot { vector, mended_upto, frames, made_us: host.now_us() });
+        self.snapshot = (!self.is_snapshot_void).then(|| Snapshot {
+            vector,
+            mended_upto,
+            frames,
+            made_us: host.now_us(),
+        });
     }
 
     /// Notes that the snapshot which was asked for will not come. Another is asked for if a copy still needs it.
@@ -308,7 +337,7 @@ impl Audience {
             if session.is_due(host) {
                 if session.is_live() {
                     session.pay(host);
-                } else if let Some(have) = session.welcome(host)
+                } else if let Some(have) = welcome(host, session, &self.unmended)
                     && let Some(feed) = match session.is_relay {
                         true => self.feed.since(&have),
                         false => self.feed.since_sparingly(host.now_us(), &have),
@@ -319,7 +348,10 @@ impl Audience {
                 }
             }
             left_out.extend((session.is_loading() && session.is_second).then_some(copy));
-            needs_snapshot |= session.is_loading() && !session.is_relay && !session.is_second;
+            needs_snapshot |= session.is_loading()
+                && !session.is_relay
+                && !session.is_second
+                && !self.unmended.holds(session);
         }
         left_out
             .into_iter()
@@ -438,10 +470,25 @@ impl Audience {
         let usable = self.snapshot.as_ref().and_then(|it| Some((it, self.feed.since(&it.vector)?)));
         let Some((snapshot, feed)) = usable else {
             (self.snapshot, self.is_making_snapshot, self.is_snapshot_stale) = (None, true, false);
+            self.is_snapshot_void = false;
             return host.ask_snapshot();
         };
-        for session in self.sessions.values_mut().filter(|it| it.is_loading() && !it.is_relay) {
+        let is_due = |it: &&mut Session| it.is_loading() && !it.is_relay && !self.unmended.holds(it);
+        for session in self.sessions.values_mut().filter(is_due) {
             session.catch_up(host, &snapshot.frames, &feed);
         }
     }
+}
+
+/// Answers a hello, and returns what the copy has, if the feed may go on from there.
+fn welcome(host: &mut impl Host, session: &mut Session, unmended: &Unmended) -> Option<Vector> {
+    let have = session.welcome(host);
+    if session.is_relay && !unmended.writers.is_empty() {
+        tell_unmended(host, session, &unmended.writers);
+    }
+    have.filter(|have| unmended.may_resume(session, have))
+}
+
+fn tell_unmended(host: &mut impl Host, relay: &mut Session, writers: &BTreeSet<u64>) {
+    relay.send(host, &ToCopy::Relay(ToRelay::Unmended(writers.clone())));
 }

@@ -16,6 +16,7 @@ mod rhythm;
 mod session;
 mod spread;
 mod sync;
+mod unmended;
 
 use std::collections::BTreeMap;
 
@@ -174,12 +175,20 @@ impl Copies {
 
     /// Takes a patch that has become visible. If copies cannot merge it, the feed starts again and they reload.
     pub fn show_patch(&mut self, cx: &mut Context, merged: Merged) {
+        self.follow_doubts(cx);
         if merged.suits_copies {
-            self.audience.show(merged.shown, false);
+            self.audience.show_patch(&mut self.duties.desk(cx), merged.shown);
             self.audience.acknowledge_unfed(|_| true);
         } else {
             self.reload(cx);
         }
+    }
+
+    /// Call it before anything is sent of what has become visible.
+    fn follow_doubts(&mut self, cx: &mut Context) {
+        let ledger = cx.replica.ledger();
+        let writers = ledger.doubts.unmended_writers(&ledger.rulings.register);
+        self.audience.set_unmended(&mut self.duties.desk(cx), &writers);
     }
 
     /// Starts the feed again, so that every copy and relay that lacks any of what is visible reloads.
@@ -235,6 +244,7 @@ impl Copies {
     }
 
     pub fn poll(&mut self, cx: &mut Context, time_us: u64, settlement: &Settlement) {
+        self.follow_doubts(cx);
         self.audience.poll_edits(&mut self.duties.desk_at(cx, time_us));
         self.audience.poll(&mut self.duties.desk(cx));
         self.duties.readings.poll(cx, settlement);

@@ -127,6 +127,11 @@ impl Session {
         [&self.writers[..], &self.makers].concat()
     }
 
+    /// Whether the hello named a writer.
+    pub fn names(&self, writer: u64) -> bool {
+        self.writers.contains(&writer) || self.makers.contains(&writer)
+    }
+
     pub fn is_live(&self) -> bool {
         matches!(self.stage, Stage::Live)
     }
@@ -217,7 +222,7 @@ impl Session {
     /// The feed must be sent first.
     pub fn answer_sync(&mut self, host: &mut impl Host, id: u64, mended_upto: u64) {
         let mut forked = host.forked();
-        forked.writers.retain(|it| self.is_relay || self.writers.contains(it) || self.makers.contains(it));
+        forked.writers.retain(|it| self.is_relay || self.names(*it));
         if forked != Forked::default() {
             self.send(host, &ToCopy::Forked(forked));
         }

@@ -7,7 +7,7 @@
 //! - Only a writer that is proven to have forked is recorded.
 //! - Servers wait a while for each other, so that one reload does for all.
 //! - The doubt stays open until then, and a `Sync` waits.
-//! - If no cut comes while a site is out of reach, the layout is mended *ahead* of settlement too.
+//! - If no cut comes, the layout is mended *ahead* of settlement too.
 //!
 //! A **checkup** is the same comparison, asked for by an operator. It holds up nothing unless it mends the layout.
 
@@ -174,6 +174,7 @@ impl Audit {
                 Stage::Recording { since_us }
             }
         };
+        cx.replica.doubts_mut().rebuilt_for.clone_from(&self.ahead_of);
         cx.notice(Notice::Audited { mended: differed });
         if differed && !self.suspects.values().any(|sign| sign.is_proof) {
             self.suspects.keys().for_each(|&writer| cx.notice(Notice::Suspected(writer)));
@@ -242,7 +243,6 @@ impl Audit {
         let ledger = cx.replica.ledger();
         let doubted = Reach { batches: self.span.vector.iter().collect(), time_us: self.span.time_us };
         cx.since(since_us) >= AHEAD_SILENCES * cx.config.silence_us
-            && !cx.reaches_every_site()
             && (self.is_distrusted || self.ahead_of.as_ref() != Some(&ledger.doubts.raised))
             && !ledger.rulings.last_cut().covers(&doubted)
     }

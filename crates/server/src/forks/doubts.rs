@@ -10,15 +10,16 @@
 //! | a patch from a server in doubt, or across a doubt that one side never had | never |
 //! | a rebase after any doubt, since it takes one live layout for the truth | never |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::Edit;
 use loft_wire::{Last, Position, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
-use super::Prints;
+use super::{Forks, Prints};
 use crate::item::Entry;
 use crate::ledger::Ledger;
+use crate::register::Register;
 
 const MAX_SUSPECTS: usize = 64;
 
@@ -49,6 +50,9 @@ pub(crate) struct Doubts {
     /// The live layout has been compared with a trailing copy that has settled `raised`.
     #[serde(skip)]
     is_compared: bool,
+    /// The last doubt that the live layout has had every side of, whether or not that was settled.
+    #[serde(skip)]
+    pub rebuilt_for: Option<Span>,
     /// How many audits have ended in this run.
     #[serde(skip)]
     pub audits: u64,
@@ -151,6 +155,15 @@ impl Doubts {
             self.is_open = false;
             self.suspects.clear();
         }
+    }
+
+    /// The writers whose saved edits the live layout may lack. A patch can undo the mending of any recorded fork.
+    pub fn unmended_writers(&self, register: &Register) -> BTreeSet<u64> {
+        if !self.is_open || self.rebuilt_for.as_ref() == Some(&self.raised) {
+            return BTreeSet::new();
+        }
+        let recorded = Forks::of(register).latest.into_iter().map(|fork| fork.writer);
+        self.suspects.keys().copied().chain(recorded).collect()
     }
 
     /// Takes the trailing copy's proof.

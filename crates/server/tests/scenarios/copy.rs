@@ -166,7 +166,11 @@ impl Copy {
             ToCopy::Synced { id, .. } => self.synced = id,
             ToCopy::Early { time_us, .. } => self.early_us = Some(time_us),
             ToCopy::Forked(forked) => self.forked = forked.writers,
-            ToCopy::Relay(loft_wire::ToRelay::Least { .. } | loft_wire::ToRelay::Grown(_)) => {}
+            ToCopy::Relay(
+                loft_wire::ToRelay::Least { .. }
+                | loft_wire::ToRelay::Grown(_)
+                | loft_wire::ToRelay::Unmended(_),
+            ) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Has(_)) => {
                 panic!("a copy was sent {message:?}")
