@@ -81,8 +81,15 @@ impl Layout {
         self.solver.anticipate(&attrs.collect::<Vec<_>>());
     }
 
-    /// A writer's times rise with its numbers, which is what makes identities unique.
+    /// A writer's times rise with its numbers, which is what makes identities unique. After a fork they need not, and a clone
+    /// must still see its own next edit.
     pub(crate) fn is_new(&self, edit: &Edit) -> bool {
+        let last = self.writers.get(&edit.writer);
+        last.is_none_or(|last| edit.seq > last.seq && (edit.time > last.time || !self.has_identity_of(edit)))
+    }
+
+    /// Whether an edit is later than its writer's last, by both number and time.
+    pub(crate) fn is_next(&self, edit: &Edit) -> bool {
         self.writers.get(&edit.writer).is_none_or(|last| edit.seq > last.seq && edit.time > last.time)
     }
 

@@ -146,7 +146,8 @@ impl History {
     pub fn placed(&self, index: usize) -> Edit {
         let edit = &self.edits[index].edit;
         let others = self.saved.ones().filter(|&it| it != index).map(|it| &self.edits[it].edit);
-        let rivals = others.filter(|it| it.priority() == edit.priority() && it.makes_something());
+        let rivals = others
+            .filter(|it| it.priority() == edit.priority() && edit.makes_something() && it.makes_something());
         model::places(&Vec::from_iter([edit].into_iter().chain(rivals).cloned())).swap_remove(0)
     }
 

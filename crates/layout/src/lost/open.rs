@@ -46,11 +46,20 @@ impl Open {
             let place = (shape, field.clone());
             self.supersede(&place, priority);
             while own.next_if(|run| *run.end() < priority).is_some() {}
-            if is_watched && own.peek().is_none_or(|run| !run.contains(&priority)) {
+            if is_watched
+                && !self.has_successor(&place, priority)
+                && own.peek().is_none_or(|run| !run.contains(&priority))
+            {
                 let value = value.clone().shown();
                 self.insert(priority, Write { place, value, sure, later: Vec::new() });
             }
         }
+    }
+
+    /// Whether its writer has a later write there already, as the other side of a fork can.
+    fn has_successor(&self, place: &Place, write: Priority) -> bool {
+        let mut others = self.shapes.get(&place.0).into_iter().flatten();
+        others.any(|(field, other)| *other > write && other.writer() == write.writer() && *field == place.1)
     }
 
     fn supersede(&mut self, place: &Place, new: Priority) {

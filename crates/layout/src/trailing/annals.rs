@@ -217,6 +217,23 @@ impl Annals {
         self.volumes.range(self.first_for(time_us)..)
     }
 
+    /// Visits the edits of the first chapter that reaches a time, and of all later ones.
+    pub fn read_edits(
+        &self,
+        time_us: u64,
+        library: &mut dyn Library,
+        mut visit: impl FnMut(Edit),
+    ) -> Result<(), AnnalsError> {
+        self.read_from(time_us, library, |chapter| {
+            for mut recorded in [chapter.overdue, chapter.on_time] {
+                while let Some((edit, _)) = recorded.take()? {
+                    visit(edit);
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Visits the first chapter that reaches a time, and all later ones.
     pub fn read_from(
         &self,

@@ -29,13 +29,32 @@ struct Makers {
     edits: Vec<(u64, u64)>,
 }
 
-/// The other edits that have an edit's priority and make something.
+/// The other edits that may have an edit's priorities.
 pub(super) enum Rivals<'a> {
     None,
-    /// Those that are known, in their [places](super::claims). It is kept up to date.
+    /// For one that makes something, those like it that are known, in their [places](super::claims). It is kept up to date.
     Among(&'a mut Vec<Edit>),
-    /// They keep their identities, as in the cuts of releases up to 0.3.0.
+    /// There may be some, and they stay where they are. So they do in all cuts of releases up to 0.3.0.
     Fixed,
+}
+
+/// What is known of the priorities that several edits have.
+#[derive(Default)]
+pub(super) struct Ties {
+    /// The edits that hold their claims there.
+    pub holders: BTreeMap<Priority, Vec<Edit>>,
+    /// Where an edit with no start of its own would meet another.
+    pub crowded: BTreeSet<Priority>,
+}
+
+impl Ties {
+    pub fn rivals_of(&mut self, edit: &Edit) -> Rivals<'_> {
+        match edit.makes_something() {
+            true => self.holders.get_mut(&edit.priority()).map_or(Rivals::None, Rivals::Among),
+            false if self.crowded.contains(&edit.priority()) => Rivals::Fixed,
+            false => Rivals::None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,32 +106,19 @@ impl Forked {
             && layout.trace_in_contents(edit) <= Trace::Gone
     }
 
-    /// Whether an edit may claim an identity that one which has been applied has claimed.
+    /// Whether an edit may have priorities that one which has been applied has had.
     pub fn may_have_rival(&self, layout: &Layout, edit: &Edit) -> bool {
-        layout.has_seen(edit.priority())
-            && edit.makes_something()
-            && self.prints_at(edit.priority()).is_none_or(|mut prints| prints.next().is_some())
-            && self.is_new(layout, edit)
+        let here = edit.priority();
+        let may_meet = || match edit.makes_something() {
+            true => self.prints_at(here).is_none_or(|mut prints| prints.next().is_some()),
+            false => edit.span().start == here,
+        };
+        layout.has_seen(here) && may_meet() && self.is_new(layout, edit)
     }
 
-    /// Visits the edits in the annals that make something and still hold their claims, from a time on.
-    pub fn read_holders(
-        &self,
-        annals: &Annals,
-        from_us: u64,
-        library: &mut dyn Library,
-        mut visit: impl FnMut(Edit),
-    ) -> Result<(), AnnalsError> {
-        annals.read_from(from_us, library, |chapter| {
-            for mut recorded in [chapter.overdue, chapter.on_time] {
-                while let Some((edit, _)) = recorded.take()? {
-                    if edit.makes_something() && !self.vacated.meets(&edit.claim()) {
-                        visit(edit);
-                    }
-                }
-            }
-            Ok(())
-        })
+    /// Whether an edit that has been applied makes something, and has not had to move since.
+    pub fn holds_claim(&self, edit: &Edit) -> bool {
+        edit.makes_something() && !self.vacated.meets(&edit.claim())
     }
 
     /// Looks up the forgotten edits, and leaves out those that have been applied.
@@ -128,15 +134,10 @@ impl Forked {
         let mut unrecorded: BTreeMap<_, _> =
             forgotten.into_iter().map(|edit| ((edit.priority(), edit.print()), edit)).collect();
         let Some(&(first, _)) = unrecorded.keys().next() else { return Ok(()) };
-        annals.read_from(first.time(), library, |chapter| {
-            for mut recorded in [chapter.overdue, chapter.on_time] {
-                while let Some((edit, _)) = recorded.take()? {
-                    if edit.makes_something() {
-                        unrecorded.remove(&(edit.priority(), edit.print()));
-                    }
-                }
+        annals.read_edits(first.time(), library, |edit| {
+            if edit.makes_something() {
+                unrecorded.remove(&(edit.priority(), edit.print()));
             }
-            Ok(())
         })?;
         self.unrecorded = unrecorded.keys().copied().collect();
         edits.extend(unrecorded.into_values());
@@ -168,8 +169,9 @@ impl Forked {
         };
         let is_first_maker = edit.time <= last.time && is_first_maker();
         self.remember(&edit, last.time);
+        let is_alone = matches!(rivals, Rivals::None) && !edit.makes_something();
         match rivals {
-            Rivals::Among(holders) if edit.makes_something() => {
+            Rivals::Among(holders) => {
                 let has_moved = self.vacated.meets(&(here..here.with_part(Priority::MAX_PART)));
                 if edit.time > last.time || is_first_maker || has_moved || !holders.is_empty() {
                     return self.vacated.place(layout, edit, holders);
@@ -180,7 +182,7 @@ impl Forked {
         }
         // Nothing that is in the layout can move, so this edit does if it may be in the way.
         let stays = edit.time > last.time
-            || (edit.span().start > here || is_first_maker)
+            || (edit.span().start > here || is_first_maker || is_alone)
                 && layout.trace_in_contents(&edit) != Trace::Displaced
                 && !layout.has_identity_of(&edit);
         let is_free = |edit: &Edit| {

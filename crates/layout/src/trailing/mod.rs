@@ -25,7 +25,7 @@ use self::annals::{Annals, Draft};
 pub use self::annals::{AnnalsError, Library, Retention, Volume};
 use self::claims::Step;
 use self::deferred::Deferred;
-use self::forked::{Forked, Rivals};
+use self::forked::{Forked, Rivals, Ties};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, replay};
 pub use self::stepper::RemovalOrder;
@@ -209,7 +209,7 @@ impl Trailing {
             return Ok(());
         }
         let bound_us = bound_us.max(self.progress.bound_us);
-        self.settle_up_to(bound_us, retention.is_some(), BTreeMap::new());
+        self.settle_up_to(bound_us, retention.is_some(), Ties::default());
         self.end_step(bound_us, BTreeMap::new(), retention, library)
     }
 
@@ -224,8 +224,8 @@ impl Trailing {
         // A cut of overdue edits alone has waited for no site.
         let has_waited = bound_us > self.progress.bound_us + 1;
         self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
-        let holders = self.recall_holders(library)?;
-        self.settle_up_to(bound_us, retention.is_some(), holders);
+        let ties = self.recall_ties(library)?;
+        self.settle_up_to(bound_us, retention.is_some(), ties);
         let replayed =
             replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
         let mut amendment = Draft::default();
@@ -284,21 +284,21 @@ impl Trailing {
         self.progress.buffered.iter().filter(may_have_rival).map(Edit::priority)
     }
 
-    /// The settled edits that those may meet, by priority.
-    fn recall_holders(
-        &self,
-        library: &mut dyn Library,
-    ) -> Result<BTreeMap<Priority, Vec<Edit>>, AnnalsError> {
-        let mut holders = BTreeMap::from_iter(self.contested().map(|priority| (priority, Vec::new())));
-        if let Some(from_us) = holders.keys().next().map(|first| first.time()) {
-            self.forked.read_holders(&self.annals, from_us, library, |edit| {
-                holders.entry(edit.priority()).and_modify(|all| all.push(edit));
-            })?;
-        }
-        Ok(holders)
+    /// Looks up the settled edits that those may meet.
+    fn recall_ties(&self, library: &mut dyn Library) -> Result<Ties, AnnalsError> {
+        let (contested, mut ties) = (BTreeSet::from_iter(self.contested()), Ties::default());
+        ties.holders.extend(contested.iter().map(|&priority| (priority, Vec::new())));
+        let Some(first) = contested.first() else { return Ok(ties) };
+        self.annals.read_edits(first.time(), library, |edit| {
+            if let Some(holders) = ties.holders.get_mut(&edit.priority()) {
+                ties.crowded.extend((edit.span().start == edit.priority()).then(|| edit.priority()));
+                holders.extend(self.forked.holds_claim(&edit).then_some(edit));
+            }
+        })?;
+        Ok(ties)
     }
 
-    fn settle_up_to(&mut self, bound_us: u64, has_past: bool, mut holders: BTreeMap<Priority, Vec<Edit>>) {
+    fn settle_up_to(&mut self, bound_us: u64, has_past: bool, mut ties: Ties) {
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         buffered.sort_by(settling_order);
         buffered.dedup();
@@ -308,18 +308,19 @@ impl Trailing {
         let is_on_record = |id: &Id| self.layout.rejections.contains_key(&(id.writer(), *id));
         let dropped = BTreeSet::from_iter(self.progress.rejected.iter().copied().filter(is_on_record));
         for pair in buffered.windows(2).filter(|pair| pair[0].priority() == pair[1].priority()) {
-            holders.entry(pair[0].priority()).or_default();
+            ties.holders.entry(pair[0].priority()).or_default();
+            ties.crowded.extend((pair[1].span().start == pair[0].priority()).then(|| pair[0].priority()));
         }
         for edit in buffered {
             if self.layout.has_seen(edit.priority()) {
                 self.deferred.make_all(&mut self.layout);
             }
             // A cut of release 0.1.0 kept one side of a fork.
-            if !has_past && !self.layout.is_new(&edit) {
+            if !has_past && !self.layout.is_next(&edit) {
                 continue;
             }
             let rivals = match has_past && self.vacates() {
-                true => holders.get_mut(&edit.priority()).map_or(Rivals::None, Rivals::Among),
+                true => ties.rivals_of(&edit),
                 false => Rivals::Fixed,
             };
             for step in self.forked.admit(&self.layout, edit, rivals) {

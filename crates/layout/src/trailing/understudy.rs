@@ -84,10 +84,17 @@ impl Understudy {
     }
 
     fn admit(&mut self, edit: Edit, accepted: bool) {
-        let mut holders = self.forked.may_have_rival(&self.layout, &edit).then(|| self.holders_at(&edit));
-        for step in
-            self.forked.admit(&self.layout, edit, holders.as_mut().map_or(Rivals::None, Rivals::Among))
-        {
+        let mut holders;
+        let rivals = match self.forked.may_have_rival(&self.layout, &edit) {
+            false => Rivals::None,
+            true if edit.makes_something() => {
+                holders = self.holders_at(&edit);
+                Rivals::Among(&mut holders)
+            }
+            // Where it goes bears on no verdict, and settlement will decide it.
+            true => Rivals::Fixed,
+        };
+        for step in self.forked.admit(&self.layout, edit, rivals) {
             match step {
                 Step::Apply(edit) => {
                     self.play(&edit, accepted);
@@ -110,15 +117,15 @@ impl Understudy {
         if edit.time < *from_us {
             *from_us = edit.time;
             // The trailing copy reports a volume that does not decode.
-            _ = forked.read_holders(annals, edit.time, library, |holder| {
-                if holder.writer == edit.writer {
+            _ = annals.read_edits(edit.time, library, |holder| {
+                if holder.writer == edit.writer && holder.makes_something() {
                     keep(makers, &holder);
                 }
             });
         }
         let known = makers.get(&edit.priority()).into_iter().flatten();
         let known = known.map(|bytes| postcard::from_bytes::<Edit>(bytes).expect("it was encoded here"));
-        known.filter(|it| !forked.vacated.meets(&it.claim())).collect()
+        known.filter(|it| forked.holds_claim(it)).collect()
     }
 
     fn play(&mut self, edit: &Edit, accepted: bool) {

@@ -112,22 +112,24 @@ pub fn follow_the_rule(
 /// or from a later batch. Servers keep no list of who once wrote what, so they may take it for the user's last.
 fn came_after_its_successor(history: &History, entry: &Entry) -> bool {
     let Work::Write { shape, field: lost, .. } = &entry.work else { return false };
-    let saved = || history.saved.ones().map(|index| (index, &history.edits[index].edit));
+    let saved = Vec::from_iter(history.saved.ones().map(|index| (index, history.placed(index))));
+    let saved = || saved.iter().map(|(index, edit)| (*index, edit));
     let Some((late, _)) = saved().find(|(_, edit)| edit.span().contains(&entry.id)) else { return false };
     let is_later_write = |edit: &Edit, (id, op): (Id, &Op)| {
         let is_there = |it: &Ref, field| (it.resolve(edit.priority()), field) == (shape.identity(), lost);
         id > entry.id && matches!(op, Op::Write { shape, field, .. } if is_there(shape, field))
     };
     let user = user_of(entry.loser());
-    let own = saved().filter(|(_, edit)| user_of(edit.writer) == user);
+    let is_own = |it: Writer| it == entry.loser() || user != Author::SECRET && user_of(it) == user;
+    let own = saved().filter(|(_, edit)| is_own(edit.writer));
     let later = Vec::from_iter(own.filter(|(_, edit)| edit.parts().any(|part| is_later_write(edit, part))));
     let cut_of = |index| history.rulings.iter().position(|ruled| ruled.cut.contains(index));
     let came_first = |&(index, edit): &(usize, &Edit)| {
-        edit.writer != entry.loser()
+        (edit.writer != entry.loser() || history.forkers.contains(&edit.writer))
             && (cut_of(index) < cut_of(late) || edit.time <= history.batched_us[&late])
     };
     let is_named = saved().flat_map(|(_, edit)| edit.named()).any(|run| run.contains(&entry.id));
-    user != Author::SECRET && !is_named && !later.is_empty() && later.iter().all(came_first)
+    !is_named && !later.is_empty() && later.iter().all(came_first)
 }
 
 /// The keys of all that is lost, dismissed or not.
