@@ -1,6 +1,6 @@
 # Two shapes with one identity
 
-**Found by** the simulator (seed 2000025068 of release 0.2.0), and explained by a reviewing model. **Still open.**
+**Found by** the simulator (seed 2000025068 of release 0.2.0), and explained by a reviewing model. [Both now get new identities](an-identity-for-neither.md).
 
 **How it shows.** A modified client sends two edits with one writer, time and start. What they make shares identities. The trailing copy renames one side, and a colleague's write, constraint or deletion
 that meant it lands on the other. The seed's own symptom, an accepted constraint that nothing enforced, is gone: the simulator demands at rest that every constraint is enforced.
@@ -41,4 +41,4 @@ the trailing copy looked among the shapes of the same writer and time, and renam
 So it makes the test pass and leaves the fault. A hash of all that the making edit held would close it for shapes that are made from now on. Every layout, snapshot and patch would have to keep that for each shape and constraint,
 and verdicts would have to carry it too. Step 2 above still holds for any edit that 0.1.0 or 0.2.0 has stored.
 
-**Test.** `a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_identity`, which is expected to fail.
+**Test.** `a_colleagues_write_keeps_to_its_shape_when_a_modified_client_gives_two_one_identity`, which was expected to fail, and is replaced.

@@ -58,6 +58,7 @@ async fn open(connector: &Connector, address: &str) -> Result<Socket> {
         have: None,
         needs: Default::default(),
         is_second: false,
+        is_open: false,
     };
     socket.send(hello.encode().into()).await?;
     let caught_up = loft_wire::encode(&ToCopy::CaughtUp).remove(0);

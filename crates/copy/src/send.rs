@@ -48,6 +48,7 @@ impl LocalCopy {
             have: (!self.wants_snapshot).then(|| self.vector.clone()),
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
             is_second,
+            is_open: self.ready,
         };
         self.links += 1;
         let link = Link(self.links);

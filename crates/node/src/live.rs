@@ -106,6 +106,7 @@ impl Host for Server {
                 have: Some(moment(status)?.visible),
                 needs,
                 is_second: false,
+                is_open: false,
             };
             let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
             let (outbox, drain) = outbox(OUTBOX_BYTES);

@@ -56,8 +56,17 @@ impl Desk {
         let visible = self.compact_visible();
         let (have, needs) = if can_resume { (Some(visible), Vector::default()) } else { (None, visible) };
         let (secret, layout) = (self.config.secret.clone(), self.config.layout.clone());
-        let hello = Hello { secret, layout, writers: Vec::new(), makers: Vec::new(), have, needs, is_second }
-            .encode();
+        let hello = Hello {
+            secret,
+            layout,
+            writers: Vec::new(),
+            makers: Vec::new(),
+            have,
+            needs,
+            is_second,
+            is_open: false,
+        }
+        .encode();
         self.links += 1;
         let link = Link(self.links);
         self.actions.push(Action::Connect { link, server, purpose, hello });

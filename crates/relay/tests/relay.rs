@@ -128,7 +128,16 @@ impl Bench {
         self.relay.handle_hello(
             self.now_us,
             copy,
-            Hello { secret, layout, writers: vec![copy], makers: Vec::new(), have, needs, is_second: false },
+            Hello {
+                secret,
+                layout,
+                writers: vec![copy],
+                makers: Vec::new(),
+                have,
+                needs,
+                is_second: false,
+                is_open: false,
+            },
         );
         self.poll();
     }
@@ -381,4 +390,16 @@ fn a_relay_whose_server_finds_its_edit_far_too_early_drops_it_and_asks_the_time_
             (is_dropped, is_dropped)
         );
     }
+}
+
+#[test]
+fn a_patch_is_kept_from_the_copy_of_a_writer_whose_fork_is_not_mended() {
+    let mut bench = Bench::serving([1, 2]);
+    let tally = loft_wire::Tally { vector: vector_after(&[batch(0, 9, &[])]), ..Default::default() };
+    let patch = FeedItem::Patch { tally: tally.into(), retires: false, patch: "patch".into() };
+    bench.hear([ToCopy::Relay(ToRelay::Unmended([1].into())), feed(std::slice::from_ref(&patch))]);
+    assert_eq!((bench.told(1), bench.told(2)), (vec![], vec![ToCopy::Feed(vec![patch])]));
+    assert_eq!(bench.dials.len(), 1);
+    bench.hear([ToCopy::Relay(ToRelay::Unmended([].into()))]);
+    assert_eq!(bench.dials.last().unwrap().2, Purpose::Snapshot);
 }

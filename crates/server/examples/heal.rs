@@ -90,6 +90,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             have,
             needs: Vector::default(),
             is_second: false,
+            is_open: false,
         };
         node.server.handle_hello(now, 0, hello);
         node.server.poll(now);

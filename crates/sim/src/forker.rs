@@ -90,6 +90,7 @@ impl World<'_> {
             have: None,
             needs,
             is_second: false,
+            is_open: false,
         }
         .encode();
         let site = if self.dice.percent(50) {

@@ -41,6 +41,8 @@ pub struct Hello {
     pub needs: Vector,
     /// Whether the connection starts as the copy's second.
     pub is_second: bool,
+    /// Whether the copy shows a layout already. It is then given none that may lack what its writers and makers have saved.
+    pub is_open: bool,
 }
 
 impl Hello {

@@ -23,6 +23,7 @@ fn hello() -> Hello {
         have,
         needs: Vector::default(),
         is_second: false,
+        is_open: false,
     }
 }
 

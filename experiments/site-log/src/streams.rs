@@ -93,6 +93,7 @@ impl Design for Streams {
                 have,
                 needs: Vector::default(),
                 is_second: false,
+                is_open: false,
             };
             node.server.handle_hello(now(now_us), 0, hello);
         }

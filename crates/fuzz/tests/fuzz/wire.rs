@@ -101,6 +101,7 @@ fn hello() {
         have: Some(vector()),
         needs: vector(),
         is_second: false,
+        is_open: false,
     };
     let run = |input: &Input| input.iter().all(|frame| Hello::decode(frame).is_ok());
     let examples = vec![vec![hello.encode().into()]];

@@ -80,6 +80,7 @@ fn hello(secret: &str, layout: &str) -> Vec<u8> {
         have: None,
         needs: Vector::default(),
         is_second: false,
+        is_open: false,
     }
     .encode()
     .into()

@@ -28,6 +28,7 @@ impl Side {
             have: None,
             needs: Vector::default(),
             is_second: false,
+            is_open: false,
         }
         .encode();
         let socket = dial(&cluster.node(node).address, &copy_path("main"), &[&hello]);

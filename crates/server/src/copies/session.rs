@@ -52,6 +52,8 @@ pub(super) struct Session {
     pub user: Author,
     pub is_relay: bool,
     pub is_second: bool,
+    /// Whether its copy shows a layout.
+    is_open: bool,
     pub stage: Stage,
     /// The hello's writers, in its order.
     writers: Vec<u64>,
@@ -102,6 +104,7 @@ impl Session {
             user: Author::of_secret(&hello.secret),
             is_relay,
             is_second: hello.is_second,
+            is_open: hello.is_open,
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
             relayed: BTreeSet::new(),
@@ -127,8 +130,12 @@ impl Session {
         [&self.writers[..], &self.makers].concat()
     }
 
-    /// Whether the hello named a writer.
-    pub fn names(&self, writer: u64) -> bool {
+    /// Whether its copy may be showing a writer's saved edits as its own.
+    pub fn shows_own(&self, writer: u64) -> bool {
+        self.is_open && self.names(writer)
+    }
+
+    fn names(&self, writer: u64) -> bool {
         self.writers.contains(&writer) || self.makers.contains(&writer)
     }
 
@@ -197,7 +204,7 @@ impl Session {
             self.pay(host);
         }
         self.send(host, &ToCopy::CaughtUp);
-        self.stage = Stage::Live;
+        (self.stage, self.is_open) = (Stage::Live, true);
         host.note(News::CaughtUp { by_snapshot: !snapshot.is_empty() });
     }
 

@@ -1,6 +1,6 @@
 //! The writers whose saved edits a node's layout may lack, until a fork is mended.
 //!
-//! A clone that took a snapshot or a patch of that layout would lose sight of its own saved work. So a copy that names such a
+//! A clone that took a snapshot or a patch of that layout would lose sight of its own saved work. So an open copy that names such a
 //! writer in its hello is given neither. It keeps what it has, and loads a snapshot once the layout is mended.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ pub(super) struct Unmended {
 impl Unmended {
     /// Whether a session must wait for its snapshot.
     pub fn holds(&self, session: &Session) -> bool {
-        self.writers.iter().any(|&writer| session.names(writer))
+        self.writers.iter().any(|&writer| session.shows_own(writer))
     }
 
     /// Takes a patch that has brought the feed to `visible`.
@@ -31,7 +31,7 @@ impl Unmended {
     pub fn may_resume(&self, session: &Session, have: &Vector) -> bool {
         self.patched
             .iter()
-            .all(|(&writer, end)| have.covers(end) || !session.is_relay && !session.names(writer))
+            .all(|(&writer, end)| have.covers(end) || !session.is_relay && !session.shows_own(writer))
     }
 
     /// Call it when the feed starts again.

@@ -40,6 +40,7 @@ pub struct Copy {
     decoder: Decoder,
     unpacker: Unpacker,
     pub is_caught_up: bool,
+    is_open: bool,
     pub snapshots: usize,
     pub edits_fed: usize,
     pub verdicts: Vec<Verdict>,
@@ -72,6 +73,7 @@ impl Copy {
             decoder: Decoder::default(),
             unpacker: Unpacker::default(),
             is_caught_up: false,
+            is_open: false,
             snapshots: 0,
             edits_fed: 0,
             verdicts: Vec::new(),
@@ -115,6 +117,7 @@ impl Copy {
             have,
             needs: Vector::default(),
             is_second: false,
+            is_open: self.is_open,
         }
     }
 
@@ -150,7 +153,7 @@ impl Copy {
             ToCopy::Feed(items) => items.iter().for_each(|item| self.apply(item)),
             ToCopy::CaughtUp => {
                 self.unsaved.iter().for_each(|edit| _ = self.layout.apply(edit));
-                self.is_caught_up = true;
+                (self.is_caught_up, self.is_open) = (true, true);
                 self.inbox_request = self.inbox.as_mut().map(Inbox::follow);
             }
             ToCopy::Inbox { id, page } => {

@@ -524,15 +524,72 @@ fn a_fork_is_mended_on_either_side_of_a_partition_that_lasts() {
     }
 }
 
+/// Runs until a clone has both sides, and demands at every step that it shows its own.
+fn watch_the_mending(cluster: &mut Cluster, clone: usize) {
+    cluster.until("it has both sides", |it| {
+        assert_eq!(it.copies[clone].get("West.x"), Some(1), "it has lost sight of its own saved edit");
+        it.copies[clone].get("East.x").is_some()
+    });
+}
+
 #[test]
-#[should_panic(expected = "copies with the same batches are the same")]
-fn copies_agree_as_soon_as_they_have_both_sides_batches() {
-    let (mut cluster, honest, twins) = start(|_| {});
-    cluster.edit(twins[0], set("A.x", 1));
-    cluster.edit(twins[1], set("B.x", 2));
-    cluster.run(SECOND / 2);
-    let [west, east] = honest.map(|copy| cluster.copies[copy].layout.digest());
-    assert!(west == east, "copies with the same batches are the same");
+fn a_clone_that_reloads_where_its_twin_came_first_goes_on_showing_its_own_saved_edit() {
+    let (mut cluster, _, twins) = start(|_| {});
+    cluster.edit(twins[0], create("West", 1));
+    cluster.edit(twins[1], create("East", 2));
+    cluster.run(SECOND / 10);
+    assert!(cluster.copies[twins[0]].unsaved.is_empty());
+    cluster.copies[twins[0]].must_reload = true;
+    cluster.connect(twins[0], 1);
+    let newcomer = cluster.open(1);
+    assert_eq!(cluster.copies[newcomer].get("West.x"), None, "others are served meanwhile");
+    watch_the_mending(&mut cluster, twins[0]);
+}
+
+#[test]
+fn so_does_one_whose_server_merges_a_patch_from_its_twins_side_whether_it_is_connected_or_comes_back() {
+    for is_away in [false, true] {
+        let (mut cluster, _, twins) = start(by_patches);
+        cluster.isolate(&[0]);
+        cluster.save(twins[0], create("West", 1));
+        cluster.save(twins[1], create("East", 2));
+        (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
+        cluster.run(2 * SECOND);
+        if is_away {
+            cluster.copies[twins[0]].connection = None;
+        }
+        cluster.cut.clear();
+        cluster.until("it is patched", |it| it.noticed(0, |it| matches!(it, Notice::Merged(_))));
+        if is_away {
+            cluster.connect(twins[0], 0);
+        }
+        watch_the_mending(&mut cluster, twins[0]);
+    }
+}
+
+#[test]
+fn a_lock_whose_removal_lands_on_neither_side_is_judged_again_against_the_next() {
+    for is_late in [false, true] {
+        let (mut cluster, honest, twins) = start(|_| {});
+        let time_us = cluster.time_us();
+        cluster.isolate(&[1]);
+        cluster.copies[twins[0]].author(time_us, &define("first", "A.x := 25"));
+        cluster.copies[twins[1]].author(time_us, &create("East", 2));
+        cluster.until("a colleague has it", |it| it.copies[honest[0]].layout.constraint("first").is_some());
+        cluster
+            .save(honest[0], Request::Batch(vec![crate::copy::remove("first"), define("next", "A.x := 75")]));
+        if is_late {
+            cluster.until("it is accepted", |it| it.copies[honest[0]].verdicts.len() == 2);
+        }
+        cluster.cut.clear();
+        honest.iter().for_each(|&copy| cluster.sync(copy));
+        cluster.assert_agreed(&honest);
+        let layout = &cluster.copies[honest[0]].layout;
+        let standing =
+            Vec::from_iter(layout.constraints().map(|it| (it.is_pending(), it.computes().is_some())));
+        assert_eq!(standing, [(false, true)]);
+        assert!(layout.shape("East").is_some() && (layout.constraint("next").is_some() || !is_late));
+    }
 }
 
 #[test]
