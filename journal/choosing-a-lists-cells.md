@@ -16,3 +16,6 @@ their place in the file, so two revisions of one file would swap rows. Lists fro
 Choices are by cell and not by row: taking a row for its part number would also have put back a colleague's newer label. After a tick the editor compares again, since tied cells can follow.
 
 **Not chosen.** Asking the history whether the importer made the newer value would need a server, and would still not say what they mean now.
+
+**What broke.** `loft release verify` checks a list by exporting it again from the release's layout file, which has no origins, so every list failed. Leaving origins out of a release's lists would have kept
+the fault there. They are passed over in the comparison instead: they say nothing that is built from.

@@ -32,5 +32,6 @@ pub use area::Area;
 pub use export::{Exported, Format, export};
 pub use import::{ImportOptions, Incoming, Plan, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};
+pub use parts::stamp::without_origin;
 pub use report::{Change, Note, Offer, Report, Shown};
 pub use text::Encoding;

@@ -73,3 +73,10 @@ impl fmt::Display for Stamp {
         self.origin.iter().try_for_each(|(origin, mark)| write!(formatter, "{:08x}_{origin:?}", mark.0))
     }
 }
+
+/// A line of an exported list, less any origin. The rest is the same from every layout with the same shapes and values.
+pub fn without_origin(line: &[u8]) -> &[u8] {
+    let start = line.iter().rposition(|&byte| byte == b',').map_or(0, |at| at + 1);
+    let stamp = str::from_utf8(&line[start..]).ok().and_then(Stamp::parse);
+    stamp.map_or(line, |stamp| &line[..start + Stamp { origin: None, ..stamp }.to_string().len()])
+}

@@ -39,7 +39,8 @@ def check_dxf(path: Path, shapes: Shapes) -> None:
     texts = {name: it for name, all_ in entities.items() for it in all_ if isinstance(it, Text)}
     assert texts["V1"].plain_text() == shapes["V1"]["label"]
     assert [it.plain_text() for it in entities["@it's"] if isinstance(it, Text)] == ["a", "  0", "EOF "]
-    assert decode_dxf_unicode(texts["TK"].plain_text()) == shapes["TK"]["label"]
+    lines = [decode_dxf_unicode(it.plain_text()) for it in entities["TK"] if isinstance(it, Text)]
+    assert " ".join(lines) == shapes["TK"]["label"], lines
 
 
 def check_svg(path: Path, shapes: Shapes) -> None:
@@ -51,7 +52,8 @@ def check_svg(path: Path, shapes: Shapes) -> None:
         [line] = root.findall(f".//*[@data-shape='{name}']/{SVG}line")
         assert [float(line.attrib[field]) for field in ENDS] == [shapes[name][field] for field in ENDS]
     for name in ["V1", "TK", "L"]:
-        assert root.findtext(f".//{SVG}text[@data-shape='{name}']") == shapes[name]["label"]
+        lines = root.findall(f".//{SVG}text[@data-shape='{name}']")
+        assert " ".join(it.text or "" for it in lines) == shapes[name]["label"]
     assert len(resvg_py.svg_to_bytes(svg_path=str(path), width=800, dpi=96)) > 5000, "a picture, not a blank"
 
 

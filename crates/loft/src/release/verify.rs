@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use loft_exchange::{Area, Format};
+use loft_exchange::{Area, Format, without_origin};
 use loft_release::{Digest, digest_of_file};
 
 use crate::export::layout_from;
@@ -44,7 +44,7 @@ pub fn run(Args { file, digest, layout, region }: &Args) -> Result<ExitCode> {
     if layout.is_some() {
         let mut expected = Vec::new();
         loft_exchange::export(&layout_from(std::slice::from_ref(whole))?, format, *region, &mut expected)?;
-        if let Some(line) = first_difference(&expected, open(file)?)? {
+        if let Some(line) = first_difference(&expected, open(file)?, format)? {
             let export = if region.is_some() { "export of that region" } else { "export with no --region" };
             bail!("{name} does NOT match: at line {line} it differs from the release's {export}");
         }
@@ -56,11 +56,12 @@ fn open(path: &Path) -> Result<BufReader<File>> {
     Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
-/// The number of the first line that differs in more than its ending, which copying may change.
-fn first_difference(expected: &[u8], found: impl BufRead) -> io::Result<Option<usize>> {
+/// The number of the first line that differs in more than its ending, which copying may change, or than a list's
+/// origins, which a layout file does not have.
+fn first_difference(expected: &[u8], found: impl BufRead, format: Format) -> io::Result<Option<usize>> {
     let bare = |mut line: Vec<u8>| {
         while line.pop_if(|byte| *byte == b'\r').is_some() {}
-        line
+        if format == Format::Csv { without_origin(&line).to_vec() } else { line }
     };
     let (mut expected, mut found) = (BufRead::split(expected, b'\n'), found.split(b'\n'));
     for number in 1.. {
@@ -77,7 +78,9 @@ fn first_difference(expected: &[u8], found: impl BufRead) -> io::Result<Option<u
 mod tests {
     #[test]
     fn only_a_carriage_return_at_the_end_of_a_line_is_passed_over() {
-        let difference = |found: &str| super::first_difference(b"w\r\n1200\n", found.as_bytes()).unwrap();
+        let difference = |found: &str| {
+            super::first_difference(b"w\r\n1200\n", found.as_bytes(), super::Format::Dxf).unwrap()
+        };
         assert_eq!(["w\n1200\r\n", "w\n12\r00\n", "w\n1200\n\n"].map(difference), [None, Some(2), Some(3)]);
     }
 }

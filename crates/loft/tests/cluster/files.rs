@@ -3,6 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
+use loft_exchange::without_origin;
 use serde_json::Value;
 
 use crate::harness::{Api, Cluster, failure_of, loft};
@@ -50,7 +51,9 @@ fn a_cluster_and_a_file_take_the_same_imports_and_give_the_same_exports() {
     for format in ["jsonl", "svg", "dxf", "drawio", "csv"] {
         let options = format!("--format {format} --region -50,0,-40,10");
         let file = run(&format!("export --cluster CLUSTER --site b {options}"));
-        assert_eq!(run(&format!("export --from plant.jsonl {options}")), file);
+        let plain =
+            |text: &str| Vec::from_iter(text.lines().map(|it| without_origin(it.as_bytes()).to_vec()));
+        assert_eq!(plain(&run(&format!("export --from plant.jsonl {options}"))), plain(&file));
         let (status, text) = api.text(&format!("export?format={format}&region=-50,0,-40,10"), None);
         assert_eq!((status, text.trim_start_matches('\u{feff}')), (200, file.trim_start_matches('\u{feff}')));
     }
@@ -85,7 +88,10 @@ fn a_list_is_shown_before_it_is_imported_and_leaves_newer_values_alone() {
 
     let (is_whole, shown) = run("import --dry-run file", &list);
     let words = Vec::from_iter(shown.split_whitespace()).join(" ");
-    assert!(!is_whole && words.contains("2 A.part A-1 A-2") && words.contains("3 B.part B-3 B-2"), "{shown}");
+    assert!(
+        !is_whole && words.contains("2 A.part A-1 A-2") && words.contains("3.part B.part B-3 B-2"),
+        "{shown}"
+    );
     let api = Api::at(&cluster, "a-1");
     let preview: Value =
         serde_json::from_str(&api.text("import?preview=true", Some(list.clone())).1).unwrap();
@@ -102,6 +108,8 @@ fn a_list_is_shown_before_it_is_imported_and_leaves_newer_values_alone() {
     assert_eq!(parts(), ["A-2", "B-3", "C-3"]);
     assert!(run("import --overwrite file", &list).0);
     assert_eq!(parts(), ["A-2", "B-2", "C-3"]);
+    assert!(run("import --take 4.part file", &list).0);
+    assert_eq!(parts(), ["A-2", "B-2", "C-1"]);
 }
 
 #[test]
