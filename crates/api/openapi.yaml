@@ -398,6 +398,10 @@ paths:
           in: query
           description: For a part list, also make the changes that clash with others' changes since its export.
           schema: { type: boolean, default: false }
+        - name: declare_open
+          in: query
+          description: Declare open the new pipes' ends and fittings that are joined to nothing. The report has their number as `free`, and the first 10,000 as `free_ends`.
+          schema: { type: boolean, default: false }
         - name: preview
           in: query
           description: Change nothing, and answer with the report and its `fingerprint`.
@@ -782,10 +786,12 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, error, negative, branch, fitting, loose, overlap, through] }
+        kind: { enum: [check, waiting, error, negative, flat, branch, fitting, loose, overlap, through] }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
-        attr: { type: string, description: "The attribute that is an error, is negative, or holds a loose branch." }
+        attr: { type: string, description: "The attribute that is an error, negative or zero, holds a loose branch, or is a loose end's mount." }
+        declare: { type: string, description: "The text to give a reason, if the end or fitting is meant to be open." }
+        undeclare: { type: string, description: "The text to empty, since the end or fitting is joined." }
         shape: { type: string, description: The fitting that is loose. }
         by: { type: [number, "null"], description: By how many millimetres. }
         shapes: { type: array, items: { type: string }, description: The shapes concerned. }

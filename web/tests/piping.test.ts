@@ -63,8 +63,8 @@ scenario("a ring closes, and a second run has ports of its own", { layout: tanks
 });
 
 const branched = [
-  { shape: "M", kind: "pipe", x1: 450, y1: 200, x2: 850, y2: 200, bore: 8 },
-  { shape: "S", kind: "pipe", x1: 750, y1: 200, x2: 750, y2: 400, bore: 8 },
+  { shape: "M", kind: "pipe", x1: 450, y1: 200, x2: 850, y2: 200, bore: 8, start_open: "a", end_open: "b" },
+  { shape: "S", kind: "pipe", x1: 750, y1: 200, x2: 750, y2: 400, bore: 8, end_open: "c" },
   tie("joint", "S.y1 = M.y1"),
 ];
 
@@ -152,7 +152,75 @@ scenario(
     await ann.says("shape-problems", /has an open end, since B is gone/);
     await ann.shows("--danger", [780, 160], [820, 200]);
     assert.throws(() => cluster.command("release", "create", "rev-A"), new RegExp(`loose:${pipe}.end_on`));
-    await ann.enter("attr-end_on", "");
+    await ann.the("end-declare").click();
     await counts(bob, 0);
+    await ann.enter("attr-end_open", "drain");
+    await bob.has({ [`${pipe}.end_open`]: "drain" });
+  },
+);
+
+const touching = [tanks[0], { shape: "P", kind: "pipe", x1: 530, y1: 170, x2: 750, y2: 170, bore: 10 }];
+
+scenario("an import's free ends are declared, and a join clears that", {}, async ({ ann, bob }) => {
+  const buffer = Buffer.from(touching.map((line) => JSON.stringify(line)).join("\n"));
+  await ann.choose("import");
+  await ann.the("import-file").setInputFiles({ name: "run.jsonl", mimeType: "", buffer });
+  await ann.the("import-go").click();
+  await ann.says("import-free", /joined to nothing: 2\./);
+  await counts(bob, 2);
+  await ann.the("import-declare").click();
+  await counts(bob, 0);
+  await ann.the("import-done").click();
+  await ann.constrain("attach-pipe", "A", "P");
+  await bob.has({ "P.start_open": "", "P.start_on": "A", "P.end_open": "meant to be open" });
+  await counts(bob, 0);
+});
+
+scenario("an end that touches is tied from the list", { layout: touching }, async ({ ann, bob }) => {
+  await counts(ann, 2);
+  await ann.the("problem-count").click();
+  await ann.says("end-tie", /Tie to A/);
+  await ann.the("end-tie").click();
+  await counts(bob, 1);
+  await ann.the("end-declare").click();
+  await counts(bob, 0);
+  await bob.move("A", [0, 100]);
+  await ann.has({ "P.x1": 530, "P.y1": 270 });
+});
+
+const main = { shape: "M", kind: "pipe", x1: 450, y1: 200, x2: 850, y2: 200, start_open: "a", end_open: "b" };
+
+scenario(
+  "a valve that is dragged onto a pipe rides on it, and stays in line",
+  { layout: [main, box("V", 600, 400, { kind: "valve", w: 60, h: 40 })] },
+  async ({ ann, bob }) => {
+    await counts(bob, 1);
+    await ann.move("V", [0, -218]);
+    await counts(bob, 0);
+    await bob.move([500, 200], [0, 100]);
+    await ann.has({ "V.cy": 300, "V.sits_on": "M" });
+    await ann.enter("attr-h", "200");
+    await bob.has({ "V.y": 200 });
+    await bob.press("Escape");
+    await bob.shows("--ink", [598, 210], [602, 240]);
+    await bob.showsNo("--ink", [622, 196], [638, 204]);
+  },
+);
+
+scenario(
+  "a text outlives an empty part, and a paste names the formula that it lacks",
+  {
+    layout: [
+      ...tanks,
+      box("L", 450, 400, { kind: "text", h: 30, label: "KW-7" }),
+      tie("f", "B.y := A.h * 2"),
+    ],
+  },
+  async ({ ann, bob }) => {
+    await ann.constrain("label-matches-part", "L", "A");
+    await bob.has({ "L.label": "KW-7", "A.part": "KW-7" });
+    await ann.select("B");
+    await ann.press("Control+d");
+    await ann.wasTold(/plain values in place of “B.y := A.h \* 2”/);
   },
 );

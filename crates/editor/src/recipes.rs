@@ -195,6 +195,15 @@ fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
     free.map(|position| Tie { eq: eq(position), ..Tie::default() }).collect()
 }
 
+/// Leaves out the locks on positions that the earlier ones settle between them, such as the last of a sloped pipe's.
+fn leave_out_settled(host: &mut impl Host, locks: &mut Vec<Tie>) {
+    while let Err(refusal) = host.foresee(&trial_of(locks), &mut |_| {})
+        && let (Reason::Conflict, Some(item)) = (refusal.reason, refusal.item)
+    {
+        locks.remove(item);
+    }
+}
+
 /// Removes the constraints that hold one attribute of these shapes and name no other.
 fn unlock(shapes: &[Placed]) -> Vec<Request> {
     let locks = shapes.iter().flat_map(|shape| shape.0.constraints()).filter(|it| it.terms().count() == 1);
@@ -241,7 +250,10 @@ impl Editor {
         recipe: Recipe,
         gap: Option<i64>,
     ) -> Preview {
-        let ties = self.ties_for(host.layout(), recipe, gap);
+        let mut ties = self.ties_for(host.layout(), recipe, gap);
+        if recipe == Recipe::Lock {
+            leave_out_settled(host, &mut ties);
+        }
         self.preview(host, ties)
     }
 
@@ -277,11 +289,15 @@ impl Editor {
     }
 
     pub(crate) fn apply_recipe(&mut self, host: &mut impl Host, recipe: Recipe, gap: Option<i64>) -> bool {
+        let mut ties = self.ties_for(host.layout(), recipe, gap);
+        if recipe == Recipe::Lock {
+            leave_out_settled(host, &mut ties);
+        }
         let layout = host.layout();
         let (label, request) = match recipe {
             Recipe::Unlock => ("Unlock", Request::Batch(unlock(&self.placed(layout)))),
-            Recipe::Lock => ("Lock", self.define_all(layout, self.ties_for(layout, recipe, gap))),
-            _ => ("Add constraint", self.define_all(layout, self.ties_for(layout, recipe, gap))),
+            Recipe::Lock => ("Lock", self.define_all(layout, ties)),
+            _ => ("Add constraint", self.define_all(layout, ties)),
         };
         self.focus.show_moving(&[]);
         !items(&request).is_empty() && self.commit(host, label, &request)

@@ -122,6 +122,9 @@ impl Layout {
     #[inline]
     pub(crate) fn register(&mut self, con: Con) {
         self.constraints.insert_identity(con.0, |slot| self.solver.priority(Con(slot)));
+        if self.forms.form(self.solver.equation(con).0).is_gear() {
+            self.gears.insert(self.solver.priority(con), con);
+        }
     }
 
     /// Chooses the active ones, when the only constraints are those stored by [`loft_solver::Solver::store_constraint`].
@@ -149,6 +152,7 @@ impl Layout {
         }
         let (relation, unwritten) = (self.solver.equation(con).0, self.unwritten_in(con));
         self.constraints.remove(con.0, self.solver.priority(con));
+        self.gears.remove(&self.solver.priority(con));
         self.solver.remove_constraint(con);
         self.forms.release(&mut self.solver, relation);
         self.drain(queue);

@@ -33,6 +33,7 @@ mod equation;
 mod field;
 mod forgotten;
 mod forms;
+mod gears;
 mod gesture;
 mod grounds;
 #[cfg(test)]
@@ -119,6 +120,8 @@ pub struct Layout {
     shapes: shapes::Shapes,
     constraints: registry::Registry<false>,
     forms: forms::Forms,
+    /// The constraints that are [gears], by identity.
+    gears: BTreeMap<Id, loft_solver::Con>,
     checks: checks::Checks,
     /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
     waiting: waiting::Waiting,

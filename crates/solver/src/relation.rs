@@ -82,7 +82,7 @@ impl Relation {
     }
 
     /// The coefficient of each term, if it is linear.
-    pub(crate) fn coefficients(&self) -> Option<&[i64]> {
+    pub fn coefficients(&self) -> Option<&[i64]> {
         match &self.kind {
             Kind::Linear { coefficients, .. } => Some(coefficients),
             Kind::Formula { .. } => None,

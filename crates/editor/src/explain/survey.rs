@@ -43,7 +43,7 @@ pub struct Survey {
     /// The part at which the round of those, and the round of all, go on.
     next: [usize; 2],
     is_near_turn: bool,
-    /// Counts changes to the list.
+    /// Counts changes to the list, or to what it offers.
     version: u64,
     found: bool,
 }
@@ -100,8 +100,9 @@ impl Survey {
         if changed {
             let entry = |problem| Entry { problem, bounds: None, place: OnceCell::new() };
             part.entries = problems.into_iter().map(entry).collect();
-            self.version += 1;
         }
+        // What a free end touches can change while its problem stays the same.
+        self.version += u64::from(changed || part.entries.iter().any(|it| it.problem.remedy.is_some()));
         for Entry { problem, bounds, .. } in &mut part.entries {
             let shape = problem.shapes.first().and_then(|name| layout.shape(name));
             *bounds = shape.map(|shape| Figure::of(layout, shape).bounds());

@@ -295,3 +295,16 @@ fn a_copy_keeps_a_formula_or_names_it() {
         assert_eq!(desk.run("takeRemark"), remark);
     }
 }
+
+#[test]
+fn a_sloped_pipe_keeps_its_length_when_it_is_dragged_locked_or_put_back() {
+    let mut desk = Desk::new(&[r#"{"shape":"P","kind":"pipe","x2":12345.44}"#]);
+    assert!(desk.define("P.y2 = P.y1 + (P.x2 - P.x1) / 1000"));
+    let ends = |desk: &Desk| desk.of("P", ["x1", "y1", "x2", "y2"]);
+    desk.drag(&["P"], [0.0, 100.0]);
+    assert_eq!(ends(&desk), [0.0, 100.0, 12345.44, 112.345]);
+    assert!(desk.set("P", "y2", "212.345") && desk.constrain(&["P"], "lock"));
+    assert_eq!(ends(&desk), [0.0, 200.0, 12345.44, 212.345]);
+    (0..3).for_each(|_| assert_eq!(desk.run("undo"), Json::Null));
+    assert_eq!(ends(&desk), [0.0, 0.0, 12345.44, 12.345]);
+}

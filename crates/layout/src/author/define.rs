@@ -45,7 +45,7 @@ impl Draft<'_> {
         let explain = |refusal: Refusal| refusal.within(name, eq);
         let source = Source { statement: Statement::new(eq).map_err(explain)?, adjust, computes };
         let statement = &source.statement;
-        let op = self.bind(name, &source).map_err(|refusal| {
+        let (op, may_turn_a_gear) = self.bind(name, &source).map_err(|refusal| {
             // A mistake of grammar is the likelier cause of any failure, and has a place in the text as typed.
             let refusal = explain(statement.check_grammar().err().unwrap_or(refusal));
             let is_rule = statement.is_inequality() && self.bind_check(name, statement).is_ok();
@@ -70,16 +70,20 @@ impl Draft<'_> {
             return Err(if is_rule { refusal.offering(statement.as_rule()) } else { refusal });
         }
         let solver = &self.layout.solver;
-        if !solver.holds(con, solver.term(con, 0)) {
+        let holds = solver.holds(con, solver.term(con, 0));
+        let terms = || solver.terms(con).take(solver.adjustable(con));
+        let gears = if may_turn_a_gear || !holds { self.gears_near(terms()) } else { Vec::new() };
+        if !holds {
             self.moved += 1;
             if self.changed < MOST_CHANGES_FOLLOWED {
                 self.solve();
             }
         }
-        Ok(())
+        self.steady_definition(&gears)
     }
 
-    fn bind(&mut self, name: &str, source: &Source) -> Result<Op, Refusal> {
+    /// Also says whether it may turn a gear though it holds, which it cannot if its follower is a source.
+    fn bind(&mut self, name: &str, source: &Source) -> Result<(Op, bool), Refusal> {
         let names = shapes_in(&source.statement)?;
         self.add_missing_output(&source.statement)?;
         let (mut relation, mut gap) = self.template(source, &names)?;
@@ -93,12 +97,21 @@ impl Draft<'_> {
             (relation, gap) = self.template(source, &taking_part)?;
         }
         let (form, held) = (self.layout.forms.form(relation), &self.layout.shapes);
+        let (is_gear, (slot, field)) = (form.is_gear(), &form.terms[0]);
+        let follower = held.named(taking_part[*slot]).and_then(|shape| held.attr(shape, field));
         let terms = form.terms.iter().take(form.relation.adjustable());
         self.stake(
             terms.filter_map(|(slot, field)| held.attr(held.named(taking_part[*slot])?, field)).collect(),
         );
+        let may_turn_a_gear = (is_gear || !self.layout.gears.is_empty()) && {
+            self.solve();
+            follower.is_some_and(|follower| !self.layout.solver.is_source(follower))
+        };
         let shapes = self.shape_refs(&taking_part)?;
-        Ok(Op::Define { name: name.into(), template: self.templates[&relation], shapes, gap })
+        Ok((
+            Op::Define { name: name.into(), template: self.templates[&relation], shapes, gap },
+            may_turn_a_gear,
+        ))
     }
 
     pub(super) fn shape_refs(&self, names: &[&str]) -> Result<Box<[Ref]>, Refusal> {

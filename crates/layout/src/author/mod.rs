@@ -8,6 +8,7 @@ mod define;
 mod naming;
 mod origin;
 mod removals;
+mod steady;
 mod undo;
 mod writes;
 

@@ -57,10 +57,26 @@ impl Draft<'_> {
         }
     }
 
+    /// How many ops and notes it has, to [go back](Self::take_back_writes) to.
+    pub(super) fn mark(&self) -> (usize, usize) {
+        (self.ops.len(), self.undo.len())
+    }
+
+    /// Takes back the ops after a mark, which are all writes.
+    pub(super) fn take_back_writes(&mut self, (ops, notes): (usize, usize)) {
+        self.ops.truncate(ops);
+        self.undo_from(notes);
+    }
+
     pub(super) fn roll_back(&mut self) {
+        self.undo_from(0);
+        self.layout.unjudged.remove(&self.context.edit);
+    }
+
+    fn undo_from(&mut self, first: usize) {
         let layout = &mut *self.layout;
         let latest_time = layout.latest_time;
-        for undo in self.undo.drain(..).rev() {
+        for undo in self.undo.drain(first..).rev() {
             match undo {
                 Undo::DropShape(id) => layout.delete(id),
                 Undo::DropConstraint(id) => layout.remove(id, None),
@@ -86,7 +102,6 @@ impl Draft<'_> {
                 }
             }
         }
-        layout.unjudged.remove(&self.context.edit);
         layout.latest_time = latest_time;
     }
 }

@@ -139,14 +139,17 @@ impl Draft<'_> {
         self.stake(
             writes.iter().filter_map(|(shape, field, _)| self.layout.shapes.attr(*shape, field)).collect(),
         );
-        if writes.len() > 1 {
+        if writes.len() > 1 || !self.layout.gears.is_empty() {
             self.solve();
             let layout = &*self.layout;
             writes.sort_by_cached_key(|(shape, field, _)| {
                 layout.shapes.attr(*shape, field).is_some_and(|attr| !layout.solver.is_source(attr))
             });
         }
-        writes.into_iter().rev().try_for_each(|write| self.write(write))
+        let attrs = writes.iter().filter_map(|(shape, field, _)| self.layout.shapes.attr(*shape, field));
+        let (gears, mark) = (self.gears_near(attrs), self.mark());
+        writes.into_iter().rev().try_for_each(|write| self.write(write))?;
+        self.steady_writes(&gears, mark)
     }
 
     fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {

@@ -1,0 +1,138 @@
+//! Keeping writes and definitions from moving things by way of a [gear's](crate::gears) fine terms.
+//!
+//! The solver has the oldest wish give way, and that stays so. An edit that would have a fine term give way leaves out
+//! the writes that follow from its others, if that is enough. If not, it also writes the fine terms as they were.
+
+use loft_solver::{Attr, Con, in_range};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Draft;
+use crate::{Op, Refusal, Value};
+
+/// A gear, and the values of its adjustable terms before a request.
+pub(super) struct Gear {
+    con: Con,
+    before: Vec<i64>,
+}
+
+/// An attribute, and the number that is written to it.
+type Wish = (Attr, i64);
+
+impl Draft<'_> {
+    /// The gears that are in a group with one of some attributes, oldest first.
+    pub(super) fn gears_near(&self, attrs: impl Iterator<Item = Attr>) -> Vec<Gear> {
+        let (solver, gears) = (&self.layout.solver, &self.layout.gears);
+        if gears.is_empty() {
+            return Vec::new();
+        }
+        let groups = FxHashSet::from_iter(attrs.filter_map(|attr| solver.group_of(attr)));
+        let is_near = |con: &Con| {
+            solver.is_active(*con)
+                && solver.group_of(solver.term(*con, 0)).is_some_and(|it| groups.contains(&it))
+        };
+        let gear = |con| {
+            let before = solver.terms(con).take(solver.adjustable(con)).map(|term| solver.value(term));
+            Gear { con, before: before.collect() }
+        };
+        gears.values().copied().filter(is_near).map(gear).collect()
+    }
+
+    /// Steadies some gears after a definition.
+    pub(super) fn steady_definition(&mut self, gears: &[Gear]) -> Result<(), Refusal> {
+        gears.iter().try_for_each(|gear| self.pin(gear, &[]).map(drop))
+    }
+
+    /// Steadies some gears after the writes that follow a mark.
+    pub(super) fn steady_writes(&mut self, gears: &[Gear], mark: (usize, usize)) -> Result<(), Refusal> {
+        if gears.is_empty() {
+            return Ok(());
+        }
+        let (written, mut by_group) = (self.ops[mark.0..].to_vec(), FxHashMap::<_, Vec<_>>::default());
+        for wish in written.iter().filter_map(|op| self.wish_of(op)) {
+            by_group.entry(self.layout.solver.group_of(wish.0)).or_default().push(wish);
+        }
+        let mut pinned = FxHashSet::default();
+        for gear in gears {
+            let group = self.layout.solver.group_of(self.layout.solver.term(gear.con, 0));
+            if self.pin(gear, by_group.get(&group).map_or(&[], Vec::as_slice))? {
+                pinned.insert(group);
+            }
+        }
+        if pinned.is_empty() {
+            return Ok(());
+        }
+
+        // A pin would replace what a colleague is doing along the other axis, so see whether fewer writes need none.
+        self.solve();
+        let (solver, with_pins) = (&self.layout.solver, self.ops[mark.0..].to_vec());
+        let follows = |op: &Op| {
+            self.wish_of(op)
+                .is_some_and(|(attr, _)| pinned.contains(&solver.group_of(attr)) && !solver.is_source(attr))
+        };
+        let fewer = Vec::from_iter(written.into_iter().filter(|op| !follows(op)));
+        let terms = gears.iter().flat_map(|gear| solver.terms(gear.con));
+        let attrs = terms.chain(by_group.values().flatten().map(|wish| wish.0));
+        let wanted = Vec::from_iter(attrs.map(|attr| (attr, solver.value(attr))));
+        self.take_back_writes(mark);
+        fewer.into_iter().try_for_each(|op| self.push(op))?;
+        if !self.all_show(&wanted) {
+            self.take_back_writes(mark);
+            with_pins.into_iter().try_for_each(|op| self.push(op))?;
+        }
+        Ok(())
+    }
+
+    /// If a gear has moved a fine term, writes those back. That is kept if it undoes nothing that the request meant.
+    fn pin(&mut self, gear: &Gear, wishes: &[Wish]) -> Result<bool, Refusal> {
+        self.solve();
+        let (solver, con) = (&self.layout.solver, gear.con);
+        let (form, output) = (self.layout.forms.form(solver.equation(con).0), solver.flow().output(con));
+        let terms =
+            || solver.terms(con).zip(&gear.before).enumerate().map(|(at, (attr, &was))| (at, attr, was));
+        let has_slipped = |(at, attr, was)| {
+            attr == output && form.is_fine(at) && solver.value(attr) != was && in_range(was)
+        };
+        if solver.is_locked(output) || !terms().any(has_slipped) {
+            return Ok(false);
+        }
+        let (shown, outranked): (Vec<Wish>, Vec<Wish>) =
+            wishes.iter().partition(|&&(attr, number)| solver.value(attr) == number);
+        let (mut pins, mut kept, is_slope) = (Vec::new(), shown, form.is_slope());
+        for (at, attr, was) in terms().filter(|&(_, attr, _)| !solver.is_locked(attr)) {
+            let now = solver.value(attr);
+            if form.is_fine(at) {
+                pins.extend(Some((attr, if attr == output { was } else { now })).filter(|it| in_range(it.1)));
+            } else if now != was || !is_slope {
+                kept.push((attr, now));
+            }
+        }
+        let mark = self.mark();
+        for (attr, number) in pins.into_iter().chain(outranked) {
+            let (shape, field) = self.layout.place(attr);
+            self.push(Op::Write {
+                shape: self.shape_ref(shape),
+                field: field.clone(),
+                value: Value::Number(number),
+            })?;
+        }
+        let is_sound = self.all_show(&kept) && {
+            let (solver, count) = (&self.layout.solver, gear.before.len());
+            let (form, output) = (self.layout.forms.form(solver.equation(con).0), solver.flow().output(con));
+            (0..count).any(|at| solver.term(con, at) == output && !form.is_fine(at))
+        };
+        if !is_sound {
+            self.take_back_writes(mark);
+        }
+        Ok(is_sound)
+    }
+
+    fn wish_of(&self, op: &Op) -> Option<Wish> {
+        let Op::Write { shape, field, value: Value::Number(number) } = op else { return None };
+        Some((self.layout.attr_of(shape.resolve(self.context.edit), field)?, *number))
+    }
+
+    fn all_show(&mut self, wishes: &[Wish]) -> bool {
+        self.solve();
+        wishes.iter().all(|&(attr, number)| self.layout.solver.value(attr) == number)
+    }
+}

@@ -1,0 +1,130 @@
+//! A sloped pipe keeps its length unless an edit means to change it.
+
+use loft_layout::{Edit, Layout, Op, Request, Value, Writer};
+
+const ACROSS: [&str; 4] = ["Pump.x", "P.x1", "P.x2", "Tank.x"];
+
+fn define(eq: &str) -> Request {
+    Request::Define { constraint: eq.into(), eq: eq.into(), adjust: None, computes: None }
+}
+
+fn set(values: &[(&str, i64)]) -> Request {
+    Request::Set { values: values.iter().map(|&(name, um)| (name.into(), Value::Number(um))).collect() }
+}
+
+fn shift(shapes: &[&str], dx: i64, dy: i64) -> Request {
+    Request::Move { shapes: shapes.iter().map(|&it| it.into()).collect(), dx, dy }
+}
+
+fn edit(layout: &mut Layout, writer: u64, request: &Request) -> Edit {
+    let edit = layout.author(Writer::from_random(writer), 0, request).unwrap().edit;
+    layout.self_check().unwrap();
+    edit
+}
+
+fn numbers<const N: usize>(layout: &Layout, names: [&str; N]) -> [i64; N] {
+    names.map(|name| match layout.get(name) {
+        Some(Value::Number(number)) => number,
+        other => panic!("{name} is {other:?}"),
+    })
+}
+
+/// A drain from a pump to a tank, which falls 1 in 1,000 and so has its lower end rounded to 12.345.
+fn drain() -> Vec<Request> {
+    let shapes = [("Pump", "pump"), ("P", "pipe"), ("Tank", "tank")];
+    let shapes = shapes.map(|(shape, kind)| Request::Create {
+        shape: shape.into(),
+        kind: kind.into(),
+        values: vec![],
+    });
+    let ties = ["P.y2 = P.y1 + (P.x2 - P.x1) / 1000", "Pump.x = P.x1", "Tank.x = P.x2"];
+    [&shapes[..], &[set(&[("P.x2", 12_345_440)])], &ties.map(define)].concat()
+}
+
+fn made(requests: &[Request]) -> Layout {
+    let mut layout = Layout::new();
+    requests.iter().for_each(|request| drop(edit(&mut layout, 1, request)));
+    layout
+}
+
+/// Each with how far it moves the pipe across and down, from a height.
+fn moves(y1: i64) -> Vec<(Request, [i64; 2])> {
+    let y2 = y1 + 12_345;
+    vec![
+        (shift(&["P"], 0, 10_000), [0, 10_000]),
+        (shift(&["P"], 7_000, -3_000), [7_000, -3_000]),
+        (shift(&["Tank", "P", "Pump"], 500, 1), [500, 1]),
+        (shift(&["Tank", "Pump"], 900, 0), [900, 0]),
+        (set(&[("P.y2", y2)]), [0, 0]),
+        (set(&[("P.y2", y2 + 4_000)]), [0, 4_000]),
+        (set(&[("P.y1", y1 - 4_000)]), [0, -4_000]),
+        (set(&[("P.y2", y2 + 5), ("P.y1", y1 + 5)]), [0, 5]),
+        (Request::Batch(vec![set(&[("P.y1", y1 + 5)]), set(&[("P.y2", y2 + 5)])]), [0, 5]),
+    ]
+}
+
+#[test]
+fn no_two_moves_and_a_lock_change_its_length() {
+    for (first, second, end) in (0..9 * 9 * 2).map(|case| (case / 18, case / 2 % 9, case % 2)) {
+        let mut layout = made(&drain());
+        for index in [first, second] {
+            let (across, [y1]) = (numbers(&layout, ACROSS), numbers(&layout, ["P.y1"]));
+            let (request, [dx, dy]) = moves(y1).swap_remove(index);
+            edit(&mut layout, 1, &request);
+            assert_eq!(numbers(&layout, ACROSS), across.map(|x| x + dx), "{first} {second}: {request:?}");
+            assert_eq!(numbers(&layout, ["P.y1", "P.y2"]), [y1 + dy, y1 + dy + 12_345]);
+        }
+        let (name, across) = (["P.y1", "P.y2"][end], numbers(&layout, ACROSS));
+        let lock = format!("{name} := {}", loft_layout::format_mm(numbers(&layout, [name])[0]));
+        for request in [define(&lock), Request::Remove { constraint: lock.clone() }] {
+            edit(&mut layout, 1, &request);
+            assert_eq!(numbers(&layout, ACROSS), across, "{first} {second}: {request:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_tying_or_moving_what_an_end_is_on_even_in_the_edit_that_makes_it() {
+    for tie in ["Tank.y = P.y2", "P.y2 = Tank.y"] {
+        let requests = [drain(), vec![define(tie), shift(&["Tank"], 0, 300_000)]].concat();
+        for layout in [made(&requests), made(&[Request::Batch(requests.clone())])] {
+            let [y1, y2] = numbers(&layout, ["P.y1", "P.y2"]);
+            assert_eq!((numbers(&layout, ACROSS), y2 - y1), ([0, 0, 12_345_440, 12_345_440], 12_345));
+        }
+    }
+}
+
+#[test]
+fn its_length_gives_way_if_nothing_else_can() {
+    let both = vec![set(&[("P.y1", 0), ("P.y2", 20_000)])];
+    for requests in [both, vec![define("P.y1 := 0"), set(&[("P.y2", 20_000)])]] {
+        let [x1, x2, y1, y2] =
+            numbers(&made(&[drain(), requests].concat()), ["P.x1", "P.x2", "P.y1", "P.y2"]);
+        assert_eq!([x2 - x1, y1, y2], [20_000_000, 0, 20_000]);
+    }
+}
+
+#[test]
+fn a_move_down_writes_no_x_and_so_merges_with_a_move_across() {
+    let (mut mine, mut theirs) = (made(&drain()), made(&drain()));
+    let across = edit(&mut theirs, 1, &shift(&["P"], 5_000, 0));
+    let down = edit(&mut mine, 2, &shift(&["P"], 0, 10_000));
+    assert!(
+        !down.ops.iter().any(|op| matches!(op, Op::Write { field, .. } if field.name().starts_with('x')))
+    );
+    for (mut layout, edit) in [(mine, across), (theirs, down)] {
+        assert!(layout.apply(&edit));
+        layout.solve();
+        assert_eq!(numbers(&layout, ["P.x1", "P.x2", "P.y1", "P.y2"]), [5_000, 12_350_440, 10_000, 22_345]);
+    }
+}
+
+#[test]
+fn setting_a_scaled_size_to_what_it_is_leaves_the_other() {
+    let mut layout =
+        made(&[drain(), vec![set(&[("Tank.w", 12_345_440)]), define("Pump.w = Tank.w / 1000")]].concat());
+    edit(&mut layout, 1, &set(&[("Pump.w", 12_345)]));
+    assert_eq!(numbers(&layout, ["Tank.w"]), [12_345_440]);
+    edit(&mut layout, 1, &set(&[("Pump.w", 12_346)]));
+    assert_eq!(numbers(&layout, ["Tank.w"]), [12_346_000]);
+}

@@ -1,0 +1,22 @@
+# A slope that changed its length
+
+With `P.y2 = P.y1 + (P.x2 - P.x1) / 1000` and `x2 = 12345.44`, a move straight down wrote both heights. The constraint then computed `x1` from the rounded `y2`, and the pipe and its pump went 0.44 mm
+sideways for good. A lock did the same. Worse, and by the same cause, moving a tank at the lower end by 10 mm made the pipe 10 m longer.
+
+| option | why not |
+|---|---|
+| By default adjust only the follower's axis | The smallest change, but the public rule says the follower's class, and stored constraints would keep the fault |
+| The solver keeps an outranked write that still fits | Changes solved values, and so the digests of releases |
+| Always write the `x`s too | A move down would replace a colleague's move across |
+| **The author tries the edit, and steadies it** | Chosen |
+
+A constraint with an adjustable term of under half its follower's weight is a *gear*. Midpoints are exactly a half, and stay as they were. After a write or a definition in a gear's group, if the gear has moved a fine
+term, the author writes those terms back. It keeps that only if all that the request meant still shows. It then tries without those writes and without its own that follow, which is enough for every move.
+Copies apply ordinary writes, so no format and no stored meaning changes. A layout with no gear pays one test of an empty map.
+
+The first idea was to look only at gears that *turn*. That misses one which is turned already, as stored ones may be, so the test is whether a fine term has moved.
+
+Steadying every such ratio failed the seeded undo test on `F.right = E.cx / 3`: an undo could not return to a state that had the fine term computed, when that differed only by a rounding.
+Outside slopes it now starts at a ratio of ten, below which the error is under 0.005 mm. Above it, an undo can still miss by that rounding.
+
+What remains: with both heights set or locked, the length must be computed from them, by the definition of when a constraint holds. Two people's concurrent edits can bring that about too.
