@@ -98,8 +98,9 @@ impl Traffic {
         let (mut copy, link) = self.open(lag_us)?;
         let (mut own, mut others) = (VecDeque::from_iter(own), VecDeque::from_iter(&self.others));
         let (mut coming, mut made, mut vector) = (VecDeque::from(more.0), Made::default(), Vector::default());
-        let mut now_us = 0;
-        while !(own.is_empty() && others.is_empty() && coming.is_empty()) {
+        // Both copies run for as long.
+        let (mut now_us, end_us) = (0, self.others.last().map_or(0, |last| last.0) + LAG_US);
+        while now_us < end_us || !(own.is_empty() && others.is_empty() && coming.is_empty()) {
             now_us += TICK_US;
             while let Some((_, request)) = own.pop_front_if(|it| it.0 <= now_us) {
                 let mut applied = None;

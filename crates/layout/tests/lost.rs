@@ -148,7 +148,11 @@ impl Office {
         let mut provisional = Vec::from_iter(self.people.iter().flat_map(|it| it.provisional.entries()));
         provisional.retain(|it| !it.is_moot(self.trailing.layout()));
         provisional.sort_by_key(|it| it.key());
-        assert_eq!(Vec::from_iter(provisional.into_iter().map(describe)), recorded);
+        let traced = |it: &Entry| Entry {
+            winner: it.winner.or(self.open.get(&it.key()).and_then(|it| it.winner)),
+            ..it.clone()
+        };
+        assert_eq!(Vec::from_iter(provisional.into_iter().map(|it| describe(&traced(it)))), recorded);
         recorded
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::open::{Open, writes_in};
+use super::open::Open;
 use super::{Closing, Entry, Key, Shape, Thing, Work, reading};
 use crate::{Edit, Id, Layout, Op, Priority, Reason, Template, Verdict, Writer, WrittenBy};
 
@@ -56,7 +56,10 @@ impl Provisional {
         let here = edit.priority();
         self.writers.insert(edit.writer);
         self.open.take_writes(edit, true);
-        writes_in(edit).for_each(|(_, shape, ..)| self.note_shape(layout, shape));
+        for (_, write) in self.open.writes().range(edit.span()) {
+            let id = write.place.0;
+            self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
+        }
         let mut templates = None::<Arc<[Template]>>;
         for (id, op) in edit.parts() {
             let Some((thing, _)) = reading::made_by(op) else { continue };
@@ -175,13 +178,13 @@ impl Provisional {
         ids.sort_unstable_by(|a, b| b.cmp(a));
         ids.truncate(most);
         self.work += ids.len() as u64;
-        let (mut fallen, mut found, mut over) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut found, mut over) = (Vec::new(), Vec::new());
         for &id in ids.iter().rev() {
             if let Some(write) = self.open.writes().get(&id) {
                 if reading::shows(layout, write.place.0, &write.place.1, &write.value) {
                     over.push(Key::Work(id));
                 } else if !self.entries.contains_key(&Key::Work(id)) {
-                    fallen.push((id, write));
+                    found.push(reading::entry(layout, id, write));
                 }
             } else if let Some(renaming) = reading::renaming(layout, self.made[&id].thing, id) {
                 found.push(renaming);
@@ -195,7 +198,6 @@ impl Provisional {
                 found.extend(stray);
             }
         }
-        found.extend(reading::entries(layout, &fallen));
         changes
             .extend(over.into_iter().filter(|key| self.entries.remove(key).is_some()).map(Change::Withdrawn));
         for mut entry in found {

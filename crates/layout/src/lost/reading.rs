@@ -93,27 +93,26 @@ impl<'a> Ties<'a> {
     }
 }
 
-/// The entries for writes that do not show.
-///
-/// The winner is the wish that holds the attribute now. Where none does, or only one of the loser's own, it is the newest
-/// of the constraints that bring the attribute its value.
-pub(super) fn entries(layout: &mut Layout, writes: &[(Priority, &Write)]) -> Vec<Entry> {
-    let wish = |(_, write): &(_, &Write)| {
-        let attr = layout.attr_of(write.place.0, &write.place.1)?;
-        Some((attr, layout.solver.taken_at(attr)))
-    };
-    let wishes = Vec::from_iter(writes.iter().map(wish));
+/// The entry for a write that does not show. Its winner is the colleague's wish that holds the attribute now, if one does.
+pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
+    let ((identity, field), value) = (write.place.clone(), write.value.clone());
+    let wish = layout.attr_of(identity, &field).and_then(|attr| layout.solver.taken_at(attr));
+    let winner = wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer());
+    Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
+}
+
+/// Gives each lost write that has no winner the newest of the constraints that bring its attribute a value, or else the
+/// loser's own wish that has taken its place. That can take a step for each constraint in a group.
+pub(super) fn trace_winners(layout: &Layout, entries: &mut [Entry]) {
     let mut newest = Newest { layout, flow: layout.solver.flow(), known: FxHashMap::default() };
-    let entries = writes.iter().zip(wishes).map(|(&(id, write), held)| {
-        let winner = held.and_then(|(attr, wish)| {
-            let wish = wish.filter(|wish| wish.time() > 0);
-            wish.filter(|wish| wish.writer() != id.writer()).or_else(|| newest.behind(attr)).or(wish)
-        });
-        let ((identity, field), value) = (write.place.clone(), write.value.clone());
-        let work = Work::Write { shape: shape(newest.layout, identity), field, value };
-        Entry { id, work, winner, sure: write.sure }
-    });
-    entries.collect()
+    for entry in entries.iter_mut().filter(|entry| entry.winner.is_none()) {
+        if let Work::Write { shape, field, .. } = &entry.work
+            && let Some(attr) = layout.attr_of(shape.identity(), field)
+        {
+            let view = layout.attribute_view(attr);
+            entry.winner = newest.behind(attr).or(view.kept()).or(Some(view.written()));
+        }
+    }
 }
 
 /// Finds the newest constraint behind attributes, and follows no constraint twice.

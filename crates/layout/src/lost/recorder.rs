@@ -227,7 +227,8 @@ impl Recorder {
         let mut cut = std::mem::take(&mut self.cut);
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
-        let mut entries = reading::entries(layout, &Vec::from_iter(lost.iter().map(|(at, it)| (*at, it))));
+        let mut entries = Vec::from_iter(lost.iter().map(|(at, write)| reading::entry(layout, *at, write)));
+        reading::trace_winners(layout, &mut entries);
         for (priority, write) in lost {
             let (shape, field) = &write.place;
             let latest = layout.attr_of(*shape, field).map(|attr| layout.attribute_view(attr).written());

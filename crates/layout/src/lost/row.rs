@@ -117,7 +117,8 @@ pub struct Entry {
     /// What was lost.
     pub work: Work,
     /// The write, definition or deletion that it fell to. It may be the loser's own. A rejection has none, and work that
-    /// came after its shape's deletion has none until it is [shown the grave](Self::recognise).
+    /// came after its shape's deletion has none until it is [shown the grave](Self::recognise). A provisional entry has
+    /// none if finding it would take a walk along constraints.
     pub winner: Option<Priority>,
     /// `false` for an edit from before the oldest point that settlement can go back to, which may have been sent twice.
     pub sure: bool,
