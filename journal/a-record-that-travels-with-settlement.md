@@ -45,8 +45,6 @@ when no definition, removal or deletion is unsettled. With those in the traffic 
 
 The simulator allowed no overdue edit in a calm run. It now allows exactly those that a hurried cut passed.
 
-MEASURED
-
 ## What the checker found
 
 The simulator states the rule over the set of saved edits, and compares every server's inboxes with that. Of the first 300 seeds, 3 failed.

@@ -39,7 +39,7 @@ impl Inboxes {
         let is_wanted = |keys: RangeInclusive<u128>| whose.meets(*keys.start() as u64..=*keys.end() as u64);
         let mut last = 0;
         let flow = self.series.read_after(after.map_or(0, |it| it.rows), is_wanted, library, |row| {
-            if fold.size_bytes >= page_bytes {
+            if fold.size_bytes > page_bytes {
                 return Ok(ControlFlow::Break(()));
             }
             last = row.number;

@@ -128,7 +128,7 @@ fn a_reader_that_takes_small_pages_at_odd_times_only_ever_shows_the_inbox_as_of_
             );
             server.epoch += u64::from(random.random_ratio(1, 50));
             while random.random_ratio(3, 4) {
-                let (changes, has_more) = server.turn(&mut inbox, 300);
+                let (changes, has_more) = server.turn(&mut inbox, seed as usize % 2 * 300);
                 assert!(changes.is_empty() || !has_more);
                 for change in changes {
                     assert!(match change {
