@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { box, scenario, tie } from "./harness/scenario";
 import type { Tab } from "./harness/tab";
-import { becomes, eventually } from "./harness/wait";
+import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300), box("C", 450, 450)];
 
@@ -106,8 +106,10 @@ scenario(
     await ann.has({ "C.x": 450, "C.label": "Bob’s C" });
     await ann.page.getByRole("button", { name: "Restore theirs" }).click();
     await bob.has({ "B.label": "Bob’s B" });
-    await counts(ann, 2);
-    await ann.the("loss-dismiss").first().click();
+    for (const tab of [ann, bob]) await counts(tab, 1);
+    await bob.the("loss-dismiss").click();
+    await counts(bob, 0);
+    await bob.sync();
     const second = await openTab(0);
     await counts(second, 1);
     await ann.the("losses-dismiss").click();
@@ -182,7 +184,7 @@ scenario("a loss that cannot be taken back stays, with the reason", { layout }, 
   await ann.setOnline(true);
   await ann.the("losses-open").click();
   await ann.the("loss-take-back").click();
-  await ann.wasTold(/could be brought back: A.x is locked/);
+  await ann.wasTold(/could be brought back: A.x is held/);
   assert.equal(await ann.the("loss").count(), 1);
 });
 
@@ -205,9 +207,6 @@ scenario("saved work is still watched after a reload", { layout }, async ({ ann,
   await bob.setOnline(false);
   for (const shape of ["A", "B"]) await relabel(ann, shape, "Ann’s");
   await ann.sync();
-  const kept = () => ann.page.evaluate(() => Object.values(localStorage).join().split("Ann’s").length - 1);
-  // Each is kept as a value to watch, and with its shape.
-  await becomes(kept, 4);
   await reload(ann);
   await bob.select("A");
   await bob.press("Delete");
@@ -223,7 +222,7 @@ scenario("saved work is still watched after a reload", { layout }, async ({ ann,
   await counts(ann, 0);
 });
 
-scenario("a second conflict on a shape leaves the first one listed", { layout }, async ({ ann, bob }) => {
+scenario("a second conflict on a value takes the place of the first", { layout }, async ({ ann, bob }) => {
   for (const round of [1, 2]) {
     await ann.select("A");
     await ann.the("attr-label").click();
@@ -232,20 +231,21 @@ scenario("a second conflict on a shape leaves the first one listed", { layout },
     await relabel(bob, "A", `Bob ${round}`);
     await ann.has({ "A.label": `Bob ${round}` });
     await ann.press("Enter");
-    await counts(bob, round);
+    await ann.sync();
+    await bob.sync();
+    await counts(bob, 1);
   }
   await bob.the("losses-open").click();
-  await bob.says("loss", /“Bob 2”[\s\S]*“Bob 1”/);
+  await bob.says("loss", /“Bob 2”\s+“Ann 2”/);
 });
 
 scenario(
   "a shape comes back with what a colleague set while no tab was open",
   { layout },
-  async ({ ann, bob, cluster, openTab }) => {
+  async ({ ann, bob, openTab }) => {
     await ann.setOnline(false);
     await relabel(ann, "A", "Inlet");
     await ann.stored();
-    await becomes(() => ann.page.evaluate(() => Object.values(localStorage).join().includes("asOfUs")), true);
     await ann.page.close();
     await bob.select("A");
     await bob.enter("attr-part", "P-7");
@@ -254,7 +254,6 @@ scenario(
     await bob.has({ "A.x": null });
     await bob.sync();
     const again = await openTab(0);
-    await eventually(() => assert.match(cluster.command("history", "A"), /deleted/));
     await again.the("losses-open").click();
     await again.the("loss-take-back").click();
     await bob.has({ "A.label": "Inlet", "A.part": "P-7" });
@@ -268,7 +267,6 @@ scenario(
     await bob.setOnline(false);
     await relabel(ann, "A", "Inlet");
     await ann.sync();
-    await becomes(() => ann.page.evaluate(() => Object.values(localStorage).join().includes("Inlet")), true);
     await ann.page.close();
     await bob.select("A");
     await bob.press("Delete");
@@ -279,5 +277,114 @@ scenario(
     await again.the("losses-open").click();
     await again.the("loss-take-back").click();
     await bob.has({ "A.label": "Inlet", "A.x": 450 });
+  },
+);
+
+scenario(
+  "what a closed tab did is watched by one that stays open",
+  { layout },
+  async ({ ann, bob, openTab }) => {
+    await bob.setOnline(false);
+    const second = await openTab(0);
+    await relabel(second, "A", "Inlet");
+    await second.sync();
+    await second.page.close();
+    await relabel(bob, "A", "Outlet");
+    await bob.setOnline(true);
+    for (const tab of [ann, bob]) await counts(tab, 1);
+  },
+);
+
+scenario("work that was brought back is not lost again for an offline twin", { layout }, async (scene) => {
+  const { ann, bob, openTab } = scene;
+  await bob.setOnline(false);
+  await relabel(ann, "A", "Inlet");
+  await ann.sync();
+  const twin = await openTab(0);
+  await ann.setOnline(false);
+  await bob.select("A");
+  await bob.press("Delete");
+  await bob.setOnline(true);
+  await twin.the("losses-open").click();
+  await twin.the("loss-take-back").click();
+  await twin.sync();
+  await ann.setOnline(true);
+  for (const tab of [ann, bob, twin]) {
+    await tab.sync();
+    await tab.has({ "A.label": "Inlet" });
+    await counts(tab, 0);
+  }
+});
+
+scenario("a user has one inbox in every browser and at every site", { layout, people: 3 }, async (scene) => {
+  const { ann, bob, cat, cluster } = scene;
+  cluster.command("user", "add", "kari", "--role", "editor");
+  const token = cluster.command("token", "create", "kari").trim();
+  const signIn = async (tab: Tab, site: number) => {
+    await tab.page.goto("about:blank");
+    await tab.open(`${cluster.urlAt(site).split("#")[0]}#secret=${token}&view=0,0,1280,800`);
+  };
+  await signIn(ann, 0);
+  await bob.setOnline(false);
+  await relabel(ann, "A", "Inlet");
+  await ann.sync();
+  await relabel(bob, "A", "Outlet");
+  await bob.setOnline(true);
+  await signIn(cat, 2);
+  for (const tab of [ann, bob, cat]) await counts(tab, 1);
+  await cat.the("losses-open").click();
+  await cat.says("loss", /“Inlet”\s+“Outlet”/);
+  await cat.the("loss-dismiss").click();
+  for (const tab of [ann, cat]) await counts(tab, 0);
+  await bob.sync();
+  await counts(bob, 1);
+});
+
+scenario(
+  "a site that is cut off tells the loser at once, and the winner after the heal",
+  { layout },
+  async (scene) => {
+    const { ann, bob, cluster } = scene;
+    cluster.isolate(2);
+    await bob.setOnline(false);
+    await relabel(ann, "A", "Inlet");
+    await bob.select("A");
+    await bob.press("Delete");
+    await bob.setOnline(true);
+    await ann.the("losses-open").click();
+    await ann.says("loss", /deleted A[\s\S]*“Inlet”[\s\S]*Bring it back/);
+    cluster.isolate();
+    for (const tab of [ann, bob]) await tab.sync();
+    for (const tab of [ann, bob]) await counts(tab, 1);
+    await ann.says("loss", /at \d/);
+  },
+);
+
+scenario(
+  "a rejection stays through gestures and a reload until it is dismissed",
+  { layout },
+  async ({ ann, bob }) => {
+    const isShown = async () => {
+      await ann.says("problem", /rejected: it closes a loop\s+B\.y = A\.y \+ 170/);
+      await ann.shows("--danger", [400, 130], [960, 430]);
+    };
+    await ann.setOnline(false);
+    await ann.define("B.y = A.y + 170");
+    await bob.define("B.y = A.y + 150");
+    await bob.sync();
+    await ann.setOnline(true);
+    await ann.drag("C", [40, 0], isShown);
+    await ann.press("ArrowRight", "Escape", "Escape");
+    await relabel(ann, "C", "Spare");
+    await isShown();
+    await ann.sync();
+    await reload(ann);
+    await isShown();
+    await ann.the("losses-open").click();
+    await ann.says("loss", /rejected: it closes a loop\.\s+B\.y = A\.y \+ 170/);
+    await ann.the("problem-dismiss").click();
+    await counts(ann, 0);
+    await ann.the("problem").waitFor({ state: "hidden" });
+    await counts(bob, 0);
   },
 );

@@ -238,7 +238,6 @@ scenario(
     await ann.is("cut-off");
     await bob.constrain("align-top", "B", "A");
     await ann.constrain("align-top", "A", "B");
-    await becomes(() => ann.page.evaluate(() => /watched/.test(Object.keys(localStorage).join())), true);
     await becomes(() => ann.the("status").getAttribute("data-unsaved"), "0");
     await bob.select("B");
     await becomes(() => bob.the("constraint").getAttribute("data-pending"), "false");

@@ -131,13 +131,12 @@ scenario(
     await ann.select("A");
     await ann.enter("attr-label", "Inlet");
     await ann.is("saved");
-    await eventually(async () => assert.match(await flushedValues(ann), /Inlet/));
+    await eventually(async () => assert.match(await flushedValues(ann), /Writer/));
     const holder = await ann.page.context().newPage();
     await holder.goto(new URL("icon.svg", ann.page.url()).href);
     await ann.page.close();
     await holder.evaluate(() => {
-      for (const key of Object.keys(localStorage))
-        if (key.includes("/watched/")) localStorage.removeItem(key);
+      for (const key of Object.keys(localStorage)) if (key.includes("/main/")) localStorage.removeItem(key);
     });
     await bob.select("A");
     await bob.press("Delete");

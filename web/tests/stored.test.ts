@@ -1,7 +1,7 @@
 /** What an earlier release left in a browser still opens. `stored/make.ts` made the sample. */
 
-import { cpSync, readFileSync } from "node:fs";
-import { dirname, join } from "node:path";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { launch } from "./harness/chromium";
 import { Cluster } from "./harness/cluster";
@@ -9,7 +9,7 @@ import { Tab } from "./harness/tab";
 
 const SAMPLE = "../crates/loft/tests/stored/0.3.0";
 
-test("a browser of 0.3.0 delivers its edits, lists its lost work and goes on watching", async (t) => {
+test("a browser of 0.3.0 delivers its edits, and lists its lost work until that is dealt with", async (t) => {
   const [cluster, browser] = await Promise.all([Cluster.reopen(SAMPLE), launch()]);
   t.after(() => browser.close().finally(() => cluster.stop()));
   const origin = `http://${cluster.nodes[0].address}`;
@@ -22,9 +22,7 @@ test("a browser of 0.3.0 delivers its edits, lists its lost work and goes on wat
   await nils.has({ "C.y": 400 });
   await nils.the("losses-open").click();
   await nils.says("loss", /“Nils’s”\s+“Ola’s”/);
-
-  const folder = join(dirname(cluster.file), "laptop");
-  cpSync(join(SAMPLE, "client"), folder, { recursive: true });
-  await (await cluster.native(0, "--dir", folder)).digest();
-  await nils.says("loss", /“Nils’s”\s+“The laptop’s”/);
+  await nils.the("loss-take-back").click();
+  await nils.has({ "A.label": "Nils’s" });
+  await nils.the("losses-open").waitFor({ state: "hidden" });
 });

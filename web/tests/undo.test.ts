@@ -21,7 +21,7 @@ for (const first of ["link", "deletion"]) {
       await (late === ann ? bob : ann).sync();
       await late.setOnline(true);
       await ann.has({ "A.x": null });
-      if (late === ann) await ann.says("problem", /A colleague deleted A at the same time/);
+      if (late === ann) await ann.wasTold(/deleted A, so your change to it is gone too/);
       await ann.sync();
 
       await ann.select("B");

@@ -3,6 +3,7 @@
 //! Everything waiting on the sockets is handed over before the copy advances, so a copy that has
 //! fallen behind solves once for all of it, and never takes its own slowness for a silent server.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::path::PathBuf;
 use std::pin::Pin;
@@ -12,20 +13,21 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy, Notice, Store, Witness};
-use loft_layout::{Layout, Loss, Refit, Refusal, Request, Writer};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy, Report, Store, Witness};
+use loft_layout::lost::Key;
+use loft_layout::{Layout, Reason, Refusal, Request, Restoration, Writer};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, Sleep};
 
+use crate::given::Given;
 use crate::journal::Journal;
+use crate::memos::Memos;
 use crate::nodes::Nodes;
-use crate::notes::Notes;
 use crate::socket::Socket;
-use crate::untold::Untold;
-use crate::watched::Watched;
+use crate::upgrade::Upgrade;
 use crate::{free_core, heavy};
 
 /// The most frames that are merged before a solve.
@@ -50,6 +52,8 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     /// Whether to report each remote edit with [`Event::Applied`].
     pub report_applied: bool,
+    /// Whether the [inbox](Client::inbox) is the user's, and not only that of this client and its folder.
+    pub has_users_inbox: bool,
     /// Opening fails once every attempt to reach a server has failed for this long.
     pub open_timeout: Duration,
     /// The least time between background digest checks.
@@ -61,6 +65,7 @@ impl Default for Options {
         Options {
             dir: None,
             report_applied: false,
+            has_users_inbox: false,
             open_timeout: Duration::from_secs(60),
             check_interval: Duration::from_micros(Config::CHECK_INTERVAL_US),
         }
@@ -76,13 +81,9 @@ pub struct Client {
     /// Here while idle, and inside `storing` while it writes.
     journal: Option<Journal>,
     storing: Option<JoinHandle<Result<Journal>>>,
-    /// A change to the journal that waits until there is a keepsake to write beside it.
-    early_store: Option<Store>,
-    is_open: bool,
-    notes: Option<Notes>,
-    watched: Option<Watched>,
-    untold: Untold,
-    renewing: Option<JoinHandle<Result<()>>>,
+    memos: Option<Memos>,
+    upgrade: Option<Upgrade>,
+    given: Given,
     epoch: Instant,
     timer: Pin<Box<Sleep>>,
     /// The copy has input that it has not advanced past.
@@ -101,6 +102,7 @@ impl Client {
         (config.relays, config.far) = (relays, nodes.len() - near);
         config.journal = options.dir.is_some();
         config.report_applied = options.report_applied;
+        config.has_users_inbox = options.has_users_inbox;
         config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);
         let (journal, restored) = match &options.dir {
             Some(dir) => heavy(|| Journal::open(dir, cluster))
@@ -117,79 +119,88 @@ impl Client {
             sockets: Vec::new(),
             journal,
             storing: None,
-            early_store: None,
-            is_open: false,
-            notes: options.dir.as_deref().map(Notes::open).transpose()?,
-            watched: None,
-            untold: Untold::default(),
-            renewing: None,
+            memos: options.dir.as_deref().map(Memos::open).transpose()?,
+            upgrade: None,
+            given: Given::default(),
             epoch,
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
             in_use: 0,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
-        let inherited = options.dir.map(|dir| Watched::inherit(&dir, &mut client.copy)).transpose()?;
-        let (watched, untold) = inherited.unzip();
-        client.watched = watched;
-        client.copy.report_unheard();
-        client.copy.retell(client.now_us(), untold.unwrap_or_default());
-        client.is_open = true;
-        client.early_store.take().into_iter().for_each(|store| client.store(store));
+        if let Some((dir, memos)) = options.dir.zip(client.memos.as_mut()) {
+            client.upgrade = Upgrade::read(&dir, client.copy.layout())?;
+            client.upgrade.iter().try_for_each(|upgrade| memos.add(&upgrade.memos))?;
+            client.copy.recall(memos.noted());
+            client.given.recall(memos.noted());
+            client.has_input = true;
+        }
         Ok(client)
     }
 
     /// Applies and solves an edit here. It is stored and sent during the next [`next`](Client::next).
+    ///
+    /// An id that this client gave, and that has gone to a colleague, goes on meaning its own shape, constraint or check
+    /// until an edit has used the new id, or a sync has ended after the [notice](Event::Notice).
     pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
-        self.has_input = true;
-        self.watched.iter_mut().for_each(|it| it.is_stale = true);
-        self.copy.handle_witness(uptime());
-        self.copy.edit(self.now_us(), request).inspect(|applied| self.untold.note_edit(applied.ticket))
+        let meant = self.given.meant(&self.copy, request);
+        self.make(meant.as_ref().unwrap_or(request))
     }
 
-    /// Runs the copy until something happens. It is cancel-safe, and fails only if the journal does.
+    fn make(&mut self, request: &Request) -> Result<Applied, Refusal> {
+        self.has_input = true;
+        self.copy.handle_witness(uptime());
+        let applied = self.copy.edit(self.now_us(), request)?;
+        self.memos.iter_mut().for_each(|memos| memos.note_edit(applied.ticket));
+        Ok(applied)
+    }
+
+    /// The open entries of the inbox, oldest first. It has all that were recorded before the last sync.
+    pub fn inbox(&self) -> Vec<Report> {
+        self.copy.inbox()
+    }
+
+    /// The edit that would bring a report's work back now.
+    pub fn restoration(&mut self, report: &Report) -> Restoration {
+        self.copy.restore(&report.pieces)
+    }
+
+    /// Makes the edit that takes some entries out of the inbox. Those that are not open are passed over.
+    pub fn dismiss(&mut self, entries: &[Key]) -> Result<Applied, Refusal> {
+        let reports = self.copy.reports(entries);
+        self.make(&Request::Batch(reports.iter().flat_map(|it| LocalCopy::closing(it, false)).collect()))
+    }
+
+    /// Makes the edit that brings back what it can of some entries' work, and says why each other part is left out. If none
+    /// is, the entries are closed for both people.
+    pub fn restore(&mut self, entries: &[Key]) -> Result<(Applied, Vec<String>), Refusal> {
+        let reports = self.copy.reports(entries);
+        let open =
+            BTreeSet::from_iter(reports.iter().filter(|it| !it.pieces.is_empty()).flat_map(|it| &it.keys));
+        if let Some(key) = entries.iter().find(|key| !open.contains(key)) {
+            return Err(Refusal::new(Reason::Unknown, format!("the inbox has no work to restore as {key}")));
+        }
+        let pieces = Vec::from_iter(reports.iter().flat_map(|it| it.pieces.iter().cloned()));
+        let Restoration { mut requests, later, mut left_out, .. } = self.copy.restore(&pieces);
+        let waiting = later.iter().filter_map(Request::stated);
+        left_out.extend(waiting.map(|(id, _)| format!("{id} names a shape that is still deleted")));
+        if left_out.is_empty() {
+            requests.extend(reports.iter().flat_map(|it| LocalCopy::closing(it, true)));
+        }
+        Ok((self.make(&Request::Batch(requests))?, left_out))
+    }
+
+    /// Runs the copy until something happens. It is cancel-safe, and fails only if the client folder does.
     /// Pass on the events so far first: a later run does not repeat their notices.
     pub async fn next(&mut self) -> Result<Event> {
-        if self.untold.drop_told() {
-            self.watched.iter_mut().for_each(|it| it.is_stale = true);
-        }
         loop {
             if let Some(event) = self.try_next() {
                 return Ok(event);
             }
-            if let Some(event) = self.renew_keepsake()? {
-                return Ok(event);
-            }
+            self.memos.iter_mut().try_for_each(Memos::note_told)?;
+            self.upgrade.take().map(Upgrade::finish).transpose()?;
             self.step().await?;
         }
-    }
-
-    /// Starts to write the keepsake if that is due, unless there is a loss to tell first.
-    fn renew_keepsake(&mut self) -> Result<Option<Event>> {
-        if let Some(written) = self.renewing.as_mut().and_then(FutureExt::now_or_never) {
-            self.renewing = None;
-            written??;
-        }
-        if self.renewing.is_some() || !self.watched.as_ref().is_some_and(|it| it.is_due(&self.copy)) {
-            return Ok(None);
-        }
-        self.report_losses();
-        let event = self.try_next();
-        if event.is_none() {
-            self.renewing = self.renewal().map(tokio::task::spawn_blocking);
-        }
-        Ok(event)
-    }
-
-    /// The write that brings the keepsake up to date, with the notices that may not have been passed on.
-    fn renewal(&mut self) -> Option<impl FnOnce() -> Result<()> + use<>> {
-        let mut untold = Vec::from_iter(self.untold.all().chain(self.copy.queued_notices()));
-        for notice in &mut untold {
-            if let (Notice::Lost(loss), Some(notes)) = (notice, &self.notes) {
-                notes.fill_in(loss);
-            }
-        }
-        Some(self.watched.as_mut()?.renewal(&self.copy, untold))
     }
 
     /// Like [`next`](Client::next), but fails where waiting is pointless, as when the token has expired.
@@ -204,18 +215,22 @@ impl Client {
 
     /// The next event that has already happened.
     pub fn try_next(&mut self) -> Option<Event> {
-        let mut event = self.copy.poll_event()?;
-        self.notes.iter_mut().for_each(|notes| notes.hear(&mut event));
-        if let Event::Nodes(list) = event {
-            if let Some([relays, servers, far]) = self.nodes.learn(&list) {
-                self.copy.set_nodes(self.now_us(), &relays, &servers, &far);
-                self.has_input = true;
+        let event = loop {
+            let untold = self.upgrade.as_mut().and_then(|upgrade| upgrade.untold.pop_front());
+            let event = untold.or_else(|| self.copy.poll_event())?;
+            self.memos.iter_mut().for_each(|memos| memos.hear(&event));
+            match event {
+                Event::Memo(_) => {}
+                Event::Nodes(list) => {
+                    if let Some([relays, servers, far]) = self.nodes.learn(&list) {
+                        self.copy.set_nodes(self.now_us(), &relays, &servers, &far);
+                        self.has_input = true;
+                    }
+                }
+                event => break event,
             }
-            return self.try_next();
-        }
-        if self.watched.is_some() {
-            self.untold.hear(&event, self.copy.notice_in(&event));
-        }
+        };
+        self.given.hear(&event);
         if let Event::Connected { server } = event {
             self.in_use = server;
         }
@@ -230,7 +245,7 @@ impl Client {
     /// Asks for [`Event::Synced`] with the returned id, or a later one.
     pub fn request_sync(&mut self) -> u64 {
         self.has_input = true;
-        self.copy.sync()
+        *self.given.sync.insert(self.copy.sync())
     }
 
     /// Waits until this copy's edits are saved, and it has all that any site had saved, with its
@@ -280,37 +295,27 @@ impl Client {
         self.act();
     }
 
-    /// Has [`try_next`](Client::try_next) give the losses that would come at the next review.
-    pub fn report_losses(&mut self) {
-        self.copy.report_losses(self.now_us());
+    /// Has [`try_next`](Client::try_next) give the provisional notices that were waiting for the servers' word.
+    pub fn tell_now(&mut self) {
+        self.copy.tell_now(self.now_us());
     }
 
-    /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none. First
-    /// [report the losses](Self::report_losses) and take the events: those that are left are for a later run.
+    /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none. The notices among the
+    /// events that have not been taken are left for a later run.
     pub async fn close(mut self) -> Result<()> {
-        // Nobody hears of a loss that is found from here on, so it is left for the next run.
-        self.untold = Untold::default();
-        if let Some(write) = self.renewal() {
-            tokio::task::spawn_blocking(write).await??;
-        }
-        self.watched = None;
+        self.upgrade.take_if(|it| it.untold.is_empty()).map(Upgrade::finish).transpose()?;
         self.copy.set_online(false);
         self.copy.tidy_journal();
         self.has_input = true;
         while self.has_input || self.storing.is_some() {
             self.step().await?;
         }
-        Ok(())
+        self.memos.take().map_or(Ok(()), |memos| memos.close(&self.copy))
     }
 
     /// The layout, solved.
     pub fn layout(&self) -> &Layout {
         self.copy.layout()
-    }
-
-    /// The edit that would [bring lost work back](Layout::restoring) now.
-    pub fn restoring(&mut self, loss: &Loss) -> Option<Refit> {
-        self.copy.restoring(loss)
     }
 
     /// How many own edits are not yet saved.
@@ -442,7 +447,6 @@ impl Client {
                     }
                 }
                 Action::Close { link } => self.sockets.retain(|it| it.link != link),
-                Action::Store(store) if !self.is_open => self.early_store = Some(store),
                 Action::Store(store) => self.store(store),
             }
         }
@@ -450,15 +454,10 @@ impl Client {
 
     fn store(&mut self, store: Store) {
         let mut journal = self.journal.take().expect("the copy makes one change at a time");
-        let note = self.notes.as_mut().map(|notes| notes.beside(&store, &self.copy));
-        let may_drop_edits = self.watched.is_some() && matches!(store, Store::Replace(_));
-        if may_drop_edits {
-            self.report_losses();
-        }
-        let renewal = may_drop_edits.then(|| self.renewal()).flatten();
+        let memos = self.memos.as_mut().filter(|_| matches!(store, Store::Replace(_)));
+        let keep_writers = memos.map(|memos| memos.keep_writers(&self.copy));
         self.storing = Some(tokio::task::spawn_blocking(move || {
-            renewal.map(|write| write()).transpose()?;
-            note.map(|write| write()).transpose()?;
+            keep_writers.map(|write| write()).transpose()?;
             journal.store(store).map(|()| journal)
         }));
     }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use loft_cluster::ClusterFile;
 use loft_exchange::{Choices, ImportOptions, Incoming, Report};
-use loft_layout::{Cause, Layout, Reason, Rejection, Request, Value};
+use loft_layout::{Layout, Reason, Rejection, Request, Value};
 
-use crate::{Client, Event, Options, heavy};
+use crate::{Client, Event, Options, Side, heavy};
 
 /// How long a part list waits to hear from every site, before and after it is written.
 const SITES_WAIT: Duration = Duration::from_secs(15);
@@ -56,10 +56,10 @@ impl std::fmt::Display for Imported {
 
 impl Imported {
     fn hear(&mut self, event: &Event) {
-        let Event::Lost(loss) = event else { return };
-        match loss.cause {
-            Cause::Overwrote => self.overwritten.extend(loss.attributes()),
-            Cause::Overridden => self.overridden.extend(loss.attributes()),
+        let Event::Notice { report, .. } = event else { return };
+        match report.side {
+            Side::Winner => self.overwritten.extend(report.matter.attributes()),
+            Side::Loser => self.overridden.extend(report.matter.attributes()),
         }
     }
 

@@ -17,21 +17,21 @@
 //! ```
 
 mod client;
+mod given;
 mod import;
 mod journal;
+mod memos;
 mod nodes;
-mod notes;
 mod presence;
 mod socket;
-mod untold;
-mod watched;
+mod upgrade;
 
 use std::sync::LazyLock;
 
 pub use client::{Client, Options};
 pub use import::{Import, Imported};
 pub use loft_cluster::ClusterFile;
-pub use loft_copy::{Applied, Event, STRANDED};
+pub use loft_copy::{Applied, Event, Matter, Report, STRANDED, Side};
 pub use presence::{Presence, Seen};
 use tokio::sync::{Semaphore, SemaphorePermit};
 

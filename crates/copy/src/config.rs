@@ -31,6 +31,9 @@ pub struct Config {
     pub report_applied: bool,
     /// Whether to note what an editor's undo [needs to know](loft_layout::Overheard) of colleagues' edits.
     pub has_undo: bool,
+    /// Whether the inbox is the user's, and not only that of this copy's writers and of those that it
+    /// [recalls](crate::LocalCopy::recall). Many people may share the cluster's secret, so with that it never is.
+    pub has_users_inbox: bool,
     /// A server that sends nothing for this long is left for another.
     pub silence_us: u64,
     /// So is one that takes this long to answer a hello or to save an edit.
@@ -75,6 +78,7 @@ impl Config {
             send_unstored: false,
             report_applied: false,
             has_undo: false,
+            has_users_inbox: false,
             silence_us: 100_000,
             stall_us: 150_000,
             early_wait_us: loft_wire::EARLY_WAIT_US,
@@ -84,6 +88,17 @@ impl Config {
             max_edits_ahead: 50_000,
             max_pending_cut_off: 10_000,
         }
+    }
+
+    /// The user whose inbox the copy has, if it is anybody's.
+    pub(crate) fn inbox_user(&self) -> Option<Author> {
+        Some(Author::of_secret(&self.secret)).filter(|&user| self.has_users_inbox && user != Author::SECRET)
+    }
+
+    /// Whether servers let this user follow a writer's inbox.
+    pub(crate) fn may_have(&self, writer: Writer) -> bool {
+        [Author::of_writer(writer.get()), Some(Author::SECRET)]
+            .contains(&Some(Author::of_secret(&self.secret)))
     }
 
     /// A writer that servers will take from this user.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_layout::{DecodeError, Layout, Priority, Refusal, Request, Sight, Watch, Writer};
+use loft_layout::{Author, DecodeError, Layout, Priority, Refusal, Request, Sight, Writer};
 use loft_wire::{LACKS_EDITS, ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,10 +13,12 @@ use crate::clock::{Clock, Witness};
 use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::holdup::Holdup;
+use crate::inbox::Inbox;
 use crate::outbox::{Fate, Outbox, Unsaved};
 use crate::own::Own;
 use crate::pair::Redial;
 use crate::syncs::Syncs;
+use crate::telling::Telling;
 use crate::twins::Parting;
 use crate::{Action, Applied, Config, Event, Link, Record};
 
@@ -41,10 +43,9 @@ pub struct LocalCopy {
     pub(crate) last_seq: u64,
     pub(crate) outbox: Outbox,
     pub(crate) own: Own,
-    pub(crate) watch: Watch,
-    /// When losses were last looked for.
-    pub(crate) reviewed_us: u64,
-    pub(crate) in_touch_us: u64,
+    author: Author,
+    pub(crate) inbox: Inbox,
+    pub(crate) telling: Telling,
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     pub(crate) trial: Trial,
@@ -98,7 +99,7 @@ impl LocalCopy {
             }
         }
         let outbox = Outbox::new(config.journal, edits);
-        Ok(LocalCopy {
+        let mut copy = LocalCopy {
             layout: Layout::new(),
             overheard: Default::default(),
             vector: Vector::default(),
@@ -109,9 +110,9 @@ impl LocalCopy {
             last_seq: 0,
             own: Own::new(outbox.writers()),
             outbox,
-            watch: Watch::default(),
-            reviewed_us: now_us,
-            in_touch_us: 0,
+            author: Author::default(),
+            inbox: Inbox::new(config.inbox_user()),
+            telling: Telling::default(),
             syncs: Syncs::default(),
             parting: Parting::No,
             trial: Trial::default(),
@@ -138,7 +139,9 @@ impl LocalCopy {
             stranding: None,
             config,
             random,
-        })
+        };
+        copy.outbox.writers().into_iter().for_each(|writer| copy.adopt(writer));
+        Ok(copy)
     }
 
     /// Applies and solves an edit here, and queues it to be saved.
@@ -155,11 +158,12 @@ impl LocalCopy {
     ) -> Result<Applied, Refusal> {
         self.clock.watch(now_us);
         self.check_room(request)?;
-        let stamp = (self.writer, self.outbox.last_ticket() + 1, self.server_time(now_us));
-        let authored = self.watch.author(&mut self.layout, stamp, request, sight)?;
+        let stamp = (self.writer, self.server_time(now_us));
+        let authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());
+        self.note_own(&authored.edit, ticket);
         self.last_seq = authored.edit.seq;
         self.tidy_us = now_us + TIDY_AFTER_US;
         Ok(Applied {
@@ -268,7 +272,7 @@ impl LocalCopy {
         }
         self.tend_second(now_us);
         self.watch_holdup(now_us);
-        self.look_for_losses(now_us);
+        self.tend_inbox(now_us);
         self.store(now_us >= self.tidy_us);
         if self.connection.is_some() {
             self.send(now_us);
@@ -354,6 +358,11 @@ impl LocalCopy {
     /// The writer of the latest own edit.
     pub fn writer(&self) -> Writer {
         self.writer
+    }
+
+    /// The writers of own edits, with those that it recalls, oldest first.
+    pub fn writers(&self) -> impl Iterator<Item = Writer> {
+        self.inbox.writers()
     }
 
     /// What the layout holds of the feed, in compact form.

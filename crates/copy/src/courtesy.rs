@@ -1,6 +1,6 @@
 //! What only a copy with a person at it needs.
 
-use loft_layout::{Layout, Loss, Refit, Refusal, Request};
+use loft_layout::{Layout, Refusal, Request};
 
 use crate::LocalCopy;
 
@@ -8,11 +8,6 @@ impl LocalCopy {
     /// Shows the layout as an edit would leave it, or says why the layout would refuse it. It changes nothing.
     pub fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
         self.layout.foresee(self.writer, request, look)
-    }
-
-    /// The edit that would [bring lost work back](Layout::restoring) now.
-    pub fn restoring(&mut self, loss: &Loss) -> Option<Refit> {
-        self.layout.restoring(self.writer, loss)
     }
 
     /// The edit that would [bring some work back](Layout::restore) now.

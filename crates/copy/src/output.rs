@@ -1,9 +1,13 @@
 //! What a copy asks its driver to do, and what it tells its user.
 
 use bytes::Bytes;
-use loft_layout::{Edit, Loss, Verdict, Writer};
+use loft_layout::lost::Key;
+use loft_layout::{Edit, Verdict, Writer};
+use loft_record::Report;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
+
+use crate::Memo;
 
 /// Names one connection. A copy has up to two at a time, and ignores input from those that it has closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,11 +117,24 @@ pub enum Event {
     Verdict {
         /// The verdict.
         verdict: Box<Verdict>,
-        /// Whether this copy made the definition.
+        /// Whether this copy made the definition, or one that it recalls.
         own: bool,
     },
-    /// Own work, or a colleague's, fell to an edit whose author had not seen it.
-    Lost(Box<Loss>),
+    /// Own work, or a colleague's, fell to an edit whose author had not seen it, or something own has lost its id. Each
+    /// entry is told once, to the copy whose edit it is about. A rejection is told by its verdict.
+    Notice {
+        /// What happened.
+        report: Box<Report>,
+        /// The own edit, if it is among this copy's latest.
+        ticket: Option<u64>,
+    },
+    /// Entries that were told as provisional do not hold, or no longer do.
+    Withdrawn {
+        /// Their keys.
+        entries: Vec<Key>,
+    },
+    /// For a copy with a journal: keep this for the next, once the events before it have been passed on.
+    Memo(Memo),
     /// An edit from another copy is applied.
     Applied {
         /// Its writer.
@@ -129,7 +146,7 @@ pub enum Event {
     Reloaded,
     /// A patch was merged, after a long partition. Edits that came inside it are not reported singly.
     Patched,
-    /// This [`sync`](crate::LocalCopy::sync), and every earlier one, is done.
+    /// This [`sync`](crate::LocalCopy::sync), and every earlier one, is done, and the notices for all that it covers have come.
     Synced {
         /// The id that `sync` returned.
         id: u64,

@@ -26,8 +26,8 @@ pub(crate) struct Own {
     restored: BTreeMap<Writer, Option<(u64, u64)>>,
     /// The times of those writers' last edits, as a server has stated them or a layout has shown.
     reached: BTreeMap<Writer, u64>,
-    /// The writers of every own edit, of which there is a new one only after an idle hour or a fork.
-    writers: BTreeSet<Writer>,
+    /// Those of the earlier copies that this one recalls.
+    earlier: BTreeSet<Writer>,
     /// Own definitions without a verdict.
     definitions: BTreeMap<Id, Awaited>,
     /// Own writers that a twin has used.
@@ -40,12 +40,10 @@ pub(crate) struct Own {
 
 impl Own {
     pub(crate) fn new(restored: Vec<Writer>) -> Self {
-        let writers = BTreeSet::from_iter(restored);
-        Own { restored: writers.iter().map(|&writer| (writer, None)).collect(), writers, ..Own::default() }
+        Own { restored: restored.into_iter().map(|writer| (writer, None)).collect(), ..Own::default() }
     }
 
     pub(crate) fn await_verdicts(&mut self, edit: &Edit, after_sync: u64) {
-        self.writers.insert(edit.writer);
         match self.restored.get_mut(&edit.writer) {
             Some(times) => {
                 let (first_us, last_us) = times.unwrap_or((edit.time, edit.time));
@@ -86,8 +84,15 @@ impl Own {
         }
     }
 
-    pub(crate) fn writers(&self) -> &BTreeSet<Writer> {
-        &self.writers
+    /// The writers of the edits that this run has made or restored.
+    pub(crate) fn writers(&self) -> impl Iterator<Item = Writer> {
+        self.restored.keys().chain(self.lasts.keys()).copied()
+    }
+
+    /// Takes the writers of earlier copies. Returns those that it had not, with those of restored edits the first time.
+    pub(crate) fn recall(&mut self, writers: &[Writer]) -> Vec<Writer> {
+        let all = writers.iter().chain(self.restored.keys()).copied();
+        all.filter(|&writer| !self.lasts.contains_key(&writer) && self.earlier.insert(writer)).collect()
     }
 
     /// The verdicts that came inside a snapshot or a patch, but for those that [`recover_verdicts`](Self::recover_verdicts) finds.
@@ -115,7 +120,7 @@ impl Own {
         if may_repeat && !self.told.insert(verdict.id) {
             return;
         }
-        let own = self.forget(verdict.id);
+        let own = self.forget(verdict.id) || self.earlier.contains(&verdict.id.writer());
         events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
     }
 

@@ -7,11 +7,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Watch, Writer};
+use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
+use crate::inbox::Inbox;
+use crate::outbox::Unsaved;
 use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
@@ -82,18 +84,11 @@ impl LocalCopy {
                 for item in &items {
                     // The snapshot may be older than the copy, which has then reported some of these.
                     let is_news = vector.rulings >= self.vector.rulings;
-                    merge(
-                        layout,
-                        &mut Watch::default(),
-                        vector,
-                        item,
-                        &edits_in(item)?,
-                        |merged| match merged {
-                            Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
-                            Merged::Retirement => self.has_retired = true,
-                            _ => {}
-                        },
-                    )?;
+                    merge(layout, None, vector, item, &edits_in(item)?, |merged| match merged {
+                        Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
+                        Merged::Retirement => self.has_retired = true,
+                        _ => {}
+                    })?;
                 }
             }
             (ToCopy::CaughtUp, _) => self.become_live(now_us, reload.take())?,
@@ -153,8 +148,12 @@ impl LocalCopy {
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
                 self.recover_verdicts(id);
                 self.set_cut_off(false);
-                self.report_losses(now_us);
-                self.events.push_back(Event::Synced { id });
+                self.telling.synced = Some(id);
+            }
+            ToCopy::Inbox { id, page } => {
+                let answer = self.inbox.take_page(id, page)?;
+                let connection = self.connection.iter();
+                self.actions.extend(connection.zip(answer).flat_map(|(it, answer)| it.sends(&answer)));
             }
             ToCopy::Mark { id, slice }
                 if self.holds_only_the_feed()
@@ -195,12 +194,12 @@ impl LocalCopy {
             return self.patch(now_us, item, tally);
         }
         if self.config.has_undo {
-            let theirs = edits.iter().filter(|it| !self.own.writers().contains(&it.writer));
+            let theirs = edits.iter().filter(|it| self.own.writers().all(|own| own != it.writer));
             theirs.for_each(|edit| self.overheard.note(edit));
         }
-        let LocalCopy { layout, watch, vector, own, events, config, connection, has_retired, .. } = self;
+        let LocalCopy { layout, inbox, vector, own, events, config, connection, has_retired, .. } = self;
         let mut saved = Vec::new();
-        merge(layout, watch, vector, item, edits, |merged| match merged {
+        merge(layout, Some(inbox), vector, item, edits, |merged| match merged {
             Merged::Edit { writer, seq, bytes, fresh } => {
                 if fresh && config.report_applied {
                     events.push_back(Event::Applied { writer, seq });
@@ -223,7 +222,7 @@ impl LocalCopy {
         let standings = self.layout.standings();
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
-        merge(&mut self.layout, &mut self.watch, &mut self.vector, item, &[], |_| {})
+        merge(&mut self.layout, None, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         self.has_retired = true;
         let writers = self.connection().writers.clone();
@@ -234,7 +233,7 @@ impl LocalCopy {
             self.own.report(verdict, &mut self.events);
         }
         self.recover_verdicts(0);
-        self.report_losses(now_us);
+        self.skip_merged();
         reached
     }
 
@@ -260,7 +259,6 @@ impl LocalCopy {
         }
         if std::mem::replace(&mut self.connection().phase, Phase::Live) != Phase::Live {
             self.outbox.connect();
-            self.report_losses(now_us);
             self.events.push_back(Event::Connected { server: self.dialer.server() });
         }
         Ok(())
@@ -276,7 +274,6 @@ impl LocalCopy {
             let inside = self.own.unawaited_verdicts(&reload.layout, &standings);
             verdicts.splice(..0, inside.into_iter().filter(|it| !fed.contains(&it.id)));
         }
-        self.watch.lose_track(&mut self.layout);
         (self.layout, self.vector) = (reload.layout, reload.vector);
         self.syncs.mended_upto = reload.mended_upto;
         (self.wants_snapshot, self.checked_us) = (false, now_us);
@@ -300,14 +297,22 @@ impl LocalCopy {
         for (edit, ticket) in edits.iter().zip(tickets) {
             // A twin's edit may have the same identities, and a layout that has forgotten their writer would not notice.
             if !matches!(self.layout.trace(edit), Trace::Found | Trace::Displaced) {
-                self.watch.reapply(&mut self.layout, edit, ticket);
+                self.layout.apply(edit);
             }
+            self.note_own(edit, ticket);
             if !self.own.delivers(edit.priority()) {
                 self.own.await_verdicts(edit, 0);
             }
         }
-        self.report_losses(now_us);
+        self.skip_merged();
         result.and(examined)
+    }
+
+    /// Edits have come in a snapshot or a patch, which does not say what they named.
+    fn skip_merged(&mut self) {
+        self.layout.solve();
+        let unsaved_from_us = self.outbox.edits().iter().map(Unsaved::time_us).min();
+        self.inbox.tracker.skip(&self.layout, unsaved_from_us.unwrap_or(u64::MAX));
     }
 
     /// Call it after a reload or patch, with 0, and with the id of each sync that ends.
@@ -339,7 +344,7 @@ fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
 /// Applies one feed item, with its edits, and does not solve. The vector passes it only if all of it could be read.
 fn merge<'a>(
     layout: &mut Layout,
-    watch: &mut Watch,
+    mut inbox: Option<&mut Inbox>,
     vector: &mut Vector,
     item: &'a FeedItem,
     edits: &[Edit],
@@ -348,12 +353,8 @@ fn merge<'a>(
     match item {
         FeedItem::Batch { edits: encoded, .. } => {
             for (bytes, edit) in encoded.iter().zip(edits) {
-                report(Merged::Edit {
-                    writer: edit.writer,
-                    seq: edit.seq,
-                    bytes,
-                    fresh: watch.apply(layout, edit),
-                });
+                inbox.iter_mut().for_each(|inbox| inbox.note(layout, edit));
+                report(Merged::Edit { writer: edit.writer, seq: edit.seq, bytes, fresh: layout.apply(edit) });
             }
         }
         FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {
@@ -362,14 +363,16 @@ fn merge<'a>(
         FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings && !ruling.is_empty() => {
             let ruling: Ruling =
                 postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
-            watch.apply_ruling(layout, &ruling).into_iter().map(Merged::Verdict).for_each(&mut report);
+            let verdicts = layout.apply_ruling(&ruling);
+            inbox.into_iter().for_each(|inbox| inbox.tracker.note_verdicts(&verdicts));
+            verdicts.into_iter().map(Merged::Verdict).for_each(&mut report);
             if !ruling.retired.is_empty() {
                 report(Merged::Retirement);
             }
         }
         FeedItem::Ruling { .. } => {}
         FeedItem::Patch { patch, .. } => {
-            watch.merge(layout, patch).map_err(|error| format!("bad patch: {error}"))?;
+            layout.merge(patch).map_err(|error| format!("bad patch: {error}"))?;
             report(Merged::Retirement);
         }
     }

@@ -35,6 +35,9 @@ impl LocalCopy {
                     | ToCopy::Early { .. },
                 ) => {}
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
+                // The inbox is followed on the first, which is asked for every sync again.
+                (_, ToCopy::Inbox { .. }) => {}
+                (_, ToCopy::Synced { .. }) if self.inbox.is_wanted() => {}
                 (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,
                 (Phase::CatchingUp, ToCopy::CaughtUp) => second.phase = Phase::Live,
                 (Phase::CatchingUp | Phase::Live, ToCopy::Feed(mut items))
@@ -103,6 +106,7 @@ impl LocalCopy {
         if goes_back
             || self.wants_to_move
             || is_outrun(now_us, &first.arrears, first.heard_us, second.heard_us)
+                && !(self.inbox.is_wanted() && self.syncs.is_repeated())
         {
             self.change_places(now_us);
         }

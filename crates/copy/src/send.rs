@@ -37,7 +37,7 @@ impl LocalCopy {
         writers.push(self.writer);
         let definers = self.own.definers();
         // A node shows it no layout that may lack what these have saved.
-        let earlier = self.own.writers().iter().copied().filter(|it| !definers.contains(it));
+        let earlier = self.own.writers().filter(|it| !definers.contains(it));
         let own = definers.iter().copied().chain(earlier).filter(|it| !writers.contains(it));
         let makers = self.trial.makers().chain(own);
         let hello = Hello {
@@ -79,6 +79,7 @@ impl LocalCopy {
         }
         let edits = self.outbox.take_sendable(self.config.send_unstored);
         self.actions.extend(connection.sends_edits(edits, &self.needs));
+        self.actions.extend(self.inbox.follow(connection.link).iter().flat_map(|it| connection.sends(it)));
         let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });
         self.actions.extend(sync.iter().flat_map(|sync| connection.sends(sync)));
         self.send_spares();

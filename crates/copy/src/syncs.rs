@@ -11,6 +11,8 @@ pub(crate) struct Syncs {
     /// The highest id sent on this connection.
     sent_id: u64,
     answered_id: u64,
+    /// Some request was sent on an earlier connection too.
+    is_repeated: bool,
     /// How far the layout is known to have [every side of every fork](loft_wire::ToCopy::Snapshot).
     pub(crate) mended_upto: u64,
 }
@@ -54,13 +56,19 @@ impl Syncs {
     pub(crate) fn answer(&mut self, id: u64) -> bool {
         let is_news = (self.answered_id + 1..=self.sent_id).contains(&id);
         if is_news {
-            self.answered_id = id;
+            (self.answered_id, self.is_repeated) = (id, false);
             self.waiting.retain(|&(waiting, _)| waiting > id);
         }
         is_news
     }
 
+    /// Whether a sync has had to start again. It might never end if that went on.
+    pub(crate) fn is_repeated(&self) -> bool {
+        self.is_repeated
+    }
+
     pub(crate) fn disconnect(&mut self) {
+        self.is_repeated |= self.sent_id > self.answered_id;
         self.sent_id = 0;
     }
 }

@@ -67,6 +67,7 @@ enum Op {
         eq: String,
     },
     Dismiss,
+    CloseProblem,
     // Selecting.
     Select {
         names: Vec<String>,
@@ -170,13 +171,6 @@ enum Op {
     Fix {
         index: usize,
     },
-    TakeBack {
-        text: String,
-        identity: String,
-        #[serde(default)]
-        neighbours: std::collections::BTreeMap<String, String>,
-        same: Option<bool>,
-    },
     MergeDouble {
         shape: String,
     },
@@ -233,6 +227,8 @@ impl Editor {
                 json!(self.trouble.problem.take().is_some())
             }
 
+            Op::CloseProblem => json!(self.close_problem(host)),
+
             Op::Select { names, mode } => {
                 json!(self.selection.pick(mode, names.iter().filter_map(|name| layout.shape(name))))
             }
@@ -278,10 +274,6 @@ impl Editor {
             }
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
-            Op::TakeBack { text, identity, neighbours, same } => {
-                let neighbours = crate::named::Named::listed(neighbours);
-                json!(self.take_back(host, &text, &identity, &neighbours, same))
-            }
             Op::MergeDouble { shape } => json!(self.merge_doubles(host, &shape)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),

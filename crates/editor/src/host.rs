@@ -2,7 +2,7 @@
 
 use loft_layout::lost::Provisional;
 use loft_layout::{
-    Author, Edit, Handle, Layout, Overheard, Piece, Refusal, Request, Restoration, Sight, Watch, Writer,
+    Author, Edit, Handle, Layout, Overheard, Piece, Refusal, Request, Restoration, Sight, Writer,
 };
 
 /// The owner of a layout.
@@ -17,9 +17,6 @@ pub trait Host {
 
     /// The same, for an edit that was worked out from an earlier sight of the layout.
     fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal>;
-
-    /// What it knows of its own edits' fate.
-    fn watch(&self) -> &Watch;
 
     /// What it has learnt from the colleagues' edits that it has merged.
     fn overheard(&self) -> &Overheard;
@@ -50,7 +47,6 @@ pub struct Solo {
     pub edits: Vec<Edit>,
     /// Its watch on its own work.
     pub lost: Provisional,
-    watch: Watch,
     overheard: Overheard,
     author: Author,
     /// Its clock.
@@ -63,11 +59,10 @@ pub struct Solo {
 impl Solo {
     /// An empty layout, and a writer made from `seed`.
     pub fn new(seed: u64) -> Self {
-        let (layout, edits, watch, now_us) = Default::default();
+        let (layout, edits, now_us) = Default::default();
         Self {
             layout,
             edits,
-            watch,
             overheard: Overheard::default(),
             lost: Provisional::default(),
             author: Author::default(),
@@ -95,10 +90,6 @@ impl Host for Solo {
         self.lost.note_own(&self.layout, &edit);
         self.edits.push(edit);
         Ok(self.writer)
-    }
-
-    fn watch(&self) -> &Watch {
-        &self.watch
     }
 
     fn overheard(&self) -> &Overheard {

@@ -26,7 +26,6 @@ mod geometry;
 mod gesture;
 mod history;
 mod host;
-mod keepsake;
 pub mod length;
 pub mod look;
 mod named;
@@ -34,12 +33,12 @@ mod names;
 mod panel;
 pub mod pose;
 pub mod print;
-mod quarrel;
 mod recipes;
 mod rules;
 mod scene;
 mod search;
 mod selection;
+mod survivors;
 mod ties;
 
 use loft_layout::{Refusal, Request, Role, Sight, Writer};
@@ -65,7 +64,7 @@ pub struct Editor {
     trouble: explain::Trouble,
     survey: explain::Survey,
     copied: Option<clipboard::Copied>,
-    quarrel: quarrel::Quarrel,
+    removals: survivors::Removals,
 }
 
 impl Editor {
@@ -85,13 +84,18 @@ impl Editor {
             trouble: explain::Trouble::default(),
             survey: explain::Survey::default(),
             copied: None,
-            quarrel: quarrel::Quarrel::default(),
+            removals: survivors::Removals::default(),
         }
     }
 
     /// Says what is in view.
     pub fn look(&mut self, camera: Camera) {
         self.camera = camera;
+    }
+
+    /// Whether a drag is under way.
+    pub fn is_dragging(&self) -> bool {
+        self.drag.is_some()
     }
 
     /// Says that the layout has changed, other than through this editor.
@@ -123,6 +127,7 @@ impl Editor {
         role: Role,
         sight: Option<Sight>,
     ) -> Result<(), Refusal> {
+        self.removals.note(host.layout(), request);
         let before = self.history.before(host.layout(), request, &self.writers);
         let writer =
             host.edit_from(&request.clone().in_gesture(self.history.gesture(role)), sight.as_ref())?;
@@ -130,7 +135,6 @@ impl Editor {
             self.writers.push(writer);
         }
         self.history.record(before, request, host.layout());
-        self.trouble.await_verdicts(host.layout(), request);
         self.layout_changed(host.layout());
         Ok(())
     }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Handle, Id, Layout, Loss, Request, attributes_in, identity_in};
+use loft_layout::{Handle, Layout, Request, attributes_in};
 
-use crate::{Editor, items};
+use crate::items;
 
 /// The shapes that some ids stood for.
 #[derive(Default)]
@@ -16,16 +16,6 @@ impl Named {
         Self(
             tied_in(items(request))
                 .filter_map(|name| Some((name.clone(), layout.shape(&name)?.handle())))
-                .collect(),
-        )
-    }
-
-    /// A loss's [neighbours](Editor::neighbours).
-    pub fn listed(neighbours: BTreeMap<String, String>) -> Self {
-        Self(
-            neighbours
-                .into_iter()
-                .filter_map(|(name, text)| Some((name, Handle::first(identity_of(&text)?))))
                 .collect(),
         )
     }
@@ -43,11 +33,6 @@ impl Named {
     }
 }
 
-/// An identity as the page holds it.
-pub fn identity_of(text: &str) -> Option<Id> {
-    identity_in(&format!("~{text}"))
-}
-
 /// The ids of the shapes in some requests' definitions and checks.
 fn tied_in(requests: &[Request]) -> impl Iterator<Item = String> {
     let texts = requests.iter().filter_map(|item| match item {
@@ -55,15 +40,4 @@ fn tied_in(requests: &[Request]) -> impl Iterator<Item = String> {
         _ => None,
     });
     texts.flat_map(|text| attributes_in(text).unwrap_or_default()).map(|(name, _)| name)
-}
-
-impl Editor {
-    /// The identities of the other shapes that a loss's edit names, by their ids, to be given when it is taken back.
-    pub fn neighbours(layout: &Layout, loss: &Loss) -> BTreeMap<String, String> {
-        let identity = |name: &str| {
-            layout.shape(name).map(|it| it.id()).or_else(|| layout.neighbour_of_deleted(loss.identity, name))
-        };
-        let others = tied_in(&loss.remake).filter(|name| Some(name) != loss.shape.as_ref());
-        others.filter_map(|name| Some((name.clone(), format!("{:?}", identity(&name)?)))).collect()
-    }
 }

@@ -165,7 +165,7 @@ impl Editor {
             recipes: self.recipes(layout),
             undo: self.history.next(Way::Undo),
             redo: self.history.next(Way::Redo),
-            problem: self.trouble.problem.as_ref(),
+            problem: self.trouble.shown(),
         }
     }
 

@@ -2,9 +2,7 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{
-    Cause, Layout, Loss, Problem, Reason, Refit, Refusal, Rejection, Request, Restoration, Value, Verdict,
-};
+use loft_layout::{Layout, Problem, Reason, Refusal, Rejection, Request, Restoration, Value, Verdict};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -71,31 +69,6 @@ pub fn with_restoration(object: ObjectWriter, back: Option<&Restoration>) -> Obj
     // What holds once the other shapes are back is not known, so no tie is left to depend on another.
     let later = Vec::from_iter(later.iter().map(crate::edit_json));
     if later.is_empty() { object } else { object.raw("later", &format!("[{}]", later.join(","))) }
-}
-
-/// Work that fell to an edit whose author had not seen it. `id` is that of the own edit.
-pub fn loss(loss: &Loss, restore: Option<Refit>, id: Option<&str>) -> ObjectWriter {
-    let name = match loss.cause {
-        Cause::Overridden => "overridden",
-        Cause::Overwrote => "overwrote",
-    };
-    let lost = loss.attributes();
-    let event = plain(name, id)
-        .field("attrs", &lost.iter().map(|(name, _)| name).collect::<Vec<_>>())
-        .field("shape", &loss.shape)
-        .field("deleted", &loss.deleted)
-        .raw("lost", &ObjectWriter::default().values(&lost).finish())
-        .field("constraints", &loss.constraints)
-        .field("writer", &loss.colleague.map(|writer| format!("{:x}", writer.get())))
-        .field("sure", &loss.sure);
-    let Some(Refit { requests, later, left_out, .. }) = restore else {
-        return event.raw("restore", "null");
-    };
-    let event = event.raw("restore", &crate::edit_json(&Request::Batch(requests)));
-    let event = event.optional("left_out", (!left_out.is_empty()).then_some(left_out));
-    // What holds once the other shapes are back is not known, so no tie is left to depend on another.
-    let later = Vec::from_iter(later.iter().map(crate::edit_json));
-    if later.is_empty() { event } else { event.raw("later", &format!("[{}]", later.join(","))) }
 }
 
 /// The values of some attributes, each once, with `null` for those that the layout lacks.

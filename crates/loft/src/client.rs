@@ -42,7 +42,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = ClusterFile::read(&args.cluster)?;
     let (unsaved, handed_back) = runtime()?.block_on(async {
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
-        let options = Options { dir: args.dir.clone(), check_interval, ..Options::default() };
+        let options =
+            Options { dir: args.dir.clone(), check_interval, has_users_inbox: true, ..Options::default() };
         let client = Client::open(&cluster, &args.site, options).await?;
         let session = Session::new(client, args.dir.is_some());
         session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await

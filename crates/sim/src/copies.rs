@@ -434,7 +434,7 @@ impl World<'_> {
                 ensure!(!permanent, Check::Liveness, "c{copy} was turned away for good: {cause}");
             }
             CopyEvent::CutOff(true) => self.tally.path("a copy was told that its site is cut off"),
-            CopyEvent::Lost(_) => self.tally.path("an author was told of an override"),
+            CopyEvent::Notice { .. } => self.tally.path("an author was told of an override"),
             _ => {}
         }
         Ok(())

@@ -4,14 +4,14 @@
 
 mod canvas;
 mod download;
+mod inbox;
 mod journal;
-mod losses;
 mod network;
 mod release;
 
 use loft_copy::{Config, LocalCopy, Witness};
 use loft_editor::{Editor, Host};
-use loft_layout::{Layout, Reason, Refusal, Request, Sight, Watch, Writer};
+use loft_layout::{Layout, Reason, Refusal, Request, Sight, Writer};
 use wasm_bindgen::prelude::*;
 
 pub use crate::journal::Journal;
@@ -45,9 +45,7 @@ pub struct Session {
     picture: loft_editor::Picture,
     /// The vector when the editor was last told of a change, encoded.
     seen: Vec<u8>,
-    /// The shapes that unsaved edits have changed, and that the page has been told of.
-    noted: loft_layout::Noted,
-    bequest: losses::Bequest,
+    listing: inbox::Listing,
 }
 
 /// A copy, with the time at which it was last called.
@@ -76,10 +74,6 @@ impl Host for Timed {
             return Err(Refusal::new(Reason::Locked, "a release never changes"));
         }
         Ok(self.copy.edit_from(self.now_us, request, sight)?.writer)
-    }
-
-    fn watch(&self) -> &Watch {
-        self.copy.watch()
     }
 
     fn overheard(&self) -> &loft_layout::Overheard {
@@ -122,6 +116,7 @@ impl Session {
             relays,
             far,
             journal: true,
+            has_users_inbox: true,
             has_undo: true,
             send_unstored: true,
             silence_us: SILENCE_US,
@@ -139,8 +134,7 @@ impl Session {
             editor: Editor::new(seed),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),
-            noted: loft_layout::Noted::default(),
-            bequest: losses::Bequest::default(),
+            listing: inbox::Listing::default(),
         })
     }
 
@@ -154,25 +148,7 @@ impl Session {
     pub fn touch(&mut self, now: f64) {
         let (copy, now_us) = self.copy.at(now);
         copy.postpone_check(now_us + PAUSE_US);
-    }
-
-    /// Says that a key has begun to repeat, or has been let go.
-    #[wasm_bindgen(js_name = holdKey)]
-    pub fn hold_key(&mut self, is_held: bool) {
-        self.bequest.hold_key(is_held);
-    }
-
-    /// Goes on watching what earlier tabs left in `watched` events. Text that cannot be read watches nothing.
-    pub fn inherit(&mut self, keepsakes: Vec<String>) {
-        for keepsake in &keepsakes {
-            if let Err(error) = self.copy.copy.inherit(keepsake) {
-                log_error(&format!("an earlier tab's edits cannot be watched: {error}"));
-            }
-        }
-        self.copy.copy.report_unheard();
-        self.editor.inherit(self.copy.copy.layout(), &keepsakes);
-        self.editor.await_verdicts(&self.copy);
-        self.bequest.hurry();
+        self.listing.is_stale = true;
     }
 
     /// How many of a journal's edits this copy lacks.

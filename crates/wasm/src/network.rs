@@ -1,11 +1,11 @@
 //! Driving the copy: frames and time in, actions and events out.
 
-use loft_copy::{Action, Event, Link, Store};
+use loft_copy::{Action, Event, Link, Memo, Store};
 use loft_layout::{Belated, Edit};
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
-use crate::{Host, Session, download, journal, losses};
+use crate::{Host, Session, download, journal};
 
 /// Something for the page to do.
 #[wasm_bindgen(getter_with_clone)]
@@ -73,29 +73,19 @@ impl Session {
     pub fn advance(&mut self, now: f64) -> String {
         let (copy, now_us) = self.copy.at(now);
         copy.handle_timer(now_us);
-        let bequeaths = self.bequest.is_due(copy, &self.editor, now_us);
-        if bequeaths {
-            copy.report_losses(now_us);
-        }
-        let (mut events, mut lost) = (Vec::new(), Vec::new());
+        let mut events = Vec::new();
         while let Some(event) = self.copy.copy.poll_event() {
-            match event {
-                Event::Lost(loss) => lost.push(*loss),
-                event => events.extend(self.translate(event)),
-            }
+            events.extend(self.translate(event));
         }
-        let lost = self.editor.sift(&self.copy, now_us, lost);
-        events.extend(lost.iter().map(|loss| losses::describe(self.copy.layout(), loss)));
         let seen = postcard::to_stdvec(self.copy.copy.vector()).expect("a vector takes any bytes");
         if seen != self.seen {
             self.seen = seen;
             self.editor.layout_changed(self.copy.layout());
             events.push(json!({"type": "changed"}));
         }
-        let remarks = self.editor.survivor(&self.copy).into_iter();
-        events.extend(remarks.map(|text| json!({"type": "doubles", "text": text})));
-        events.extend(losses::notes(&mut self.noted, &self.copy.copy));
-        events.extend(bequeaths.then(|| self.bequest.make(&self.copy.copy, &self.editor, now_us)));
+        self.listing.is_stale |= !events.is_empty();
+        events.extend(self.editor.survivor(&self.copy).map(|text| json!({"type": "survivor", "text": text})));
+        events.extend(self.renew_inbox(now_us));
         Json::from(events).to_string()
     }
 
@@ -127,21 +117,15 @@ impl Session {
         Some(match event {
             Event::Ready | Event::Reloaded | Event::Patched => {
                 self.editor.layout_reloaded(layout);
-                if event == Event::Ready && self.copy.copy.unsaved() > 0 {
-                    self.editor.await_verdicts(&self.copy);
-                }
                 json!({"type": if event == Event::Ready { "ready" } else { "changed" }})
             }
-            Event::Verdict { verdict, own } if own || self.copy.watch().is_own(verdict.id) => {
-                self.editor.hear(layout, &verdict);
-                if verdict.rejection.is_some() {
-                    self.bequest.hurry();
-                }
+            Event::Verdict { verdict, own: true } => {
+                self.editor.hear(&verdict);
                 return None;
             }
-            Event::Saved { ticket, .. } => {
-                self.noted.saved(ticket);
-                return None;
+            // A tab lists all that is open, so it need not remember what it has told.
+            Event::Memo(memo @ (Memo::Writer(_) | Memo::Belated(_))) => {
+                json!({"type": "memo", "memo": json!(memo).to_string()})
             }
             Event::Synced { id } => json!({"type": "synced", "id": id}),
             Event::Belated { edits } => json!({"type": "belated", "text": Belated::message(edits)}),
@@ -151,10 +135,7 @@ impl Session {
                 json!({"type": "disconnected", "cause": cause, "permanent": permanent})
             }
             // A tab that is closed during a drag leaves such steps behind.
-            Event::Unconfirmed { ticket, edit } if layout.has_superseded(&edit) => {
-                self.noted.saved(ticket);
-                return None;
-            }
+            Event::Unconfirmed { edit, .. } if layout.has_superseded(&edit) => return None,
             Event::Unconfirmed { edit, .. } => {
                 let id = format!("{:?}", edit.priority());
                 let edit = json!({"id": id, "lines": download::lines_of(layout, [Edit::clone(&edit)])});

@@ -199,7 +199,9 @@ export type Calls = {
   previewDrag: [{ axis: Axis | null }, null];
   previewRecipe: [{ recipe: Recipe; gap: string }, Preview];
   previewEquation: [{ eq: string }, Preview];
+  /** The first puts only a refusal away. The second dismisses a rejection too, if that is what shows. */
   dismiss: [None, boolean];
+  closeProblem: [None, boolean];
 
   select: [{ names: string[]; mode: Mode }, boolean];
   selectArea: [{ from: Point; to: Point; mode: Mode }, boolean];
@@ -236,11 +238,6 @@ export type Calls = {
   removeCheck: [{ check: string }, boolean];
   watch: [None, boolean];
   fix: [{ index: number }, boolean];
-  /** Makes a loss's `restore`, and answers why any parts of it were refused. */
-  takeBack: [
-    { text: string; identity: string; neighbours?: Record<string, string>; same?: boolean },
-    string[] | null,
-  ];
   /** Merges a double, and those that came back with it, into the shapes that stand for them. */
   mergeDouble: [{ shape: string }, boolean];
   /** These two answer what there is to say, if anything. */

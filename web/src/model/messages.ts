@@ -2,7 +2,7 @@
 
 import type { Answer, Args, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
 import type { Camera, Insets } from "./camera";
-import type { Loss, Note } from "./losses";
+import type { Arrival, Inbox } from "./inbox";
 
 export type Tool = "select" | "hand" | Kind;
 
@@ -92,10 +92,10 @@ export type News = {
   hint: string;
   prompt: Prompt;
   notice: Notice;
-  losses: Loss[];
-  notes: Note[];
-  /** The edits that this tab watches, for a later one to `inherit`. */
-  watched: string;
+  inbox: Inbox;
+  arrival: Arrival;
+  /** Something for this browser’s other tabs, and later ones, to `recall`. */
+  memo: string;
   /** Stored changes that are not in the layout, and may never have been saved. */
   unconfirmed: HandedBack[];
   crash: string;
@@ -113,9 +113,14 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
-  inherit(keepsakes: string[]): void;
-  /** Says that a key has begun to repeat, or has been let go. */
-  holdKey(isHeld: boolean): void;
+  recall(memos: string[]): void;
+  /** Takes some entries out of the inbox, or all. */
+  dismiss(entries: string[] | null): void;
+  /** These two bring lost work back, and answer why any parts of it are left out. */
+  restore(entries: string[]): string[];
+  restoreStored(entry: string): string[];
+  /** Shows why a constraint was rejected. */
+  explain(entry: string): void;
   /** Says whether so many more `unconfirmed` edits are now on disk in their list. */
   listed(edits: number, isStored: boolean): void;
   /** Answers once the page has a status that counts every edit so far. */

@@ -43,7 +43,7 @@ export function isTyping(target: EventTarget | null): boolean {
 
 /** Whether a dialog or a menu is in front of the canvas, and has the keys. */
 export function isCovered(): boolean {
-  return document.querySelector("dialog[open], :popover-open:not(#losses)") !== null;
+  return document.querySelector("dialog[open], :popover-open") !== null;
 }
 
 export const IS_MAC = /Mac|iPhone|iPad/.test(navigator.platform);

@@ -13,16 +13,17 @@ import { listenToKeys } from "./commands";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
 import { mentionLeftBehind } from "./left-behind";
+import { shareMemos } from "./memos";
 import { Offline } from "./offline";
 import { cover, hideCover, showFailure } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { header } from "./panels/header";
 import { listenToDrops } from "./panels/import";
+import { inbox } from "./panels/inbox";
 import { inspector } from "./panels/inspector";
-import { lossList } from "./panels/losses";
 import { minimapCanvas, navigator } from "./panels/navigator";
 import { problemCard } from "./panels/problem";
-import { problemCount } from "./panels/problem-list";
+import { problemCount, problemList } from "./panels/problem-list";
 import { listenToPrompts } from "./panels/prompt";
 import { fetchRelease, releaseBar } from "./panels/releases";
 import { status } from "./panels/status";
@@ -85,17 +86,18 @@ async function open(): Promise<void> {
     nodes: [...neighbours, ...far],
   });
   // The panels are built while the worker connects. They hear none of its news before this task ends.
-  const losses = release ? [] : lossList(prefix);
+  const [inboxCount, inboxList] = release ? [] : inbox(prefix);
+  if (!release) shareMemos(prefix);
   if (!release) watchUnconfirmed(prefix);
   if (!release) void mentionLeftBehind(prefix);
   const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
   cover.before(
     canvas,
     emptyState(),
-    ...header(...status(here, nodes, offline), problemCount(), ...losses),
+    ...header(...status(here, nodes, offline), problemCount(), inboxCount),
     navigator(),
     inspector(),
-    problemCard(),
+    h("div", { class: "left-column" }, problemCard(), inboxList, problemList()),
     bottom,
   );
   watchSignIn();

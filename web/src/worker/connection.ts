@@ -1,7 +1,7 @@
 /** Drives the copy: its sockets, its timer and its store. Which server to use, and when, is the copy's business. */
 
 import type { Session, Task } from "loft-wasm";
-import type { Loss, Note } from "../model/losses";
+import type { Arrival, Inbox } from "../model/inbox";
 import type { HandedBack, Start, Status } from "../model/messages";
 import { Socket } from "../model/socket";
 import { Alarm } from "./alarm";
@@ -11,11 +11,11 @@ import { publish, tell } from "./page";
 import type { Store } from "./store";
 
 export type CopyEvent =
-  | { type: "ready" | "changed" | "mismatch" | "stranded" }
-  | { type: "lost"; loss: Loss }
-  | { type: "noted"; notes: Note[] }
-  | { type: "watched"; keepsake: string }
-  | { type: "doubles" | "belated" | "aside"; text: string }
+  | { type: "ready" | "changed" | "explained" | "mismatch" | "stranded" }
+  | { type: "inbox"; inbox: Inbox }
+  | { type: "arrival"; arrival: Arrival }
+  | { type: "memo"; memo: string }
+  | { type: "survivor" | "belated" | "aside"; text: string }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }

@@ -35,8 +35,12 @@ declare module "loft-wasm" {
     get(attribute: string): string;
     counts(): Uint32Array;
     writer(): string;
-    inherit(keepsakes: string[]): void;
-    holdKey(isHeld: boolean): void;
+
+    recall(memos: string[]): void;
+    dismiss(now: number, entries?: string[]): void;
+    restore(now: number, entries: string[]): string[];
+    restoreStored(now: number, entry: string): string[];
+    explain(entry: string): void;
 
     receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;

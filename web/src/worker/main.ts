@@ -73,6 +73,10 @@ async function start(setup: Start): Promise<void> {
       if (store) void watchElsewhere(session, store, (edits) => (connection.elsewhere = edits));
     }
     if (event.type === "changed") frames.recheck();
+    if (event.type === "explained") {
+      frames.publishPanel();
+      frames.redraw();
+    }
   };
   Object.assign(handlers, requests({ stage, frames, connection, minimap, memory }));
   stage.rest();

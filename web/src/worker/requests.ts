@@ -94,13 +94,18 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       stage.rest(tool);
     },
     setOnline: (online) => connection.setOnline(online),
-    inherit(keepsakes) {
-      if (keepsakes.length > 0) stage.session.inherit(keepsakes);
-    },
-    holdKey(isHeld) {
-      stage.session.holdKey(isHeld);
+    recall(memos) {
+      stage.session.recall(memos);
       connection.flush();
     },
+    dismiss: acting((entries) => stage.session.dismiss(performance.now(), entries ?? undefined)),
+    restore: acting((entries) => stage.session.restore(performance.now(), entries)),
+    restoreStored: acting((entry) => stage.session.restoreStored(performance.now(), entry)),
+    explain: acting((entry) => {
+      stage.session.explain(entry);
+      connection.advance();
+      show(stage.call("panel", {}).problem?.bounds ?? null, true, 1.5);
+    }),
     listed: (edits, isStored) => connection.handover.end(edits, isStored),
     report: () => connection.advance(),
     kept: () => connection.kept(),

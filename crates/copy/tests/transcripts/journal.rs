@@ -261,25 +261,21 @@ fn a_rejection_that_came_while_no_copy_ran_is_told_once() {
         script.idle_ms(10);
         script.edit(&define("clashing", "B.x = A.x + 1"));
         script.stored();
-        let mut keepsake = if is_journal_kept { "{}".into() } else { script.copy.keepsake() };
+        script.memos.retain(|_| !is_journal_kept);
         script.journal.retain(|_| is_journal_kept);
         script.save();
         script.judge();
         for times in [1, 0] {
-            script.restart(7 + times as u64);
-            script.serve();
-            script.copy.inherit(&keepsake).unwrap();
-            script.copy.report_unheard();
-            script.advance();
+            script.reopen(7 + times as u64);
             let told = script.take_transcript().into_iter().filter(|it| it.ends_with("clashing: cycle"));
             assert_eq!(told.count(), times, "{is_journal_kept}");
-            keepsake = script.copy.keepsake();
+            script.journal.clear();
         }
     }
 }
 
-/// A run whose definition is saved, and will be rejected once it is judged. Returns its keepsake.
-fn run_that_clashes() -> (Script, String) {
+/// A run whose definition is saved, and will be rejected once it is judged.
+fn run_that_clashes() -> Script {
     let mut script = Script::open(|config| config.journal = true);
     script.colleague(&define("theirs", "A.x = B.x + 1"));
     script.idle_ms(10);
@@ -287,65 +283,60 @@ fn run_that_clashes() -> (Script, String) {
     script.stored();
     script.save();
     script.journal.clear();
-    let keepsake = script.copy.keepsake();
-    (script, keepsake)
+    script
 }
 
-/// Has the copy take over a keepsake, and gives how often it has reported that rejection.
-fn rejections_heard(script: &mut Script, keepsake: &str) -> usize {
-    script.copy.inherit(keepsake).unwrap();
-    script.copy.report_unheard();
-    script.advance();
+/// Has the copy recall the earlier runs, and gives how often it has reported that rejection.
+fn rejections_heard(script: &mut Script) -> usize {
+    script.recall();
     script.take_transcript().iter().filter(|it| it.ends_with("clashing: cycle")).count()
 }
 
-fn next_run_hears(script: &mut Script, seed: u64, keepsake: &str) -> usize {
+fn next_run_hears(script: &mut Script, seed: u64) -> usize {
     script.journal.clear();
     script.restart(seed);
     script.serve();
-    rejections_heard(script, keepsake)
+    rejections_heard(script)
 }
 
 #[test]
 fn a_rejection_that_comes_just_as_a_run_opens_is_told_once() {
-    let (mut script, keepsake) = run_that_clashes();
+    let mut script = run_that_clashes();
     script.restart(2);
     let opening = [script.welcome(), script.snapshot(), ToCopy::CaughtUp, script.judge()];
     script.queue(opening);
     script.copy.advance(script.now_us);
-    assert_eq!(rejections_heard(&mut script, &keepsake), 1);
+    assert_eq!(rejections_heard(&mut script), 1);
 }
 
 #[test]
 fn a_rejection_is_told_once_however_many_runs_have_ended_before_it() {
     for is_elsewhere in [false, true] {
-        let (mut script, mut keepsake) = run_that_clashes();
+        let mut script = run_that_clashes();
         let mut at_its_site = script.saved.clone();
         if is_elsewhere {
             script.saved = Script::dialling(|_| {}).saved;
         }
         for run in 2..150 {
-            assert_eq!(next_run_hears(&mut script, run, &keepsake), 0);
+            assert_eq!(next_run_hears(&mut script, run), 0);
             script.idle_ms(10);
             script.set("A.y", run as i64);
             script.stored();
             script.sent.iter().for_each(|it| _ = at_its_site.apply(&Edit::decode(it).unwrap()));
             script.save_and_feed();
-            keepsake = script.copy.keepsake();
         }
         script.saved = at_its_site;
         script.saved.solve();
         script.judge();
-        assert_eq!(next_run_hears(&mut script, 150, &keepsake), 1, "{is_elsewhere}");
-        let keepsake = script.copy.keepsake();
-        assert_eq!(next_run_hears(&mut script, 151, &keepsake), 0, "{is_elsewhere}");
+        assert_eq!(next_run_hears(&mut script, 150), 1, "{is_elsewhere}");
+        assert_eq!(next_run_hears(&mut script, 151), 0, "{is_elsewhere}");
     }
 }
 
 #[test]
 fn a_rejection_is_told_once_however_many_newer_losses_have_been() {
-    let (mut script, keepsake) = run_that_clashes();
-    next_run_hears(&mut script, 2, &keepsake);
+    let mut script = run_that_clashes();
+    next_run_hears(&mut script, 2);
     let many = |edit: &dyn Fn(String) -> String| {
         let edits = Vec::from_iter((0..1_010).map(|it| edit(format!("S{it}"))));
         format!(r#"{{"op":"batch","edits":[{}]}}"#, edits.join(","))
@@ -361,15 +352,13 @@ fn a_rejection_is_told_once_however_many_newer_losses_have_been() {
     script.idle_ms(10);
     let feed = script.saved_from(&mut away, &theirs);
     script.receive([feed]);
-    script.idle_ms(1_000);
-    assert!(script.take_transcript().iter().any(|it| it.starts_with("Overridden")));
+    script.idle_ms(3_000);
+    assert!(script.take_transcript().iter().any(|it| it.starts_with("overridden")));
 
-    let keepsake = script.copy.keepsake();
     script.saved.solve();
     script.judge();
-    assert_eq!(next_run_hears(&mut script, 3, &keepsake), 1);
-    let keepsake = script.copy.keepsake();
-    assert_eq!(next_run_hears(&mut script, 4, &keepsake), 0);
+    assert_eq!(next_run_hears(&mut script, 3), 1);
+    assert_eq!(next_run_hears(&mut script, 4), 0);
 }
 
 #[test]

@@ -9,4 +9,5 @@ mod patches;
 mod reload;
 mod saving;
 mod script;
+mod settlement;
 mod twins;

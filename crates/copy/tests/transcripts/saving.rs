@@ -151,20 +151,22 @@ fn an_author_is_told_of_its_own_belated_edits_alone() {
 #[test]
 fn an_author_who_misses_the_ruling_is_told_once_even_in_a_later_copy() {
     let is_told = |script: &mut Script| script.take_transcript().contains(&"1 belated".into());
-    let mut script = Script::open(|_| {});
+    let mut script = Script::open(|config| config.journal = true);
     script.set("A.x", 1);
+    script.stored();
     script.save_and_feed();
-    let (writer, before) = (script.copy.writer(), script.copy.keepsake());
+    script.journal.clear();
+    let (writer, before) = (script.copy.writer(), script.memos.clone());
     script.hang_up();
     let belated = vec![Belated { writer, edits: 1, first_us: 1, last_us: 1, at_us: 2, cut_us: 3 }];
     script.rule(Ruling { belated, ..Ruling::default() });
     script.serve();
+    script.idle_ms(100);
     assert!(is_told(&mut script));
 
-    for (keepsake, is_news) in [(script.copy.keepsake(), false), (before, true)] {
-        script.restart(7);
-        script.serve();
-        script.copy.inherit(&keepsake).unwrap();
+    for (memos, is_news) in [(script.memos.clone(), false), (before, true)] {
+        script.memos = memos;
+        script.reopen(7);
         script.idle_ms(100);
         assert_eq!(is_told(&mut script), is_news);
     }

@@ -3,9 +3,11 @@
 //! Servers are called A, B, C and writers w, x, y, z in the order that the copy first names them.
 
 use bytes::Bytes;
-use loft_copy::{Action, Config, Event, Link, LocalCopy, Record, Store};
+use loft_copy::{Action, Config, Event, Link, LocalCopy, Matter, Memo, Record, Report, Store};
 use loft_layout::{Edit, Layout, Ruling, Value, Writer};
 use loft_wire::{Decoder, FeedItem, Hello, Last, StreamId, ToCopy, ToServer, Vector};
+
+use crate::settlement::Settlement;
 
 pub const STREAM: StreamId = StreamId { server: 0, run: 1 };
 pub const HOUR_US: u64 = 3_600_000_000;
@@ -13,8 +15,10 @@ pub const HOUR_US: u64 = 3_600_000_000;
 pub struct Script {
     pub copy: LocalCopy,
     pub saved: Layout,
-    /// Whether its snapshots list the work that was lost.
-    pub lists_losses: bool,
+    /// What the copy has given out for later ones.
+    pub memos: Vec<Memo>,
+    /// The latest notice.
+    pub report: Option<Report>,
     pub vector: Vector,
     pub journal: Vec<Record>,
     pub hello: Option<Hello>,
@@ -25,6 +29,7 @@ pub struct Script {
     pub sent: Vec<Bytes>,
     /// The node that the copy last dialled.
     pub node: usize,
+    settlement: Settlement,
     link: Link,
     decoder: Decoder,
     servers: Vec<usize>,
@@ -42,7 +47,9 @@ impl Script {
         let mut script = Script {
             copy: LocalCopy::new(config, Vec::new(), 0).unwrap(),
             saved: Layout::new(),
-            lists_losses: false,
+            memos: Vec::new(),
+            report: None,
+            settlement: Settlement::default(),
             vector: Vector::default(),
             journal: Vec::new(),
             hello: None,
@@ -77,6 +84,18 @@ impl Script {
         let config = Config { journal: true, has_second: false, ..Config::new("main", "secret", 3, seed) };
         self.copy = LocalCopy::new(config, self.journal.clone(), self.now_us).unwrap();
         self.servers.clear();
+        self.advance();
+    }
+
+    /// The same, once it is open and has recalled the earlier runs.
+    pub fn reopen(&mut self, seed: u64) {
+        self.restart(seed);
+        self.serve();
+        self.recall();
+    }
+
+    pub fn recall(&mut self) {
+        self.copy.recall(&self.memos);
         self.advance();
     }
 
@@ -141,6 +160,7 @@ impl Script {
     }
 
     pub fn rule(&mut self, ruling: Ruling) -> ToCopy {
+        self.settlement.note(&ruling);
         self.saved.apply_ruling(&ruling);
         self.saved.solve();
         self.vector.rulings += 1;
@@ -148,8 +168,22 @@ impl Script {
         ToCopy::Feed(vec![FeedItem::Ruling { number: self.vector.rulings, ruling, sealed: Vec::new() }])
     }
 
+    /// Judges and settles all that is saved. Returns the ruling's feed, and the next page of the inbox if one is awaited.
+    pub fn settle(&mut self) -> Vec<ToCopy> {
+        let verdicts = self.saved.judge(&[]).map(|verdicts| Ruling { verdicts, ..Ruling::default() });
+        let verdicts = verdicts.map(|ruling| self.rule(ruling));
+        let corrections = self.settlement.cut(self.epoch_us + self.now_us + 1_000);
+        let cut = self.rule(Ruling { corrections, ..Ruling::default() });
+        verdicts.into_iter().chain([cut]).chain(self.settlement.page()).collect()
+    }
+
+    pub fn settle_and_feed(&mut self) {
+        let messages = self.settle();
+        self.receive(messages);
+    }
+
     pub fn snapshot(&self) -> ToCopy {
-        let layout = if self.lists_losses { self.saved.live_snapshot() } else { self.saved.snapshot() };
+        let layout = self.saved.snapshot();
         ToCopy::Snapshot { vector: self.vector.clone(), layout: layout.into(), mended_upto: 0 }
     }
 
@@ -190,8 +224,11 @@ impl Script {
     }
 
     pub fn queue(&mut self, messages: impl IntoIterator<Item = ToCopy>) {
-        for frame in messages.into_iter().flat_map(|message| loft_wire::encode(&message)) {
-            self.copy.handle_frame(self.now_us, self.link, &frame);
+        for message in messages {
+            let page = matches!(message, ToCopy::Synced { .. }).then(|| self.settlement.page()).flatten();
+            for frame in page.iter().chain([&message]).flat_map(loft_wire::encode) {
+                self.copy.handle_frame(self.now_us, self.link, &frame);
+            }
         }
     }
 
@@ -241,7 +278,15 @@ impl Script {
 
     fn drain(&mut self) {
         while let Some(event) = self.copy.poll_event() {
-            self.transcript.push(describe(event));
+            match &event {
+                Event::Memo(memo) => self.memos.push(*memo),
+                Event::Verdict { verdict, own: true } if verdict.rejection.is_some() => {
+                    self.memos.push(Memo::Rejection(verdict.id))
+                }
+                Event::Notice { report, .. } => self.report = Some(Report::clone(report)),
+                _ => {}
+            }
+            self.transcript.extend(describe(event));
         }
         while let Some(action) = self.copy.poll_action() {
             let line = self.act(action);
@@ -252,6 +297,7 @@ impl Script {
     pub fn batch(&mut self, edits: Vec<Bytes>) -> ToCopy {
         let seq = self.vector.get(STREAM) + 1;
         self.vector.advance(STREAM, seq);
+        edits.iter().flat_map(|edit| Edit::decode(edit)).for_each(|edit| self.settlement.add(edit));
         self.prints.extend(edits.iter().map(|edit| (Edit::heading(edit).unwrap().0, loft_wire::print(edit))));
         ToCopy::Feed(vec![FeedItem::Batch { stream: STREAM, seq, edits }])
     }
@@ -261,6 +307,7 @@ impl Script {
             Action::Connect { link, server, hello } => {
                 let hello = Hello::decode(&hello).unwrap();
                 self.node = server;
+                self.settlement.hang_up();
                 let server = letter(&mut self.servers, server, 'A');
                 let writers: String =
                     hello.writers.iter().map(|&id| letter(&mut self.writers, id, 'w')).collect();
@@ -273,7 +320,10 @@ impl Script {
                 ToServer::After(vector) => format!("send after {}", vector.get(STREAM)),
                 ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
                 ToServer::Has(vector) => format!("send has {}", vector.get(STREAM)),
-                ToServer::Inbox(_) => return None,
+                ToServer::Inbox(request) => {
+                    self.settlement.ask(request);
+                    return None;
+                }
                 ToServer::Sync { id } => format!("send sync {id}"),
                 ToServer::Edits(edits) => {
                     self.sent.extend(edits.clone());
@@ -320,8 +370,8 @@ fn letter<T: PartialEq>(seen: &mut Vec<T>, item: T, first: char) -> char {
     char::from_u32(first as u32 + index as u32).unwrap()
 }
 
-fn describe(event: Event) -> String {
-    match event {
+fn describe(event: Event) -> Option<String> {
+    Some(match event {
         Event::Ready => "ready".into(),
         Event::Stored { ticket } => format!("stored #{ticket}"),
         Event::Saved { ticket, .. } => format!("saved #{ticket}"),
@@ -329,14 +379,20 @@ fn describe(event: Event) -> String {
             let outcome = verdict.rejection.map_or("accepted", |rejection| rejection.reason.as_str());
             format!("{}{}: {outcome}", if own { "own " } else { "" }, verdict.constraint)
         }
-        Event::Lost(loss) => {
-            let attributes = loss.attributes().into_iter().map(|(name, _)| name);
-            let lost: Vec<_> = attributes.chain(loss.constraints).collect();
-            let notes = [(loss.deleted, ", deleted"), (!loss.sure, ", perhaps knowingly")];
-            let notes: String = notes.into_iter().filter_map(|(holds, note)| holds.then_some(note)).collect();
-            let ticket = loss.ticket.map_or(String::new(), |ticket| format!(" #{ticket}"));
-            format!("{:?}{ticket} {}{notes}", loss.cause, lost.join(" "))
+        Event::Notice { report, ticket } => {
+            let ticket = ticket.map_or(String::new(), |ticket| format!(" #{ticket}"));
+            let what = match &report.matter {
+                Matter::Lost { ties, deleted, .. } => {
+                    let attributes = report.matter.attributes().into_iter().map(|(name, _)| name);
+                    let lost = Vec::from_iter(attributes.chain(ties.clone())).join(" ");
+                    if *deleted { lost + ", deleted" } else { lost }
+                }
+                Matter::Rejected { eq: what, .. } | Matter::Renamed { from: what, .. } => what.clone(),
+            };
+            format!("{}{ticket} {what}{}", report.kind(), if report.is_provisional { "?" } else { "" })
         }
+        Event::Withdrawn { entries } => format!("withdrawn {}", entries.len()),
+        Event::Memo(_) => return None,
         Event::Applied { seq, .. } => format!("applied remote {seq}"),
         Event::Unconfirmed { ticket, .. } => format!("unconfirmed #{ticket}"),
         Event::SetAside { edits } => format!("set aside {edits}"),
@@ -353,5 +409,5 @@ fn describe(event: Event) -> String {
         Event::Stranded => "stranded".into(),
         Event::CutOff(cut_off) => format!("cut off: {cut_off}"),
         Event::Nodes(list) => format!("nodes, version {}", list.version),
-    }
+    })
 }

@@ -141,10 +141,11 @@ impl Editor {
             constraints.filter_map(|constraint| Link::of(self, layout, &constraint, tone)).collect()
         };
         let mut links = named(&self.focus.pointed, Tone::Pointed);
-        if let Some(problem) = &self.trouble.problem {
+        if let Some(problem) = self.trouble.shown() {
             links.extend(named(&problem.with, Tone::Problem));
             links.extend(Link::between(layout, &problem.named, 0, Tone::Refused));
-        } else if self.selection.len() <= MOST_SHAPES {
+        }
+        if self.trouble.problem.is_none() && self.selection.len() <= MOST_SHAPES {
             let lists = self.selection.shapes(layout).into_iter().map(|shape| shape.constraints());
             let constraints = lists.filter(|list| list.len() <= MOST_LINKS).flatten();
             links.extend(constraints.filter_map(|it| Link::of(self, layout, &it, Tone::Plain)));

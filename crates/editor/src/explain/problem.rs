@@ -1,9 +1,8 @@
 //! A refusal or rejection in plain words, with what to highlight and the ways out.
 
-use std::collections::VecDeque;
-
 use loft_layout::{
-    ConstraintView, Id, Layout, Reason, Refusal, Request, Verdict, attributes_in, identity_in,
+    ConstraintView, Id, Layout, Piece, Reason, Refusal, Rejection, Request, Verdict, attributes_in,
+    identity_in,
 };
 use rustc_hash::FxHashSet;
 use serde::Serialize;
@@ -16,11 +15,8 @@ use crate::ties::{Tie, is_watched};
 use crate::{Editor, Host, count, items, rules};
 
 const MOST_FIXES: usize = 3;
-const MOST_LISTED: usize = 20;
 /// The most constraints whose shapes are marked.
 const MOST_MARKED: usize = 300;
-/// The most own definitions that are remembered while they are pending, so that a rejection can offer a fix.
-const MOST_AWAITED: usize = 1000;
 
 #[derive(Serialize)]
 pub struct Problem {
@@ -45,9 +41,9 @@ pub struct Problem {
     /// The shapes in that rule, and in the edit that a fix tries again.
     #[serde(skip)]
     meant: Named,
-    /// For a rejection, it and those that it has taken the place of, each as its equation or else its id.
+    /// For a rejection, the request that takes it out of the inbox.
     #[serde(skip)]
-    rejected: Vec<String>,
+    dismissal: Option<Request>,
 }
 
 /// A constraint to remove, after which the edit is tried again.
@@ -79,23 +75,23 @@ impl Fix {
 
 #[derive(Default)]
 pub struct Trouble {
+    /// Why the last gesture was turned down. The next takes it away.
     pub problem: Option<Problem>,
+    /// A rejection in the inbox, which stays until it is dealt with.
+    rejection: Option<Problem>,
     /// What there is to say about a gesture that worked, but not quite as it seemed to.
     pub remark: Option<String>,
-    awaited: VecDeque<(Request, Named)>,
 }
 
 impl Trouble {
-    pub fn await_verdicts(&mut self, layout: &Layout, request: &Request) {
-        let definitions = items(request).iter().filter(|item| matches!(item, Request::Define { .. }));
-        self.awaited
-            .extend(definitions.take(MOST_AWAITED).map(|it| (it.clone(), Named::in_ties(layout, it))));
-        self.awaited.drain(..self.awaited.len().saturating_sub(MOST_AWAITED));
+    /// The problem on show.
+    pub fn shown(&self) -> Option<&Problem> {
+        self.problem.as_ref().or(self.rejection.as_ref())
     }
 
     /// The slots of the shapes that the problem involves.
     pub fn slots(&self, layout: &Layout) -> FxHashSet<u32> {
-        let shapes = self.problem.iter().flat_map(|problem| &problem.shapes);
+        let shapes = self.shown().into_iter().flat_map(|problem| &problem.shapes);
         shapes.filter_map(|name| Some(layout.shape(name)?.slot())).collect()
     }
 }
@@ -142,7 +138,7 @@ impl Problem {
             fixes,
             check: None,
             meant: Named::default(),
-            rejected: Vec::new(),
+            dismissal: None,
         }
     }
 
@@ -309,78 +305,63 @@ pub(super) fn capitalised(message: &str) -> String {
 }
 
 impl Editor {
-    /// Learns the definitions that earlier copies have left pending, so that a rejection can name its equation.
-    pub fn await_verdicts(&mut self, host: &impl Host) {
-        let pending =
-            host.layout().constraints().filter(|it| host.watch().is_own(it.id()) && it.is_pending());
-        let rejected = host.watch().unheard_definitions(host.layout());
-        let awaited = pending.map(|it| it.request_for(None)).chain(rejected);
-        self.trouble.await_verdicts(host.layout(), &Request::Batch(awaited.collect()));
-    }
-
-    /// Takes the verdict on one of this person's definitions. A rejection becomes the problem on show.
-    pub fn hear(&mut self, layout: &Layout, verdict: &Verdict) {
+    /// Takes the verdict on one of this person's definitions.
+    pub fn hear(&mut self, verdict: &Verdict) {
         self.history.hear(verdict);
         self.focus.invalidate();
-        let awaited = &mut self.trouble.awaited;
-        let index =
-            awaited.iter().position(|(request, _)| definition(request, &verdict.constraint).is_some());
-        let request = index.and_then(|index| awaited.remove(index));
-        let Some(rejection) = &verdict.rejection else { return };
-        let request = request.map(|(request, named)| named.follow(layout, &request));
-        let tried = request.as_ref().and_then(|it| Some((definition(it, &verdict.constraint)?, it)));
-        let mut problem = match rejection.reason {
-            Reason::Missing => {
-                let named = tried.and_then(|(eq, _)| attributes_in(eq).ok()).unwrap_or_default();
-                let gone = named.iter().map(|it| &*it.0).find(|name| layout.shape(name).is_none());
-                let message =
-                    format!("A colleague deleted {} at the same time.", gone.unwrap_or("one of its shapes"));
-                Problem { eq: tried.map(|(eq, _)| eq.clone()), ..Problem::new(Reason::Missing, "", message) }
+    }
+
+    /// Says which rejection of the inbox is to be on show, if any: why, the definition, and the request that dismisses it.
+    pub fn show_rejection(&mut self, layout: &Layout, rejected: Option<(&Rejection, &Piece, Request)>) {
+        self.focus.invalidate();
+        self.trouble.problem.take_if(|_| rejected.is_some());
+        self.trouble.rejection = rejected.map(|(rejection, piece, dismissal)| {
+            let shown = |name: &str, shape| match layout.shape_by(shape) {
+                Some(shape) => shape.name().into(),
+                None if layout.shape(name).is_some() => shape.lasting_id(name),
+                None => name.into(),
+            };
+            let mut request = piece.restated(shown);
+            if let Request::Define { constraint, .. } = &mut request
+                && layout.constraint(constraint).is_some_and(|it| !rejection.with.contains(&it.name().into()))
+            {
+                *constraint = self.names.fresh(layout, "c");
             }
-            Reason::Unknown => Problem::new(Reason::Unknown, "", sentence(&rejection.message())),
-            reason => {
-                let others = responsible(layout, request.as_ref(), &rejection.with, rejection.more);
-                let clash = Problem::clash(layout, reason, tried, others);
-                let check = tried
-                    .map(|(eq, _)| eq.clone())
-                    .filter(|eq| !eq.contains(":=") && !is_watched(layout, eq));
-                Problem {
-                    message: format!("A colleague’s change came first. {}", clash.message),
-                    check,
-                    ..clash
-                }
+            let eq = request.stated().map_or(String::new(), |(_, eq)| eq.into());
+            let others = responsible(layout, Some(&request), &rejection.with, rejection.more);
+            let clash = Problem::clash(layout, rejection.reason, Some((&eq, &request)), others);
+            let cause =
+                if rejection.reason == Reason::Cycle { "closes a loop" } else { "competes with a lock" };
+            Problem {
+                title: format!("Your constraint was rejected: it {cause}"),
+                message: format!("A colleague’s change came first. {}", clash.message),
+                check: Some(eq).filter(|eq| !eq.contains(":=") && !is_watched(layout, eq)),
+                meant: Named::in_ties(layout, &request),
+                dismissal: Some(dismissal),
+                ..clash
             }
-        };
-        problem.meant = request.map(|it| Named::in_ties(layout, &it)).unwrap_or_default();
-        problem.title = match rejection.reason {
-            Reason::Cycle => "Your constraint was rejected: it closes a loop",
-            Reason::Conflict => "Your constraint was rejected: it competes with a lock",
-            Reason::Unknown => "Your constraint is gone",
-            _ => "Your constraint was rejected: a shape is gone",
-        }
-        .into();
-        problem.rejected = self.trouble.problem.take().map(|it| it.rejected).unwrap_or_default();
-        if !problem.rejected.is_empty() {
-            let listed = &problem.rejected[..problem.rejected.len().min(MOST_LISTED)];
-            let more = if listed.len() < problem.rejected.len() { "; …" } else { "" };
-            let others = count(problem.rejected.len(), "other constraint");
-            problem.message += &format!(" {others} of yours went too: {}{more}", listed.join("; "));
-        }
-        problem.rejected.push(problem.eq.clone().unwrap_or_else(|| verdict.constraint.clone()));
-        self.trouble.problem = Some(problem);
+        });
+    }
+
+    /// Puts the problem on show away, and says whether there was one. A rejection leaves the inbox.
+    pub(crate) fn close_problem(&mut self, host: &mut impl Host) -> bool {
+        self.focus.invalidate();
+        let dismissal = || self.trouble.rejection.as_ref()?.dismissal.clone();
+        self.trouble.problem.take().is_some() || dismissal().is_some_and(|it| host.edit(&it).is_ok())
     }
 
     /// Applies one of the fixes on offer.
     pub(crate) fn fix(&mut self, host: &mut impl Host, index: usize) -> bool {
-        let Some(problem) = &self.trouble.problem else { return false };
+        let Some(problem) = self.trouble.shown() else { return false };
         let Some(fix) = problem.fixes.get(index) else { return false };
         let (removed, retry) = (fix.target(host.layout()), problem.meant.follow(host.layout(), &fix.retry));
         // A check takes the place of a tie of piping.
         let check =
             removed.as_ref().filter(|it| is_piping(it)).and_then(|it| rules::watching(&describe(it).eq));
         let removal = Vec::from_iter(removed.map(|it| Request::Remove { constraint: it.name().into() }));
+        let dismissal = Vec::from_iter(problem.dismissal.clone());
         let watch = self.define_all(host.layout(), check.iter().cloned().map(Tie::check).collect());
-        let request = Request::Batch([&removal, items(&retry), items(&watch)].concat());
+        let request = Request::Batch([&removal, items(&retry), items(&watch), &dismissal].concat());
         let fixed = self.commit(host, "Replace constraint", &request);
         let words = check.filter(|_| fixed).and_then(|rule| rules::in_words(&rule, false));
         self.trouble.remark = words
@@ -390,9 +371,13 @@ impl Editor {
 
     /// Adds the check that is on offer.
     pub(crate) fn watch(&mut self, host: &mut impl Host) -> bool {
-        let Some(Problem { check: Some(rule), meant, .. }) = &self.trouble.problem else { return false };
+        let Some(Problem { check: Some(rule), meant, dismissal, .. }) = self.trouble.shown() else {
+            return false;
+        };
         let request = Request::Check { check: self.names.fresh(host.layout(), "k"), rule: rule.clone() };
-        let request = meant.follow(host.layout(), &request);
+        let request = Request::Batch(
+            [meant.follow(host.layout(), &request)].into_iter().chain(dismissal.clone()).collect(),
+        );
         let added = self.commit(host, "Add check", &request);
         self.trouble.remark = added.then(|| {
             "Added as a check. It moves nothing, and is listed as a problem while it is broken.".into()

@@ -10,7 +10,6 @@ mod known;
 mod revert;
 mod room;
 mod step;
-mod take_back;
 mod travel;
 mod trial;
 

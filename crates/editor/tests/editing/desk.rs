@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use loft_editor::{Editor, Host, Solo};
-use loft_layout::lost::{Change, Entry, Work};
-use loft_layout::{Edit, Id, Layout, Op, Piece, Ruling, Value, attribute_name};
+use loft_layout::lost::{Change, Closing, Entry, Work};
+use loft_layout::{Edit, Id, Layout, Op, Piece, Request, Ruling, Value, attribute_name};
 use serde_json::{Value as Json, json};
 
 pub struct Desk {
@@ -156,7 +156,16 @@ impl Desk {
         layout.solve();
         self.host.lost.note_verdicts(&verdicts);
         self.editor.layout_changed(layout);
-        verdicts.iter().for_each(|verdict| self.editor.hear(layout, verdict));
+        verdicts.iter().for_each(|verdict| self.editor.hear(verdict));
+        let mut lost = self.host.lost.clone();
+        lost.look(layout, usize::MAX);
+        let is_new = |entry: &&Entry| verdicts.iter().any(|it| it.id == entry.id);
+        for entry in lost.entries().filter(is_new) {
+            if let Work::Rejected { rejection, piece } = &entry.work {
+                let dismissal = Request::Close { key: entry.key(), closing: Closing::DismissedByLoser };
+                self.editor.show_rejection(layout, Some((rejection, piece, dismissal)));
+            }
+        }
     }
 
     pub fn call(&mut self, op: &str, mut args: Json) -> Json {

@@ -354,15 +354,6 @@ fn not_among(seen: &BTreeMap<Writer, u64>) -> impl Fn(Priority) -> bool {
 }
 
 impl Layout {
-    pub(crate) fn rejections_of(
-        &self,
-        writers: impl Iterator<Item = Writer>,
-    ) -> impl Iterator<Item = &Rejection> {
-        let of =
-            |writer| self.rejections.range((writer, Id::default())..).take_while(move |it| it.0.0 == writer);
-        writers.flat_map(of).map(|(_, rejection)| rejection)
-    }
-
     /// Whether a constraint has moved an earlier copy's write, and nobody meant that. Where no list says, it may be so if
     /// the write was made out of touch, or the move was.
     fn was_moved_unseen(&self, Claim { write, follows, .. }: &Claim, until_us: u64) -> bool {

@@ -141,6 +141,17 @@ impl Provisional {
         (self.has_news, self.may_have_ended) = (!self.writers.is_empty(), true);
     }
 
+    /// Whether own work that nobody has named would go with a shape. It needs no solve.
+    pub fn has_work_on(&self, layout: &Layout, shape: Id) -> bool {
+        let Some(slot) = self.shapes.get(&shape).and_then(|_| layout.shapes.find(shape)) else {
+            return false;
+        };
+        let constraints = layout.constraints_on(slot).into_iter().map(|con| layout.solver.priority(con));
+        let checks = layout.checks.on(slot).into_iter().map(|check| layout.checks.get(check).id);
+        self.open.on(shape).next().is_some()
+            || constraints.chain(checks).any(|id| self.made.get(&id).is_some_and(|it| it.stated.is_some()))
+    }
+
     /// Whether [`look`](Self::look) has anything to do.
     pub fn is_due(&self) -> bool {
         self.has_news || self.round.is_some()

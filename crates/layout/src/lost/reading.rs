@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use loft_solver::{Attr, Con, Flow, Mover};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::open::{Place, Write};
 use super::{Entry, Shape, Thing, Work};
@@ -29,6 +30,24 @@ pub(super) fn ids_of(layout: &Layout, thing: Thing, id: Id) -> Option<(&str, Cow
         Thing::Check => {
             layout.checks.find(id).map(|it| (layout.checks.given_name(it), layout.checks.name(it)))
         }
+    }
+}
+
+impl Layout {
+    /// Those that were given an id and show another, since an earlier one has it too. Each comes with the one that it shows.
+    pub fn namesakes(&self, thing: Thing, name: &str) -> Vec<(Id, String)> {
+        let given = match thing {
+            Thing::Shape => {
+                SmallVec::<[Id; 2]>::from_iter(self.shapes.registry.given(name).map(|it| self.shapes.id(it)))
+            }
+            Thing::Constraint => {
+                self.constraints.given(name).map(|it| self.solver.priority(Con(it))).collect()
+            }
+            Thing::Check => self.checks.given(name).map(|it| self.checks.get(it).id).collect(),
+        };
+        let earliest = given.iter().copied().min();
+        let later = given.into_iter().filter(|&id| Some(id) != earliest);
+        later.filter_map(|id| Some((id, ids_of(self, thing, id)?.1.into()))).collect()
     }
 }
 

@@ -17,8 +17,15 @@ impl Layout {
         }
     }
 
+    /// The rejections of some writers' definitions that are still kept.
+    pub fn rejections_of(&self, writers: impl Iterator<Item = Writer>) -> impl Iterator<Item = &Rejection> {
+        let of =
+            |writer| self.rejections.range((writer, Id::default())..).take_while(move |it| it.0.0 == writer);
+        writers.flat_map(of).map(|(_, rejection)| rejection)
+    }
+
     /// For each writer and cut with belated edits: an identity, the writer, and how many there were.
-    pub(crate) fn belated(&self) -> impl Iterator<Item = (Id, Writer, u64)> {
+    pub fn belated(&self) -> impl Iterator<Item = (Id, Writer, u64)> {
         let kept = self.rejections.range((KEEPER, Id::default())..).map(|(_, word)| word);
         kept.filter_map(|word| Some((word.id, Writer(word.constraint.parse().ok()?), word.more as u64)))
     }

@@ -6,9 +6,10 @@ use std::io::BufWriter;
 use std::time::Duration;
 
 use anyhow::Result;
-use loft_client::{Client, Event};
-use loft_formats::{FormatError, Object, event};
-use loft_layout::{Belated, Request};
+use loft_client::{Applied, Client, Event, Report};
+use loft_formats::{FormatError, Object, ObjectWriter, event};
+use loft_layout::lost::Key;
+use loft_layout::{Belated, Refusal, Request};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,6 +26,14 @@ enum Command {
     Export(String),
     Sync { timeout_us: Option<i64> },
     SetOnline(bool),
+    Inbox,
+    Dismiss(Vec<Key>),
+    Restore(Vec<Key>),
+}
+
+fn read_entries(object: &mut Object) -> Result<Vec<Key>, FormatError> {
+    let read = |text: &String| text.parse().map_err(|error| FormatError::new(format!("entries: {error}")));
+    object.require("entries", Object::take_strs)?.iter().map(read).collect()
 }
 
 fn read_command(mut object: Object) -> Result<Command, FormatError> {
@@ -35,6 +44,9 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
         Some("export") => Command::Export(object.require("path", Object::take_str)?),
         Some("sync") => Command::Sync { timeout_us: object.take_thousandths("timeout_ms")? },
         Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
+        Some("inbox") => Command::Inbox,
+        Some("dismiss") => Command::Dismiss(read_entries(&mut object)?),
+        Some("restore") => Command::Restore(read_entries(&mut object)?),
         _ => return loft_formats::read_edit(object).map(Command::Edit),
     };
     object.take_raw("op");
@@ -98,7 +110,7 @@ impl Session {
             && self.online
             && self.run_until(Some(linger), |session| session.client.unsaved() < unsaved).await?
         {}
-        self.client.report_losses();
+        self.client.tell_now();
         self.report_rest()?;
         self.answers.flush()?;
         let unsaved = self.client.unsaved();
@@ -131,15 +143,24 @@ impl Session {
         });
         let answer = match command {
             Err(error) => event::malformed(&error, id),
-            Ok(Command::Edit(request)) => match self.client.edit(&request) {
-                Err(refusal) => event::refused(&refusal, id),
-                Ok(applied) => {
-                    self.ids.insert(applied.ticket, id.map(str::to_owned));
-                    return Ok(self
-                        .answers
-                        .print_once_stored(applied.ticket, event::plain("applied", id))?);
-                }
-            },
+            Ok(Command::Edit(request)) => {
+                let made = self.client.edit(&request);
+                return self.answer_edit(made.map(|it| (it, Vec::new())), id);
+            }
+            Ok(Command::Dismiss(entries)) => {
+                let made = self.client.dismiss(&entries);
+                return self.answer_edit(made.map(|it| (it, Vec::new())), id);
+            }
+            Ok(Command::Restore(entries)) => {
+                let made = self.client.restore(&entries);
+                return self.answer_edit(made, id);
+            }
+            Ok(Command::Inbox) => {
+                let entries = Vec::from_iter(self.client.inbox().iter().map(|report| {
+                    self.describe(report, ObjectWriter::default().field("kind", report.kind())).finish()
+                }));
+                event::plain("inbox", id).raw("entries", &format!("[{}]", entries.join(",")))
+            }
             Ok(Command::Get(attributes)) => event::values(self.client.layout(), &attributes, id),
             Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
             Ok(Command::Problems) => event::problems(&self.client.layout().problems(), usize::MAX, id),
@@ -172,6 +193,23 @@ impl Session {
         Ok(self.answers.print(answer)?)
     }
 
+    /// Answers a request that was to make an edit, with what that has left out.
+    fn answer_edit(&mut self, made: Result<(Applied, Vec<String>), Refusal>, id: Option<&str>) -> Result<()> {
+        Ok(match made {
+            Err(refusal) => self.answers.print(event::refused(&refusal, id)),
+            Ok((Applied { ticket, .. }, left_out)) => {
+                self.ids.insert(ticket, id.map(str::to_owned));
+                let left_out = (!left_out.is_empty()).then_some(left_out);
+                self.answers
+                    .print_once_stored(ticket, event::plain("applied", id).optional("left_out", left_out))
+            }
+        }?)
+    }
+
+    fn describe(&mut self, report: &Report, object: ObjectWriter) -> ObjectWriter {
+        report.write(object, Some(&self.client.restoration(report)))
+    }
+
     fn report_all(&mut self, first: Event) -> Result<()> {
         self.report(first)?;
         self.report_rest()
@@ -200,12 +238,17 @@ impl Session {
                 let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
                 self.answers.print(event::unconfirmed(&restated, id(ticket)))?;
             }
-            Event::Verdict { verdict, .. } => self.answers.print(event::verdict(&verdict))?,
-            Event::Lost(loss) => self.answers.print(event::loss(
-                &loss,
-                self.client.restoring(&loss),
-                loss.ticket.and_then(id),
-            ))?,
+            Event::Verdict { verdict, own } => {
+                self.answers.print(event::verdict(&verdict).field("own", &own))?
+            }
+            Event::Notice { report, ticket } => {
+                let event = self.describe(&report, event::plain(report.kind(), ticket.and_then(id)));
+                self.answers.print(event)?
+            }
+            Event::Withdrawn { entries } => {
+                let entries = Vec::from_iter(entries.iter().map(Key::to_string));
+                self.answers.print(event::plain("withdrawn", None).field("entries", &entries))?
+            }
             Event::Belated { edits } => {
                 let event = event::plain("belated", None).field("edits", &edits);
                 self.answers.print(event.field("message", &Belated::message(edits)))?;

@@ -124,7 +124,7 @@ fn a_later_run_hears_once_of_saved_work_that_was_deleted_unseen() {
 }
 
 #[test]
-fn a_run_that_ends_just_after_it_finds_a_loss_prints_it() {
+fn a_run_that_ends_just_after_a_loss_prints_it_or_leaves_it_to_the_next() {
     let yard = Yard::small();
     let mut ben = yard.user(0);
     ben.boxes("A B C");
@@ -153,6 +153,10 @@ fn a_run_that_ends_just_after_it_finds_a_loss_prints_it() {
         drop(input);
         events.extend(output.map(|line| line["event"].clone()));
         assert!(ana.wait().unwrap().success());
+        // The winner hears only from the servers, and so perhaps in the next run.
+        let mut next = yard.user_with(0, &["--dir", "folder"]);
+        next.sync();
+        events.extend(next.client.unclaimed.iter().map(|line| line["event"].clone()));
         // Which write is later depends on two clocks.
         let losses = events.iter().filter(|&it| it == "overwrote" || it == "overridden");
         assert_eq!(losses.count(), 1, "{shape}");
@@ -197,15 +201,6 @@ fn a_rejection_is_printed_though_the_run_that_emptied_the_journal_was_killed() {
 #[test]
 fn runs_that_are_killed_hand_on_their_work_and_what_they_have_told() {
     let yard = Yard::small();
-    let wait_for_keepsake = |has: &dyn Fn(Value) -> bool| {
-        let read =
-            || serde_json::from_slice(&std::fs::read(yard.dir.path().join("folder/watched")).ok()?).ok();
-        let deadline = Instant::now() + PATIENCE;
-        while !read().is_some_and(has) {
-            assert!(Instant::now() < deadline, "the keepsake is not renewed");
-            std::thread::sleep(Duration::from_millis(10));
-        }
-    };
     let (mut ana, mut ben) = (yard.user_with(0, &["--dir", "folder"]), yard.user(0));
     ben.boxes("A B");
     converge(&mut [&mut ana, &mut ben]);
@@ -215,7 +210,6 @@ fn runs_that_are_killed_hand_on_their_work_and_what_they_have_told() {
     // With an unsaved edit in it, the journal is never emptied.
     ana.go("offline");
     ana.set(json!({"B.y": 1}));
-    wait_for_keepsake(&|it| it["writes"].to_string().contains("Inlet"));
     drop(ana);
 
     let mut ana = yard.user_with(0, &["--dir", "folder"]);
@@ -223,7 +217,8 @@ fn runs_that_are_killed_hand_on_their_work_and_what_they_have_told() {
     ben.delete("A");
     ben.go("online");
     assert_eq!(loss(&mut ana, "overridden", "A")["lost"], json!({"A.label": "Inlet"}));
-    wait_for_keepsake(&|it| it["reported"] != json!([]));
+    ana.sync();
+    ana.sync();
     drop(ana);
 
     let mut ana = yard.user_with(0, &["--dir", "folder"]);
@@ -272,4 +267,119 @@ fn notices_that_a_killed_run_had_yet_to_print_are_printed_by_the_next() {
     assert!(std::fs::read(&journal).unwrap().len() < full.len(), "the journal is not emptied");
     assert_eq!(finish(start()), shapes);
     assert_eq!(finish(start()), [""; 0]);
+}
+
+/// Two offline users of the boxes A, B and C, of which the first two are tied by `c`.
+fn apart(yard: &Yard) -> (User, User) {
+    let (mut ana, mut ben) = (yard.user(0), yard.user(0));
+    ana.boxes("A B C");
+    ana.define("c", "B.x = A.x + 50");
+    converge(&mut [&mut ana, &mut ben]);
+    ana.go("offline");
+    ben.go("offline");
+    (ana, ben)
+}
+
+fn meet(ana: &mut User, ben: &mut User) {
+    for user in [&mut *ana, &mut *ben] {
+        user.go("online");
+        user.sync();
+    }
+    converge(&mut [ana, ben]);
+}
+
+fn inbox(user: &mut User) -> Vec<Value> {
+    user.sync();
+    serde_json::from_value(user.answered(json!({"op": "inbox"}), "inbox")["entries"].take()).unwrap()
+}
+
+fn told(user: &User, event: &str) -> Vec<Value> {
+    user.client.unclaimed.iter().filter(|it| it["event"] == event).cloned().collect()
+}
+
+#[test]
+fn a_value_that_shows_after_two_removals_is_not_called_lost() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = apart(&yard);
+    ana.remove("c");
+    ana.set(json!({"A.x": 100}));
+    ben.set(json!({"B.x": 900}));
+    ben.remove("c");
+    meet(&mut ana, &mut ben);
+    ana.sees(json!({"A.x": 100}));
+    assert_eq!(
+        [inbox(&mut ana), inbox(&mut ben), told(&ana, "overridden"), told(&ben, "overwrote")],
+        [[""; 0]; 4]
+    );
+}
+
+#[test]
+fn one_whose_tie_lets_a_colleague_move_his_own_value_is_told_too() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = apart(&yard);
+    ben.set(json!({"A.x": 100}));
+    ana.define("d", "B.x = C.x + 9");
+    ben.set(json!({"C.x": 900}));
+    ben.remove("c");
+    meet(&mut ana, &mut ben);
+    assert_eq!(loss(&mut ben, "overridden", "A")["lost"], json!({"A.x": 100}));
+    assert_eq!(told(&ana, "overwrote")[0]["lost"], json!({"A.x": 100}));
+}
+
+#[test]
+fn entries_stay_until_they_are_dismissed_or_restored() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = apart(&yard);
+    ana.set(json!({"A.label": "Inlet", "B.label": "Outlet", "C.label": "Spare"}));
+    ["A", "B", "C"].iter().for_each(|shape| ben.delete(shape));
+    meet(&mut ana, &mut ben);
+    let keys = |entries: &[Value], shapes: &str| {
+        let chosen = entries.iter().filter(|it| shapes.contains(it["shape"].as_str().unwrap()));
+        Vec::from_iter(chosen.map(|it| it["entries"][0].clone()))
+    };
+    let shapes = |user: &mut User| Vec::from_iter(inbox(user).iter().map(|it| it["shape"].clone()));
+    let lost = inbox(&mut ana);
+    assert_eq!([&lost[0]["kind"], &lost[0]["lost"]], [&json!("overridden"), &json!({"A.label": "Inlet"})]);
+    assert_eq!(inbox(&mut ben)[0]["kind"], "overwrote");
+
+    ana.edit(json!({"op": "dismiss", "entries": keys(&lost, "C")}));
+    assert_eq!([shapes(&mut ana), shapes(&mut ben)], [&["A", "B"][..], &["A", "B", "C"]]);
+    let restore = json!({"op": "restore", "entries": keys(&lost, "AB")});
+    ana.edit(restore.clone());
+    assert_eq!([shapes(&mut ana), shapes(&mut ben)], [&[][..], &["C"]]);
+    ben.sees(json!({"A.label": "Inlet", "B.label": "Outlet", "B.x": 50}));
+    assert_eq!(ben.constraints(), ["c"]);
+    assert_eq!(ana.refused(restore)["reason"], "unknown");
+    assert_eq!(ana.refused(json!({"op": "dismiss", "entries": ["A"]}))["reason"], "malformed");
+}
+
+#[test]
+fn an_author_whose_ids_have_gone_to_a_colleague_is_told_and_does_not_edit_hers_unawares() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = apart(&yard);
+    let make = |user: &mut User, label: &str, gap: u32| {
+        user.create("V9", "box", json!({"label": label}));
+        user.define("c1", &format!("B.y = A.y + {gap}"));
+    };
+    make(&mut ana, "Sea valve", 5);
+    ana.go("online");
+    ana.sync();
+    make(&mut ben, "Bilge pump", 50);
+    ben.go("online");
+    let renamed = ben.client.wait_for(|it| it["event"] == "renamed" && it["shape"] == "V9").unwrap();
+    let label = format!("'{}'.label", renamed["to"].as_str().unwrap());
+    ben.set(json!({"V9.label": "Bilge pump 2"}));
+    converge(&mut [&mut ana, &mut ben]);
+    ana.sees(json!({"V9.label": "Sea valve", &label: "Bilge pump 2"}));
+    ben.set(json!({"V9.part": "P-7"}));
+    ben.sees(json!({"V9.part": "P-7"}));
+
+    let own = |user: &User| {
+        let verdicts = told(user, "verdict").into_iter().filter(|it| it["constraint"] == "c1");
+        Vec::from_iter(verdicts.filter(|it| it["own"] == true).map(|it| it["accepted"].clone()))
+    };
+    assert_eq!([own(&ana), own(&ben)], [[true], [false]]);
+    assert_eq!(told(&ana, "renamed"), [""; 0]);
+    let rejected = inbox(&mut ben).into_iter().find(|it| it["kind"] == "rejected").unwrap();
+    assert_eq!([&rejected["eq"], &rejected["reason"]], ["B.y = A.y + 50", "cycle"]);
 }

@@ -39,10 +39,15 @@ pub async fn pass_on(
 ) -> Result<()> {
     let (sender, mut waiting) = mpsc::channel(MAX_WAITING_MESSAGES);
     let (waiting_bytes, allowance) = (&AtomicUsize::new(0), reader.allowance.clone());
+    // Requests about the inbox go out whatever edits are on their way, so they have a window of their own.
+    let inbox_bytes = &AtomicUsize::new(0);
+    let window_of = move |message: &ToServer| {
+        if matches!(message, ToServer::Inbox(_)) { inbox_bytes } else { waiting_bytes }
+    };
     let read = async move {
         while let Some((message, size_bytes)) = reader.message_from(Some(pass)).await? {
             // A sync may follow an import, which is larger than any window.
-            let is_past_window = waiting_bytes.fetch_add(size_bytes, Relaxed) > MAX_WAITING_BYTES
+            let is_past_window = window_of(&message).fetch_add(size_bytes, Relaxed) > MAX_WAITING_BYTES
                 && !matches!(message, ToServer::Sync { .. });
             if is_past_window || sender.try_send((message, size_bytes)).is_err() {
                 return Err(flood(pass).into());
@@ -52,6 +57,7 @@ pub async fn pass_on(
     };
     let pass_each = async {
         while let Some((message, size_bytes)) = waiting.recv().await {
+            let window = window_of(&message);
             pass.pace_frame(size_bytes.min(MAX_FRAME_BYTES)).await;
             match message {
                 ToServer::Edits(_) => bar.check(&pass.user)?,
@@ -59,7 +65,7 @@ pub async fn pass_on(
                 _ => {}
             }
             pass_one(node, copy, pass, message, allowance.share(size_bytes).await).await?;
-            waiting_bytes.fetch_sub(size_bytes, Relaxed);
+            window.fetch_sub(size_bytes, Relaxed);
         }
         anyhow::Ok(())
     };

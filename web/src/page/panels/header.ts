@@ -5,13 +5,12 @@ import { userBadge } from "../access/badge";
 import { layout, viewLink } from "../address";
 import { copyLink } from "../clipboard";
 import { commands, travel } from "../commands";
-import { fill, h } from "../dom";
+import { type Child, fill, h } from "../dom";
 import { icon, iconButton } from "../icons";
 import { isDark, toggleTheme, watchTheme } from "../theme";
 import { latest, on } from "../worker";
 import { showHelp } from "./help";
 import { mainMenu } from "./menu";
-import { problemList } from "./problem-list";
 import { openSearch } from "./search";
 
 /** Where the people who are here are shown. */
@@ -26,7 +25,7 @@ function historyButton(way: "undo" | "redo", verb: string): HTMLElement {
   return button;
 }
 
-export function header(...states: HTMLElement[]): HTMLElement[] {
+export function header(...states: Child[]): HTMLElement[] {
   const theme = iconButton("dark", "Light or dark", toggleTheme, { testid: "theme" });
   watchTheme(() => fill(theme, icon(isDark() ? "light" : "dark")));
   return [
@@ -51,6 +50,5 @@ export function header(...states: HTMLElement[]): HTMLElement[] {
       theme,
       iconButton("help", "Shortcuts", () => showHelp(commands()), { testid: "help-open" }),
     ),
-    problemList(),
   ];
 }

@@ -1,4 +1,4 @@
-/** Why an edit was turned down, and the ways out. The canvas highlights the constraints responsible. */
+/** Why an edit was turned down or a constraint rejected, and the ways out. The canvas highlights the constraints responsible. */
 
 import type { Problem, Rect } from "../../model/calls";
 import { toScreen } from "../../model/camera";
@@ -8,6 +8,8 @@ import { call, latest, on, send } from "../worker";
 import { pointing } from "./constraints";
 
 const MARGIN_PX = 24;
+/** In a narrower window, a card beside the inspector would cover the lists on the left. */
+const BOTH_SIDES_PX = 1088;
 
 function render({ title, message, eq, bounds, fixes, check }: Problem, card: HTMLElement) {
   const fix = ({ label, constraint, eq }: Problem["fixes"][number], index: number) => {
@@ -27,7 +29,7 @@ function render({ title, message, eq, bounds, fixes, check }: Problem, card: HTM
   return [
     icon("warning"),
     h("h2", {}, title),
-    iconButton("close", "Dismiss", () => call("dismiss", {}), { testid: "problem-dismiss" }),
+    iconButton("close", "Dismiss", () => call("closeProblem", {}), { testid: "problem-dismiss" }),
     h(
       "div",
       {},
@@ -68,7 +70,8 @@ function place(card: HTMLElement, bounds: Rect | null): void {
     const down = Math.min(bottom, max[1] + MARGIN_PX) - Math.max(top, min[1] - MARGIN_PX);
     return Math.max(across, 0) * Math.max(down, 0);
   };
-  card.dataset.side = hidden("right") < hidden("left") ? "right" : "left";
+  const hasRoom = innerWidth >= BOTH_SIDES_PX;
+  card.dataset.side = hasRoom && hidden("right") < hidden("left") ? "right" : "left";
 }
 
 export function problemCard(): HTMLElement {

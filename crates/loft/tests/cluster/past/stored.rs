@@ -248,7 +248,7 @@ fn stored_rejections_and_lost_work_are_still_listed() {
 }
 
 #[test]
-fn a_stored_client_folder_tells_its_untold_notices_and_goes_on_watching() {
+fn a_stored_client_folder_tells_its_untold_notices_once() {
     let sample = &SAMPLES[2];
     let cluster = sample.cluster();
     run(&cluster, "token create kari --out kari.json");
@@ -264,7 +264,11 @@ fn a_stored_client_folder_tells_its_untold_notices_and_goes_on_watching() {
     assert!(has_lost(&mut kari, json!({"D.label": "Kari’s"})));
     assert!(kari.has_heard(|it| it["constraint"] == "late" && it["accepted"] == false));
     assert_eq!(open("client", &cluster.path()).sync().get("F.label"), "Unsaved");
-    assert!(has_lost(&mut kari, json!({"E.label": "Kari’s"})));
+    drop(kari);
+    let folder = beside(&cluster, "untold");
+    let mut kari = Copy::open_with(&beside(&cluster, "kari.json"), "a", &["--dir", folder.to_str().unwrap()]);
+    assert!(!has_lost(&mut kari, json!({"D.label": "Kari’s"})));
+    assert!(!kari.has_heard(|it| it["constraint"] == "late"));
 }
 
 #[test]

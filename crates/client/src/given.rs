@@ -1,0 +1,94 @@
+//! The ids that a script gave, and that have gone to a colleague's shape, constraint or check.
+//!
+//! A script's edit may have been written before it could hear of that. So in its edits such an id goes on meaning its own,
+//! as it would have a moment earlier, until the script has used the new id or has finished a sync since.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use loft_copy::{Event, LocalCopy, Matter, Memo};
+use loft_layout::lost::{Key, Thing};
+use loft_layout::{Id, Request, WrittenBy, attributes_in, identity_in, split_attribute};
+
+#[derive(Default)]
+pub(crate) struct Given {
+    /// What the script has been told the new id of, and what it must know that of.
+    told: Vec<Id>,
+    heeded: BTreeSet<Id>,
+    /// The script's latest sync, until that has ended.
+    pub(crate) sync: Option<u64>,
+}
+
+/// Calls `visit` with each id that a request looks up.
+fn visit_ids(request: &Request, visit: &mut impl FnMut(Thing, &str)) {
+    match request {
+        Request::Batch(items) => items.iter().for_each(|item| visit_ids(item, visit)),
+        Request::Set { values } => values
+            .iter()
+            .flat_map(|(name, _)| split_attribute(name))
+            .for_each(|it| visit(Thing::Shape, &it.0)),
+        Request::Move { shapes, .. } => shapes.iter().for_each(|shape| visit(Thing::Shape, shape)),
+        Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => {
+            attributes_in(text).iter().flatten().for_each(|it| visit(Thing::Shape, &it.0))
+        }
+        Request::Delete { shape } => visit(Thing::Shape, shape),
+        Request::Remove { constraint } => visit(Thing::Constraint, constraint),
+        Request::Uncheck { check } => visit(Thing::Check, check),
+        _ => {}
+    }
+}
+
+fn with_ids(request: &Request, rename: &impl Fn(Thing, &str) -> String) -> Request {
+    let shape_id = |id: &str| rename(Thing::Shape, id);
+    match request {
+        Request::Batch(items) => Request::Batch(items.iter().map(|item| with_ids(item, rename)).collect()),
+        Request::Move { shapes, dx, dy } => {
+            Request::Move { shapes: shapes.iter().map(|it| shape_id(it)).collect(), dx: *dx, dy: *dy }
+        }
+        Request::Set { .. } | Request::Define { .. } | Request::Check { .. } => request.with_shapes(shape_id),
+        Request::Delete { shape } => Request::Delete { shape: shape_id(shape) },
+        Request::Remove { constraint } => {
+            Request::Remove { constraint: rename(Thing::Constraint, constraint) }
+        }
+        Request::Uncheck { check } => Request::Uncheck { check: rename(Thing::Check, check) },
+        _ => request.clone(),
+    }
+}
+
+impl Given {
+    /// What earlier runs have told is known.
+    pub(crate) fn recall(&mut self, memos: &[Memo]) {
+        let renamed = |memo: &Memo| if let Memo::Notice(Key::Name(id), _) = memo { Some(*id) } else { None };
+        self.heeded.extend(memos.iter().filter_map(renamed));
+    }
+
+    /// Takes each event that the script is given.
+    pub(crate) fn hear(&mut self, event: &Event) {
+        match event {
+            Event::Notice { report, .. } if matches!(report.matter, Matter::Renamed { .. }) => {
+                self.told.extend(report.keys.iter().map(|key| key.priority()))
+            }
+            Event::Synced { id } if self.sync.take_if(|wanted| *wanted <= *id).is_some() => {
+                self.heeded.extend(self.told.drain(..))
+            }
+            _ => {}
+        }
+    }
+
+    /// The request as its author means it, if that is not as it stands.
+    pub(crate) fn meant(&mut self, copy: &LocalCopy, request: &Request) -> Option<Request> {
+        // A first edit may be a whole import, and none came before it to give an id.
+        copy.writers().next()?;
+        let heeded = RefCell::new(&mut self.heeded);
+        let own = |thing, name: &str| {
+            let is_meant = |id: Id| copy.is_own(id.writer()) && !heeded.borrow().contains(&id);
+            copy.layout().namesakes(thing, name).into_iter().find(|&(id, _)| is_meant(id)).map(|it| it.1)
+        };
+        let mut differs = false;
+        visit_ids(request, &mut |thing, name| {
+            heeded.borrow_mut().extend(identity_in(name).filter(|id| copy.is_own(id.writer())));
+            differs |= own(thing, name).is_some();
+        });
+        differs.then(|| with_ids(request, &|thing, name| own(thing, name).unwrap_or_else(|| name.into())))
+    }
+}
