@@ -193,10 +193,7 @@ impl fmt::Display for Notice {
                 write!(f, "the layout differed from the settled one, and is mended")
             }
             Notice::Forked(Fork { writer, seq, .. }) => {
-                write!(
-                    f,
-                    "writer {writer} sent different edits under number {seq}, and one of them is dropped"
-                )
+                write!(f, "writer {writer} sent different edits under number {seq}, and both are kept")
             }
             Notice::Suspected(writer) => {
                 write!(f, "writer {writer} may have sent different edits under one number")

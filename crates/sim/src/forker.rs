@@ -24,6 +24,7 @@ pub const FIRST_FORKING_SEED: u64 = 2_000_000_000;
 /// Each of its edits makes a shape of this kind, which nobody else touches, and so shows whether it took effect.
 pub const RECEIPT: &str = "receipt";
 pub const FAULT: &str = "client forked its edits";
+const PUSH: &str = "client dated its edits an hour ahead";
 
 /// The edits that each connection has yet to send.
 #[derive(Default)]
@@ -65,6 +66,13 @@ impl World<'_> {
         self.forker.writer = Some(writer);
         self.history.forkers.insert(writer);
         let time_us = EPOCH_US + self.now_us();
+        if self.dice.percent(20) {
+            // No node saves these, unless its own clock is as far ahead.
+            let (copy, pusher) = (self.dice.pick(&ready), Writer::from_random(self.dice.bits()));
+            self.tally.fault(PUSH);
+            self.history.forkers.insert(pusher);
+            self.send_one_side(pusher, copy, time_us + 3_600 * SECOND)?;
+        }
         for _ in 0..self.dice.pick(&[2, 2, 2, 3]) {
             let copy = self.dice.pick(&ready);
             let later_us = self.dice.pick(&[0, 0, 1, 2, 5 * MS, SECOND / 2]);

@@ -134,6 +134,8 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
     }
     assert!(summary.tally.times(Section::Check, "no verdict was overturned by a fork") > 0);
     assert!(summary.tally.times(Section::Check, "a sync after a fork had every side") > 0);
+    assert!(summary.tally.times(Section::Check, "an identity that two edits claimed went to neither") > 0);
+    assert!(summary.tally.times(Section::Check, "a clone showed its own saved edits") > 0);
     assert!(summary.tally.times(Section::Check, "equals the replay, where twins' edits had one time") > 0);
 }
 

@@ -1,12 +1,14 @@
 //! A modified client that sends different edits under one writer and number, through two nodes.
 
+use loft_cluster::ClusterFile;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_wire::{Author, Decoder, ErrorKind, Hello, ToCopy, ToServer, Vector, copy_path, encode};
 use serde_json::json;
 use tungstenite::Message;
 
+use crate::access::{add, run};
 use crate::door::{Socket, answers, dial, http};
-use crate::harness::{Cluster, assert_converged, eventually, loft};
+use crate::harness::{Api, Cluster, assert_converged, eventually, loft};
 
 /// One connection, and what its author had seen.
 struct Side {
@@ -71,10 +73,14 @@ fn get(cluster: &Cluster, node: &str, path: &str) -> String {
 
 /// Cuts site a off, and has each side save its own first edit of a new writer.
 fn fork(cluster: &Cluster, token: &str, run: u64) {
+    fork_apart(cluster, token, run, 1);
+}
+
+/// The same, with so long between the two. Edits of one time share their identities.
+fn fork_apart(cluster: &Cluster, token: &str, run: u64, gap_us: u64) {
     let sides = [("a-1", "West"), ("b-1", "East")];
     let mut opened = sides.map(|(node, _)| Side::open(cluster, node, token, run));
-    // Edits of one time would share their identities.
-    opened[1].time_us = opened[0].time_us + 1;
+    opened[1].time_us = opened[0].time_us + gap_us;
     cluster.cut(&[("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]);
     eventually("a is cut off", || cluster.status_of("a-1")["server"]["reachable"] == json!([]));
     for (mut side, (node, name)) in opened.into_iter().zip(sides) {
@@ -124,6 +130,47 @@ fn a_fork_is_mended_without_losing_any_edit_and_its_user_is_named() {
     }
     let (code, status) = output(&cluster, "status");
     assert!(code == Some(3) && status.contains("A client of mallory sent different edits"), "{status}");
+}
+
+#[test]
+fn work_on_an_identity_that_both_sides_claim_lands_on_neither_and_can_be_brought_back() {
+    let (cluster, token) = start(&[]);
+    let mut copies = ["a", "b"].map(|site| cluster.copy(site));
+    let (file, _) = add(&cluster, "ann", "editor");
+    let ann = Api { file: ClusterFile::read(&file).unwrap(), ..Api::at(&cluster, "b-1") };
+    fork_apart(&cluster, &token, 1, 0);
+    ann.edit(json!({"op": "set", "values": {"East1.y": 5}}));
+    cluster.cut(&[]);
+    assert_converged(&mut copies);
+    assert_eq!(["West1.y", "East1.y"].map(|it| copies[0].get(it)), [0, 0]);
+
+    let inbox = ann.get("inbox?sync=true&timeout_ms=60000");
+    let [entry] = &inbox["entries"].as_array().unwrap()[..] else { panic!("{inbox}") };
+    run(&file, &["inbox", "--restore", entry["entries"][0].as_str().unwrap()]);
+    let exported = output(&cluster, "export").1;
+    let shapes = exported.lines().filter(|line| line.contains(r#""op":"create""#));
+    assert_eq!((shapes.count(), exported.matches(r#""y":5"#).count()), (3, 1), "{exported}");
+}
+
+#[test]
+fn neither_a_server_nor_a_relay_saves_an_edit_from_the_future() {
+    let (cluster, token) = start(&["--relays", "1"]);
+    let mut copies = [cluster.copy("a")];
+    let nodes = cluster.file.nodes.iter().filter(|node| node.site == "a");
+    let held = nodes.zip(1..).map(|(node, run)| {
+        let mut side = Side::open(&cluster, &node.name, &token, run);
+        side.time_us += 3_600_000_000;
+        side.create("Early");
+        side.wait_for(|message| matches!(message, ToCopy::Early { .. }).then_some(()));
+        side
+    });
+    let held = Vec::from_iter(held);
+    assert_eq!(held.len(), 2);
+    copies[0].save_box("Present", 1);
+    assert_converged(&mut copies);
+    let exported = output(&cluster, "export").1;
+    assert!(exported.contains("Present") && !exported.contains("Early"), "{exported}");
+    assert!(Side::open(&cluster, "a-1", &token, 9).time_us < held[0].time_us - 1_800_000_000);
 }
 
 #[test]
