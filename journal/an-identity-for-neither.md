@@ -38,6 +38,7 @@ A clone lost sight of its saved edits when it loaded a snapshot, or merged a pat
 | A node keeps snapshots and patches from open copies of the writers that it suspects | Chosen. The server knows them already, and tells its relays |
 
 My first version held back copies that had yet to open too. An existing scenario showed a copied folder that could not open at a cut-off server, so the hello now says whether the copy is open.
+Then 3 seeds of 5,000 had a new run open a clone's folder without its saved edits. Such a run now waits if the fork is proven. If a patch has only made it suspect, it starts from what its server has, as any new client does.
 Servers now mend ahead after 3 s without a cut whether or not a site is out of reach, or a held copy would wait while two servers of some site are down.
 
 The simulator's new check found a second way, in 1 seed of 1,000: a clone's next edit had an earlier time than its twin's last, so layouts dropped it though it was saved. They now apply it, unless its identities are taken.

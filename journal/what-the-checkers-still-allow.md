@@ -29,7 +29,7 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 | 2 | A clone may report `unknown` for its own definition that is gone | Promise 4 says so. It had been allowed of any copy |
 | 3 | After a fork, a copy may repeat a colleague's verdict, unchanged | The constraint goes out of sight and comes back, as promise 3 allows. Repeats had not been looked for at all |
 | 4 | A layout with both sides' batches is not compared with a rebuild until it is at rest | Promise 2: the second side arrives with the mending |
-| 5 | A clone that has met its twin may not show its unsaved edits | They are about to be handed back. It must now show all that it has called saved |
+| 5 | A clone that has met its twin may not show its unsaved edits | They are about to be handed back. It must now show all that it has made and called saved |
 | 6 | It may take a loaded edit for unsaved, if its server lacks part of another of its edits, and this one comes after that or changes nothing | It waits for a `sync`, and the marks check the outcome. [The check was wrong without it](two-checks-that-misread-forks.md) |
 | 7 | An edit that was handed back need not be saved or judged. One that writes to a shape which was never saved leaves no mark, and must not be called saved | That is what `unconfirmed` says. Without the second, 2 of 3,000 seeds fail |
 | 8 | A belated edit takes the last resort, and each edit counts for 1,000 bytes more in its cause | Promise 2. The bytes bound what servers note beside an edit, which the checker cannot see. So a reach that is somewhat too short would pass |

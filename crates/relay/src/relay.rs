@@ -1,12 +1,10 @@
 //! The relay's interface, and the order in which it does its work.
 
-use std::collections::BTreeSet;
-
 use loft_copy::Dialer;
 use loft_copy::pair::{Arrears, Redial};
 use loft_copy::wait::{Phase, Wait, time_to_save_us};
 use loft_server::serving::{Audience, Host, Spread, Vetted};
-use loft_wire::{ErrorKind, FromRelay, Hello, Tally, ToServer};
+use loft_wire::{ErrorKind, FromRelay, Hello, Suspects, Tally, ToServer};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -31,7 +29,7 @@ pub(crate) struct Uplink {
     /// The server's id for the last mark.
     pub marked: Option<u64>,
     /// The writers whose saved edits its server's layout may lack.
-    pub unmended: BTreeSet<u64>,
+    pub unmended: Suspects,
 }
 
 impl Uplink {
@@ -44,7 +42,7 @@ impl Uplink {
             arrears,
             phase: Phase::Greeting,
             marked: None,
-            unmended: BTreeSet::new(),
+            unmended: Suspects::new(),
         }
     }
 }

@@ -47,7 +47,7 @@ pub struct Desk {
     pub handed_back: Vec<(usize, usize)>,
     /// Its own edits that it has taken out of its layout, since they were from the future.
     pub withdrawn: Edits,
-    /// Those that it has reported as saved.
+    /// Those that it has made, and reported as saved.
     told_saved: Edits,
     /// The edits from its folder, while they are set aside.
     aside: Vec<usize>,
@@ -376,7 +376,8 @@ impl World<'_> {
                     });
                 } else if let Some(mark) = self.history.marks.get(&edit) {
                     self.history.marks_saved.insert(mark.clone());
-                    desk.told_saved.grow_and_insert(edit);
+                    // A new run starts from what its server has, if that cannot prove the fork.
+                    desk.told_saved.extend((!desk.restored.contains(edit)).then_some(edit));
                 }
                 if !is_twin && !desk.withdrawn.contains(edit) || matches!(event, CopyEvent::Saved { .. }) {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;

@@ -34,7 +34,7 @@ pub use pack::{Packer, Unpacker};
 pub use proof::{Evidence, Proof, Sent};
 pub use relay::{FromRelay, Tally, ToRelay, relay_path};
 pub use vector::{Position, Seals, StreamId, Vector, bounded_count};
-pub use writers::{Forked, Last, Writers, print};
+pub use writers::{Forked, Last, Suspects, Suspicion, Writers, print};
 
 /// The version of this protocol. It leads the first frame of every connection.
 pub const VERSION: u32 = 4;

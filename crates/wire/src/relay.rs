@@ -49,7 +49,7 @@ pub enum ToRelay {
         page: Page,
     },
     /// The writers whose saved edits the server's layout may lack from here on, until a fork is mended. At the welcome, it is none.
-    Unmended(std::collections::BTreeSet<u64>),
+    Unmended(crate::Suspects),
 }
 
 /// All that serving copies needs to know about a set of batches and rulings.

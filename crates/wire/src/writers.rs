@@ -31,6 +31,18 @@ impl Forked {
     }
 }
 
+/// What a server knows of a writer whose saved edits its layout may lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Suspicion {
+    /// It may only have sent its edits by two ways.
+    Unproven,
+    /// It has forked.
+    Proven,
+}
+
+/// Such writers.
+pub type Suspects = BTreeMap<u64, Suspicion>;
+
 /// A writer's last edit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "(u64, u128)", into = "(u64, u128)")]

@@ -148,8 +148,8 @@ fn work_on_an_identity_that_both_sides_claim_lands_on_neither_and_can_be_brought
     let [entry] = &inbox["entries"].as_array().unwrap()[..] else { panic!("{inbox}") };
     run(&file, &["inbox", "--restore", entry["entries"][0].as_str().unwrap()]);
     let exported = output(&cluster, "export").1;
-    let shapes = exported.lines().filter(|line| line.contains(r#""op":"create""#));
-    assert_eq!((shapes.count(), exported.matches(r#""y":5"#).count()), (3, 1), "{exported}");
+
+    assert_eq!((exported.lines().count(), exported.matches(r#""y":5"#).count()), (3, 1), "{exported}");
 }
 
 #[test]

@@ -4,12 +4,12 @@
 //! driver closes it, and it comes back to resume or to load a snapshot. Whatever speaks of "the feed so far"
 //! (`CaughtUp`, `Saved`, `Synced`, `Mark`) is sent straight after the feed.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
-    ErrorKind, FeedItem, Growth, Hello, InboxRequest, LACKS_EDITS, MAX_HELLO_WRITERS, Page, Position, ToCopy,
-    ToRelay, ToServer, Vector, WINDOW_BYTES, Whose,
+    ErrorKind, FeedItem, Growth, Hello, InboxRequest, LACKS_EDITS, MAX_HELLO_WRITERS, Page, Position,
+    Suspects, ToCopy, ToRelay, ToServer, Vector, WINDOW_BYTES, Whose,
 };
 
 use super::feed::{Feed, feed_item_bytes};
@@ -240,7 +240,7 @@ impl Audience {
     }
 
     /// Takes the writers whose saved edits the layout may lack, until a fork is mended.
-    pub fn set_unmended(&mut self, host: &mut impl Host, writers: &BTreeSet<u64>) {
+    pub fn set_unmended(&mut self, host: &mut impl Host, writers: &Suspects) {
         if *writers == self.unmended.writers {
             return;
         }
@@ -489,6 +489,6 @@ fn welcome(host: &mut impl Host, session: &mut Session, unmended: &Unmended) -> 
     have.filter(|have| unmended.may_resume(session, have))
 }
 
-fn tell_unmended(host: &mut impl Host, relay: &mut Session, writers: &BTreeSet<u64>) {
+fn tell_unmended(host: &mut impl Host, relay: &mut Session, writers: &Suspects) {
     relay.send(host, &ToCopy::Relay(ToRelay::Unmended(writers.clone())));
 }

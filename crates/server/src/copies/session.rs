@@ -53,7 +53,7 @@ pub(super) struct Session {
     pub is_relay: bool,
     pub is_second: bool,
     /// Whether its copy shows a layout.
-    is_open: bool,
+    pub is_open: bool,
     pub stage: Stage,
     /// The hello's writers, in its order.
     writers: Vec<u64>,
@@ -130,12 +130,8 @@ impl Session {
         [&self.writers[..], &self.makers].concat()
     }
 
-    /// Whether its copy may be showing a writer's saved edits as its own.
-    pub fn shows_own(&self, writer: u64) -> bool {
-        self.is_open && self.names(writer)
-    }
-
-    fn names(&self, writer: u64) -> bool {
+    /// Whether the hello named a writer.
+    pub fn names(&self, writer: u64) -> bool {
         self.writers.contains(&writer) || self.makers.contains(&writer)
     }
 

@@ -10,10 +10,10 @@
 //! | a patch from a server in doubt, or across a doubt that one side never had | never |
 //! | a rebase after any doubt, since it takes one live layout for the truth | never |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use loft_layout::Edit;
-use loft_wire::{Last, Position, Vector, Writers};
+use loft_wire::{Last, Position, Suspects, Suspicion, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
 use super::{Forks, Prints};
@@ -158,12 +158,13 @@ impl Doubts {
     }
 
     /// The writers whose saved edits the live layout may lack. A patch can undo the mending of any recorded fork.
-    pub fn unmended_writers(&self, register: &Register) -> BTreeSet<u64> {
+    pub fn unmended_writers(&self, register: &Register) -> Suspects {
         if !self.is_open || self.rebuilt_for.as_ref() == Some(&self.raised) {
-            return BTreeSet::new();
+            return Suspects::new();
         }
-        let recorded = Forks::of(register).latest.into_iter().map(|fork| fork.writer);
-        self.suspects.keys().copied().chain(recorded).collect()
+        let recorded = Forks::of(register).latest.into_iter().map(|fork| (fork.writer, Suspicion::Proven));
+        let suspicion = |sign: &Sign| if sign.is_proof { Suspicion::Proven } else { Suspicion::Unproven };
+        self.suspects.iter().map(|(&writer, sign)| (writer, suspicion(sign))).chain(recorded).collect()
     }
 
     /// Takes the trailing copy's proof.

@@ -543,6 +543,14 @@ fn a_clone_that_reloads_where_its_twin_came_first_goes_on_showing_its_own_saved_
     cluster.connect(twins[0], 1);
     let newcomer = cluster.open(1);
     assert_eq!(cluster.copies[newcomer].get("West.x"), None, "others are served meanwhile");
+    let next_run = cluster.copies.len();
+    cluster.copies.push(Copy::new(FORKER));
+    cluster.connect(next_run, 1);
+    cluster.until("a run on its folder opens", |it| {
+        assert_eq!(it.copies[twins[0]].get("West.x"), Some(1));
+        it.copies[next_run].is_caught_up
+    });
+    assert_eq!(cluster.copies[next_run].get("West.x"), Some(1));
     watch_the_mending(&mut cluster, twins[0]);
 }
 
