@@ -39,3 +39,16 @@ looks at its timer, which already covers most of them. The second timer stays, s
 Patience doubles after a timeout at every server, so that a slow disk or link cannot cause an endless round of
 reconnects. Only scripted tests cover that. Copies do not move back to a server that returns: each probe of a server that is still paused would
 blind a copy for 100 ms, and one blind copy makes every edit of that moment late.
+
+## A round that kept starting again
+
+With two of a site's servers hung and two relays, the slowest edit took 2,041 ms of virtual time, past the 2 s that the manual states. It had been 1,840 before edits gained two bytes, so chance had hidden something.
+A trace showed one copy go round its own site three times. A relay that welcomes its second connection is adopted, and that starts a new round, in which the other site is always last.
+
+Now another site is next once the copy has been failing for 600 ms, wherever the round stands. A first guess of 1 s changed nothing: patience had doubled by then.
+
+| slowest edit, `loft-sim delays --rate 500 --seconds 4 site-down`, 42 to 51 copies | before | after |
+|---|--:|--:|
+| no relays | 1,176 to 1,336 ms | the same |
+| two relays | 1,591 to 2,041 | 1,455 to 1,625 |
+| three | 1,757 to 1,786 | 1,525 to 1,670 |

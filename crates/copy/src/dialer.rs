@@ -30,6 +30,8 @@ const SETTLED_US: u64 = 1_000_000;
 const LONG_PATIENCE: u64 = 8;
 /// A site is not left for another until the copy has been trying to reach it for this long.
 const FAR_AFTER_US: u64 = 250_000;
+/// After this long another site is next, wherever the round stands: adopting a second connection starts that again.
+const FAR_WITHIN_US: u64 = 600_000;
 /// A copy goes back to a better kind of node once that has served it for this long.
 const PROBATION_US: u64 = 1_000_000;
 /// The time allowed for sending edits doubles at most this often, to 4 kB a second. Nodes give up on a slower link.
@@ -216,9 +218,16 @@ impl Dialer {
     pub fn fail(&mut self, now_us: u64, random: &mut impl Rng) {
         let had_settled = self.settled_us.take().is_some_and(|since_us| now_us >= since_us + SETTLED_US);
         self.failing_us.take_if(|_| had_settled);
-        let may_go_far = now_us >= *self.failing_us.get_or_insert(now_us) + FAR_AFTER_US;
+        let failed_us = now_us.saturating_sub(*self.failing_us.get_or_insert(now_us));
+        let may_go_far = failed_us >= FAR_AFTER_US;
         let last = self.server();
         self.current += 1;
+        if failed_us >= FAR_WITHIN_US * self.earned_patience()
+            && !self.far.contains(&last)
+            && let Some(far) = self.order[self.current..].iter().position(|next| self.far.contains(next))
+        {
+            self.order[self.current..=self.current + far].rotate_right(1);
+        }
         let is_over = self.order.get(self.current).is_none_or(|next| !may_go_far && self.far.contains(next));
         if had_settled || is_over {
             self.start_round(Some(last), random);

@@ -311,6 +311,17 @@ fn a_server_that_its_site_needs_does_not_restart_whoever_asks() {
 }
 
 #[test]
+fn a_node_under_a_service_manager_ends_to_be_started_again() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    cluster.kill("a-1");
+    let command = &cluster.node("a-1").command;
+    let mut node = Process::start(Command::new(&command[0]).args(&command[1..]).arg("--restart-by-exit"));
+    cluster.wait_until_healthy();
+    assert_eq!(Api::at(&cluster, "a-1").text("restart", Some(String::new())).0, 200);
+    assert!(node.wait());
+}
+
+#[test]
 fn a_dead_relay_stops_a_restart_before_it_begins() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
     cluster.kill("a-r1");
