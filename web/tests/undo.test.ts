@@ -213,8 +213,8 @@ scenario("so they do if both tabs are reloaded before they meet", { layout }, as
   }
   cluster.isolate();
   for (const tab of [ann, bob, ann]) await tab.sync();
-  await ann.click("problem-count");
-  await ann.click("problem-merge");
+  await ann.the("problem-count").click();
+  await ann.the("problem-merge").click();
   await ann.says("problem-count", /No problems/);
   await ann.sync();
   const lines = await (await cluster.native(2)).export();

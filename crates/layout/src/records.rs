@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::keeps::Slot;
 use crate::{Field, Id, Layout, Priority, Template, Value};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AttrRecord {
     pub field: Field,
     pub written: Value,
@@ -17,7 +17,7 @@ pub(crate) struct AttrRecord {
     pub slot: Option<Slot>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShapeRecord {
     pub id: Id,
     name: String,
@@ -25,7 +25,7 @@ pub(crate) struct ShapeRecord {
     attrs: Vec<AttrRecord>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConstraintRecord {
     pub id: Id,
     pub name: String,

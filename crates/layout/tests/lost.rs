@@ -107,7 +107,7 @@ impl Office {
         self.arbiter.apply_ruling(&ruling);
         self.rulings.push(ruling);
         cut.rows.iter().for_each(|row| self.fold(row));
-        self.rows = cut.rows;
+        self.rows = cut.rows.into_iter().filter(|row| !matches!(row, Row::Replaced(_))).collect();
         for Person { layout, provisional, rulings, .. } in self.people.iter_mut().filter(|it| !it.is_away) {
             let news = self.edits.iter().filter(|(edit, is_shared)| *is_shared && layout.apply(edit));
             news.for_each(|(edit, _)| provisional.note(edit));
@@ -127,6 +127,7 @@ impl Office {
                 self.graves.iter().for_each(|grave| entry.recognise(grave));
                 assert_eq!(self.open.insert(entry.key(), entry), None);
             }
+            Row::Replaced(_) => {}
             Row::Buried(grave) => self.graves.push((**grave).clone()),
             Row::Named { first, last } => self.open.retain(|key, _| !(Key::Work(*first)..=Key::Work(*last)).contains(key)),
             Row::Wrote { shape, field, write } => self.open.retain(|_, it| {

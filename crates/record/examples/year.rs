@@ -13,7 +13,7 @@ const ROUNDS: u64 = 10 * RETENTION_DAYS;
 
 fn main() -> Result<(), loft_record::Error> {
     let (mut record, mut library, layout) = (Record::default(), BTreeMap::new(), Layout::new());
-    let terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, run_bytes: 4 << 20 };
+    let terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: 0, run_bytes: 4 << 20 };
     let started = Instant::now();
     for round in 0..ROUNDS {
         let time_us = |person: u64| 1_800_000_000_000_000 + (round * PEOPLE + person) * 21_600_007;

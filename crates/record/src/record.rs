@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::lost::{Entry, Grave, Row};
+use loft_layout::lost::{Entry, Grave, Replaced, Row};
 use loft_layout::{Id, Layout, Library, Trailing, Writer, WrittenBy};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct Terms {
     pub forgotten_us: u64,
     /// The most that the volumes may take, leaving out those of the inboxes. No entry is dropped for lack of room.
     pub budget_bytes: u64,
+    /// The most of that for what gestures have replaced, which ordinary work adds to all the time.
+    pub changes_bytes: u64,
     /// How much of a topic is held in memory before it is bound into volumes.
     pub run_bytes: u64,
 }
@@ -32,6 +34,8 @@ enum Topic {
     Inboxes,
     /// [`Grave`]s, by their shape's identity.
     Graves,
+    /// What each gesture [replaced](Replaced), by the priority of its first edit.
+    Changes,
 }
 
 /// The record, without its volumes' contents. Whoever has one must have all of those.
@@ -110,14 +114,17 @@ impl Record {
         let (bound_us, mut rejections) = (times_us.end, Vec::new());
         self.whole_after_us.get_or_insert(if times_us.start == 0 { 0 } else { bound_us });
         let (mut entries, mut graves, mut closings) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let mut changes = Vec::new();
         for row in rows {
             match row {
+                Row::Replaced(row) => changes.push((key_of(row.change), encode(&row))),
                 Row::Lost(entry) => entries.push(*entry),
                 Row::Buried(grave) => _ = graves.insert(grave.shape.identity(), Arc::<Grave>::from(grave)),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
                 Row::Named { .. } | Row::Wrote { .. } | Row::Closed { .. } => closings.push(row),
             }
         }
+        self.append(Topic::Changes, changes.into_iter(), bound_us, terms, library)?;
         let buried = graves.iter().map(|(&shape, grave)| (key_of(shape), encode(grave)));
         self.append(Topic::Graves, buried, bound_us, terms, library)?;
         let is_unknown = |shape: &Id| !graves.contains_key(shape) && layout.shape_with(*shape).is_none();
@@ -158,6 +165,22 @@ impl Record {
         found.iter().map(|body| Ok(postcard::from_bytes(body)?)).collect()
     }
 
+    /// What the changes that began from a time on have replaced, in the order of settlement, as far as it still has that.
+    pub fn replaced_since(&self, time_us: u64, library: &mut dyn Library) -> Result<Vec<Replaced>, Error> {
+        let (first, mut rows) = (key_of(Id::new(time_us, 0, 0)), Vec::new());
+        let Some(series) = self.topics.get(&Topic::Changes) else { return Ok(rows) };
+        _ = series.read_after(
+            0,
+            |keys| *keys.end() >= first,
+            library,
+            |row| {
+                rows.push(postcard::from_bytes(&row.body)?);
+                Ok(std::ops::ControlFlow::Continue(()))
+            },
+        )?;
+        Ok(rows)
+    }
+
     fn close(&mut self, row: Row) -> Vec<Closed> {
         match row {
             Row::Named { first, last } => self.open.named(first, last),
@@ -181,6 +204,15 @@ impl Record {
     fn keep_to(&mut self, terms: Terms) {
         self.open.forget(terms.forgotten_us);
         self.topics.values_mut().for_each(|series| Arc::make_mut(series).forget(terms.forgotten_us));
+        // Changes give way first, so that no amount of work costs a grave.
+        let others =
+            self.topics.iter().filter(|(topic, _)| ![Topic::Inboxes, Topic::Changes].contains(topic));
+        let left_bytes = terms.budget_bytes.saturating_sub(others.map(|(_, it)| it.bound_bytes()).sum());
+        if let Some(changes) = self.topics.get_mut(&Topic::Changes) {
+            while changes.bound_bytes() > left_bytes.min(terms.changes_bytes) {
+                Arc::make_mut(changes).drop_oldest_run();
+            }
+        }
         let spare = self.topics.iter_mut().filter(|(topic, _)| **topic != Topic::Inboxes);
         let mut spare = Vec::from_iter(spare.map(|(_, series)| series));
         while spare.iter().map(|series| series.bound_bytes()).sum::<u64>() > terms.budget_bytes
@@ -207,4 +239,34 @@ fn lots(
         }
     }
     lots.into_iter().map(|((writer, ..), lot)| (writer, lot))
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::{Gesture, Request, Retention, Role, Trailing, Value};
+
+    use super::*;
+
+    #[test]
+    fn each_drag_is_kept_once_and_is_read_back_in_order_from_volumes_and_from_memory() {
+        let (mut live, mut trailing, mut record) = (Layout::new(), Trailing::new(), Record::default());
+        let (mut library, mut firsts) = (BTreeMap::new(), Vec::new());
+        let terms = Terms { forgotten_us: 0, budget_bytes: 1 << 20, changes_bytes: 1 << 20, run_bytes: 500 };
+        let retention = Some(Retention { total_bytes: 1 << 20, volume_bytes: 1 << 20 });
+        let create = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        trailing.add(live.author(Writer::from_random(1), 1, &create).unwrap().edit);
+        for frame in 0..400 {
+            let set = Request::Set { values: vec![("A.x".into(), Value::Number(frame))] };
+            let request = set.in_gesture(Gesture { number: frame as u32 / 20, role: Role::Do });
+            let edit = live.author(Writer::from_random(1), trailing.bound() + 2, &request).unwrap().edit;
+            firsts.extend((frame % 20 == 0).then_some(edit.priority()));
+            let times_us = trailing.bound()..edit.time;
+            trailing.add(edit);
+            let rows = trailing.cut(times_us.end, retention, &mut library).unwrap().rows;
+            record.write(rows, trailing.layout(), times_us, terms, &mut library).unwrap();
+        }
+        let rows = record.replaced_since(firsts[3].time(), &mut library).unwrap();
+        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.change)), firsts[3..]);
+        assert!(record.volumes().count() > 0);
+    }
 }

@@ -22,7 +22,7 @@ struct Server {
 
 impl Server {
     fn new(run_bytes: u64) -> Self {
-        let terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, run_bytes };
+        let terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: 0, run_bytes };
         Self { record: Record::default(), library: BTreeMap::new(), terms, time_us: 0, epoch: 0 }
     }
 

@@ -64,7 +64,7 @@ impl Scripted {
         layout.solve();
         let verdicts = layout.judge(&[]).unwrap();
         let rows = verdicts.rejected.iter().map(|it| Row::Rejected(it.clone().into())).collect();
-        let terms = Terms { forgotten_us: 0, budget_bytes: 0, run_bytes: u64::MAX };
+        let terms = Terms { forgotten_us: 0, budget_bytes: 0, changes_bytes: 0, run_bytes: u64::MAX };
         settled.write(rows, layout, 0..layout.latest_time(), terms, &mut BTreeMap::new()).unwrap();
         layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     }

@@ -12,10 +12,12 @@ mod open;
 mod provisional;
 mod reading;
 mod recorder;
+mod replaced;
 mod row;
 mod stirred;
 
 pub use self::grave::{Grave, Shape};
 pub use self::provisional::{Change, Provisional};
 pub(crate) use self::recorder::Recorder;
+pub use self::replaced::Replaced;
 pub use self::row::{Closing, Entry, Key, NotAKey, Row, Thing, Work};

@@ -40,6 +40,7 @@ pub(crate) struct Recorder {
     /// The rejections of definitions that are still to come.
     rejections: BTreeMap<Id, Rejection>,
     doomed: BTreeMap<Id, Doomed>,
+    gestures: super::replaced::Gestures,
     /// Those since the last cut.
     rows: Vec<Row>,
     #[serde(skip)]
@@ -90,6 +91,16 @@ impl Recorder {
 
     fn lose(&mut self, entry: Entry) {
         self.rows.push(Row::Lost(entry.into()));
+    }
+
+    /// Notes what an edit is about to replace, given each attribute's write.
+    pub fn note_replaced(
+        &mut self,
+        layout: &Layout,
+        edit: &Edit,
+        written: impl Fn(loft_solver::Attr) -> (i64, Priority),
+    ) {
+        self.rows.extend(self.gestures.row(layout, edit, written).map(|row| Row::Replaced(row.into())));
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.

@@ -40,6 +40,8 @@ pub enum Row {
         /// The writer of the edit that says so.
         by: Writer,
     },
+    /// An edit replaced something that its gesture had not.
+    Replaced(Box<super::Replaced>),
     /// A definition's verdict, for an author who has missed it. That holds whether or not it opens an entry, or that is closed.
     Rejected(Box<Rejection>),
 }

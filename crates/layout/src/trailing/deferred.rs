@@ -36,6 +36,12 @@ impl Deferred {
         true
     }
 
+    /// An attribute's write, whether or not that is waiting.
+    pub fn written(&self, layout: &Layout, attr: Attr) -> (i64, Priority) {
+        let made = layout.solver.written(attr);
+        self.writes.get(&attr).filter(|it| it.0 > made.1).map_or(made, |&(priority, raw)| (raw, priority))
+    }
+
     /// Forgets the writes to a shape that is about to be deleted.
     pub fn forget(&mut self, layout: &Layout, shape: u32) {
         for (_, attr) in layout.shapes.attrs(shape) {

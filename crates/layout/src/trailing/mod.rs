@@ -370,6 +370,7 @@ impl Trailing {
             if !deleted.is_empty() {
                 layout.solve();
             }
+            recorder.note_replaced(layout, edit, |attr| deferred.written(layout, attr));
             let is_belated = is_overdue && edit.time <= self.annals.horizon_us();
             (recorder.begin(layout, edit, !is_belated), recorder)
         });

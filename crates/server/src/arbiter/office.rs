@@ -33,6 +33,9 @@ use crate::settlement::Settlement;
 use crate::stored::{Place, TrailingCheckpoint};
 use crate::workers::{Case, Judgement, Loan};
 
+/// What gestures have replaced may take one part in so many of what past edits may, which follows the smallest disk.
+const CHANGES_SHARE: u64 = 8;
+
 /// The most rulings that may be made and not yet visible.
 const MAX_IN_FLIGHT: usize = 128;
 /// The most cuts that may await their corrections.
@@ -331,6 +334,7 @@ impl Office {
         let terms = Terms {
             forgotten_us: older_than(cx, &self.rulings, cx.config.keep_record_us).unwrap_or(0),
             budget_bytes: cx.config.record_budget_bytes,
+            changes_bytes: retention.total_bytes / CHANGES_SHARE,
             run_bytes: retention.volume_bytes,
         };
         Cut {
