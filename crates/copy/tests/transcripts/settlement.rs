@@ -6,7 +6,7 @@ use loft_layout::{Correction, Edit, Layout, Retention, Ruling, Trailing};
 use loft_record::{Record, Terms};
 use loft_wire::{Bookmark, InboxRequest, Reading, ToCopy, Whose};
 
-const TERMS: Terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, run_bytes: 1 << 20 };
+const TERMS: Terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: 0, run_bytes: 1 << 20 };
 
 /// What it is given waits for a cut, which few scripts ask for.
 #[derive(Default)]

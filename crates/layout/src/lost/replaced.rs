@@ -20,6 +20,8 @@ use crate::{Edit, Field, Id, Layout, Op, Priority, Role, Template, Value, Writer
 /// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
 const MOST_WRITERS: usize = 8_192;
 
+type Write = (Priority, Value);
+
 /// What one edit of a gesture replaced, in the order of settlement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replaced {
@@ -30,7 +32,7 @@ pub struct Replaced {
     /// What its gesture is for, as of this edit.
     pub role: Role,
     /// The write that each attribute had, if it had one.
-    writes: Vec<(Id, Field, Option<(Priority, Value)>)>,
+    writes: Vec<(Id, Field, Option<Write>)>,
     /// The keep slots of the attributes that its removals may have kept.
     keeps: Vec<(Id, Field, Option<Slot>)>,
     /// What it took away.
