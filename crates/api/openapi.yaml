@@ -42,11 +42,35 @@ paths:
                   values: { type: object, additionalProperties: { type: [number, string, "null"] } }
         default: { $ref: "#/components/responses/Refused" }
 
+  /find:
+    get:
+      operationId: findShapes
+      summary: The ids of all the shapes that match a query, oldest first
+      parameters:
+        - { name: where, in: query, required: true, example: kind = pipe and bore >= 100, schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The ids, from one state.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [event, shapes]
+                properties:
+                  event: { const: found }
+                  shapes: { type: array, items: { type: string } }
+                  note: { type: string, description: A name in the query that the layout lacks. }
+        default: { $ref: "#/components/responses/Refused" }
+
   /shapes:
     get:
       operationId: listShapes
       summary: A page of shapes, oldest first
       parameters:
+        - $ref: "#/components/parameters/where"
         - { name: kind, in: query, description: Only shapes of this kind., schema: { type: string } }
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
@@ -170,6 +194,7 @@ paths:
       operationId: listProblems
       summary: Broken checks, waiting constraints, error values, negative sizes and loose piping
       parameters:
+        - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/problemLimit"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
@@ -323,9 +348,10 @@ paths:
   /export:
     get:
       operationId: exportLayout
-      summary: The layout, or a region of it, as a file
+      summary: The layout, or a part of it, as a file
       parameters:
         - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv], default: jsonl } }
+        - $ref: "#/components/parameters/where"
         - name: region
           in: query
           description: Only the shapes that reach into this rectangle, given as `X1,Y1,X2,Y2` in millimetres.
@@ -537,6 +563,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/release"
         - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv], default: jsonl } }
+        - $ref: "#/components/parameters/where"
         - { name: region, in: query, description: "Two opposite corners, as `X1,Y1,X2,Y2`.", schema: { type: string } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
@@ -568,6 +595,7 @@ paths:
       summary: The problems that a release has
       parameters:
         - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/problemLimit"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
@@ -692,6 +720,13 @@ components:
       in: query
       description: The most items. A page also ends once it is over 4 MiB.
       schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
+    where:
+      name: where
+      in: query
+      description: |
+        Only the shapes that match this query, such as `system = "ballast" and bore >= 100`, or the problems that concern one.
+        The refusal of a query that cannot be read has the `position` of its fault, in characters from 1.
+      schema: { type: string }
     problemLimit:
       name: limit
       in: query

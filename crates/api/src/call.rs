@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use loft_access::{Gate, User};
+use loft_query::Query;
 use tokio::time::{Instant, timeout_at};
 
 use crate::problem::Json;
@@ -70,6 +71,18 @@ impl Call {
     /// Takes a parameter that is text.
     pub fn take_text(&mut self, name: &str) -> Result<Option<String>, Problem> {
         self.take(name, "text", |text| Some(text.into()))
+    }
+
+    /// Takes `where`.
+    pub fn take_where(&mut self) -> Result<Option<Query>, Problem> {
+        Ok(self.take_text("where")?.map(|text| text.parse()).transpose()?)
+    }
+
+    /// Takes `where` and `region`, as one query.
+    pub fn take_part(&mut self) -> Result<Option<Query>, Problem> {
+        let region = self.take_text("region")?.map(|text| text.parse()).transpose();
+        let region = region.map_err(|cause| Problem::malformed(format!("region: {cause}")))?;
+        Ok(Query::within(self.take_where()?, region))
     }
 
     /// Takes a parameter that is `true` or `false`.

@@ -13,9 +13,10 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Area, Choices, Exported, Format, ImportOptions, Incoming, Plan};
+use loft_exchange::{Choices, Exported, Format, ImportOptions, Incoming, Plan};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection};
+use loft_query::Query;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
@@ -59,10 +60,10 @@ pub struct Download {
 
 impl Download {
     /// Takes seconds for a large layout, so call it where blocking is allowed.
-    pub fn of(layout: &Layout, format: Format, region: Option<Area>) -> Result<Self, Problem> {
+    pub fn of(layout: &Layout, format: Format, query: Option<&Query>) -> Result<Self, Problem> {
         let write = || {
             let mut file = tempfile::tempfile()?;
-            let exported = loft_exchange::export(layout, format, region, &file)?;
+            let exported = loft_exchange::export(layout, format, query, &file)?;
             let size_bytes = file.stream_position()?;
             file.rewind().map(|()| Download { file, format, size_bytes, exported })
         };
@@ -87,9 +88,9 @@ fn body_of(file: std::fs::File) -> Body {
 }
 
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
-    let (format, region) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), take(&mut call, "region")?);
+    let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
     let is_synced = catch_up_by_default(&live, &mut call, true).await?;
-    let write = move |layout: &mut Layout| Download::of(layout, format, region);
+    let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref());
     // The check replays all that is unsettled, which in a partition has no bound.
     let writing =
         async { if is_synced { live.with_sound_copy(write).await } else { live.with_copy(write).await } };

@@ -70,10 +70,11 @@ impl Live {
     /// The same, but the result is given only once the server has [vouched](Host::vouch) for what was cloned.
     pub(crate) async fn with_sound_copy<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&mut Layout) -> T + Copy + Send + 'static,
+        work: impl FnOnce(&mut Layout) -> T + Clone + Send + 'static,
     ) -> Result<T, Problem> {
         loop {
             let (vouching, (cloned, is_cloned)) = (self.host.vouch(), oneshot::channel());
+            let work = work.clone();
             let working = self.with_copy(move |layout| {
                 _ = cloned.send(());
                 work(layout)

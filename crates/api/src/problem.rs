@@ -6,6 +6,7 @@ use axum::response::{IntoResponse, Response};
 use loft_access::Denied;
 use loft_formats::{FormatError, ObjectWriter, event};
 use loft_layout::{Reason, Refusal};
+use loft_query::QueryError;
 
 /// Why a request was not carried out.
 #[derive(Debug)]
@@ -59,6 +60,12 @@ impl Problem {
 impl From<FormatError> for Problem {
     fn from(error: FormatError) -> Self {
         Self::malformed(error.to_string())
+    }
+}
+
+impl From<QueryError> for Problem {
+    fn from(error: QueryError) -> Self {
+        Self { status: StatusCode::BAD_REQUEST, event: event::bad_query(&error, None) }
     }
 }
 

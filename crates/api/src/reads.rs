@@ -5,7 +5,8 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use loft_formats::{ObjectWriter, check_json, constraint_json, event, shape_json};
-use loft_layout::{CheckView, ConstraintView, Id, Layout, Reason};
+use loft_layout::{CheckView, ConstraintView, Id, Layout, Reason, ShapeView};
+use loft_query::Query;
 
 use crate::call::{Answer, Call};
 use crate::draft::EditId;
@@ -48,6 +49,22 @@ async fn answer(
 ) -> Answer {
     catch_up(&live, &mut call).await?;
     call.in_time("the layout, which is busy", live.read(read)).await?.map(Json)
+}
+
+/// The same for a read with a query. A slow one works on a clone, so that it holds nobody up.
+async fn answer_query(
+    live: Live,
+    mut call: Call,
+    query: Query,
+    read: impl FnOnce(&Layout, &Query) -> ObjectWriter + Send + 'static,
+) -> Answer {
+    if query.is_quick() {
+        return answer(live, call, move |layout| Ok(read(layout, &query))).await;
+    }
+    catch_up(&live, &mut call).await?;
+    call.in_time("the query to be answered", live.with_copy(move |layout| read(layout, &query)))
+        .await
+        .map(Json)
 }
 
 fn unknown(what: &str, name: &str) -> Problem {
@@ -101,11 +118,20 @@ pub async fn constraint(State(live): State<Live>, call: Call, path: Named) -> An
 
 pub async fn shapes(State(live): State<Live>, mut call: Call) -> Answer {
     let (page, kind) = (Page::asked_in(&mut call)?, call.take_text("kind")?);
-    answer(live, call, move |layout| {
-        let shapes = layout.shapes().filter(|shape| kind.as_ref().is_none_or(|kind| shape.kind() == kind));
-        Ok(page.of("shapes", shapes.map(|shape| (shape.id(), shape)), shape_json))
-    })
-    .await
+    let list = move |shapes: &mut dyn Iterator<Item = ShapeView>| {
+        let shapes = shapes.filter(|shape| kind.as_ref().is_none_or(|kind| shape.kind() == kind));
+        page.of("shapes", shapes.map(|shape| (shape.id(), shape)), shape_json)
+    };
+    match call.take_where()? {
+        Some(query) => answer_query(live, call, query, move |layout, it| list(&mut it.shapes(layout))).await,
+        None => answer(live, call, move |layout| Ok(list(&mut layout.shapes()))).await,
+    }
+}
+
+pub async fn find(State(live): State<Live>, mut call: Call) -> Answer {
+    let query =
+        call.take_where()?.ok_or_else(|| Problem::malformed("give a query, as in ?where=bore>=100"))?;
+    answer_query(live, call, query, |layout, query| event::found(layout, query, None)).await
 }
 
 pub async fn constraints(State(live): State<Live>, mut call: Call) -> Answer {
@@ -143,23 +169,30 @@ pub async fn checks(State(live): State<Live>, mut call: Call) -> Answer {
 pub async fn problems(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&live, &mut call).await?;
-    call.in_time("the layout, which is busy", live.with_copy(move |layout| listing.of(&layout.problems())))
-        .await
+    call.in_time(
+        "the layout, which is busy",
+        live.with_copy(move |layout| listing.of(layout, layout.problems())),
+    )
+    .await
 }
 
-/// How many of a layout's problems to answer with.
-#[derive(Clone, Copy, Debug)]
-pub struct ProblemListing(usize);
+/// Which of a layout's problems to answer with.
+#[derive(Clone, Debug)]
+pub struct ProblemListing {
+    limit: usize,
+    query: Option<Query>,
+}
 
 impl ProblemListing {
-    /// Takes `limit` from the query.
+    /// Takes `limit` and `where`.
     pub fn asked_in(call: &mut Call) -> Result<Self, Problem> {
-        Ok(Self(call.take_number("limit", 0..=MAX_PROBLEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize))
+        let limit = call.take_number("limit", 0..=MAX_PROBLEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
+        Ok(Self { limit, query: call.take_where()? })
     }
 
     /// The answer.
-    pub fn of(self, problems: &[loft_layout::Problem]) -> Response {
-        Json(event::problems(problems, self.0, None)).into_response()
+    pub fn of(self, layout: &Layout, problems: Vec<loft_layout::Problem>) -> Response {
+        Json(event::problems_of(layout, problems, self.query.as_ref(), self.limit, None)).into_response()
     }
 }
 

@@ -19,6 +19,7 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
     Router::new()
         .route("/layouts/{layout}/openapi.yaml", get(description))
         .route("/layouts/{layout}/values", get(reads::values))
+        .route("/layouts/{layout}/find", get(reads::find))
         .route("/layouts/{layout}/shapes", get(reads::shapes))
         .route("/layouts/{layout}/shapes/{id}", get(reads::shape))
         .route("/layouts/{layout}/constraints", get(reads::constraints))

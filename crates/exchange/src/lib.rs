@@ -20,7 +20,6 @@
 //! assert!(String::from_utf8(list).unwrap().contains("V1,valve,,,KW-1001,,,10,20,100,60,"));
 //! ```
 
-mod area;
 mod drawio;
 mod export;
 mod import;
@@ -28,7 +27,8 @@ mod parts;
 mod report;
 mod text;
 
-pub use area::Area;
+use loft_query::Area;
+
 pub use export::{Exported, Format, export};
 pub use import::{ImportOptions, Incoming, Plan, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};

@@ -3,6 +3,7 @@
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
 use loft_layout::{Layout, Problem, Reason, Refusal, Rejection, Request, Restoration, Value, Verdict};
+use loft_query::{Query, QueryError};
 
 use crate::{FormatError, ObjectWriter};
 
@@ -89,4 +90,27 @@ pub fn problems(problems: &[Problem], limit: usize, id: Option<&str>) -> ObjectW
 /// A layout's digest.
 pub fn digest(digest: &[u8; 32], id: Option<&str>) -> ObjectWriter {
     plain("digest", id).field("digest", &crate::hex(digest))
+}
+
+/// The answer to `find`: the ids of the shapes that match, oldest first, and a note if a name seems misspelt.
+pub fn found(layout: &Layout, query: &Query, id: Option<&str>) -> ObjectWriter {
+    let shapes: Vec<_> = query.shapes(layout).map(|shape| shape.name()).collect();
+    plain("found", id).field("shapes", &shapes).optional("note", query.doubt(layout))
+}
+
+/// The refusal of a query that cannot be read.
+pub fn bad_query(error: &QueryError, id: Option<&str>) -> ObjectWriter {
+    malformed(&FormatError::new(format!("where: {error}")), id).field("position", &error.position)
+}
+
+/// The answer to `problems` for those that concern a query's shapes, or else for all.
+pub fn problems_of(
+    layout: &Layout,
+    mut found: Vec<Problem>,
+    query: Option<&Query>,
+    limit: usize,
+    id: Option<&str>,
+) -> ObjectWriter {
+    query.inspect(|query| query.narrow(layout, &mut found));
+    problems(&found, limit, id).optional("note", query.and_then(|query| query.doubt(layout)))
 }

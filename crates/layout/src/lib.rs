@@ -98,6 +98,7 @@ pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };
 pub use shapes::outline::Outline;
+pub use shapes::scan::{Cell, Column, Scan};
 pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;

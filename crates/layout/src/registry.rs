@@ -92,6 +92,11 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         self.names.find(name)
     }
 
+    /// All that share their id with another, and perhaps some that used to.
+    pub fn namesakes(&self) -> impl Iterator<Item = u32> {
+        self.names.repeated()
+    }
+
     /// The one that shows `name`.
     pub fn named(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
         self.names

@@ -4,6 +4,7 @@ pub(crate) mod append;
 mod changes;
 mod index;
 pub(crate) mod outline;
+pub(crate) mod scan;
 mod shared;
 
 use std::borrow::Cow;

@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use loft_client::{Client, ClusterFile, Import, Options};
 use loft_durable::write_over;
-use loft_exchange::{Area, Exported, Format, export};
+use loft_exchange::{Exported, Format, export};
 use loft_layout::Layout;
+use loft_query::{Area, Query};
 use tokio::time::timeout;
 
 /// After this long, say what the wait is for.
@@ -41,12 +42,29 @@ pub struct Output {
     /// The file format [default: that of --output's extension, or else jsonl].
     #[arg(long, value_parser = PossibleValuesParser::new(Format::ALL.map(Format::name)).try_map(|it| it.parse::<Format>()))]
     pub format: Option<Format>,
-    /// Only the shapes that reach into this rectangle: two opposite corners, in millimetres.
-    #[arg(long, value_name = "X1,Y1,X2,Y2", allow_hyphen_values = true)]
-    pub region: Option<Area>,
+    #[command(flatten)]
+    pub part: Part,
     /// The file to write [default: standard output].
     #[arg(long, short, value_name = "FILE")]
     pub output: Option<PathBuf>,
+}
+
+/// Which shapes an export has.
+#[derive(clap::Args, Default)]
+pub struct Part {
+    /// Only the shapes that match this query, such as 'system = "ballast" and bore >= 100'.
+    #[arg(long = "where", value_name = "QUERY")]
+    query: Option<Query>,
+    /// Only the shapes that reach into this rectangle: two opposite corners, in millimetres.
+    #[arg(long, value_name = "X1,Y1,X2,Y2", allow_hyphen_values = true)]
+    region: Option<Area>,
+}
+
+impl Part {
+    /// All that it asks for, unless that is everything.
+    pub fn query(&self) -> Option<Query> {
+        Query::within(self.query.clone(), self.region)
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -91,10 +109,10 @@ impl Output {
     }
 
     pub fn write(&self, layout: &Layout) -> Result<ExitCode> {
-        let format = self.format()?;
+        let (format, query) = (self.format()?, self.part.query());
         let written = match &self.output {
-            Some(path) => write_over(path, |file| export(layout, format, self.region, file)),
-            None => export(layout, format, self.region, io::stdout().lock()),
+            Some(path) => write_over(path, |file| export(layout, format, query.as_ref(), file)),
+            None => export(layout, format, query.as_ref(), io::stdout().lock()),
         };
         if written.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
             return Ok(ExitCode::SUCCESS);
@@ -104,9 +122,10 @@ impl Output {
         if let Some(first) = left_out.first() {
             let count = left_out.len();
             eprintln!("loft: left out {count} shapes, such as {first:?}, whose place or size is an error");
-        } else if shapes == 0 && self.region.is_some() {
-            eprintln!("loft: no shape reaches into the region");
+        } else if let Some(query) = query.as_ref().filter(|_| shapes == 0) {
+            eprintln!("loft: no shape matches {query:.200}");
         }
+        query.and_then(|query| query.doubt(layout)).inspect(|doubt| eprintln!("loft: {doubt}"));
         Ok(crate::terminal::exit_status(left_out.is_empty()))
     }
 }

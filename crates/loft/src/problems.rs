@@ -4,11 +4,12 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
+use loft_query::Query;
 use serde::Deserialize;
 
 use crate::release::parse_name;
 use crate::remote::{Target, advising};
-use crate::terminal::{print, table};
+use crate::terminal::{print, printable, table};
 
 /// List broken checks, error values, negative sizes and loose piping. The exit status is 0 only with none
 #[derive(clap::Args)]
@@ -18,6 +19,9 @@ pub struct Args {
     /// List the problems of this release
     #[arg(long, value_name = "NAME", value_parser = parse_name)]
     release: Option<String>,
+    /// List only those that concern a shape which matches this query, such as 'system = "ballast"'
+    #[arg(long = "where", value_name = "QUERY")]
+    query: Option<Query>,
     /// List what this site has now, without waiting for other sites, verdicts or settlement
     #[arg(long, conflicts_with = "release")]
     no_sync: bool,
@@ -34,6 +38,7 @@ struct List {
     problems: Vec<Listed>,
     #[serde(default)]
     count: usize,
+    note: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -44,18 +49,22 @@ struct Listed {
 }
 
 #[tokio::main]
-pub async fn run(Args { target, release, no_sync, limit, json }: Args) -> Result<ExitCode> {
+pub async fn run(Args { target, release, query, no_sync, limit, json }: Args) -> Result<ExitCode> {
     let path = release.as_ref().map_or("problems".into(), |name| format!("releases/{name}/problems"));
-    let query =
-        [("limit", Some(limit.to_string())), ("sync", release.is_none().then(|| (!no_sync).to_string()))];
+    let query = [
+        ("where", query.map(|it| it.to_string())),
+        ("limit", Some(limit.to_string())),
+        ("sync", release.is_none().then(|| (!no_sync).to_string())),
+    ];
     let answer = target.open().await?.call(|node| node.get(&path).query(&query)).await;
     let answer = answer.map_err(|error| anyhow!(advising(&error, Some("--no-sync"))))?.text().await?;
     let list: List = serde_json::from_str(&answer)?;
+    list.note.as_deref().inspect(|note| eprintln!("loft: {}", printable(note)));
     let status = if list.count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     print(if json { answer } else { describe(list) }).map(|_| status)
 }
 
-fn describe(List { problems, count }: List) -> String {
+fn describe(List { problems, count, .. }: List) -> String {
     let summary = match count {
         0 => "no problems".into(),
         1 => "1 problem".into(),

@@ -100,6 +100,12 @@ impl<const SLOTS: usize> Arena<SLOTS> {
         self.index.iter_hash(hash).copied().chain(repeats).filter(move |&slot| self.get(slot) == text)
     }
 
+    /// Every slot whose string another holds too, and perhaps some more. One may come twice.
+    pub fn repeated(&self) -> impl Iterator<Item = u32> + '_ {
+        let indexed = |hash| self.index.iter_hash(hash).copied();
+        self.repeats.iter().flat_map(move |&(hash, slot)| indexed(hash).chain([slot]))
+    }
+
     /// The length of all its strings.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes

@@ -55,7 +55,8 @@ pub fn fit(
 ) -> Result<Vec<Request>, FormatError> {
     let origins: FxHashSet<&str> =
         layout.shapes().filter_map(|shape| shape.attribute(ORIGIN)?.text()).collect();
-    let shapes: Vec<Area> = prints(layout).filter(|it| !it.is_broken()).map(|it| Area::of(&it)).collect();
+    let shapes: Vec<Area> =
+        prints(layout).filter(|it| !it.is_broken()).map(|it| Area::between(it.ends())).collect();
     let (mut extent, mut added) = (shapes.iter().copied().reduce(Area::union), Vec::new());
     let (mut edits, mut names) = (Vec::new(), Default::default());
     for page in pages {

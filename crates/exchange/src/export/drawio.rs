@@ -135,12 +135,12 @@ fn style(print: &Print, layer: &Layer, weight: f64) -> String {
         style += if pose.is_upright() { "flipH=1;" } else { "flipV=1;" };
     }
     if let Some(line) = print.label().first() {
-        let [top, bottom] = [Area::of(print).min[1], Area::of(print).max[1]].map(mm);
+        let [top, bottom] = [Area::between(print.ends()).min[1], Area::between(print.ends()).max[1]].map(mm);
         let at = print.shape.attribute(LABEL_AT).filter(|_| print.shape.attribute(FONT).is_some());
         style += match at.and_then(|at| at.text()) {
             _ if print.symbol() == "pipe" => "verticalAlign=bottom;labelBackgroundColor=none;",
             Some("left") => "labelPosition=left;align=right;",
-            _ if line.centre[0] > mm(Area::of(print).max[0]) => "labelPosition=right;align=left;",
+            _ if line.centre[0] > mm(Area::between(print.ends()).max[0]) => "labelPosition=right;align=left;",
             _ if line.centre[1] < top => "verticalLabelPosition=top;verticalAlign=bottom;",
             _ if line.centre[1] > bottom => "verticalLabelPosition=bottom;verticalAlign=top;",
             Some("top") => "verticalAlign=top;",
@@ -156,7 +156,7 @@ fn style(print: &Print, layer: &Layer, weight: f64) -> String {
 }
 
 fn vertex(print: &Print, output: &mut impl Write) -> io::Result<()> {
-    let area = Area::of(print);
+    let area = Area::between(print.ends());
     let ([x, y], [width, height]) = (area.min.map(format_mm), area.size().map(format_mm));
     write!(
         output,
@@ -169,7 +169,7 @@ fn edge(pipe: &Print, slots: &[Option<&Print>], output: &mut impl Write) -> io::
     let ends = [("source", "exit"), ("target", "entry")].into_iter().zip(pipe.ends());
     for (((terminal, side), at), shape) in ends.zip(holders(pipe, slots)) {
         let Some(shape) = shape else { continue };
-        let area = Area::of(shape);
+        let area = Area::between(shape.ends());
         for (axis, (fraction, offset)) in [("X", "Dx"), ("Y", "Dy")].into_iter().enumerate() {
             let (from, size) = (at[axis] - area.min[axis], area.size()[axis]);
             // draw.io mirrors a shape's ports with it.
@@ -214,7 +214,7 @@ fn holder<'a>(
         let (own, other) =
             if first.shape().slot() == pipe.shape.slot() { (first, second) } else { (second, first) };
         let shape = slots[other.shape().slot() as usize].filter(|_| end.contains(own.field()))?;
-        (shape.symbol() != "pipe" && Area::of(shape).meets(Area::between([at, at])))
+        (shape.symbol() != "pipe" && Area::between(shape.ends()).meets(Area::between([at, at])))
             .then_some((tie.id(), shape))
     });
     held.min_by_key(|(id, _)| *id).map(|(_, shape)| shape)

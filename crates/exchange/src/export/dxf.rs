@@ -86,7 +86,9 @@ fn add(print: &Print, layer: &str, frame: &Frame, groups: &mut Groups) {
     let ends @ [from, to] = print.ends().map(|point| point.map(mm));
     match print.symbol() {
         "pipe" => put(Entity::Line(ends), None),
-        "frame" if Area::of(print).size().contains(&0) => put(Entity::Line(ends), Some(CHAIN_LINE)),
+        "frame" if Area::between(print.ends()).size().contains(&0) => {
+            put(Entity::Line(ends), Some(CHAIN_LINE))
+        }
         "frame" => put(rectangle(from, to, 0.0), Some(CHAIN_LINE)),
         _ => strokes(print).filter_map(entity).for_each(|entity| put(entity, None)),
     }

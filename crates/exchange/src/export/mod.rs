@@ -19,9 +19,9 @@ use std::str::FromStr;
 
 use loft_formats::{out_of_range_lines, shape_line};
 use loft_layout::Layout;
+use loft_query::Query;
 
 use self::sheet::Sheet;
-use crate::Area;
 
 /// A format that a layout can be written in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,14 +90,14 @@ pub struct Exported {
     pub left_out: Vec<String>,
 }
 
-/// Writes a layout, or the shapes that reach into a region and the constraints and checks among them.
+/// Writes a layout, or the shapes that match a query and the constraints and checks among them.
 pub fn export(
     layout: &Layout,
     format: Format,
-    region: Option<Area>,
+    query: Option<&Query>,
     output: impl Write,
 ) -> io::Result<Exported> {
-    let mut sheet = Sheet::new(layout, region);
+    let mut sheet = Sheet::new(layout, query);
     let left_out = if matches!(format, Format::Jsonl | Format::ShownJsonl | Format::Csv) {
         Vec::new()
     } else {

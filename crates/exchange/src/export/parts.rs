@@ -78,7 +78,8 @@ fn row(print: &Print) -> [String; 12] {
 
 /// To the nearest micrometre.
 fn length(pipe: &Print) -> i64 {
-    let squared: i128 = Area::of(pipe).size().into_iter().map(|side| i128::from(side).pow(2)).sum();
+    let squared: i128 =
+        Area::between(pipe.ends()).size().into_iter().map(|side| i128::from(side).pow(2)).sum();
     (((squared * 4).isqrt() + 1) / 2) as i64
 }
 

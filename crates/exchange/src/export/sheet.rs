@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use loft_editor::print::{Print, prints};
 use loft_formats::{check_line, constraint_line};
 use loft_layout::{ConstraintView, Layout, ShapeView};
+use loft_query::{Matcher, Query};
 
 use crate::Area;
 
@@ -37,9 +38,14 @@ impl Layer<'_> {
 }
 
 impl<'a> Sheet<'a> {
-    pub fn new(layout: &'a Layout, region: Option<Area>) -> Self {
-        let wanted = |print: &Print| region.is_none_or(|region| region.holds_some_of(print));
-        Sheet { layout, region, prints: prints(layout).filter(wanted).collect() }
+    pub fn new(layout: &'a Layout, query: Option<&Query>) -> Self {
+        let mut matcher = query.map(|query| Matcher::new(query, layout));
+        let wanted = |print: &Print| matcher.as_mut().is_none_or(|it| it.matches(print.shape.slot()));
+        Sheet {
+            layout,
+            region: query.and_then(Query::region),
+            prints: prints(layout).filter(wanted).collect(),
+        }
     }
 
     /// Takes out the shapes that cannot be drawn, and returns their ids.
@@ -100,7 +106,7 @@ impl<'a> Sheet<'a> {
     /// The region, or else all that is drawn, with a margin.
     pub fn extent(&self) -> Area {
         let with_label = |print: &Print| {
-            print.label().iter().fold(Area::of(print).grown(print.bore() / 2), |area, line| {
+            print.label().iter().fold(Area::between(print.ends()).grown(print.bore() / 2), |area, line| {
                 let half =
                     [(line.text.chars().count() as f64 * line.font * 0.3).min(line.room / 2.0), line.font];
                 let corner =
@@ -116,7 +122,8 @@ impl<'a> Sheet<'a> {
 
     /// The width of outlines, which suits a shape of middling size.
     pub fn line_weight_mm(&self) -> f64 {
-        let thickness = |print: &Print| Area::of(print).size().into_iter().min().filter(|&side| side > 0);
+        let thickness =
+            |print: &Print| Area::between(print.ends()).size().into_iter().min().filter(|&side| side > 0);
         let mut sides: Vec<i64> = self.prints.iter().filter_map(thickness).collect();
         let middle = sides.len() / 2;
         let median = if sides.is_empty() { 25_000 } else { *sides.select_nth_unstable(middle).1 };

@@ -62,7 +62,7 @@ fn symbol(print: &Print, layer: &Layer, weight: f64, output: &mut impl Write) ->
     match print.symbol() {
         "pipe" => {
             let width = Mm((mm(print.bore()) * PIPE_WIDTH).max(weight));
-            let cap = if Area::of(print).size().contains(&0) { "square" } else { "round" };
+            let cap = if Area::between(print.ends()).size().contains(&0) { "square" } else { "round" };
             write!(
                 output,
                 r#"<line x1="{x1}" y1="{y1}" x2="{x2}" y2="{y2}" stroke-width="{width}" stroke-linecap="{cap}"/>"#
@@ -70,7 +70,11 @@ fn symbol(print: &Print, layer: &Layer, weight: f64, output: &mut impl Write) ->
         }
         "frame" => {
             let dashes = [14.0, 4.0, 2.0, 4.0].map(|length| Mm(length * weight).to_string()).join(" ");
-            let close = if Area::of(print).size().contains(&0) { String::new() } else { format!("H{x1}Z") };
+            let close = if Area::between(print.ends()).size().contains(&0) {
+                String::new()
+            } else {
+                format!("H{x1}Z")
+            };
             write!(
                 output,
                 r#"<path d="M{x1} {y1}H{x2}V{y2}{close}" stroke-opacity="0.55" stroke-dasharray="{dashes}"/>"#

@@ -61,7 +61,7 @@ pub struct Stroke {
 pub fn strokes(print: &Print) -> impl Iterator<Item = Stroke> {
     static SYMBOLS: LazyLock<FxHashMap<&str, Vec<Part>>> =
         LazyLock::new(|| serde_json::from_str(loft_editor::look::SYMBOLS).expect("the table is sound"));
-    let area = Area::of(print);
+    let area = Area::between(print.ends());
     let (corner, size) = (area.min.map(mm), area.size().map(mm));
     let pose = print.pose();
     let parts = match pose.variant {

@@ -44,7 +44,8 @@ fn refusal(name: &str, file: impl AsRef<[u8]>) -> String {
 
 fn export(layout: &Layout, format: Format, region: Option<&str>) -> String {
     let mut file = Vec::new();
-    loft_exchange::export(layout, format, region.map(|region| region.parse().unwrap()), &mut file).unwrap();
+    let query = region.map(|region| loft_query::Query::touching(region.parse().unwrap()));
+    loft_exchange::export(layout, format, query.as_ref(), &mut file).unwrap();
     String::from_utf8(file).unwrap()
 }
 

@@ -25,6 +25,10 @@ impl<T: Clone + Eq + Hash + AsRef<str>> Shared<T> {
         self.index.get(value).copied()
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.index.keys()
+    }
+
     pub fn acquire<Q: Eq + Hash + ?Sized>(&mut self, value: &Q, owned: impl FnOnce() -> T) -> u32
     where
         T: Borrow<Q>,

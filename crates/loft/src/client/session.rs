@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use loft_client::{Applied, Client, Event, Report};
+use loft_exchange::{Format, export};
 use loft_formats::{FormatError, Object, ObjectWriter, event};
 use loft_layout::lost::Key;
 use loft_layout::{Belated, Refusal, Request};
+use loft_query::{Query, QueryError};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,8 +24,10 @@ enum Command {
     Edit(Request),
     Get(Vec<String>),
     Digest,
-    Problems,
-    Export(String),
+    Find(Query),
+    Problems(Option<Query>),
+    Export(String, Option<Query>),
+    BadQuery(QueryError),
     Sync { timeout_us: Option<i64> },
     SetOnline(bool),
     Inbox,
@@ -36,12 +40,22 @@ fn read_entries(object: &mut Object) -> Result<Vec<Key>, FormatError> {
     object.require("entries", Object::take_strs)?.iter().map(read).collect()
 }
 
+fn take_query(object: &mut Object) -> Result<Result<Option<Query>, QueryError>, FormatError> {
+    Ok(object.take_str("where")?.map(|text| text.parse()).transpose())
+}
+
 fn read_command(mut object: Object) -> Result<Command, FormatError> {
     let command = match object.op().as_deref() {
         Some("get") => Command::Get(object.require("attrs", Object::take_strs)?),
         Some("digest") => Command::Digest,
-        Some("problems") => Command::Problems,
-        Some("export") => Command::Export(object.require("path", Object::take_str)?),
+        Some("find") => {
+            object.require("where", Object::take_str)?.parse().map_or_else(Command::BadQuery, Command::Find)
+        }
+        Some("problems") => take_query(&mut object)?.map_or_else(Command::BadQuery, Command::Problems),
+        Some("export") => {
+            let path = object.require("path", Object::take_str)?;
+            take_query(&mut object)?.map_or_else(Command::BadQuery, |query| Command::Export(path, query))
+        }
         Some("sync") => Command::Sync { timeout_us: object.take_thousandths("timeout_ms")? },
         Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
         Some("inbox") => Command::Inbox,
@@ -163,10 +177,17 @@ impl Session {
             }
             Ok(Command::Get(attributes)) => event::values(self.client.layout(), &attributes, id),
             Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
-            Ok(Command::Problems) => event::problems(&self.client.layout().problems(), usize::MAX, id),
-            Ok(Command::Export(path)) => {
-                let write =
-                    |file: &File| loft_formats::write_layout(self.client.layout(), BufWriter::new(file));
+            Ok(Command::BadQuery(error)) => event::bad_query(&error, id),
+            Ok(Command::Find(query)) => event::found(self.client.layout(), &query, id),
+            Ok(Command::Problems(query)) => {
+                let layout = self.client.layout();
+                event::problems_of(layout, layout.problems(), query.as_ref(), usize::MAX, id)
+            }
+            Ok(Command::Export(path, query)) => {
+                let write = |file: &File| match &query {
+                    None => loft_formats::write_layout(self.client.layout(), BufWriter::new(file)),
+                    part => export(self.client.layout(), Format::Jsonl, part.as_ref(), file).map(drop),
+                };
                 match loft_durable::write_over(path.as_ref(), write) {
                     Ok(()) => event::plain("exported", id),
                     Err(error) => event::plain("refused", id)

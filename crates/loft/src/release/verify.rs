@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use loft_exchange::{Area, Format, without_origin};
+use loft_exchange::{Format, without_origin};
 use loft_release::{Digest, digest_of_file};
 
-use crate::export::layout_from;
+use crate::export::{Part, layout_from};
 use crate::terminal::print;
 
 /// Check an exported file against a release's digest, offline. The exit status is 0 only if it matches
@@ -25,17 +25,21 @@ pub struct Args {
     /// The release's whole layout file (.jsonl), which is needed to check any other export
     #[arg(long, value_name = "FILE")]
     layout: Option<PathBuf>,
-    /// The region that the file was exported with
-    #[arg(long, value_name = "X1,Y1,X2,Y2", requires = "layout", allow_hyphen_values = true)]
-    region: Option<Area>,
+    #[command(flatten, next_help_heading = "What the file was exported with")]
+    part: Part,
 }
 
-pub fn run(Args { file, digest, layout, region }: &Args) -> Result<ExitCode> {
+pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
     let (format, name) = (Format::of_path(file).unwrap_or(Format::Jsonl), file.display());
     ensure!(
         format == Format::Jsonl || layout.is_some(),
         "a .{} file is checked through the release's layout file: name that with --layout",
         format.name()
+    );
+    let query = part.query();
+    ensure!(
+        query.is_none() || layout.is_some(),
+        "a part is checked through the release's layout file: name that with --layout"
     );
     let whole = layout.as_ref().unwrap_or(file);
     let found =
@@ -43,9 +47,15 @@ pub fn run(Args { file, digest, layout, region }: &Args) -> Result<ExitCode> {
     ensure!(found == *digest, "{} does NOT match: its digest is {found}", whole.display());
     if layout.is_some() {
         let mut expected = Vec::new();
-        loft_exchange::export(&layout_from(std::slice::from_ref(whole))?, format, *region, &mut expected)?;
+        loft_exchange::export(
+            &layout_from(std::slice::from_ref(whole))?,
+            format,
+            query.as_ref(),
+            &mut expected,
+        )?;
         if let Some(line) = first_difference(&expected, open(file)?, format)? {
-            let export = if region.is_some() { "export of that region" } else { "export with no --region" };
+            let export =
+                if query.is_some() { "export of that part" } else { "export with no --region or --where" };
             bail!("{name} does NOT match: at line {line} it differs from the release's {export}");
         }
     }

@@ -20,6 +20,7 @@ mod load;
 mod past;
 mod presence;
 mod provider;
+mod queries;
 mod relays;
 mod tls;
 mod watching;

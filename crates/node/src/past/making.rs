@@ -19,14 +19,14 @@ use futures_util::stream::FuturesUnordered;
 use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_formats::with_problems;
-use loft_layout::ProblemKind;
+use loft_layout::{Layout, ProblemKind};
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Register, RegisterError, Server, Write};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peers::{self, Peer};
-use super::releases::problems_in;
+use super::releases::with_stored;
 use super::witness::{Finding, point_write};
 use super::{POLL_INTERVAL, inspect, inspect_until};
 use crate::process::Node;
@@ -67,8 +67,11 @@ pub(super) async fn make(
             found = find(node, &servers) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
-        let problems =
-            if contents.problems > 0 { problems_in(node, contents.state, None).await? } else { Vec::new() };
+        let problems = if contents.problems > 0 {
+            with_stored(node, contents.state, Layout::problems).await?
+        } else {
+            Vec::new()
+        };
         let accepted = loft_release::accept(problems, accept).map_err(unaccepted)?;
         let sites = by_site(&servers).into_keys().map(String::from).collect();
         let release = Release {

@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use loft_access::Role;
 use loft_api::{Call, Download, Problem, ProblemListing};
-use loft_exchange::{Area, Format};
+use loft_exchange::Format;
 use loft_layout::Layout;
 use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, key_of, utc};
 use loft_server::{Register, RegisterError, Write};
@@ -116,22 +116,17 @@ pub(super) async fn layout_turn(node: &Node) -> OwnedSemaphorePermit {
     node.past.layout_turns.clone().acquire_owned().await.expect("it is never closed")
 }
 
-/// The problems of a state that some server has stored. If it was released with fewer, that was before 0.4.0.
-pub(super) async fn problems_in(
+/// Does long work on a state that some server has stored.
+pub(super) async fn with_stored<T: Send + 'static>(
     node: &Node,
     state: Digest,
-    released: Option<usize>,
-) -> Result<Vec<loft_layout::Problem>, Problem> {
+    work: impl FnOnce(&Layout) -> T + Send + 'static,
+) -> Result<T, Problem> {
     let turn = layout_turn(node).await;
     let snapshot = Snapshot::of(node, state).await?;
     aside::light(move || {
         let _turn = turn;
-        let layout = snapshot.load()?;
-        let mut problems = layout.problems();
-        if released.is_some_and(|count| count < problems.len()) {
-            problems.retain(|problem| layout.was_listed(problem));
-        }
-        Ok(problems)
+        Ok(work(&snapshot.load()?))
     })
     .await
 }
@@ -140,8 +135,15 @@ async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&node, &mut call).await?;
     let contents = find(&node, &name).await?.contents;
-    let found = problems_in(&node, contents.state, Some(contents.problems)).await?;
-    Ok(aside::light(move || listing.of(&found)).await)
+    with_stored(&node, contents.state, move |layout| {
+        let mut problems = layout.problems();
+        // If it was released with fewer, that was before 0.4.0.
+        if contents.problems < problems.len() {
+            problems.retain(|problem| layout.was_listed(problem));
+        }
+        listing.of(layout, problems)
+    })
+    .await
 }
 
 async fn list(mut call: Call, State(node): Asked) -> Result<Response, Problem> {
@@ -211,8 +213,7 @@ async fn snapshot(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
 async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let format =
         call.take_text("format")?.map_or(Ok(Format::Jsonl), |it| it.parse()).map_err(Problem::malformed)?;
-    let region =
-        call.take_text("region")?.map(|it| it.parse::<Area>()).transpose().map_err(Problem::malformed)?;
+    let query = call.take_part()?;
     catch_up(&node, &mut call).await?;
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
@@ -222,7 +223,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
         let _turn = turn;
         let layout = snapshot.load()?;
         let is_shown_only = format == Format::Jsonl && digest.is_of_shown_only(&layout);
-        Download::of(&layout, if is_shown_only { Format::ShownJsonl } else { format }, region)
+        Download::of(&layout, if is_shown_only { Format::ShownJsonl } else { format }, query.as_ref())
     });
     Ok(written.await?.send(&release.name))
 }

@@ -1,0 +1,72 @@
+//! One query gives one answer, in `loft client`, the commands and the API.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, failure_of, loft};
+
+const BALLAST: &str = r#"system = "ballast" and w <= 100"#;
+const BALLAST_IN_URL: &str = "where=system%3D%22ballast%22+and+w%3C%3D100";
+
+/// A and B are ballast, and C is not. B and C have a problem each, and constraints tie A to both.
+fn yard() -> Cluster {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let shape = |id: &str, w: i64, system: &str| json!({"op": "create", "shape": id, "kind": "box", "w": w, "h": 10, "system": system});
+    let edits = [
+        shape("A", 100, "ballast"),
+        shape("B", -5, "ballast"),
+        shape("C", -5, "fuel"),
+        json!({"op": "define", "constraint": "ab", "eq": "B.x = A.x + 500"}),
+        json!({"op": "define", "constraint": "ac", "eq": "C.y = A.y"}),
+    ];
+    cluster.copy("a").save(json!({"op": "batch", "edits": edits}));
+    cluster
+}
+
+fn run(cluster: &Cluster, args: &[&str]) -> String {
+    String::from_utf8(loft().args(args).arg("--cluster").arg(cluster.path()).output().unwrap().stdout)
+        .unwrap()
+}
+
+fn ids_in(file: &str) -> Vec<Value> {
+    let lines = file.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.map(|line| line.get("shape").unwrap_or(&line["constraint"]).clone()).collect()
+}
+
+#[test]
+fn a_query_finds_exports_and_narrows_alike_everywhere() {
+    let cluster = yard();
+    let (mut copy, api) = (cluster.copy("a"), Api::at(&cluster, "a-1"));
+    assert_eq!(
+        copy.sync().ask(json!({"op": "find", "where": BALLAST}), "found")["shapes"],
+        json!(["A", "B"])
+    );
+    assert_eq!(api.get(&format!("find?{BALLAST_IN_URL}"))["shapes"], json!(["A", "B"]));
+    assert_eq!(api.get("shapes?where=mentions+FUEL")["shapes"][0]["shape"], "C");
+    assert!(api.get("find?where=sytem%3Dfuel")["note"].as_str().unwrap().contains("sytem"));
+
+    let file = run(&cluster, &["export", "--where", BALLAST]);
+    assert_eq!(ids_in(&file), ["A", "B", "ab"]);
+    assert_eq!(api.text(&format!("export?{BALLAST_IN_URL}"), None), (200, file.clone()));
+    let path = cluster.dir().join("part.jsonl");
+    copy.ask(json!({"op": "export", "path": path, "where": BALLAST}), "exported");
+    assert_eq!(std::fs::read_to_string(path).unwrap(), file);
+    assert_eq!(ids_in(&run(&cluster, &["export", "--where", BALLAST, "--region", "0,0,50,50"])), ["A"]);
+    for format in ["svg", "dxf", "drawio", "csv"] {
+        let file = run(&cluster, &["export", "--where", BALLAST, "--format", format]);
+        assert!(file.contains("ballast") && !file.contains("fuel"), "{file}");
+    }
+
+    let listed: Value =
+        serde_json::from_str(&run(&cluster, &["problems", "--json", "--where", BALLAST])).unwrap();
+    assert_eq!((&listed["count"], &listed["problems"][0]["name"]), (&json!(1), &json!("negative:B.w")));
+    assert_eq!(
+        copy.ask(json!({"op": "problems", "where": BALLAST}), "problems")["problems"],
+        listed["problems"]
+    );
+    assert_eq!(run(&cluster, &["problems", "--where", "id = A"]).trim(), "no problems");
+
+    let refusal = copy.ask(json!({"op": "find", "where": "w >"}), "refused");
+    assert_eq!((&refusal["reason"], &refusal["position"]), (&json!("malformed"), &json!(4)));
+    assert_eq!(api.expect(400, "problems?where=w%3E+", None)["position"], 3);
+    assert!(failure_of(loft().args(["export", "--where", "w >"])).contains("at character 4"));
+}

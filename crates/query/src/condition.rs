@@ -1,0 +1,168 @@
+//! What a query asks, and what that means for one value.
+
+use std::cmp::Ordering;
+
+use loft_layout::parse_held_mm;
+use rustc_hash::FxHashSet;
+use wildmatch::WildMatch;
+
+use crate::Area;
+use crate::text::{fold, folded};
+
+#[derive(Clone, Debug)]
+pub enum Condition {
+    All(Vec<Condition>),
+    Any(Vec<Condition>),
+    Not(Box<Condition>),
+    Is(Subject, Test),
+    Place(Reach, Region),
+}
+
+#[derive(Clone, Debug)]
+pub enum Subject {
+    Id,
+    Kind,
+    Attribute(String),
+    /// The id, the kind or any text.
+    Words,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Reach {
+    Touches,
+    Inside,
+}
+
+#[derive(Clone, Debug)]
+pub enum Region {
+    Area(Area),
+    /// The bounds of the shape with this id.
+    Shape(String),
+}
+
+/// A value in a query. It has no type of its own, and takes that of the attribute as far as it can.
+#[derive(Clone, Debug)]
+pub struct Constant {
+    pub text: String,
+    pub number: Option<i64>,
+    /// In quotes it is compared with a text letter by letter, though both read as numbers.
+    pub is_quoted: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Test {
+    /// It has a value, which is not the empty text.
+    Has,
+    Error,
+    Among(List),
+    /// It is on this side of the constant, or equal to that if the flag is set.
+    Beyond(Ordering, bool, Constant),
+    /// These two are held against a text that is folded.
+    Contains(String),
+    Like(WildMatch),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct List {
+    texts: FxHashSet<String>,
+    numbers: FxHashSet<i64>,
+    unquoted_numbers: FxHashSet<i64>,
+}
+
+/// The micrometres that a text reads as: a decimal number of millimetres, or of a unit that follows it.
+pub fn number_in(text: &str) -> Option<i64> {
+    let text = text.trim();
+    if !text.starts_with(|first: char| first.is_ascii_digit() || "+-−.".contains(first)) {
+        return None;
+    }
+    let units = [("mm", ""), ("cm", "e1"), ("m", "e3"), ("", "")].into_iter();
+    let (digits, power) = units.filter_map(|(unit, power)| Some((text.strip_suffix(unit)?, power))).next()?;
+    match digits.trim_end() {
+        plain if power.is_empty() && !plain.starts_with(['+', '−']) => parse_held_mm(plain),
+        digits => parse_held_mm(&(digits.strip_prefix('+').unwrap_or(digits).replace('−', "-") + power)),
+    }
+}
+
+impl FromIterator<Constant> for List {
+    fn from_iter<T: IntoIterator<Item = Constant>>(constants: T) -> Self {
+        let mut list = Self::default();
+        for Constant { text, number, is_quoted } in constants {
+            list.texts.insert(text);
+            list.numbers.extend(number);
+            list.unquoted_numbers.extend(number.filter(|_| !is_quoted));
+        }
+        list
+    }
+}
+
+impl Test {
+    #[inline]
+    pub fn passes_number(&self, number: i64) -> bool {
+        match self {
+            Self::Has => true,
+            Self::Among(list) => list.numbers.contains(&number),
+            Self::Beyond(side, or_equal, constant) => {
+                constant.number.is_some_and(|it| number.cmp(&it) == *side || *or_equal && number == it)
+            }
+            Self::Error | Self::Contains(_) | Self::Like(_) => false,
+        }
+    }
+
+    pub fn passes_error(&self) -> bool {
+        matches!(self, Self::Has | Self::Error)
+    }
+
+    /// An attribute that is missing counts as the empty text. `room` is for folding in.
+    pub fn passes_text(&self, text: &str, room: &mut String) -> bool {
+        match self {
+            Self::Among(List { texts, unquoted_numbers: numbers, .. }) => {
+                texts.contains(text)
+                    || !numbers.is_empty() && number_in(text).is_some_and(|it| numbers.contains(&it))
+            }
+            _ if text.is_empty() => false,
+            Self::Has => true,
+            Self::Error => false,
+            Self::Beyond(_, _, Constant { number: Some(_), is_quoted: false, .. }) => {
+                number_in(text).is_some_and(|number| self.passes_number(number))
+            }
+            Self::Beyond(side, or_equal, constant) => {
+                text.cmp(&constant.text) == *side || *or_equal && text == constant.text
+            }
+            Self::Contains(words) => {
+                fold(text, room);
+                room.contains(words.as_str())
+            }
+            Self::Like(pattern) => {
+                fold(text, room);
+                pattern.matches(room)
+            }
+        }
+    }
+}
+
+impl Condition {
+    pub fn mentions(words: &str) -> Self {
+        Self::Is(Subject::Words, Test::Contains(folded(words)))
+    }
+
+    pub fn negated_if(self, is_negated: bool) -> Self {
+        if is_negated { Self::Not(Box::new(self)) } else { self }
+    }
+
+    pub fn region(&self) -> Option<Area> {
+        match self {
+            Self::All(parts) => parts.iter().find_map(Self::region),
+            Self::Place(Reach::Touches, Region::Area(area)) => Some(*area),
+            _ => None,
+        }
+    }
+
+    /// The first answer that one of its simple conditions gives.
+    pub fn find<T>(&self, ask: &impl Fn(&Self) -> Option<T>) -> Option<T> {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().find_map(|part| part.find(ask)),
+            Self::Not(part) => part.find(ask),
+            simple => ask(simple),
+        }
+    }
+}

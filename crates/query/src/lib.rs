@@ -1,0 +1,162 @@
+//! Queries: which shapes have these attributes, this kind, or lie in this region. `docs/queries.md` has the language.
+//!
+//! A [`Query`] is read once, and knows no layout. A [`Matcher`] binds it to one: names are looked up then, and a text
+//! that many shapes share is judged once. There is no index, so queries cost edits nothing.
+//!
+//! ```
+//! use loft_layout::{Layout, Request, Value, Writer};
+//! use loft_query::Query;
+//!
+//! let mut layout = Layout::new();
+//! for (id, bore) in [("P1", 50_000), ("P2", 150_000)] {
+//!     let values = vec![("bore".into(), Value::Number(bore)), ("system".into(), Value::Text("ballast".into()))];
+//!     let pipe = Request::Create { shape: id.into(), kind: "pipe".into(), values };
+//!     layout.author(Writer::from_random(7), 1_000, &pipe).unwrap();
+//! }
+//!
+//! let query: Query = r#"system = "ballast" and bore >= 100"#.parse().unwrap();
+//! assert_eq!(Vec::from_iter(query.shapes(&layout).map(|shape| shape.name())), ["P2"]);
+//! ```
+
+mod area;
+mod census;
+mod condition;
+mod lexer;
+mod matcher;
+mod parser;
+mod text;
+
+use std::fmt;
+use std::str::FromStr;
+
+use loft_layout::{Field, Layout, Problem, ShapeView};
+
+pub use area::Area;
+pub use census::{Share, census};
+use condition::{Condition, Reach, Region, Subject, Test};
+pub use matcher::Matcher;
+pub use text::{fold, quoted};
+
+/// The longest query.
+pub const MAX_QUERY_BYTES: usize = 64 << 10;
+/// The most conditions in one. A list counts as one, however long it is.
+pub const MAX_CONDITIONS: usize = 256;
+/// How deep brackets and `not` may nest.
+pub const MAX_NESTING: usize = 32;
+/// Room for a dozen conditions.
+const QUICK_BYTES: usize = 200;
+
+/// A condition that each shape meets or does not. It prints as text that reads as the same query.
+#[derive(Clone, Debug)]
+pub struct Query {
+    text: String,
+    condition: Condition,
+}
+
+/// Why a text is not a query.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("at character {position}: {cause}")]
+pub struct QueryError {
+    /// Where, in characters from 1. It is one past the last if the query ends too soon.
+    pub position: usize,
+    /// What is wrong there.
+    pub cause: String,
+}
+
+impl QueryError {
+    fn at(text: &str, byte: usize, cause: impl Into<String>) -> Self {
+        Self { position: text[..byte].chars().count() + 1, cause: cause.into() }
+    }
+}
+
+impl FromStr for Query {
+    type Err = QueryError;
+
+    fn from_str(text: &str) -> Result<Self, QueryError> {
+        Ok(Self { condition: parser::parse(text)?, text: text.trim().into() })
+    }
+}
+
+impl fmt::Display for Query {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.pad(&self.text)
+    }
+}
+
+impl Query {
+    /// The shapes that reach into an area.
+    pub fn touching(area: Area) -> Self {
+        Self {
+            text: format!("touches({area})"),
+            condition: Condition::Place(Reach::Touches, Region::Area(area)),
+        }
+    }
+
+    /// The shapes that have some words in their id, their kind or any text.
+    pub fn mentioning(words: &str) -> Self {
+        Self { text: format!("mentions {}", quoted(words)), condition: Condition::mentions(words) }
+    }
+
+    /// The shapes that match both.
+    pub fn and(self, other: Self) -> Self {
+        let part = |it: &Self| match it.condition {
+            Condition::Any(_) => format!("({it})"),
+            _ => it.to_string(),
+        };
+        let text = format!("{} and {}", part(&self), part(&other));
+        Self { text, condition: Condition::All(vec![self.condition, other.condition]) }
+    }
+
+    /// What a query and a region ask for together, where either may be left out.
+    pub fn within(query: Option<Self>, region: Option<Area>) -> Option<Self> {
+        region.map(Self::touching).into_iter().chain(query).reduce(Self::and)
+    }
+
+    /// The first rectangle that it asks every shape to touch. A picture is cut to that.
+    pub fn region(&self) -> Option<Area> {
+        self.condition.region()
+    }
+
+    /// Whether it is sure to take about one pass over the shapes: it is short, and looks into no text.
+    pub fn is_quick(&self) -> bool {
+        let looks_into_text =
+            |it: &Condition| matches!(it, Condition::Is(_, Test::Contains(_) | Test::Like(_))).then_some(());
+        self.text.len() <= QUICK_BYTES && self.condition.find(&looks_into_text).is_none()
+    }
+
+    /// The shapes that match, oldest first, which is the same order on every copy.
+    pub fn shapes<'a>(&self, layout: &'a Layout) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
+        let mut matcher = Matcher::new(self, layout);
+        let matches: Vec<bool> = (0..layout.shape_slots()).map(|slot| matcher.matches(slot)).collect();
+        layout.shapes().filter(move |shape| matches[shape.slot() as usize])
+    }
+
+    /// Keeps the problems that concern a shape which matches.
+    pub fn narrow(&self, layout: &Layout, problems: &mut Vec<Problem>) {
+        let mut matcher = Matcher::new(self, layout);
+        problems.retain(|problem| matcher.concerns(problem));
+    }
+
+    /// A sentence about the first name in it that a layout lacks, and which is perhaps misspelt.
+    pub fn doubt(&self, layout: &Layout) -> Option<String> {
+        let mut names = vec!["id", "kind", "left", "right", "top", "bottom", "cx", "cy"];
+        names.extend(["box", "pipe"].into_iter().flat_map(Field::standard).map(|it| it.name()));
+        names.extend(layout.further_names());
+        let known = || names.iter().copied();
+        self.condition.find(&|condition| match condition {
+            Condition::Place(_, Region::Shape(id)) if layout.shape(id).is_none() => {
+                Some(format!("there is no shape {:.80}", quoted(id)))
+            }
+            Condition::Is(Subject::Attribute(name), _) => {
+                let stem = name.strip_suffix("~text").unwrap_or(name);
+                known().all(|it| it != stem).then(|| {
+                    let meant = known().filter(|it| it.eq_ignore_ascii_case(name)).min();
+                    let advice =
+                        meant.map(|it| format!("; did you mean {}?", quoted(it))).unwrap_or_default();
+                    format!("no shape has an attribute {:.80}{advice}", quoted(name))
+                })
+            }
+            _ => None,
+        })
+    }
+}

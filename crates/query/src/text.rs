@@ -1,0 +1,37 @@
+//! Texts without case, and texts in quotes.
+
+/// Writes a text without case, and with one space for each run of spaces and line breaks between its words.
+pub fn fold(text: &str, folded: &mut String) {
+    folded.clear();
+    if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+        folded.push_str(text);
+        return folded.make_ascii_lowercase();
+    }
+    for char in text.trim().chars() {
+        if char.is_whitespace() {
+            if !folded.ends_with(' ') {
+                folded.push(' ');
+            }
+        } else if char.is_ascii() {
+            folded.push(char.to_ascii_lowercase());
+        } else {
+            // Through both cases, ß meets SS and ς meets σ. Turkish İ leaves a dot behind.
+            let chars = char.to_lowercase().flat_map(char::to_uppercase).flat_map(char::to_lowercase);
+            folded.extend(chars.filter(|&char| char != '\u{307}'));
+        }
+    }
+}
+
+pub(crate) fn folded(text: &str) -> String {
+    let mut folded = String::new();
+    fold(text, &mut folded);
+    folded
+}
+
+/// A text as a query spells it.
+pub fn quoted(text: &str) -> String {
+    format!(
+        "\"{}\"",
+        text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n").replace('\r', r"\r")
+    )
+}
