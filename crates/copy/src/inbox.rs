@@ -38,7 +38,7 @@ enum Stage {
 
 #[derive(Clone)]
 pub(crate) struct Inbox {
-    record: loft_record::Inbox,
+    pub(crate) record: loft_record::Inbox,
     /// The user whose whole inbox is followed, if it is not only that of `writers`.
     user: Option<Author>,
     /// The newest writers of this copy and of those that it recalls, oldest first.

@@ -1,12 +1,13 @@
 //! What an author is still owed about its edits once they are made: verdicts, and word of belated edits.
 //!
 //! A definition is accepted if a ruling names it, or a layout holds it as judged. One that is gone without a rejection may be
-//! on a side of a fork that the layout lacks, or a twin may have had the rejection. So that takes a sync, and the servers'
-//! word that nobody else has used its writer.
+//! on a side of a fork that the layout lacks, or a twin may have had the rejection. So that takes a sync, and the word
+//! of the servers' record.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy};
+use loft_record::{Finding, Inbox};
 use loft_wire::Forked;
 
 use crate::Event;
@@ -110,8 +111,6 @@ impl Own {
 
     pub(crate) fn hear_of_forks(&mut self, forked: Forked) {
         self.twinned.extend(forked.writers.iter().copied().map(Writer::from_random));
-        let is_older = |id: &&Id| forked.may_have_dropped(id.time());
-        self.twinned.extend(self.definitions.keys().filter(is_older).map(|id| id.writer()));
     }
 
     /// Passes on a verdict from the feed.
@@ -140,6 +139,7 @@ impl Own {
         &mut self,
         layout: &Layout,
         outbox: &Outbox,
+        record: &Inbox,
         synced: u64,
         events: &mut VecDeque<Event>,
     ) -> Option<u64> {
@@ -165,16 +165,17 @@ impl Own {
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
                 Standing::Rejected(rejection) => Some(rejection),
-                Standing::Gone => Some(Rejection::forgotten(id, name.clone())),
                 Standing::Accepted if layout.has_constraint(id) => None,
                 _ if synced <= *after_sync => {
                     needs_sync = needs_sync.max(Some(*after_sync));
                     return true;
                 }
                 Standing::Accepted | Standing::Unknown if has_gone_on() => return false,
-                // A snapshot leaves retired writers out, and keeps their rejections.
-                Standing::Accepted | Standing::Unknown if !has_twin => None,
-                _ => Some(Rejection::forgotten(id, name.clone())),
+                _ => match record.verdict_on(id) {
+                    Finding::Rejected(rejection) => Some(rejection.clone()),
+                    Finding::Accepted => None,
+                    Finding::Unknown => Some(Rejection::forgotten(id, name.clone())),
+                },
             };
             self.told.extend((has_twin && rejection.is_some()).then_some(id));
             let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });

@@ -146,7 +146,6 @@ impl LocalCopy {
                 return Err(self.take_up_aside(has_all));
             }
             ToCopy::Synced { id, .. } if self.syncs.answer(id) => {
-                self.recover_verdicts(id);
                 self.set_cut_off(false);
                 self.telling.synced = Some(id);
             }
@@ -316,8 +315,14 @@ impl LocalCopy {
     }
 
     /// Call it after a reload or patch, with 0, and with the id of each sync that ends.
-    fn recover_verdicts(&mut self, synced: u64) {
-        if let Some(id) = self.own.recover_verdicts(&self.layout, &self.outbox, synced, &mut self.events) {
+    pub(crate) fn recover_verdicts(&mut self, synced: u64) {
+        if let Some(id) = self.own.recover_verdicts(
+            &self.layout,
+            &self.outbox,
+            &self.inbox.record,
+            synced,
+            &mut self.events,
+        ) {
             self.syncs.request_after(id, self.outbox.last_ticket());
         }
     }

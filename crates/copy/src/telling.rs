@@ -123,6 +123,7 @@ impl LocalCopy {
         let is_current = self.connection.as_ref().is_some_and(|it| self.inbox.is_current(it.link));
         let synced = self.telling.synced.take_if(|_| is_current);
         if let Some(id) = synced {
+            self.recover_verdicts(id);
             self.inbox.synced(id, self.outbox.edits().is_empty());
         }
         let pause_us = LOOK_EVERY_US + self.inbox.backlog() as u64 * LOOK_US_PER_NOTICE;

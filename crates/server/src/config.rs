@@ -135,6 +135,8 @@ pub enum Planted {
     SyncInDoubt,
     /// A trailing copy is taken over without its record.
     DropRecord,
+    /// A `Sync` is answered without waiting for the record.
+    SyncBeforeRecord,
 }
 
 /// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.

@@ -8,7 +8,7 @@ use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Sto
 use loft_layout::{Edit, Trace, Verdict};
 use loft_wire::{Decoder, MAX_AHEAD_US, ToCopy, ToServer, Vector};
 
-use crate::checks::inbox::user_of;
+use crate::checks::inbox::{Shown, user_of};
 use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
 use crate::connections::{Callee, Caller, Direction};
 use crate::faults::Ambush;
@@ -92,6 +92,7 @@ impl World<'_> {
         config.relays = self.relays_at(site).len();
         config.journal = folder.is_some();
         config.early_wait_us = EARLY_WAIT_US;
+        config.has_users_inbox = seed % 3 > 0;
         config.send_unstored = config.seed.is_multiple_of(2);
         config.check_interval_us = self.dice.pick(&[0, SECOND]);
         config.max_pending_cut_off = self.dice.pick(&[2, config.max_pending_cut_off]);
@@ -401,6 +402,9 @@ impl World<'_> {
                     wanted.extend(desk.own[..tickets].iter().copied().filter(is_kept));
                     self.tally.check("a sync had all that it should");
                     sync::answered(&self.history, copy, &wanted, &desk.holds)?;
+                    let shown = desk.copy.iter().map(|it| Shown::by(copy, it, &self.history, wanted.clone()));
+                    let shown = Vec::from_iter(shown);
+                    self.history.synced_inboxes.extend(shown);
                     if let Some(running) = desk.copy.as_ref().filter(|_| self.history.has_forked()) {
                         let unshown = forks::unshown_marks(&self.history, &wanted, running.layout());
                         self.history.syncs_after_forks.push((copy, unshown));

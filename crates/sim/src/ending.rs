@@ -242,7 +242,7 @@ impl World<'_> {
         oracle::last_resort_had_cause(history)?;
         oracle::settled(history, &placed, &expected, &mut self.tally)?;
         for (copy, desk) in self.desks.iter().enumerate() {
-            verdicts::reported(history, &placed, &verdicts, &expected, copy, desk)?;
+            verdicts::reported(history, &placed, &verdicts, copy, desk)?;
             if let Some(running) = &desk.copy {
                 convergence::equal(&format!("c{copy}"), running.layout(), &expected)?;
             }

@@ -62,6 +62,16 @@ impl World<'_> {
         if record(first).volumes().next().is_some() {
             self.tally.path("the record had volumes");
         }
+        for shown in &self.history.synced_inboxes {
+            shown.was_complete(&self.history, &entries, &mut self.tally)?;
+        }
+        for (copy, running) in
+            self.desks.iter().enumerate().filter_map(|(copy, it)| Some((copy, it.copy.as_ref()?)))
+        {
+            let shown = inbox::Shown::by(copy, running, &self.history, self.history.saved.clone());
+            shown.was_complete(&self.history, &entries, &mut self.tally)?;
+            shown.is_open(&entries)?;
+        }
         inbox::follow_the_rule(&self.history, placed, at_rest, &entries, &mut self.tally)
     }
 }

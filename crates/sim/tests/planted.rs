@@ -55,6 +55,11 @@ fn taking_over_a_trailing_copy_without_its_record_loses_entries() {
 }
 
 #[test]
+fn answering_a_sync_before_the_record_has_its_edits_leaves_out_entries() {
+    assert_caught(Planted::SyncBeforeRecord, Check::Inbox);
+}
+
+#[test]
 fn trimming_too_early_loses_acknowledged_edits() {
     assert_caught(Planted::TrimTooEarly, Check::Durability);
 }

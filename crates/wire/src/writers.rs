@@ -20,15 +20,6 @@ pub struct Forked {
     /// Those that have forked. A copy is told only of its hello's.
     #[serde(deserialize_with = "crate::frame::bounded_list")]
     pub writers: Vec<u64>,
-    /// The record may have dropped forks from up to this time.
-    pub forgotten_us: u64,
-}
-
-impl Forked {
-    /// Whether the writer of an edit of this time may have forked, and be missing from it.
-    pub fn may_have_dropped(&self, time_us: u64) -> bool {
-        self.forgotten_us > 0 && time_us <= self.forgotten_us.saturating_add(crate::MAX_AHEAD_US)
-    }
 }
 
 /// What a server knows of a writer whose saved edits its layout may lack.

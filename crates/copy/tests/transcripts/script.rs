@@ -29,7 +29,7 @@ pub struct Script {
     pub sent: Vec<Bytes>,
     /// The node that the copy last dialled.
     pub node: usize,
-    settlement: Settlement,
+    pub settlement: Settlement,
     link: Link,
     decoder: Decoder,
     servers: Vec<usize>,
@@ -321,6 +321,8 @@ impl Script {
                 ToServer::Become { second } => format!("become {}", if second { "second" } else { "first" }),
                 ToServer::Has(vector) => format!("send has {}", vector.get(STREAM)),
                 ToServer::Inbox(request) => {
+                    let hello = self.hello.as_ref().unwrap();
+                    self.settlement.definers = [&hello.writers[..], &hello.makers].concat();
                     self.settlement.ask(request);
                     return None;
                 }

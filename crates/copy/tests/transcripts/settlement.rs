@@ -18,6 +18,8 @@ pub struct Settlement {
     settled_us: u64,
     library: BTreeMap<String, Vec<u8>>,
     followed: Option<(u64, Whose, Option<Bookmark>)>,
+    /// The writers in the last hello.
+    pub definers: Vec<u64>,
     is_awaited: bool,
 }
 
@@ -57,7 +59,7 @@ impl Settlement {
         let reading = Reading {
             ticket: 0,
             whose: whose.clone(),
-            definers: Vec::new(),
+            definers: self.definers.clone(),
             after: *after,
             least: Bookmark::default(),
         };

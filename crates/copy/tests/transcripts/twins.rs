@@ -427,6 +427,7 @@ fn with_a_rejection_that_the_clone_has_heard() -> (Script, Writer) {
 }
 
 fn verdicts_after_a_sync(script: &mut Script, with_the_answer: &[ToCopy]) -> Vec<String> {
+    script.settlement.cut(script.epoch_us + script.now_us + 1_000);
     let id = script.copy.sync();
     script.copy.set_online(true);
     script.advance();
@@ -444,20 +445,20 @@ fn a_rejection_that_the_clone_has_heard_is_not_taken_for_acceptance_once_their_w
     let (mut script, writer) = with_a_rejection_that_the_clone_has_heard();
     script.saved_by(writer, &set("B.y", 7));
     script.rule(Ruling { retired: vec![(writer, 2)], ..Ruling::default() });
-    assert_eq!(verdicts_after_a_sync(&mut script, &[]), ["own c: unknown"]);
+    assert_eq!(verdicts_after_a_sync(&mut script, &[]), ["own c: cycle"]);
 }
 
 #[test]
 fn nor_is_it_if_the_copys_own_side_of_the_fork_has_gone_further() {
-    go_further_than_the_clone(|writer, _| Forked { writers: vec![writer.get()], forgotten_us: 0 });
+    go_further_than_the_clone(|writer| Forked { writers: vec![writer.get()] });
 }
 
 #[test]
 fn nor_if_the_record_of_that_fork_has_been_dropped() {
-    go_further_than_the_clone(|_, forgotten_us| Forked { writers: Vec::new(), forgotten_us });
+    go_further_than_the_clone(|_| Forked::default());
 }
 
-fn go_further_than_the_clone(record: fn(Writer, u64) -> Forked) {
+fn go_further_than_the_clone(record: fn(Writer) -> Forked) {
     let (mut script, writer) = with_a_rejection_that_the_clone_has_heard();
     script.saved_by(writer, &set("B.y", 7));
     script.wait_ms(10);
@@ -466,15 +467,13 @@ fn go_further_than_the_clone(record: fn(Writer, u64) -> Forked) {
         script.sent.push(applied.edit);
     }
     script.save();
-    let forked = record(writer, script.epoch_us + script.now_us);
-    assert_eq!(verdicts_after_a_sync(&mut script, &[ToCopy::Forked(forked)]), ["own c: unknown"]);
+    let forked = record(writer);
+    assert_eq!(verdicts_after_a_sync(&mut script, &[ToCopy::Forked(forked)]), ["own c: cycle"]);
 }
 
-/// A known issue. Once the record of forks has dropped any, a writer that it does not name may still have forked.
 #[test]
-#[should_panic(expected = "an honest author hears the verdict")]
-fn an_author_who_was_away_for_more_forks_than_are_on_record_hears_of_an_acceptance() {
-    for has_dropped_forks in [false, true] {
+fn an_author_who_was_away_hears_of_an_acceptance_whether_or_not_its_writer_has_forked() {
+    for has_forked in [false, true] {
         let mut script = Script::open(|_| {});
         script.edit(&define("c", "A.x = B.x"));
         script.save_and_feed();
@@ -482,12 +481,19 @@ fn an_author_who_was_away_for_more_forks_than_are_on_record_hears_of_an_acceptan
         script.judge();
         script.wait_ms(10);
         script.saved_by(Writer::from_random(98), r#"{"op":"remove","constraint":"c"}"#);
-        let forgotten_us = if has_dropped_forks { script.epoch_us + script.now_us } else { 0 };
-        let told = verdicts_after_a_sync(
-            &mut script,
-            &[ToCopy::Forked(Forked { writers: Vec::new(), forgotten_us })],
+        let writers = Vec::from_iter(has_forked.then(|| script.copy.writer().get()));
+        assert_eq!(
+            verdicts_after_a_sync(&mut script, &[ToCopy::Forked(Forked { writers })]),
+            ["own c: accepted"]
         );
-        assert!(has_dropped_forks || told == ["own c: accepted"], "{told:?}");
-        assert_eq!(told, ["own c: accepted"], "an honest author hears the verdict");
     }
+}
+
+#[test]
+fn an_author_who_was_away_until_layouts_forgot_a_rejection_still_hears_the_reason() {
+    let (mut script, _) = with_a_rejection_that_the_clone_has_heard();
+    let retired = Vec::from_iter(script.saved.stale_rejections(u64::MAX));
+    assert_eq!(retired.len(), 1);
+    script.rule(Ruling { retired, ..Ruling::default() });
+    assert_eq!(verdicts_after_a_sync(&mut script, &[]), ["own c: cycle"]);
 }

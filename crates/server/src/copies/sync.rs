@@ -82,7 +82,8 @@ impl Sync {
                     if inquiry.shown(cx).is_none() || ledger.vector.get(cx.stream) < self.own_seq {
                         return false;
                     }
-                    self.unrecorded = record.map(|_| ledger.reach());
+                    self.unrecorded =
+                        record.filter(|_| !planted!(cx.config, SyncBeforeRecord)).map(|_| ledger.reach());
                     Stage::Settling(ledger.settling.clone())
                 }
                 Stage::Settling(reach) if ledger.rulings.released.covers(reach) => Stage::Recording,

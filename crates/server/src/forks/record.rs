@@ -48,8 +48,7 @@ impl Forks {
     }
 
     pub(crate) fn for_copies(&self) -> Forked {
-        let forgotten_us = if self.latest.len() < MAX_KEPT { 0 } else { self.latest[0].time_us };
-        Forked { writers: self.latest.iter().map(|fork| fork.writer).collect(), forgotten_us }
+        Forked { writers: self.latest.iter().map(|fork| fork.writer).collect() }
     }
 
     /// Those that still count at a time.

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_copy::LocalCopy;
 use loft_layout::lost::{Closing, Entry, Key, Work};
 use loft_layout::{Edit, Field, Id, Layout, Library, Op, Priority, Ref, Value, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
@@ -12,7 +13,7 @@ use loft_wire::{Author, Reading, Whose};
 use super::claims::Placed;
 use super::{Check, Checked, ensure};
 use crate::Tally;
-use crate::history::History;
+use crate::history::{Edits, History};
 
 /// A page holds an entry or two.
 const PAGE_BYTES: usize = 200;
@@ -42,6 +43,75 @@ pub fn has_the_verdicts(history: &History, inbox: &Inbox) -> Checked {
     let recorded = BTreeSet::from_iter(inbox.rejections().map(|it| it.id));
     ensure!(given == recorded, Check::Inbox, "{given:?} were rejected, and the record has {recorded:?}");
     Ok(())
+}
+
+/// What a copy showed of its inbox, once it had synced some edits.
+pub struct Shown {
+    copy: usize,
+    synced: Edits,
+    writers: BTreeSet<Writer>,
+    /// Without the provisional ones.
+    entries: BTreeSet<(Key, Side)>,
+    layout: Layout,
+}
+
+impl Shown {
+    pub fn by(copy: usize, running: &LocalCopy, history: &History, synced: Edits) -> Self {
+        let writers =
+            history.edits.iter().map(|it| it.edit.writer).filter(|&it| running.is_own(it)).collect();
+        let keys = running.inbox().into_iter().flat_map(|it| it.keys);
+        let reports = keys.flat_map(|key| running.reports(&[key])).filter(|it| !it.is_provisional);
+        let entries = reports.flat_map(|it| it.keys.into_iter().map(move |key| (key, it.side))).collect();
+        Self { copy, synced, writers, entries, layout: running.layout().clone() }
+    }
+
+    /// Of the entries that are open at rest, it had those of its own writers which the synced edits alone had caused: a rejection,
+    /// or work that fell to a deletion or to a write of that very attribute.
+    pub fn was_complete(&self, history: &History, at_rest: &[OpenEntry], tally: &mut Tally) -> Checked {
+        let synced =
+            || self.synced.ones().filter(|&it| !history.is_forged(it)).map(|it| &history.edits[it].edit);
+        let op = |id: Id| synced().find_map(|edit| Some((edit, edit.parts().find(|it| it.0 == id)?.1)));
+        let ops = history.edits.iter().flat_map(|it| &it.edit.ops);
+        let closed = BTreeSet::from_iter(
+            ops.filter_map(|op| if let Op::Close { key, .. } = op { Some(*key) } else { None }),
+        );
+        for open @ OpenEntry { side, entry, .. } in at_rest {
+            let is_caused = match (&entry.work, entry.winner.and_then(op)) {
+                (Work::Rejected { .. }, _) => !history.has_forked(),
+                (_, Some((_, Op::Delete { .. }))) => true,
+                (
+                    Work::Write { shape, field, .. },
+                    Some((edit, Op::Write { shape: it, field: written, .. })),
+                ) => (it.resolve(edit.priority()), written) == (shape.identity(), field),
+                _ => false,
+            };
+            let own = if *side == Side::Loser { Some(entry.id) } else { entry.winner };
+            let is_own = own.is_some_and(|it| self.writers.contains(&it.writer()));
+            if is_caused
+                && is_own
+                && op(entry.id).is_some()
+                && open.shows(&self.layout)
+                && !closed.contains(&entry.key())
+            {
+                tally.check("a copy had an entry when its sync ended");
+                ensure!(
+                    self.entries.contains(&open.key()),
+                    Check::Inbox,
+                    "c{} was synced without {open:?}",
+                    self.copy
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// It shows no entry that is closed.
+    pub fn is_open(&self, at_rest: &[OpenEntry]) -> Checked {
+        let open = BTreeSet::from_iter(at_rest.iter().map(OpenEntry::key));
+        let closed = Vec::from_iter(self.entries.difference(&open));
+        ensure!(closed.is_empty(), Check::Inbox, "c{} still shows {closed:?}", self.copy);
+        Ok(())
+    }
 }
 
 /// `entries` are those of all users.

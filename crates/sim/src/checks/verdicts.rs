@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Verdict, WrittenBy, model};
+use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Verdict, model};
 use loft_server::Decision;
 
 use super::claims::Placed;
@@ -131,7 +131,6 @@ pub fn reported(
     history: &History,
     placed: &Placed,
     verdicts: &Verdicts,
-    at_rest: &Layout,
     copy: usize,
     desk: &Desk,
 ) -> Checked {
@@ -142,12 +141,7 @@ pub fn reported(
             continue;
         }
         let is_own = desk.own.iter().any(|&it| history.edits[it].edit.definitions().any(|id| id == told.id));
-        // Its twin may have had the rejection, which is then forgotten.
-        let is_forgotten = told.rejection.as_ref().is_some_and(|it| it.reason == Reason::Unknown)
-            && history.forkers.contains(&told.id.writer())
-            && is_own
-            && !at_rest.has_constraint(told.id);
-        let agrees = ruled == Some(&told.rejection.as_ref()) || ruled.is_some() && is_forgotten;
+        let agrees = ruled == Some(&told.rejection.as_ref());
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
         // Until a fork is mended, a colleague's constraint may go out of sight and come back.
         let may_repeat = !is_own && history.has_forked();
