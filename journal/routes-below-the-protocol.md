@@ -32,3 +32,6 @@ While a link is down, reports go over it and round it, and the consensus log's m
 
 `verdicts_syncs_and_changes_get_to_every_site_of_a_ring_or_a_line` has rings of six and lines of five and eight, 80 ms a link, and restarts the arbiter in each. The simulator's rings now have four to six sites, and half are lines.
 Its first 2,000 fresh seeds, 800 of them with rings, passed unchanged. A line of five real processes makes a release, an export and users at its ends.
+
+One later seed with five sites did not come to rest in a minute, though no route was at fault. Four servers had to copy over 200 volumes that only the fifth had, and asked every peer in turn for each: 240 ms a volume.
+They now ask their own site, and then the peer that gave the last. That takes 85 ms, one round trip, and the seed passed.

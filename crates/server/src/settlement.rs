@@ -133,7 +133,7 @@ impl Settlement {
     }
 
     pub fn volume_came(&mut self, cx: &mut Context, peer: usize, id: u64, contents: Option<Bytes>) {
-        self.volumes.answered(peer, id, contents.is_some());
+        self.volumes.answered(cx, peer, id, contents.is_some());
         contents.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
     }
 

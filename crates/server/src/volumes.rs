@@ -1,6 +1,6 @@
 //! Copying from peers the volumes of past edits that this server lacks, as before it takes over a trailing copy.
 //!
-//! One is asked for at a time, of each peer in turn, and of this site's first.
+//! One is asked for at a time, of each peer in turn, and of this site's first. Then comes the peer that gave the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,8 @@ pub(crate) struct Volumes {
     /// The peers that have answered that they lack each.
     denied: BTreeMap<String, BTreeSet<usize>>,
     paused_until_us: u64,
+    /// The peer at another site that last had a volume.
+    lender: Option<usize>,
 }
 
 impl Volumes {
@@ -45,7 +47,10 @@ impl Volumes {
         })
     }
 
-    pub fn answered(&mut self, peer: usize, id: u64, has_it: bool) {
+    pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, has_it: bool) {
+        if has_it && cx.config.is_far(peer) {
+            self.lender = Some(peer);
+        }
         if self.request.answered(peer, Some(id))
             && let Some((name, _)) = self.wanted.as_ref().filter(|_| !has_it)
         {
@@ -74,7 +79,13 @@ impl Volumes {
             self.paused_until_us = cx.now_us() + PAUSE_SILENCES * cx.config.silence_us;
             return;
         };
-        match self.request.choose(cx, cx.reachable().filter(|peer| has_room && !asked.contains(peer))) {
+        let unasked = || cx.reachable().filter(|peer| has_room && !asked.contains(peer));
+        let likely = unasked().filter(|&peer| cx.config.is_near(peer) || Some(peer) == self.lender);
+        match self
+            .request
+            .choose(cx, likely.filter(|&peer| !cx.peers[peer].is_hung))
+            .or_else(|| self.request.choose(cx, unasked()))
+        {
             Some(peer) => {
                 let id = self.request.open(cx, peer, WHOLE_LAYOUT);
                 cx.send(peer, Message::AskVolume { id, name: name.clone() });
