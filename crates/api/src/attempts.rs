@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use loft_layout::{Edit, Op, Reason, Writer};
+use loft_layout::{Edit, Reason, Writer};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -205,12 +205,7 @@ impl Outline {
         if self.writer == new.id.writer {
             return Some(new.clone());
         }
-        let Edit { seq, time, mut ops, .. } = new.decode();
-        for op in &mut ops {
-            if let Op::Saw { age_us, .. } = op {
-                *age_us = (*age_us + self.time_us).checked_sub(time)?;
-            }
-        }
+        let Edit { seq, ops, .. } = new.decode();
         let edit: Bytes = Edit { writer: self.writer, seq, time: self.time_us, ops }.encode().into();
         let id = EditId { writer: self.writer, seq };
         (shortened(blake3::hash(&edit)) == self.hash).then(|| Draft { id, edit, ..new.clone() })

@@ -1,12 +1,9 @@
 //! Applying edits. Every op commutes with every concurrent one, and an op that names something gone does nothing.
 
-use std::cell::LazyCell;
-
 use loft_solver::{Attr, Keep, RelationId};
 use smallvec::SmallVec;
 
 use crate::checks::CheckRecord;
-use crate::losses::Seen;
 use crate::verdicts::{Definition, Fate};
 use crate::writers::Progress;
 use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
@@ -47,13 +44,8 @@ impl Layout {
             return false;
         }
         let mut context = Context::new(edit.priority());
-        self.note_strays(edit);
-        self.note_late_removals(edit);
-        self.note_remakes(edit);
-        let mut doomed = self.doomed_by(edit);
-        let seen = LazyCell::new(|| Seen::by(edit));
         for (priority, op) in edit.parts() {
-            self.note_casualties((priority, op), &seen, &mut doomed);
+            self.removed.extend(self.removed_by(context.edit, op));
             self.apply_op(&mut context, priority, op);
         }
         self.release_templates(context);
@@ -98,7 +90,6 @@ impl Layout {
         // After a fork, the highest number and the latest time may be of different edits.
         *last = Progress { seq: edit.seq.max(last.seq), time: edit.time.max(last.time), retired: false };
         self.latest_time = self.latest_time.max(edit.time);
-        self.casualties.named.note(edit);
     }
 
     pub(crate) fn release_templates(&mut self, context: Context) {

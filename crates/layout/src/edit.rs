@@ -111,11 +111,8 @@ pub enum Op {
     },
     /// Removes a check.
     Uncheck { check: Ref },
-    /// Says that the author had seen an edit, whose write this one displaces or whose check it deletes.
-    /// That edit is `age_us` older. `tag` has the last seven bits of its writer's number, and then whether this one
-    /// only made its values follow constraints. Its upper bits are changed to mean only some of its ops. These come last.
-    /// One that points to time 0 says that the edit moves no colleague's value but those that it names.
-    /// One that points before that says that it brings deleted shapes back.
+    /// Only in edits from before release 0.4.0, for the history to read. It says that the author had seen a write that
+    /// is `age_us` older, and whose writer and op give `tag`.
     Saw { age_us: u64, tag: u8 },
     /// As the first op, numbers the ops from `at` and not from 0. That keeps their priorities, and so the identities
     /// of what they make, clear of those in another edit with the same writer and time.

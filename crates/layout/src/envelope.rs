@@ -1,6 +1,7 @@
 //! What surrounds columns: four bytes that name the format, a version byte, and a byte that says whether the rest
-//! is a zlib stream. The rest is a header, and then each column after its length. Version 3 ends with a list of
-//! casualties, and version 4 with the graveyard after that. Without such lists, version 2 is written.
+//! is a zlib stream. The rest is a header, and then each column after its length. Version 5 ends with a list of
+//! [removed identities](crate::removed), and without one, version 2 is written. Versions 3 and 4 end with lists of lost work,
+//! which are skipped.
 
 use std::borrow::Cow;
 use std::io::{ErrorKind, Read, Write};
@@ -10,11 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::checks::stored::CHECK_COLUMNS;
 use crate::columns::{Column, Reader};
 use crate::edit::require;
-use crate::losses::StoredCasualties;
-use crate::{DecodeError, SNAPSHOT_VERSION};
+use crate::{DecodeError, Id, SNAPSHOT_VERSION};
 
-const WITHOUT_CASUALTIES: u8 = 2;
-const WITHOUT_GRAVEYARD: u8 = 3;
+const WITHOUT_LISTS: u8 = 2;
 /// Setting up the compressor costs more than it can save on less than this.
 const COMPRESS_FROM_BYTES: usize = 16 << 10;
 pub(crate) const TOO_LARGE: &str = "the layout is larger than this program can hold";
@@ -26,14 +25,14 @@ pub(crate) fn seal(
     magic: &[u8],
     header: &impl Serialize,
     columns: impl IntoIterator<Item = Column>,
-    casualties: &StoredCasualties,
+    removed: &[Id],
 ) -> Vec<u8> {
     let mut pieces = vec![encoded(header)];
     for column in columns {
         pieces.extend([encoded(&column.bytes.len()), column.bytes]);
     }
-    pieces.extend((!casualties.is_empty()).then(|| encoded(&(&casualties.lists, &casualties.gone))));
-    let version = if casualties.is_empty() { WITHOUT_CASUALTIES } else { SNAPSHOT_VERSION };
+    pieces.extend((!removed.is_empty()).then(|| encoded(&removed)));
+    let version = if removed.is_empty() { WITHOUT_LISTS } else { SNAPSHOT_VERSION };
     let compress = pieces.iter().map(Vec::len).sum::<usize>() >= COMPRESS_FROM_BYTES;
     let start = [magic, &[version, compress.into()]].concat();
     if !compress {
@@ -69,19 +68,21 @@ pub(crate) fn inflate<'a>(magic: &[u8], bytes: &'a [u8]) -> Result<(Cow<'a, [u8]
     }
 }
 
-/// The header, `count` columns followed by those of the checks, which version 1 lacks, and the casualties.
+/// The header, `count` columns followed by those of the checks, which version 1 lacks, and the removed identities.
 pub(crate) fn split<'a, H: Deserialize<'a>>(
     plain: &'a [u8],
     version: u8,
     count: usize,
-) -> Result<(H, Vec<Reader<'a>>, StoredCasualties), DecodeError> {
+) -> Result<(H, Vec<Reader<'a>>, Vec<Id>), DecodeError> {
     let mut whole = Reader::new(plain);
     let header = whole.take()?;
     let stored = if version == 1 { count } else { count + CHECK_COLUMNS };
     let mut columns: Vec<_> = (0..stored).map(|_| whole.take().map(Reader::new)).collect::<Result<_, _>>()?;
     columns.resize_with(count + CHECK_COLUMNS, Reader::default);
-    let lists = if version > WITHOUT_CASUALTIES { whole.take()? } else { Default::default() };
-    let gone = if version > WITHOUT_GRAVEYARD { whole.take()? } else { Default::default() };
-    let casualties = StoredCasualties { lists, gone };
-    require(whole.rest.is_empty(), "bytes follow the snapshot").map(|()| (header, columns, casualties))
+    let removed = match version {
+        3 | 4 => return Ok((header, columns, Vec::new())),
+        SNAPSHOT_VERSION => whole.take()?,
+        _ => Vec::new(),
+    };
+    require(whole.rest.is_empty(), "bytes follow the snapshot").map(|()| (header, columns, removed))
 }

@@ -40,7 +40,6 @@ mod grounds;
 mod heal_tests;
 mod identities;
 mod keeps;
-mod losses;
 pub mod lost;
 mod misfits;
 #[cfg(feature = "model")]
@@ -52,11 +51,13 @@ mod patch;
 mod problems;
 mod records;
 mod registry;
+mod removed;
 mod request;
 mod restore;
 mod routes;
 mod ruling;
 mod shapes;
+mod sight;
 mod size;
 mod slices;
 mod snapshot;
@@ -85,7 +86,6 @@ pub use grounds::Made;
 pub use loft_solver::{
     Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, recovers_from_panic,
 };
-pub use losses::{Cause, Loss, Note, Noted, Refit, Sight, Watch};
 pub use names::Run;
 pub use origins::Handle;
 pub use overheard::Overheard;
@@ -99,6 +99,7 @@ pub use ruling::{
 };
 pub use shapes::outline::Outline;
 pub use shapes::scan::{Cell, Column, Scan};
+pub use sight::Sight;
 pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
@@ -135,7 +136,7 @@ pub struct Layout {
     writers: rustc_hash::FxHashMap<Writer, writers::Progress>,
     forgotten: forgotten::Forgotten,
     latest_time: u64,
-    casualties: losses::Casualties,
+    removed: removed::Removed,
 }
 
 impl Layout {

@@ -10,13 +10,12 @@ mod oversized;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{Column, Dictionary};
-use crate::losses::StoredCasualties;
 use crate::unwritten::{FIRST_WRITTEN, UNWRITTEN};
 use crate::writers::Progress;
 use crate::{Field, Id, Layout, Priority, Rejection, Writer};
 
 /// The newest format of snapshots and checkpoints that this release writes.
-pub const SNAPSHOT_VERSION: u8 = 4;
+pub const SNAPSHOT_VERSION: u8 = 5;
 const MAGIC: &[u8] = b"LOFT";
 
 /// What differs between copies that show the same layout, or may, and so stays out of the digest.
@@ -64,22 +63,22 @@ fn created_at(shape: Id, index: usize) -> Priority {
 impl Layout {
     /// The whole state, for a copy to [`load`](Layout::load). Retired writers are left out.
     pub fn snapshot(&self) -> Vec<u8> {
-        self.pack(|progress| !progress.retired, &Default::default())
+        self.pack(|progress| !progress.retired, &[])
     }
 
     /// The whole state, for a server to load.
     pub fn checkpoint(&self) -> Vec<u8> {
-        self.pack(|_| true, &Default::default())
+        self.pack(|_| true, &[])
     }
 
-    /// A snapshot that also lists the work which was lost to concurrent edits. That list is not canonical.
+    /// A snapshot that also lists the newest identities that have been removed. That list is not canonical.
     pub fn live_snapshot(&self) -> Vec<u8> {
-        self.pack(|progress| !progress.retired, &self.casualties.stored(|_| true))
+        self.pack(|progress| !progress.retired, &self.removed.listed())
     }
 
     /// A checkpoint with that list.
     pub fn live_checkpoint(&self) -> Vec<u8> {
-        self.pack(|_| true, &self.casualties.stored(|_| true))
+        self.pack(|_| true, &self.removed.listed())
     }
 
     /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks and solved values.
@@ -99,14 +98,14 @@ impl Layout {
         hasher.finalize().into()
     }
 
-    fn pack(&self, listed: impl Fn(&Progress) -> bool, casualties: &StoredCasualties) -> Vec<u8> {
+    fn pack(&self, listed: impl Fn(&Progress) -> bool, removed: &[Id]) -> Vec<u8> {
         let mut writers: Vec<_> =
             self.writers.iter().filter(|entry| listed(entry.1)).map(|(&w, &p)| (w, p)).collect();
         writers.sort_unstable();
         let rejections = self.rejections.values().cloned().collect();
         let bookkeeping = Bookkeeping { latest_time: self.latest_time, writers, rejections };
         let columns = self.columns(&self.shapes.in_order()).into_iter().chain(self.check_columns(|_| true));
-        crate::envelope::seal(MAGIC, &bookkeeping, columns, casualties)
+        crate::envelope::seal(MAGIC, &bookkeeping, columns, removed)
     }
 
     #[inline]

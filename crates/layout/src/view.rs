@@ -232,10 +232,6 @@ impl Layout {
         self.constraints().filter(|constraint| constraint.output.is_some() && !constraint.holds()).count()
     }
 
-    pub(crate) fn equation_of(&self, con: Con) -> String {
-        ConstraintView { layout: self, con, output: None }.eq()
-    }
-
     pub(crate) fn attribute_view(&self, attr: Attr) -> AttributeView<'_> {
         AttributeView { layout: self, attr }
     }

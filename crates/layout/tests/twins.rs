@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use loft_layout::lost::Row;
 use loft_layout::{
-    Edit, Layout, Rejection, Request, Retention, Ruling, Trailing, Value, Verdicts, Watch, Writer, model,
+    Author, Edit, Layout, Rejection, Request, Retention, Ruling, Trailing, Value, Verdicts, Writer, model,
 };
 
 #[derive(Clone, Default)]
-struct Copy(Layout, Watch);
+struct Copy(Layout, Author);
 
 impl Copy {
     fn edit(&mut self, now_us: u64, request: Request) -> Edit {
-        self.1.author(&mut self.0, (Writer::from_random(1), 0, now_us), &request, None).unwrap().edit
+        self.1.edit(&mut self.0, (Writer::from_random(1), now_us), &request, None).unwrap().edit
     }
 }
 

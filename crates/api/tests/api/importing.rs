@@ -1,7 +1,7 @@
 //! An import that is repeated, at a server that cannot see what became of the first try.
 
 use axum::Router;
-use loft_layout::{Op, Ruling, Writer};
+use loft_layout::{Ruling, Writer};
 use loft_wire::ToCopy;
 
 use crate::server::{SECRET, Scripted, outcome};
@@ -87,7 +87,7 @@ async fn an_import_that_displaces_a_write_is_made_again_exactly() {
         assert_eq!(import(&server, false, "", file).await, "503 unavailable");
     }
     let sent = &server.script().sent;
-    assert!(sent[0].ops.iter().any(|op| matches!(op, Op::Saw { .. })));
+    assert!(sent[0].named().next().is_some());
     assert_eq!(sent[0], sent[1]);
 }
 

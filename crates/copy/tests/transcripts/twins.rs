@@ -1,7 +1,7 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
 use loft_formats::parse_edit;
-use loft_layout::{Edit, Layout, Reason, Rejection, Ruling, Verdicts, Watch, Writer};
+use loft_layout::{Author, Edit, Layout, Reason, Rejection, Ruling, Verdicts, Writer};
 use loft_wire::{Forked, Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};
@@ -397,9 +397,9 @@ fn a_folders_write_that_seems_to_change_nothing_is_not_taken_for_saved() {
 #[test]
 fn a_ruling_on_a_clones_edit_of_the_same_time_accepts_nothing_else() {
     let mut script = Script::open(|_| {});
-    let (mut other_side, stamp) = (script.saved.clone(), (Writer::from_random(98), 1, script.epoch_us));
+    let (mut other_side, stamp) = (script.saved.clone(), (Writer::from_random(98), script.epoch_us));
     let author = |layout: &mut Layout, json: String| {
-        Watch::default().author(layout, stamp, &parse_edit(&json).unwrap(), None).unwrap().edit
+        Author::default().edit(layout, stamp, &parse_edit(&json).unwrap(), None).unwrap().edit
     };
     author(&mut other_side, define("d", "A.y = B.y"));
     let edit = author(&mut script.saved, define("c", "A.x = B.x"));

@@ -27,24 +27,26 @@ fn edits_under_an_honest_arbiter() {
             return false;
         };
         let (mut layout, mut trailing) = (Layout::new(), Trailing::new());
-        let (mut watch, first) = (loft_layout::Watch::default(), edits.first().map(|edit| edit.writer));
+        let (mut lost, first) =
+            (loft_layout::lost::Provisional::default(), edits.first().map(|edit| edit.writer));
         for edits in edits.chunks(5) {
             for edit in edits {
+                layout.apply(edit);
                 if Some(edit.writer) == first {
-                    watch.reapply(&mut layout, edit, edit.seq);
+                    lost.note_own(&layout, edit)
                 } else {
-                    watch.apply(&mut layout, edit);
+                    lost.note(edit)
                 }
                 trailing.add(edit.clone());
             }
             layout.solve();
             sample::assert_sound(&layout);
-            watch.take_losses(&mut layout);
+            lost.look(&mut layout, 100);
             let mut ruling = Ruling { verdicts: layout.judge(&[]).unwrap_or_default(), ..Ruling::default() };
             trailing.note(&ruling);
             ruling.corrections =
                 sample::cut(&mut trailing, layout.latest_time().min(END_US)).unwrap().corrections;
-            layout.apply_ruling(&ruling);
+            lost.note_verdicts(&layout.apply_ruling(&ruling));
             layout.solve();
         }
         sample::assert_sound(&layout);

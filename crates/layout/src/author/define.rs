@@ -100,7 +100,7 @@ impl Draft<'_> {
         let (is_gear, (slot, field)) = (form.is_gear(), &form.terms[0]);
         let follower = held.named(taking_part[*slot]).and_then(|shape| held.attr(shape, field));
         let terms = form.terms.iter().take(form.relation.adjustable());
-        self.stake(
+        self.expose(
             terms.filter_map(|(slot, field)| held.attr(held.named(taking_part[*slot])?, field)).collect(),
         );
         let may_turn_a_gear = (is_gear || !self.layout.gears.is_empty()) && {

@@ -12,7 +12,7 @@ mod steady;
 mod undo;
 mod writes;
 
-use loft_solver::{Attr, RelationId};
+use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
 
 use self::naming::Exposed;
@@ -21,7 +21,6 @@ pub(crate) use self::writes::MAX_ATTRIBUTES;
 use crate::apply::Context;
 use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 use crate::edit::{LATEST_TIME, is_name, op_priority, start_of};
-use crate::losses::Stakes;
 use crate::size::{MAX_LAYOUT_BYTES, full};
 use crate::twins::{Lineage, STARTS};
 use crate::{
@@ -42,13 +41,8 @@ pub struct Authored {
 
 const _: () = assert!(MAX_NEW_OPS + STARTS.end as usize <= MAX_OPS);
 
-/// To see what its writes and definitions displace, a batch is solved before each, until it has changed this many
-/// attributes. The rest are seen to displace only the writes of the attributes that they name.
-const MOST_CHANGES_STAKED: usize = 20_000_000;
-
 struct Draft<'a> {
     layout: &'a mut Layout,
-    stakes: Stakes,
     exposed: Exposed,
     /// What its author has seen, if that is less than the layout holds.
     sight: Option<&'a Sight>,
@@ -82,32 +76,29 @@ impl Author {
         sight: Option<&Sight>,
     ) -> Result<Authored, Refusal> {
         let start = self.0.start(layout, writer, now_us, request);
-        let stakes = Stakes { sight: sight.cloned(), ..Stakes::default() };
-        Ok(layout.author_staking((writer, now_us, start), request, stakes)?.0)
+        layout.commit((writer, now_us, start), request, sight)
     }
 }
 
 impl Layout {
     /// Checks a request, and applies and solves it as the writer's next edit. A refusal changes nothing.
     pub fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        Ok(self.author_staking((writer, now_us, None), request, Stakes::default())?.0)
+        self.commit((writer, now_us, None), request, None)
     }
 
-    /// The same, from a [start](Op::Start) if one is given, and says what it has displaced.
-    pub(crate) fn author_staking(
+    /// The same, from a [start](Op::Start) if one is given.
+    fn commit(
         &mut self,
         stamp: (Writer, u64, Option<u32>),
         request: &Request,
-        stakes: Stakes,
-    ) -> Result<(Authored, Stakes), Refusal> {
-        let (authored, stakes) = self.draft(stamp, request, stakes, None, None)?;
-        self.count_edit(&authored.edit);
-        Ok((authored, stakes))
+        sight: Option<&Sight>,
+    ) -> Result<Authored, Refusal> {
+        self.draft(stamp, request, sight, None, None).inspect(|authored| self.count_edit(&authored.edit))
     }
 
     /// Works out the writer's next edit as [`author`](Self::author) does, and leaves the layout as it was.
     pub fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        Ok(self.draft((writer, now_us, None), request, Stakes::default(), Some(&mut |_| {}), None)?.0)
+        self.draft((writer, now_us, None), request, None, Some(&mut |_| {}), None)
     }
 
     /// Lets `look` see the layout as the writer's next edit would leave it, solved, and leaves the layout as it was.
@@ -117,14 +108,14 @@ impl Layout {
         request: &Request,
         look: &mut dyn FnMut(&Layout),
     ) -> Result<(), Refusal> {
-        self.draft((writer, 0, None), request, Stakes::default(), Some(look), None).map(drop)
+        self.draft((writer, 0, None), request, None, Some(look), None).map(drop)
     }
 
     /// The refusals of a flat batch's definitions and checks, in order, up to any other part that is refused. It takes
     /// one rehearsal, in which a definition that clashes stays in the layout and has no effect.
     pub(crate) fn refused_ties(&mut self, writer: Writer, batch: &Request) -> Vec<Refusal> {
         let mut refusals = Vec::new();
-        _ = self.draft((writer, 0, None), batch, Stakes::default(), Some(&mut |_| {}), Some(&mut refusals));
+        _ = self.draft((writer, 0, None), batch, None, Some(&mut |_| {}), Some(&mut refusals));
         refusals
     }
 
@@ -132,10 +123,10 @@ impl Layout {
         &mut self,
         (writer, now_us, start): (Writer, u64, Option<u32>),
         request: &Request,
-        stakes: Stakes,
+        sight: Option<&Sight>,
         rehearsal: Option<&mut dyn FnMut(&Layout)>,
         passed_over: Option<&mut Vec<Refusal>>,
-    ) -> Result<(Authored, Stakes), Refusal> {
+    ) -> Result<Authored, Refusal> {
         let keep = rehearsal.is_none();
         let (seq, time) = (self.last_seq(writer) + 1, now_us.max(self.latest_time + 1));
         if time > LATEST_TIME {
@@ -148,12 +139,10 @@ impl Layout {
         let most_bytes = self.size_bytes().max(MAX_LAYOUT_BYTES);
         let context = Context::new(Priority::new(time, writer.get(), 0));
         let (ops, undo, templates, changed, moved, has_overflowed) = Default::default();
-        let sight = stakes.sight.clone();
         let mut draft = Draft {
             exposed: Exposed::default(),
-            sight: sight.as_ref(),
+            sight,
             layout: self,
-            stakes,
             context,
             ops,
             undo,
@@ -169,7 +158,6 @@ impl Layout {
         let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
         let outcome = outcome.and_then(|()| draft.check_size());
         let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
-        let outcome = outcome.and_then(|()| draft.note_seen());
         if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
             draft.solve();
             look(draft.layout);
@@ -177,11 +165,11 @@ impl Layout {
         if outcome.is_err() || !keep {
             draft.roll_back();
         }
-        let Draft { stakes, context, ops, changed, moved, .. } = draft;
+        let Draft { context, ops, changed, moved, .. } = draft;
         self.release_templates(context);
         let changed = changed + self.solve();
         outcome?;
-        Ok((Authored { edit: Edit { writer, seq, time, ops }, changed, moved }, stakes))
+        Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved })
     }
 }
 
@@ -304,29 +292,6 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Limit, TOO_HEAVY));
         }
         Ok(())
-    }
-
-    /// Notes the writes that may give way when some attributes are written or computed.
-    fn stake(&mut self, mut attrs: Vec<Attr>) {
-        self.expose(attrs.clone());
-        let (layout, edit) = (&*self.layout, self.context.edit);
-        attrs.retain(|&attr| layout.shapes.id(layout.solver.owner(attr)).with_part(0) != edit);
-        if self.changed >= MOST_CHANGES_STAKED {
-            attrs.into_iter().for_each(|attr| self.stakes.add_write(layout, edit, attr));
-        } else if !attrs.is_empty() {
-            self.solve();
-            attrs.into_iter().for_each(|attr| self.stakes.add(self.layout, edit, attr));
-        }
-    }
-
-    /// Names the colleagues' edits that this one displaces knowingly.
-    fn note_seen(&mut self) -> Result<(), Refusal> {
-        if self.stakes.is_empty() {
-            return Ok(());
-        }
-        self.solve();
-        self.stakes.settle(self.layout);
-        self.stakes.names(self.layout, self.context.edit).into_iter().try_for_each(|op| self.push(op))
     }
 
     /// Lets the other copies forget the rejections that this writer has had.

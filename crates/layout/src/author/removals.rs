@@ -48,12 +48,7 @@ impl Draft<'_> {
     fn remove(&mut self, con: Con) -> Result<(), Refusal> {
         self.expose_to_waiting();
         self.solve();
-        self.stakes.add_removed(self.layout, con);
         let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
-        if let Some(keep) = &keep {
-            let attr = self.layout.attr_of(keep.shape.resolve(self.context.edit), &keep.field);
-            attr.into_iter().for_each(|attr| self.stakes.add_keep(self.layout, attr));
-        }
         self.push(Op::Remove {
             constraint: Ref::new(self.layout.solver.priority(con), self.context.edit),
             keep,
@@ -64,7 +59,6 @@ impl Draft<'_> {
         let shape = self.shape(name)?;
         self.solve();
         self.expose_shape(shape);
-        self.stakes.add_deleted(self.layout, self.context.edit, shape);
         for con in self.layout.constraints_to_remove(shape) {
             self.remove(con)?;
         }

@@ -136,7 +136,7 @@ impl Draft<'_> {
     /// Writes several attributes so that, where they compete, a current source wins, and then the first named.
     fn write_together(&mut self, mut writes: Vec<Write>) -> Result<(), Refusal> {
         self.refuse_if_all_locked(&writes)?;
-        self.stake(
+        self.expose(
             writes.iter().filter_map(|(shape, field, _)| self.layout.shapes.attr(*shape, field)).collect(),
         );
         if writes.len() > 1 || !self.layout.gears.is_empty() {

@@ -14,11 +14,7 @@ use crate::keeps::Slot;
 use crate::verdicts::Fate;
 use crate::{DecodeError, Field, Id, Layout, Template, Value, WrittenBy, envelope};
 
-/// Is given a write's shape, field, value and priority.
-type OnWrite<'a> = &'a mut dyn FnMut(Id, &Field, &Value, Id);
-
 struct Merger<'a> {
-    on_write: OnWrite<'a>,
     layout: &'a mut Layout,
     /// The other layout, without its shapes and constraints.
     other: Layout,
@@ -34,13 +30,8 @@ impl Layout {
     /// A copy must not have forgotten a writer that was retired after that base. After an error the layout can be
     /// read, but may hold a part of the patch, and should be replaced.
     pub fn merge(&mut self, patch: &[u8]) -> Result<(), DecodeError> {
-        self.merge_noting(patch, &mut |_, _, _, _| {})
-    }
-
-    /// The same, and tells of each write in it that this layout had not seen.
-    pub(crate) fn merge_noting(&mut self, patch: &[u8], on_write: OnWrite) -> Result<(), DecodeError> {
         let (plain, version) = envelope::inflate(MAGIC, patch)?;
-        let (header, columns, casualties): (Header, _, _) = envelope::split(&plain, version, COLUMNS)?;
+        let (header, columns, removed): (Header, _, _) = envelope::split(&plain, version, COLUMNS)?;
         let Header { base, writers, latest_time, unjudged, rejections, shapes, constraints } = header;
         let in_range =
             |table: &Base, time| table.0.iter().all(|(_, last)| last.time <= time && last.seq < 1 << 62);
@@ -60,9 +51,8 @@ impl Layout {
         self.latest_time = base_times.fold(self.latest_time.max(latest_time), u64::max);
         self.merge_writers(&base);
         self.merge_verdicts(&other);
-        self.casualties.merge(casualties, latest_time);
-        let mut merger =
-            Merger { on_write, layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };
+        self.removed.extend(removed);
+        let mut merger = Merger { layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };
         let outcome = merger.merge(shapes, constraints);
         merger.relations.into_iter().for_each(|relation| self.forms.release(&mut self.solver, relation));
         self.merge_writers(&writers);
@@ -125,7 +115,7 @@ impl<'a> Merger<'a> {
         }
         let held = self.layout.shapes.in_order();
         for shape in self.removed(held, |layout, shape| layout.shapes.id(shape), shapes.0)? {
-            self.layout.note_doomed(shape, None, |it| self.other.has_seen(it));
+            self.layout.removed.extend([self.layout.shapes.id(shape)]);
             self.layout.delete(self.layout.shapes.id(shape));
         }
         let (mut kinds, mut fields) = (Vec::new(), Vec::new());
@@ -172,10 +162,6 @@ impl<'a> Merger<'a> {
             let (has_write, has_slot): (bool, bool) = self.column(Col::Flags).take()?;
             if has_write {
                 let (priority, value) = (self.priority(Col::Priorities)?, self.column(Col::Values).take()?);
-                if !self.layout.has_seen(priority) {
-                    (self.on_write)(id, field, &value, priority);
-                    self.layout.note_rivals(id, field, &value, priority, |it| self.other.has_seen(it));
-                }
                 shape.into_iter().for_each(|shape| self.layout.merge_write(shape, field, &value, priority));
             }
             if has_slot {

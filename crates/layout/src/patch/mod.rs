@@ -117,8 +117,7 @@ impl Layout {
             constraints: (live_constraints, constraints.len()),
         };
         let checks = self.check_columns(|id| maker.is_new(id));
-        let casualties = self.casualties.stored(|id| maker.is_new(id));
-        crate::envelope::seal(MAGIC, &header, maker.out.into_iter().chain(checks), &casualties)
+        crate::envelope::seal(MAGIC, &header, maker.out.into_iter().chain(checks), &self.removed.listed())
     }
 }
 

@@ -25,7 +25,7 @@ impl Layout {
     /// Reads a snapshot or checkpoint, and solves it.
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (plain, version) = envelope::inflate(MAGIC, bytes)?;
-        let (Bookkeeping { latest_time, writers, rejections }, columns, casualties) =
+        let (Bookkeeping { latest_time, writers, rejections }, columns, removed) =
             envelope::split(&plain, version, COLUMNS)?;
         let in_range = |progress: &Progress| progress.time <= latest_time && progress.seq < 1 << 62;
         require(
@@ -42,7 +42,7 @@ impl Layout {
         loader.layout.latest_time = latest_time;
         loader.layout.writers = writers.into_iter().collect();
         loader.layout.rejections = rejections.into_iter().map(|r| ((r.id.writer(), r.id), r)).collect();
-        loader.layout.casualties.merge(casualties, latest_time);
+        loader.layout.removed.extend(removed);
         loader.load()?;
         let mut layout = loader.finish()?;
         drop(plain);
@@ -152,9 +152,9 @@ impl<'a> Loader<'a> {
     }
 
     fn finish(mut self) -> Result<Layout, DecodeError> {
-        let Layout { checks, rejections, casualties, writers, forgotten, .. } = &mut self.layout;
+        let Layout { checks, rejections, writers, forgotten, .. } = &mut self.layout;
         let checks = checks.in_order().into_iter().map(|check| checks.get(check).id);
-        let ids = checks.chain(rejections.keys().map(|key| key.1)).chain(casualties.all().map(|it| it.id));
+        let ids = checks.chain(rejections.keys().map(|key| key.1));
         ids.for_each(|id| self.lasts.note(id));
         forgotten.extend(self.lasts.times.into_iter().filter(|(writer, _)| !writers.contains_key(writer)));
         let is_read = self.columns.iter().all(|column| column.rest.is_empty());

@@ -17,7 +17,7 @@ fn named(shapes: usize, constraints: usize) -> [Column; COLUMNS] {
 fn assert_is_refused(columns: [Column; COLUMNS]) {
     let bookkeeping = Bookkeeping { latest_time: 1, writers: Vec::new(), rejections: Vec::new() };
     let columns = columns.into_iter().chain(Layout::new().check_columns(|_| true));
-    let error = Layout::load(&envelope::seal(MAGIC, &bookkeeping, columns, &Default::default())).err();
+    let error = Layout::load(&envelope::seal(MAGIC, &bookkeeping, columns, &[])).err();
     assert_eq!(error, Some(DecodeError::Invalid(envelope::TOO_LARGE)));
 }
 

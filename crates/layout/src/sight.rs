@@ -1,0 +1,47 @@
+//! What an author has seen, where that is less than its layout holds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use crate::forgotten::Forgotten;
+use crate::{Layout, Overheard, Priority, Writer, WrittenBy};
+
+/// The edits that a layout had applied at some moment.
+#[derive(Clone, Debug, Default)]
+pub struct Sight {
+    times: Arc<FxHashMap<Writer, u64>>,
+    forgotten: Forgotten,
+    /// Later edits that count as seen: all of some writers, and some others.
+    also: (Vec<Writer>, Arc<BTreeSet<Priority>>),
+}
+
+impl Sight {
+    /// For an undo, which has also seen all that its user has done, and the undos by which colleagues have made way.
+    pub fn widened(self, own: &[Writer], overheard: &Overheard) -> Self {
+        Self { also: (own.into(), overheard.undos.clone()), ..self }
+    }
+
+    /// Whether it had an edit that `layout` has now, even if its writer was retired then, or is now. A correction is no
+    /// writer's edit, and counts as had.
+    pub fn includes(&self, layout: &Layout, priority: Priority) -> bool {
+        let is_edit =
+            || layout.writers.contains_key(&priority.writer()) || layout.forgotten.includes(priority);
+        match self.times.get(&priority.writer()) {
+            _ if self.also.0.contains(&priority.writer()) || self.also.1.contains(&priority.with_part(0)) => {
+                true
+            }
+            Some(&time) => priority.time() <= time,
+            None => self.forgotten.includes(priority) || !is_edit(),
+        }
+    }
+}
+
+impl Layout {
+    /// The edits that it has applied by now.
+    pub fn sight(&self) -> Sight {
+        let times = self.writers.iter().map(|(&writer, progress)| (writer, progress.time)).collect();
+        Sight { times: Arc::new(times), forgotten: self.forgotten.clone(), ..Sight::default() }
+    }
+}
