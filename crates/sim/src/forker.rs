@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use loft_copy::Link;
 use loft_layout::{Layout, Request, Value, Writer};
-use loft_wire::{Decoder, Hello, ToCopy, ToServer};
+use loft_wire::{Author, Decoder, Hello, ToCopy, ToServer};
 
 use crate::checks::Checked;
 use crate::connections::{Caller, Direction};
@@ -59,7 +59,7 @@ impl World<'_> {
             return self.clone_memory(copy);
         }
         self.tally.fault(FAULT);
-        let mut writer = Writer::from_random(self.dice.bits());
+        let mut writer = Writer::from_random(Author::SECRET.writer(self.dice.bits()));
         if let Some(earlier) = self.forker.writer.filter(|_| self.dice.percent(40)) {
             writer = earlier;
         }
@@ -68,7 +68,8 @@ impl World<'_> {
         let time_us = EPOCH_US + self.now_us();
         if self.dice.percent(20) {
             // No node saves these, unless its own clock is as far ahead.
-            let (copy, pusher) = (self.dice.pick(&ready), Writer::from_random(self.dice.bits()));
+            let (copy, pusher) =
+                (self.dice.pick(&ready), Writer::from_random(Author::SECRET.writer(self.dice.bits())));
             self.tally.fault(PUSH);
             self.history.forkers.insert(pusher);
             self.send_one_side(pusher, copy, time_us + 3_600 * SECOND)?;

@@ -174,7 +174,7 @@ pub fn follow_the_rule(
         }
         // A clone's edit may be saved without the one that made its shape.
         let was_made = |id: Id| history.saved.ones().any(|it| history.edits[it].edit.span().contains(&id));
-        let needs_grave = matches!(&entry.work, Work::Tie { shape, .. } if !history.has_forked() || was_made(shape.identity()));
+        let needs_grave = matches!(&entry.work, Work::Tie { shape, .. } if history.forkers.is_empty() || was_made(shape.identity()));
         ensure!(grave.is_some() || !needs_grave, Check::Inbox, "{entry:?} has no grave");
     }
     Ok(())
