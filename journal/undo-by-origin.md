@@ -39,6 +39,21 @@ Whether a constraint is *new* since a step needs more, because the step never to
 | Each step lists the ties of its group | 500 steps in a group of 40,000 would hold 160 MB |
 | **One table for all steps**: each tie's print, and the last step that it was there after | The layout bounds it. It costs one walk of the group for each step, and none for a drag's later frames |
 
+At first that walk was part of the edit. In a chain of 40,000 boxes, typing a value then took 6 to 13 ms, where it had taken 0.1 to 0.4 ms. It now runs with the search for problems,
+when the page is idle. A constraint that a colleague removes in between is missed, and the undo is then only blocked.
+
+On the same chain, in a native release build on a loaded machine, the old and new editors ran three times each, by turns:
+
+| ms | by id | by origin |
+|---|--:|--:|
+| undo of a typed value | 7 to 11 | 22 to 31 |
+| a later frame of a drag of 5,000 | 21 to 36 | 14 to 22 |
+| its undo | 39 to 68 | 53 to 73 |
+| deleting those | 197 to 252 | 124 to 162 |
+| its undo | 244 to 302 | 222 to 304 |
+
+The first row was measured with the walk still in the edit.
+
 ## What a layout cannot say
 
 If a value is as my step left it and its write is a colleague's, they either typed it too, or changed it and undid that. The first must block my undo, and the second must not.

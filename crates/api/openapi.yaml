@@ -821,7 +821,7 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, error, negative, flat, branch, fitting, loose, overlap, through] }
+        kind: { enum: [check, waiting, error, negative, flat, branch, fitting, loose, overlap, through, double] }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
         attr: { type: string, description: "The attribute that is an error, negative or zero, holds a loose branch, or is a loose end's mount." }
@@ -951,6 +951,31 @@ components:
           properties:
             op: { const: delete }
             shape: { $ref: "#/components/schemas/Name" }
+          additionalProperties: false
+        - title: Origin
+          type: object
+          description: Says which deleted shape one that the same batch has created stands for.
+          required: [op, shape, origin]
+          properties:
+            op: { const: origin }
+            shape: { $ref: "#/components/schemas/Name" }
+            origin: { type: string }
+          additionalProperties: false
+        - title: Gesture
+          type: object
+          description: Says which gesture its batch belongs to. Send all its edits through one node, one after another.
+          required: [op, gesture]
+          properties:
+            op: { const: gesture }
+            gesture: { type: integer, minimum: 0, maximum: 4294967295, description: A new number for each gesture. }
+            role: { enum: [do, undo, redo, cancel], default: do }
+          additionalProperties: false
+        - title: Incidental
+          type: object
+          description: Says that the rest of its batch writes only to choose which way constraints flow.
+          required: [op]
+          properties:
+            op: { const: incidental }
           additionalProperties: false
         - title: Close
           type: object

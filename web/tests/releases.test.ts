@@ -97,7 +97,7 @@ scenario(
     await later.select("C");
     await later.press("Delete");
     await later.undo();
-    await later.says("history", /Created this box[\s\S]*Earlier under this id: Set y to 420/);
+    await later.says("history", /^History\s+Undo: Brought it back[\s\S]*\nDeleted it[\s\S]*\nSet y to 420/);
   },
 );
 

@@ -172,6 +172,32 @@ scenario("Escape in a drag keeps what a colleague set meanwhile", { layout }, as
 });
 
 scenario(
+  "so it does if the drag has gone on, and nobody has lost anything",
+  { layout },
+  async ({ ann, bob }) => {
+    await bob.select("A");
+    await ann.drag("A", [40, 20], async () => {
+      await bob.has({ "A.x": 490, "A.y": 170 });
+      const [x, y] = await ann.centre("A");
+      await bob.enter("attr-x", "600");
+      await ann.has({ "A.x": 600 });
+      await ann.pointAt([x + 20, y], 5);
+      await bob.has({ "A.x": 510 });
+      await bob.the("losses-open").waitFor();
+      await ann.press("Escape");
+    });
+    await bob.has({ "A.x": 600, "A.y": 150 });
+    // An entry that was only hidden would turn up once the value has changed.
+    await ann.move("A", [-30, 0]);
+    await bob.has({ "A.x": 570 });
+    for (const tab of [ann, bob]) {
+      await tab.sync();
+      await tab.the("losses-open").waitFor({ state: "hidden" });
+    }
+  },
+);
+
+scenario(
   "two undos of one deletion leave a double, which can be merged",
   { layout: linked },
   async ({ ann, bob, cluster }) => {
@@ -185,8 +211,8 @@ scenario(
     }
     for (const tab of [ann, bob]) await tab.setOnline(true);
     for (const tab of [ann, bob, ann]) await tab.sync();
-    await ann.click("problem-count");
-    await ann.click("problem-merge");
+    await ann.the("problem-count").click();
+    await ann.the("problem-merge").click();
     await ann.says("problem-count", /No problems/);
     await ann.sync();
     assert.deepEqual(
@@ -263,3 +289,40 @@ scenario("an author whose relabelled shape was deleted is told", { layout }, asy
   await ann.undo();
   await ann.wasTold(/a colleague has deleted A since/);
 });
+
+const vessel = [
+  box("T", 450, 150),
+  { shape: "P", kind: "pipe", x1: 530, y1: 180, x2: 700, y2: 180, bore: 6 },
+  { constraint: "joint", eq: "T.x = P.x1 - 80" },
+];
+
+scenario(
+  "the history has a slow drag and its undo once each, and no cancelled drag",
+  { layout: vessel },
+  async ({ ann }) => {
+    const entries = async () =>
+      (await ann.the("change").locator("> span").allTextContents()).filter((text) => /Set /.test(text));
+    await ann.holding("Alt", () =>
+      ann.drag("T", [20, 0], async () => {
+        await ann.has({ "T.x": 470 });
+        // Longer than any gap that could be taken for the end of a drag.
+        await ann.page.waitForTimeout(800);
+        const [x, y] = await ann.centre("T");
+        await ann.pointAt([x + 20, y], 5);
+      }),
+    );
+    await ann.has({ "T.x": 490 });
+    await ann.undo();
+    await ann.has({ "T.x": 450 });
+    await ann.drag("T", [-60, 0], () => ann.press("Escape"));
+    await ann.has({ "T.x": 450 });
+    await ann.sync();
+
+    await ann.select("T");
+    await ann.the("history-toggle").click();
+    await becomes(entries, ["Undo: Set x to 450", "Set x to 490"]);
+    await ann.select("P");
+    await ann.says("history", /Created this pipe/);
+    assert.deepEqual(await entries(), []);
+  },
+);

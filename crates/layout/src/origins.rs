@@ -112,7 +112,7 @@ impl Layout {
             by: None,
             gap: None,
             remedy: None,
-            message: format!("{first} was brought back twice, and {subject} is its double"),
+            message: format!("{first} has been brought back twice"),
             shapes: vec![subject.clone(), first],
             subject,
         })

@@ -151,6 +151,7 @@ impl Survey {
 impl Editor {
     /// Brings one slice of the problem list up to date. Returns whether there is more to do.
     pub fn survey(&mut self, layout: &Layout) -> bool {
+        self.history.survey(layout);
         let survey = &mut self.survey;
         survey.parts.resize_with(layout.problem_parts(), Part::default);
         survey.is_near_turn ^= true;

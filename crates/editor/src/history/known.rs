@@ -29,7 +29,8 @@ impl KnownTies {
         let touched = step.values.keys().chain(step.fallen.keys()).filter_map(|it| it.attribute(layout));
         for id in layout.all_after(touched).iter().flat_map(|it| it.ties()) {
             let print = || layout.constraint_print(id).unwrap_or_default();
-            self.ties.entry(id).or_insert_with(|| (print(), 0)).1 = serial;
+            let (_, last) = self.ties.entry(id).or_insert_with(|| (print(), serial));
+            *last = serial.max(*last);
         }
         if self.ties.len() > self.most {
             self.ties.retain(|_, &mut (_, last)| last >= oldest_serial);

@@ -92,14 +92,21 @@ impl History {
     /// Adds an edit, which has just been made, to the open step.
     pub fn record(&mut self, before: Step, request: &Request, layout: &Layout) {
         let open = self.open.get_or_insert_with(|| Step::at(layout));
-        let is_first = open.serial.is_none();
-        self.serial += u64::from(is_first);
+        self.serial += u64::from(open.serial.is_none());
         let serial = *open.serial.get_or_insert(self.serial);
         self.known.note_removed(&before, serial);
         open.absorb(before, request, layout);
-        if is_first || !matches!(request, Request::Set { .. }) {
-            let oldest = self.stacks.iter().flatten().filter_map(|it| it.serial).min().unwrap_or(serial);
-            self.known.note_around(layout, open, serial, oldest);
+        open.is_surveyed &= matches!(request, Request::Set { .. });
+    }
+
+    /// Notes the constraints around any step that is new. That takes a walk of its group, so no edit waits for it.
+    pub fn survey(&mut self, layout: &Layout) {
+        let oldest = self.stacks.iter().flatten().chain(&self.open).filter_map(|it| it.serial).min();
+        for step in self.stacks.iter_mut().flatten().chain(&mut self.open) {
+            if let Some((serial, oldest)) = step.serial.zip(oldest).filter(|_| !step.is_surveyed) {
+                self.known.note_around(layout, step, serial, oldest);
+                step.is_surveyed = true;
+            }
         }
     }
 

@@ -60,6 +60,8 @@ pub struct Step {
     pub(super) label: String,
     /// Its place among the editor's steps, once it has made an edit.
     pub(super) serial: Option<u64>,
+    /// The constraints around it are [known](super::known).
+    pub(super) is_surveyed: bool,
     /// What its author had seen when it began.
     pub(super) sight: Sight,
     /// One of its definitions was rejected.

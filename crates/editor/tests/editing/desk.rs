@@ -52,6 +52,8 @@ impl Desk {
 
     /// Takes those of some colleagues' edits that it lacks.
     pub fn receive(&mut self, edits: &[Edit]) {
+        // A page does this whenever it is idle.
+        self.editor.survey(&self.host.layout);
         for edit in edits {
             for op in &edit.ops {
                 let Op::Delete { shape } = op else { continue };
