@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use loft_formats::{ObjectWriter, check_json, constraint_json, event, shape_json};
 use loft_layout::{CheckView, ConstraintView, Id, Layout, Reason, ShapeView};
+use loft_piping::{CheckPiping, LayoutPiping};
 use loft_query::Query;
 
 use crate::call::{Answer, Call};
@@ -191,7 +192,7 @@ impl ProblemListing {
     }
 
     /// The answer.
-    pub fn of(self, layout: &Layout, problems: Vec<loft_layout::Problem>) -> Response {
+    pub fn of(self, layout: &Layout, problems: Vec<loft_piping::Problem>) -> Response {
         Json(event::problems_of(layout, problems, self.query.as_ref(), self.limit, None)).into_response()
     }
 }

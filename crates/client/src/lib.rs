@@ -32,6 +32,7 @@ pub use client::{Client, Options};
 pub use import::{Import, Imported};
 pub use loft_cluster::ClusterFile;
 pub use loft_copy::{Applied, Event, Matter, Report, STRANDED, Side};
+pub use loft_piping::{CheckPiping, LayoutPiping, Problem, ProblemKind, ShapePiping};
 pub use presence::{Presence, Seen};
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -6,6 +6,7 @@ use loft_layout::{
     AttributeView, ConstraintView, Field, Layout, Request, Value, attribute_name, attributes_in,
     rename_shapes, shift_equation, split_attribute,
 };
+use loft_piping::MOUNTS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::explain::Problem;
@@ -81,7 +82,7 @@ impl Editor {
             let mut request = shape_request(shape);
             if let Request::Create { values, .. } = &mut request {
                 values.retain(|(field, value)| match value {
-                    Value::Text(host) if Field::MOUNTS.contains(&&**field) => is_kept(host),
+                    Value::Text(host) if MOUNTS.contains(&&**field) => is_kept(host),
                     _ => true,
                 });
             }
@@ -189,7 +190,7 @@ impl Editor {
         }
         for request in &mut requests {
             let Request::Create { values, .. } = request else { continue };
-            for (_, value) in values.iter_mut().filter(|(field, _)| Field::MOUNTS.contains(&&**field)) {
+            for (_, value) in values.iter_mut().filter(|(field, _)| MOUNTS.contains(&&**field)) {
                 if let Value::Text(host) = value
                     && let Some(copy) = renamed.get(&**host)
                 {

@@ -4,6 +4,7 @@ use loft_layout::{
     ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
     free_id,
 };
+use loft_piping::{DECLARATIONS, LayoutPiping};
 
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
@@ -96,7 +97,7 @@ impl Editor {
         let (name, length) = (attribute_name(shape, field), parse_length(typed));
         let is_text = attribute.map_or(
             field == SYSTEM
-                || Field::DECLARATIONS.contains(&field)
+                || DECLARATIONS.contains(&field)
                 || Field::named(field, !is_plainly_a_length(typed)).is_text(),
             |it| it.field().is_text(),
         );

@@ -1,6 +1,7 @@
 //! Which way a symbol faces, and which of its kind's symbols it is.
 
-use loft_layout::{Field, ShapeView};
+use loft_layout::ShapeView;
+use loft_piping::{MOUNTS, ShapePiping};
 
 use crate::figure::{Symbol, number, text};
 
@@ -99,7 +100,7 @@ fn is_flow_upright(fitting: ShapeView) -> Option<bool> {
         let [across, down] =
             [["x1", "x2"], ["y1", "y2"]].map(|[from, to]| number(pipe, from).abs_diff(number(pipe, to)));
         let ends_here = pipe.ends().any(|end| end.hosts().any(|host| host.id() == fitting.id()));
-        let is_mounted = Field::MOUNTS[..2].iter().any(|mount| text(pipe, mount) == fitting.name());
+        let is_mounted = MOUNTS[..2].iter().any(|mount| text(pipe, mount) == fitting.name());
         if across != down {
             weights[usize::from(down > across)] += if ends_here && !is_mounted { 1 } else { 2 };
         }

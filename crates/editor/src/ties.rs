@@ -1,8 +1,7 @@
 //! Constraints and checks that the editor writes for the user.
 
-use loft_layout::{
-    Field, Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
-};
+use loft_layout::{Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
+use loft_piping::MOUNTS;
 use rustc_hash::FxHashSet;
 
 use crate::explain::Problem;
@@ -52,13 +51,13 @@ impl Tie {
 
     /// The same tie, which puts the start or the end of a pipe on a shape.
     pub fn joining(mut self, pipe: &str, last: bool, host: &str) -> Self {
-        self.values.push((attribute_name(pipe, Field::MOUNTS[usize::from(last)]), Value::Text(host.into())));
+        self.values.push((attribute_name(pipe, MOUNTS[usize::from(last)]), Value::Text(host.into())));
         self
     }
 
     /// The same tie, which puts a fitting on a pipe.
     pub fn seating(mut self, fitting: &str, pipe: &str) -> Self {
-        self.values.push((attribute_name(fitting, Field::MOUNTS[2]), Value::Text(pipe.into())));
+        self.values.push((attribute_name(fitting, MOUNTS[2]), Value::Text(pipe.into())));
         self
     }
 

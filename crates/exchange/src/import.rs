@@ -8,6 +8,7 @@ use std::str::FromStr;
 use loft_editor::look::has_symbol;
 use loft_formats::{FormatError, LayoutFile};
 use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
+use loft_piping::ShapePiping;
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;

@@ -1,6 +1,7 @@
 //! Problems as JSON.
 
-use loft_layout::{Problem, ProblemKind, Remedy, Value};
+use loft_layout::Value;
+use loft_piping::{Problem, ProblemKind, Remedy};
 
 use crate::ObjectWriter;
 

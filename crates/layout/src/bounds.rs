@@ -8,6 +8,9 @@ use serde::{Deserialize, Deserializer};
 use crate::edit::require;
 use crate::{DecodeError, Field, MAX_OPS, Op, Template, Value};
 
+/// The most attributes that an author may bring an existing shape to.
+pub const MAX_ATTRIBUTES: usize = 255;
+
 /// The most ops in a new edit.
 pub const MAX_NEW_OPS: usize = 4_000_000;
 /// The most memory that a new edit may take once it is decoded.

@@ -31,14 +31,15 @@ pub(crate) enum Class {
     Text,
 }
 
-pub(crate) const PIPE_KIND: &str = "pipe";
+/// The one kind of shape that has two ends, and no corner.
+pub const PIPE_KIND: &str = "pipe";
 
 static BOX: [Field; 6] = [Field::X, Field::Y, Field::W, Field::H, Field::Label, Field::Part];
 static PIPE: [Field; 7] =
     [Field::X1, Field::Y1, Field::X2, Field::Y2, Field::Bore, Field::Label, Field::Part];
 
 /// Texts that stored layouts can have, in the order of the mounts. Nothing writes them, and they still count in digests.
-pub(crate) const HIDDEN: [&str; 3] = ["\0start_on", "\0end_on", "\0sits_on"];
+pub const HIDDEN: [&str; 3] = ["\0start_on", "\0end_on", "\0sits_on"];
 
 pub(crate) fn is_hidden(name: &str) -> bool {
     HIDDEN.contains(&name)

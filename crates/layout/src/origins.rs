@@ -2,7 +2,7 @@
 //!
 //! The shapes that stand for one another form a *line*, and its *origin* is the identity of the first. Each later one
 //! holds that in a hidden text, which only the edit that makes it can write. The earliest live shape of a line stands
-//! for it, and any other is a [double](crate::ProblemKind::Double).
+//! for it, and any other is a [double](ShapeView::double_of).
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::registry::derived;
-use crate::{Field, Id, Layout, Problem, ProblemKind, ShapeView};
+use crate::{Field, Id, Layout, ShapeView};
 
 const ORIGIN: &str = "\0origin";
 
@@ -101,21 +101,6 @@ impl Layout {
         (&self.forms.template(relation).text, gap).hash(&mut hasher);
         self.shapes_of(con).for_each(|it| self.shapes.lines.origin_of(self.shapes.id(it)).hash(&mut hasher));
         Some(hasher.finish())
-    }
-
-    pub(crate) fn double_problem(&self, shape: u32) -> Option<Problem> {
-        let shape = self.shape_at(shape)?;
-        let (first, subject) = (shape.double_of()?.name().into_owned(), shape.name().into_owned());
-        Some(Problem {
-            kind: ProblemKind::Double,
-            id: shape.id(),
-            by: None,
-            gap: None,
-            remedy: None,
-            message: format!("{first} has been brought back twice"),
-            shapes: vec![subject.clone(), first],
-            subject,
-        })
     }
 }
 

@@ -87,6 +87,7 @@ impl Shapes {
         self.ids.get(self.slab[shape].id)
     }
 
+    #[inline]
     pub fn kind(&self, shape: u32) -> &str {
         &self.kinds.slab[self.slab[shape].kind()].0
     }
@@ -142,6 +143,7 @@ impl Shapes {
         self.attrs(shape).filter(|(field, _)| !field.is_hidden())
     }
 
+    #[inline]
     pub fn further_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
         self.further_slots(shape).map(|slot| self.in_slot(slot))
     }

@@ -25,7 +25,8 @@ pub struct ShapeView<'a> {
 }
 
 impl<'a> ShapeView<'a> {
-    pub(crate) fn layout(&self) -> &'a Layout {
+    /// The layout that it is in.
+    pub fn layout(&self) -> &'a Layout {
         self.layout
     }
 

@@ -29,7 +29,8 @@ mod text;
 use std::fmt;
 use std::str::FromStr;
 
-use loft_layout::{Field, Layout, Problem, ShapeView};
+use loft_layout::{Field, Layout, ShapeView};
+use loft_piping::Problem;
 
 pub use area::Area;
 pub use census::{Share, census};

@@ -1,6 +1,7 @@
 //! Holding a query against the shapes of one layout.
 
-use loft_layout::{Cell, Column, Layout, Problem, Scan};
+use loft_layout::{Cell, Column, Layout, Scan};
+use loft_piping::Problem;
 
 use crate::condition::{Condition, Reach, Region, Subject, Test};
 use crate::{Area, Query};

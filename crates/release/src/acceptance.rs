@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Problem, ProblemKind};
+use loft_piping::{Problem, ProblemKind};
 use serde::{Deserialize, Serialize};
 
 /// Records share a small register, so each lists no more than this. Its snapshot gives the whole list.

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use loft_layout::Layout;
+use loft_piping::LayoutPiping;
 use serde::{Deserialize, Serialize};
 
 use crate::{Accepted, Digest};

@@ -1,6 +1,7 @@
 //! Digests, comparisons, snapshots' files and backups.
 
 use loft_layout::{Layout, Writer};
+use loft_piping::LayoutPiping;
 use loft_release::backup::{self, Backup, Manifest};
 use loft_release::{Contents, Digest, Vault, accept, compare, digest_of_file};
 use serde_json::{Value, json};

@@ -6,6 +6,7 @@ use axum::response::IntoResponse;
 use futures_util::FutureExt;
 use loft_api::{Draft, Live};
 use loft_layout::{Edit, Reason, Writer};
+use loft_piping::LayoutPiping;
 use loft_wire::{Author, FeedItem, Position, StreamId, ToCopy, print};
 
 use crate::server::{Scripted, reached};

@@ -11,6 +11,7 @@ use clap::Parser;
 use loft_bench::{IMPORTER, accept};
 use loft_formats::{event, read_layout};
 use loft_layout::{Layout, Request, Value, Writer, attribute_name};
+use loft_piping::LayoutPiping;
 
 const RUNS: usize = 7;
 const EDITS: usize = 20_000;

@@ -5,7 +5,9 @@
 
 use std::cell::OnceCell;
 
-use loft_layout::{Layout, Problem};
+use loft_layout::Layout;
+use loft_piping::Problem;
+use loft_piping::{LayoutPiping, problem_part_of};
 use serde::Serialize;
 
 use super::wrong::{Place, Wrong};
@@ -78,9 +80,7 @@ impl Survey {
     /// Says which shapes are being looked at.
     pub fn attend(&mut self, slots: impl Iterator<Item = u32>) {
         let mut is_near = vec![false; self.parts.len()];
-        slots.for_each(|slot| {
-            is_near.get_mut(Layout::problem_part_of(slot)).into_iter().for_each(|it| *it = true)
-        });
+        slots.for_each(|slot| is_near.get_mut(problem_part_of(slot)).into_iter().for_each(|it| *it = true));
         self.near = (0..is_near.len()).filter(|&part| is_near[part]).collect();
     }
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loft_layout::{CheckView, EndView, Layout, Problem, ProblemKind, Remedy, ShapeView, format_mm};
+use loft_layout::{CheckView, Layout, ShapeView, format_mm};
+use loft_piping::{CheckPiping, EndView, LayoutPiping, Problem, ProblemKind, Remedy, ShapePiping};
 use serde::Serialize;
 
 use super::problem::capitalised;
@@ -106,7 +107,7 @@ impl Wrong {
         let near = near(shape);
         let others = near
             .values()
-            .flat_map(ShapeView::problems)
+            .flat_map(|it| it.problems())
             .filter(|it| it.shapes.iter().any(|it| *it == shape.name()));
         let problems = shape.checks().filter_map(|check| check.problem()).chain(others);
         problems.take(MOST_CHECKS).map(|problem| Self::with_remedies(editor, layout, &problem)).collect()

@@ -1,6 +1,7 @@
 //! What a pipe that exists already is joined to, and the checks that came with that.
 
-use loft_layout::{CheckView, Field, Layout, ShapeView, attributes_in};
+use loft_layout::{CheckView, Layout, ShapeView, attributes_in};
+use loft_piping::{MOUNTS, ShapePiping};
 use rustc_hash::FxHashSet;
 
 use crate::figure::{Figure, Symbol, end_field, text};
@@ -102,7 +103,7 @@ fn clearances<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<Ch
         if pipes.len() > MOST_CONNECTED {
             return Vec::new();
         }
-        let mount = layout.shape(text(pipe, Field::MOUNTS[usize::from(last)]));
+        let mount = layout.shape(text(pipe, MOUNTS[usize::from(last)]));
         for host in hosts(pipe, last).into_iter().chain(mount) {
             served.insert(host.id());
             if Symbol::of(host.kind()) == Symbol::Pipe && pipes.iter().all(|it| it.id() != host.id()) {

@@ -1,6 +1,8 @@
 //! Mending a pipe's end or a fitting that the problem list has: tying it where it is, or declaring it open.
 
-use loft_layout::{EndView, Field, Layout, Request, ShapeView, Value, attributes_in};
+use loft_layout::{Layout, Request, ShapeView, Value, attributes_in};
+use loft_piping::EndView;
+use loft_piping::{LayoutPiping, MOUNTS, ShapePiping};
 
 use super::joined::checks_on_end;
 use super::ports::port_at;
@@ -54,7 +56,7 @@ impl Editor {
             let is_room = figure.symbol == Symbol::Box && figure.bounds().cuts(Rect::around(at, 0));
             end.touches(shape) && !is_room && !shape.rides_on(own)
         };
-        let mount = text(own, Field::MOUNTS[usize::from(last)]);
+        let mount = text(own, MOUNTS[usize::from(last)]);
         let rank = |(shape, figure): &(ShapeView, Figure)| {
             let is_passing = figure.symbol == Symbol::Pipe && ![figure.from, figure.to].contains(&at);
             (shape.name() != mount, figure.symbol == Symbol::Pipe, is_passing, shape.id())

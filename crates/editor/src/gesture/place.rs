@@ -1,6 +1,7 @@
 //! Placing a symbol from the palette, and seating a fitting on a pipe.
 
 use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribute_name};
+use loft_piping::ShapePiping;
 
 use super::ports::is_tied;
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, term, text};

@@ -1,6 +1,7 @@
 //! The places where a pipe can attach, and what holds it there.
 
-use loft_layout::{CheckView, Field, Layout, ShapeView, attribute_name, format_mm};
+use loft_layout::{CheckView, Layout, ShapeView, attribute_name, format_mm};
+use loft_piping::MOUNTS;
 
 use super::joined::{Stretch, checks_on_end, hosts};
 use crate::Editor;
@@ -228,7 +229,7 @@ pub fn attachment(layout: &Layout, pipe: ShapeView, shape: ShapeView) -> Vec<Tie
         if !is_here && !hosts.is_empty() {
             continue;
         }
-        let was_here = is_here || text(pipe, Field::MOUNTS[usize::from(last)]) == owner;
+        let was_here = is_here || text(pipe, MOUNTS[usize::from(last)]) == owner;
         let ports = ports_of(&owner, &figure, at).into_iter().filter(|port| port.suits(&line));
         let strain = |port: &Port| {
             AXES.iter().any(|&axis| is_held(axis) && (port.at[axis] - at[axis]).abs() > ROUNDING)
@@ -275,7 +276,7 @@ impl Port {
         let last = self.at == self.figure.to;
         let is_open = |owner: &ShapeView| {
             (self.figure.symbol == Symbol::Pipe && self.heading.is_none())
-                && !text(*owner, Field::MOUNTS[usize::from(last)]).is_empty()
+                && !text(*owner, MOUNTS[usize::from(last)]).is_empty()
                 && hosts(*owner, last).is_empty()
                 && is_loose(*owner, AXES.map(|axis| end_field(axis, last)))
         };

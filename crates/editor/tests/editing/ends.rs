@@ -1,5 +1,6 @@
 //! An end is joined, declared open, or listed, and each listed one is mended in a click.
 
+use loft_piping::LayoutPiping;
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};

@@ -1,5 +1,6 @@
 //! Piping that loses what it was put on, or that two people put in one place, is listed.
 
+use loft_piping::LayoutPiping;
 use serde_json::json;
 
 use crate::desk::{Desk, RUN};

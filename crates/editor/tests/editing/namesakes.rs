@@ -3,6 +3,7 @@
 use loft_editor::Host;
 use loft_layout::lost::Entry;
 use loft_layout::{Layout, Request, Ruling};
+use loft_piping::LayoutPiping;
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};

@@ -1,5 +1,6 @@
 //! Gestures store what they show, and the panels say what is so.
 
+use loft_piping::LayoutPiping;
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};

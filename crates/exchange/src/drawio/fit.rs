@@ -7,9 +7,9 @@ use std::cell::RefCell;
 use loft_editor::print::prints;
 use loft_formats::{FormatError, read_layout};
 use loft_layout::{
-    Field, Layout, MAX_LENGTH, MAX_NAME_BYTES, Request, Value, Writer, attribute_name, format_mm,
-    rename_shapes,
+    Layout, MAX_LENGTH, MAX_NAME_BYTES, Request, Value, Writer, attribute_name, format_mm, rename_shapes,
 };
+use loft_piping::MOUNTS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::piece::Piece;
@@ -171,7 +171,7 @@ fn requests(
 
 fn rename_mounts(shape: &mut Request, renamed: &FxHashMap<String, String>) {
     let Request::Create { values, .. } = shape else { return };
-    for (_, value) in values.iter_mut().filter(|(field, _)| Field::MOUNTS.contains(&&**field)) {
+    for (_, value) in values.iter_mut().filter(|(field, _)| MOUNTS.contains(&&**field)) {
         if let Value::Text(host) = value
             && let Some(name) = renamed.get(host)
         {

@@ -2,6 +2,7 @@
 
 use loft_formats::{FormatError, Object};
 use loft_layout::{Field, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
+use loft_piping::MOUNTS;
 use rustc_hash::FxHashSet;
 
 use crate::Area;
@@ -125,6 +126,6 @@ pub fn share_along(run: &mut [Piece]) {
         }
     }
     if let Some(last) = rest.last_mut() {
-        last.values.extend(first.values.extract_if(.., |(name, _)| name == Field::MOUNTS[1]));
+        last.values.extend(first.values.extract_if(.., |(name, _)| name == MOUNTS[1]));
     }
 }

@@ -2,6 +2,7 @@
 
 use loft_fuzz::{Input, Target};
 use loft_layout::{Edit, Layout, Request, Writer, format_mm, parse_mm};
+use loft_piping::LayoutPiping;
 
 use crate::sample;
 

@@ -3,6 +3,7 @@
 use loft_layout::{
     AnnalsError, Edit, Layout, Request, Retention, Ruling, Settlement, Trailing, Value, Writer,
 };
+use loft_piping::LayoutPiping;
 
 /// Later than every edit in the sample.
 pub const END_US: u64 = 10_000;

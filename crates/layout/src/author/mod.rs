@@ -17,7 +17,6 @@ use rustc_hash::FxHashMap;
 
 use self::naming::Exposed;
 use self::undo::Undo;
-pub(crate) use self::writes::MAX_ATTRIBUTES;
 use crate::apply::Context;
 use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 use crate::edit::{LATEST_TIME, is_name, op_priority, start_of};

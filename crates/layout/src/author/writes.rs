@@ -3,12 +3,10 @@
 use loft_solver::{MAX_TEXT_BYTES, in_range};
 
 use super::{Draft, check_name};
+use crate::bounds::MAX_ATTRIBUTES;
 use crate::equation::split_attribute;
 use crate::field::shorthand;
 use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
-
-/// The most attributes that an author may bring an existing shape to.
-pub(crate) const MAX_ATTRIBUTES: usize = 255;
 
 type Write = (u32, Field, Value);
 

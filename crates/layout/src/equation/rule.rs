@@ -24,10 +24,12 @@ pub(crate) struct Rule {
 
 /// What a rule says of some values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Outcome {
+pub enum Outcome {
+    /// It is met.
     Holds,
     /// It is out by so many micrometres, to the nearest and never by 0.
     Misses(i64),
+    /// It compares two texts, which differ.
     TextsDiffer,
     /// It reads an error value, or divides by zero.
     Fails,

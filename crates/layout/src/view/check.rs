@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use super::ShapeView;
-use crate::{Id, Layout, Problem, Request};
+use crate::equation::Outcome;
+use crate::{Id, Layout, Request};
 
 /// One check.
 #[derive(Clone, Copy)]
@@ -41,9 +42,9 @@ impl<'a> CheckView<'a> {
         layout.checks.get(self.check).shapes.iter().map(move |&shape| ShapeView { layout, shape })
     }
 
-    /// Its entry in the problem list, if it is broken.
-    pub fn problem(&self) -> Option<Problem> {
-        Problem::of_check(self, self.layout.judge_check(self.check))
+    /// What it says of the solved values.
+    pub fn outcome(&self) -> Outcome {
+        self.layout.judge_check(self.check)
     }
 }
 
@@ -52,14 +53,6 @@ impl<'a> ShapeView<'a> {
     pub fn checks(&self) -> impl ExactSizeIterator<Item = CheckView<'a>> + use<'a> {
         let layout = self.layout;
         layout.checks.on(self.shape).into_iter().map(move |check| CheckView { layout, check })
-    }
-
-    /// The problems that it is the first shape of, but for checks and constraints: its error values, negative sizes
-    /// and loose ends, and whether it is off its pipe.
-    pub fn problems(&self) -> Vec<Problem> {
-        let mut found = Vec::new();
-        self.layout.find_problems_of(self.shape, &mut found);
-        found
     }
 }
 

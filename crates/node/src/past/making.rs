@@ -19,7 +19,8 @@ use futures_util::stream::FuturesUnordered;
 use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_formats::with_problems;
-use loft_layout::{Layout, ProblemKind};
+use loft_layout::Layout;
+use loft_piping::{LayoutPiping, ProblemKind};
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Register, RegisterError, Server, Write};
@@ -102,7 +103,7 @@ pub(super) async fn make(
     Err(late("the cluster's servers kept changing".into()))
 }
 
-fn unaccepted(problems: Vec<loft_layout::Problem>) -> Problem {
+fn unaccepted(problems: Vec<loft_piping::Problem>) -> Problem {
     let mut lines = vec![match problems.len() {
         1 => "nothing was released: mend this problem, or accept it by name".into(),
         count => format!("nothing was released: mend these {count} problems, or accept them by name"),

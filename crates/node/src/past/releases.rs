@@ -15,6 +15,7 @@ use loft_access::Role;
 use loft_api::{Call, Download, Problem, ProblemListing};
 use loft_exchange::Format;
 use loft_layout::Layout;
+use loft_piping::LayoutPiping;
 use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, key_of, utc};
 use loft_server::{Register, RegisterError, Write};
 use serde::Deserialize;
@@ -139,7 +140,7 @@ async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
         let mut problems = layout.problems();
         // If it was released with fewer, that was before 0.4.0.
         if contents.problems < problems.len() {
-            problems.retain(|problem| layout.was_listed(problem));
+            problems.retain(|problem| problem.was_listed(layout));
         }
         listing.of(layout, problems)
     })

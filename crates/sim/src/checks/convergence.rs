@@ -1,6 +1,7 @@
 //! Promise 2: copies with the same edits are byte-identical, and every active constraint holds.
 
 use loft_layout::Layout;
+use loft_piping::CheckPiping;
 
 use super::{Check, Checked, Violation, ensure};
 use crate::history::Edits;
@@ -39,7 +40,7 @@ pub fn sound(layout: &Layout) -> Checked {
     ensure!(problem.is_none(), Check::Convergence, "the independent checker says {problem:?} of\n{file}");
     let broken: Vec<_> = layout.checks().filter_map(|check| check.problem()).collect();
     let found = report.problems.iter().filter(|problem| problem.kind == loft_check::Kind::Broken);
-    let agrees = |(own, found): (&loft_layout::Problem, &loft_check::Problem)| {
+    let agrees = |(own, found): (&loft_piping::Problem, &loft_check::Problem)| {
         own.subject == found.id
             && own.by.is_none_or(|by| found.message.contains(&format!(" {} mm", loft_layout::format_mm(by))))
     };

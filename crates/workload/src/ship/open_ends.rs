@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use loft_layout::{Layout, Request, Writer};
+use loft_piping::ShapePiping;
 
 use super::sheet::Sheet;
 

@@ -1,6 +1,7 @@
 //! Checks and the problem list.
 
 use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Writer};
+use loft_piping::{CheckPiping, LayoutPiping};
 
 fn shape(name: &str, kind: &str, numbers: &[i64]) -> Request {
     let fields = loft_layout::Field::standard(kind).iter().map(|field| field.name().to_owned());

@@ -3,28 +3,24 @@
 //! That depends on the present state alone, so no order of edits, undo or export changes it. A mount only names the
 //! other shape in a message.
 
-use super::joints::Part;
-use super::piping::Astray;
-use super::{Problem, ProblemKind, Remedy};
-use crate::author::MAX_ATTRIBUTES;
-use crate::{Field, Layout, ShapeView, Value, attribute_name, format_mm, split_attribute};
+use loft_layout::raw::MAX_ATTRIBUTES;
+use loft_layout::{ShapeView, Value, attribute_name, format_mm};
 
-impl Field {
-    /// The texts that say why a pipe's start, a pipe's end or a fitting is meant to be joined to nothing.
-    pub const DECLARATIONS: [&'static str; 3] = ["start_open", "end_open", "sits_open"];
-}
+use crate::astray::Astray;
+use crate::joints::Part;
+use crate::{DECLARATIONS, MOUNTS, Plant, Problem, ProblemKind, Remedy, ShapePiping};
 
 /// A pipe's start or end, or a fitting.
 #[derive(Clone, Copy)]
 pub struct EndView<'a> {
-    pub(super) layout: &'a Layout,
-    pub(super) part: Part,
+    pub(crate) plant: Plant<'a>,
+    pub(crate) part: Part,
 }
 
 impl<'a> EndView<'a> {
     /// The pipe or the fitting.
     pub fn shape(&self) -> ShapeView<'a> {
-        self.layout.shape_at(self.part.shape).expect("a view is of a live shape")
+        self.plant.layout.shape_at(self.part.shape).expect("a view is of a live shape")
     }
 
     /// Whether it is a pipe's end and not its start. `None` for a fitting.
@@ -32,30 +28,30 @@ impl<'a> EndView<'a> {
         self.part.is_end().then_some(self.part.index == 1)
     }
 
-    /// Its [declaration](Field::DECLARATIONS).
+    /// Its [declaration](crate::DECLARATIONS).
     pub fn declaration(&self) -> &'static str {
-        Field::DECLARATIONS[self.part.index]
+        DECLARATIONS[self.part.index]
     }
 
     /// The shapes that it is joined to. One may come more than once.
     pub fn hosts(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
-        let layout = self.layout;
-        layout.hosts(self.part).filter_map(|host| layout.shape_at(host))
+        let Self { plant, part } = *self;
+        plant.hosts(part).filter_map(move |host| plant.layout.shape_at(host))
     }
 
     /// Whether a constraint ties it to a shape that it touches.
     pub fn is_joined(&self) -> bool {
-        self.layout.hosts(self.part).next().is_some()
+        self.plant.hosts(self.part).next().is_some()
     }
 
     /// Whether it touches a shape, tied or not.
     pub fn touches(&self, other: ShapeView) -> bool {
-        self.layout.touches(self.part, other.slot())
+        self.plant.touches(self.part, other.slot())
     }
 
     /// Whether its declaration holds a reason.
     pub fn is_declared(&self) -> bool {
-        self.layout.text_named(self.part.shape, self.declaration()).is_some_and(|it| !it.trim().is_empty())
+        self.plant.text_named(self.part.shape, self.declaration()).is_some_and(|it| !it.trim().is_empty())
     }
 
     /// Whether it is neither joined nor declared.
@@ -73,74 +69,55 @@ impl<'a> EndView<'a> {
     }
 }
 
-impl<'a> ShapeView<'a> {
-    /// A pipe's start and end, or a fitting itself.
-    pub fn ends(&self) -> impl Iterator<Item = EndView<'a>> + use<'a> {
-        let layout = self.layout();
-        layout.parts_of(self.slot()).map(move |part| EndView { layout, part })
-    }
-
-    /// Whether it is placed by both ends of a pipe, and so holds neither.
-    pub fn rides_on(&self, pipe: ShapeView) -> bool {
-        self.layout().rides(self.slot(), pipe.slot())
-    }
-}
-
-impl Layout {
-    /// The end that a declaration's full name belongs to.
-    pub fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>> {
-        let (shape, field) = split_attribute(attribute).ok()?;
-        self.shape(&shape)?.ends().find(|end| end.declaration() == field)
-    }
-
-    pub(super) fn text_named(&self, shape: u32, name: &str) -> Option<&str> {
-        let (_, attr) = self.shapes.attr_named(shape, name).filter(|(field, _)| field.is_text())?;
+impl<'a> Plant<'a> {
+    pub(crate) fn text_named(self, shape: u32, name: &str) -> Option<&'a str> {
+        let (_, attr) = self.raw.attr_named(shape, name).filter(|(field, _)| field.is_text())?;
         self.solver.texts.get(self.solver.value(attr))
     }
 
-    fn mount_of(&self, part: Part) -> Option<&str> {
-        self.text_named(part.shape, Field::MOUNTS[part.index]).filter(|name| !name.is_empty())
+    fn mount_of(self, part: Part) -> Option<&'a str> {
+        self.text_named(part.shape, MOUNTS[part.index]).filter(|name| !name.is_empty())
     }
 
     /// It is left out if a broken check names it and the shape that it has come off.
-    pub(super) fn problem_at(&self, part: Part) -> Option<Problem> {
+    pub(crate) fn problem_at(self, part: Part) -> Option<Problem> {
         let host = self.hosts(part).next();
-        let is_declared = EndView { layout: self, part }.is_declared();
-        let attr = |names: [&str; 3]| attribute_name(&self.shapes.name(part.shape), names[part.index]);
+        let is_declared = EndView { plant: self, part }.is_declared();
+        let attr = |names: [&str; 3]| attribute_name(&self.raw.shape_name(part.shape), names[part.index]);
         let (at, astray) = match (host, is_declared) {
             (None, true) => return None,
             (Some(_), true) => (self.spot(part)?, None),
             (Some(_), false) => return self.report(self.astray(part)?, None),
             (None, false) => (self.spot(part)?, self.astray(part).or_else(|| self.off_its_mount(part))),
         };
-        let remedy = if is_declared { Remedy::Undeclare } else { Remedy::Declare }(attr(Field::DECLARATIONS));
+        let remedy = if is_declared { Remedy::Undeclare } else { Remedy::Declare }(attr(DECLARATIONS));
         if let Some(astray) = astray {
             return self.report(astray, Some(remedy));
         }
-        let own = self.shapes.name(part.shape).into_owned();
+        let own = self.raw.shape_name(part.shape).into_owned();
         let place = || at.map(format_mm).join(", ");
         let free = if part.is_end() { "has an open end" } else { "is on no pipe" };
-        let message = match (host.map(|host| self.shapes.name(host)), self.mount_of(part)) {
+        let message = match (host.map(|host| self.raw.shape_name(host)), self.mount_of(part)) {
             (Some(host), _) => format!("{own} is declared open at {}, and is joined to {host}", place()),
-            (None, Some(name)) => match self.shapes.named(name) {
+            (None, Some(name)) => match self.raw.shape_named(name) {
                 None => format!("{own} {free}, since {name:.80} is gone"),
                 Some(_) => format!("{own} is not tied to {name}"),
             },
             (None, None) if part.is_end() => format!("{own} {free} at {}", place()),
             (None, None) => format!("{own} {free}"),
         };
-        let (kind, id, subject) = (ProblemKind::Loose, self.shapes.id(part.shape), attr(Field::MOUNTS));
+        let (kind, id, subject) = (ProblemKind::Loose, self.raw.shape_id(part.shape), attr(MOUNTS));
         let (gap, remedy) = (Some([at, at]), Some(remedy));
         Some(Problem { kind, subject, id, by: None, shapes: vec![own], gap, remedy, message })
     }
 
     /// If its mount names a shape that it does not touch.
-    pub(super) fn off_its_mount(&self, part: Part) -> Option<Astray> {
-        let host = self.shapes.named(self.mount_of(part)?).filter(|&host| !self.is_on(part, host))?;
-        let (at, own) = (self.spot(part)?, self.shapes.name(part.shape));
+    pub(crate) fn off_its_mount(self, part: Part) -> Option<Astray> {
+        let host = self.raw.shape_named(self.mount_of(part)?).filter(|&host| !self.is_on(part, host))?;
+        let (at, own) = (self.spot(part)?, self.raw.shape_name(part.shape));
         Some(Astray {
             kind: ProblemKind::Loose,
-            subject: attribute_name(&own, Field::MOUNTS[part.index]),
+            subject: attribute_name(&own, MOUNTS[part.index]),
             shapes: [part.shape, host],
             gap: [at, self.nearest_on(host, at).filter(|_| host != part.shape)?],
         })

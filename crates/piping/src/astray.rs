@@ -2,26 +2,26 @@
 //!
 //! Each is tied to its pipe in a way that lets it slide, so every constraint still holds when it slides past the end.
 
+use loft_layout::raw::Outcome;
+use loft_layout::raw::PIPE_KIND;
+use loft_layout::{CheckView, Field, format_mm};
 use loft_solver::{Attr, Con, in_range};
 
-use super::joints::Part;
-use super::{Problem, ProblemKind, Remedy};
-use crate::equation::Outcome;
-use crate::field::PIPE_KIND;
-use crate::{Field, Layout, format_mm};
+use crate::joints::Part;
+use crate::{Plant, Problem, ProblemKind, Remedy};
 
-pub(super) type Point = [i64; 2];
+pub(crate) type Point = [i64; 2];
 
 /// The fields of a pipe's start and end, by axis.
-pub(super) static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
+pub(crate) static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
 
 /// Whether a kind of shape belongs on the line of a pipe, and not beside it as a label does.
-pub(super) fn is_fitting(kind: &str) -> bool {
+pub(crate) fn is_fitting(kind: &str) -> bool {
     matches!(kind, "flange" | "tee" | "pump") || kind.ends_with("valve")
 }
 
 /// An end or a fitting that has come off a shape.
-pub(super) struct Astray {
+pub(crate) struct Astray {
     pub kind: ProblemKind,
     pub subject: String,
     /// Its own shape, and the other.
@@ -32,7 +32,7 @@ pub(super) struct Astray {
 
 /// A pipe's start and end.
 #[derive(Clone, Copy)]
-pub(super) struct Line([Point; 2]);
+pub(crate) struct Line([Point; 2]);
 
 impl Line {
     /// The axis that it runs along, if it is level or upright.
@@ -52,41 +52,40 @@ impl Line {
     }
 }
 
-pub(super) fn distance(from: Point, to: Point) -> i64 {
+pub(crate) fn distance(from: Point, to: Point) -> i64 {
     let square = |axis: usize| i128::from(to[axis] - from[axis]).pow(2);
     (square(0) + square(1)).isqrt() as i64
 }
 
-impl Layout {
+impl<'a> Plant<'a> {
     /// Two of a shape's numbers, unless one is an error.
-    pub(super) fn pair(&self, shape: u32, fields: &[Field; 2]) -> Option<Point> {
-        let number =
-            |field| Some(self.solver.value(self.shapes.attr(shape, field)?)).filter(|&it| in_range(it));
+    pub(crate) fn pair(self, shape: u32, fields: &[Field; 2]) -> Option<Point> {
+        let number = |field| Some(self.solver.value(self.raw.attr(shape, field)?)).filter(|&it| in_range(it));
         Some([number(&fields[0])?, number(&fields[1])?])
     }
 
-    pub(super) fn line(&self, pipe: u32) -> Option<Line> {
+    pub(crate) fn line(self, pipe: u32) -> Option<Line> {
         Some(Line([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?]))
     }
 
     /// A branch or a fitting that has slid off the pipe that it is tied to.
-    pub(super) fn astray(&self, part: Part) -> Option<Astray> {
+    pub(crate) fn astray(self, part: Part) -> Option<Astray> {
         if part.is_end() { self.loose_branch(part.shape, part.index) } else { self.loose_fitting(part.shape) }
     }
 
     /// An end that is held in line with pipes across it, is free to slide along them, and is on none of them.
-    fn loose_branch(&self, branch: u32, end: usize) -> Option<Astray> {
+    fn loose_branch(self, branch: u32, end: usize) -> Option<Astray> {
         let line = self.line(branch)?;
         let (axis, at) = (line.heading()?, line.0[end]);
         let (held, sliding) =
-            (self.shapes.attr(branch, &ENDS[end][axis])?, self.shapes.attr(branch, &ENDS[end][1 - axis])?);
+            (self.raw.attr(branch, &ENDS[end][axis])?, self.raw.attr(branch, &ENDS[end][1 - axis])?);
         if self.solver.constraints_at(sliding).any(|con| self.ties_to_another(con, sliding)) {
             return None;
         }
         let across = |con: Con| {
             let mut others = self.solver.terms(con).filter(|&term| term != held);
             let (Some(side), None) = (others.next(), others.next()) else { return None };
-            let (pipe, field) = self.place(side);
+            let (pipe, field) = self.raw.place(side);
             let line = self.line(pipe).filter(|line| pipe != branch && line.heading() == Some(1 - axis))?;
             let (nearest, _) = line.nearest(at);
             (ENDS.iter().any(|end| end[axis] == *field) && nearest[axis] == at[axis])
@@ -94,32 +93,37 @@ impl Layout {
         };
         let (pipe, nearest) = self.closest(at, self.solver.constraints_at(held).filter_map(across))?;
         let (kind, shapes) = (ProblemKind::Branch, [branch, pipe]);
-        (nearest != at).then(|| Astray { kind, subject: self.attr_name(held), shapes, gap: [at, nearest] })
+        (nearest != at).then(|| Astray {
+            kind,
+            subject: self.raw.attr_name(held),
+            shapes,
+            gap: [at, nearest],
+        })
     }
 
     /// Whether a constraint may move an attribute because of another shape.
-    pub(super) fn ties_to_another(&self, con: Con, attr: Attr) -> bool {
-        let solver = &self.solver;
+    pub(crate) fn ties_to_another(self, con: Con, attr: Attr) -> bool {
+        let solver = self.solver;
         solver.terms(con).take(solver.adjustable(con)).any(|term| term == attr)
             && solver.terms(con).any(|term| solver.owner(term) != solver.owner(attr))
     }
 
     /// A fitting that follows some pipes one way, and is on none of them. It is on one whose line passes through it,
     /// and if it is placed by both of the pipe's ends, its middle must lie between them.
-    fn loose_fitting(&self, fitting: u32) -> Option<Astray> {
+    fn loose_fitting(self, fitting: u32) -> Option<Astray> {
         let (corner, size) =
             (self.pair(fitting, &[Field::X, Field::Y])?, self.pair(fitting, &[Field::W, Field::H])?);
         let middle = [0, 1].map(|axis| corner[axis] + size[axis] / 2);
         let mut pipes = Vec::new();
         for (axis, field) in [Field::X, Field::Y].iter().enumerate() {
-            let (solver, own) = (&self.solver, self.shapes.attr(fitting, field)?);
+            let (solver, own) = (self.solver, self.raw.attr(fitting, field)?);
             let follows = |&con: &Con| solver.adjustable(con) == 1 && solver.term(con, 0) == own;
             for con in solver.constraints_at(own).filter(follows) {
                 for pipe in solver.terms(con).map(|term| solver.owner(term)) {
                     let reads = |end: &[Field; 2]| {
-                        solver.terms(con).any(|term| self.shapes.attr(pipe, &end[axis]) == Some(term))
+                        solver.terms(con).any(|term| self.raw.attr(pipe, &end[axis]) == Some(term))
                     };
-                    if self.shapes.kind(pipe) == PIPE_KIND && ENDS.iter().any(reads) {
+                    if self.raw.kind(pipe) == PIPE_KIND && ENDS.iter().any(reads) {
                         pipes.push((pipe, self.line(pipe)?.nearest(middle), ENDS.iter().all(reads)));
                     }
                 }
@@ -136,31 +140,34 @@ impl Layout {
         }
         let (pipe, nearest) =
             self.closest(middle, pipes.iter().map(|&(pipe, (nearest, _), _)| (pipe, nearest)))?;
-        let (kind, subject) = (ProblemKind::Fitting, self.shapes.name(fitting).into());
+        let (kind, subject) = (ProblemKind::Fitting, self.raw.shape_name(fitting).into());
         Some(Astray { kind, subject, shapes: [fitting, pipe], gap: [middle, nearest] })
     }
 
     /// Of some pipes, each with its nearest place to a point, the nearest and then the oldest.
-    fn closest(&self, at: Point, pipes: impl Iterator<Item = (u32, Point)>) -> Option<(u32, Point)> {
-        pipes.min_by_key(|&(pipe, nearest)| (distance(at, nearest), self.shapes.id(pipe)))
+    fn closest(self, at: Point, pipes: impl Iterator<Item = (u32, Point)>) -> Option<(u32, Point)> {
+        pipes.min_by_key(|&(pipe, nearest)| (distance(at, nearest), self.raw.shape_id(pipe)))
     }
 
-    pub(super) fn has_broken_check(&self, shape: u32, other: u32) -> bool {
-        self.checks.on(shape).into_iter().any(|check| {
-            self.checks.get(check).shapes.contains(&other) && self.judge_check(check) != Outcome::Holds
-        })
+    pub(crate) fn checks_between(self, shape: u32, other: u32) -> impl Iterator<Item = CheckView<'a>> {
+        let checks = self.layout.shape_at(shape).into_iter().flat_map(|shape| shape.checks());
+        checks.filter(move |check| check.shapes().any(|it| it.slot() == other))
+    }
+
+    pub(crate) fn has_broken_check(self, shape: u32, other: u32) -> bool {
+        self.checks_between(shape, other).any(|check| check.outcome() != Outcome::Holds)
     }
 
     /// `None` if a broken check on the two shapes says so already.
-    pub(super) fn report(&self, astray: Astray, remedy: Option<Remedy>) -> Option<Problem> {
+    pub(crate) fn report(self, astray: Astray, remedy: Option<Remedy>) -> Option<Problem> {
         let Astray { kind, subject, shapes, gap } = astray;
         if self.has_broken_check(shapes[0], shapes[1]) {
             return None;
         }
-        let (id, by) = (self.shapes.id(shapes[0]), distance(gap[0], gap[1]));
-        let [own, pipe] = shapes.map(|shape| self.shapes.name(shape).into_owned());
-        let what = if self.shapes.kind(shapes[0]) == PIPE_KIND { "ends" } else { "is" };
-        let its = if self.shapes.kind(shapes[1]) == PIPE_KIND { "its pipe " } else { "" };
+        let (id, by) = (self.raw.shape_id(shapes[0]), distance(gap[0], gap[1]));
+        let [own, pipe] = shapes.map(|shape| self.raw.shape_name(shape).into_owned());
+        let what = if self.raw.kind(shapes[0]) == PIPE_KIND { "ends" } else { "is" };
+        let its = if self.raw.kind(shapes[1]) == PIPE_KIND { "its pipe " } else { "" };
         let message = format!("{own} {what} {} mm off {its}{pipe}", format_mm(by));
         Some(Problem {
             kind,

@@ -1,0 +1,106 @@
+//! The problem list: all that is wrong with a layout although its active constraints hold. Most of it is about piping.
+//!
+//! It is a function of the solved state, and is worked out when it is asked for, so it costs edits nothing.
+
+mod astray;
+mod ends;
+mod joints;
+mod list;
+mod problem;
+mod runs;
+mod upgrade;
+
+use loft_layout::raw::Raw;
+use loft_layout::{Layout, ShapeView, split_attribute};
+use loft_solver::Solver;
+
+pub use self::ends::EndView;
+pub use self::list::problem_part_of;
+pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
+
+/// The texts that say why a pipe's start, a pipe's end or a fitting is meant to be joined to nothing.
+pub const DECLARATIONS: [&str; 3] = ["start_open", "end_open", "sits_open"];
+
+/// The texts that name what a pipe's start, a pipe's end and a fitting were put on.
+pub const MOUNTS: [&str; 3] = ["start_on", "end_on", "sits_on"];
+
+/// A solved layout, read as pipes and fittings.
+#[derive(Clone, Copy)]
+struct Plant<'a> {
+    layout: &'a Layout,
+    raw: Raw<'a>,
+    solver: &'a Solver,
+}
+
+impl<'a> Plant<'a> {
+    fn of(layout: &'a Layout) -> Self {
+        Self { layout, raw: layout.raw(), solver: layout.raw().solver() }
+    }
+}
+
+/// What piping adds to a solved layout.
+pub trait LayoutPiping {
+    /// Every problem, by kind and then oldest first, which is the same order on every copy.
+    fn problems(&self) -> Vec<Problem>;
+
+    /// How many parts the search for problems has, for a caller that must not be held up by all of it.
+    fn problem_parts(&self) -> usize;
+
+    /// The problems that one part finds. A problem stays in its part, and a stable sort of all the parts' by
+    /// [`Problem::order`] gives the list.
+    fn problems_in(&self, part: usize) -> Vec<Problem>;
+
+    /// The end that a declaration's full name belongs to.
+    fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>>;
+}
+
+impl LayoutPiping for Layout {
+    fn problems(&self) -> Vec<Problem> {
+        let mut found: Vec<_> = (0..self.problem_parts()).flat_map(|part| self.problems_in(part)).collect();
+        found.sort_by_cached_key(Problem::order);
+        found
+    }
+
+    fn problem_parts(&self) -> usize {
+        problem_part_of(self.shape_slots()) + 1
+    }
+
+    fn problems_in(&self, part: usize) -> Vec<Problem> {
+        Plant::of(self).problems_in(part)
+    }
+
+    fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>> {
+        let (shape, field) = split_attribute(attribute).ok()?;
+        self.shape(&shape)?.ends().find(|end| end.declaration() == field)
+    }
+}
+
+/// What piping adds to a shape.
+pub trait ShapePiping<'a> {
+    /// The problems that it is the first shape of, but for checks and constraints: its error values, negative sizes
+    /// and loose ends, and whether it is off its pipe.
+    fn problems(self) -> Vec<Problem>;
+
+    /// A pipe's start and end, or a fitting itself.
+    fn ends(self) -> impl Iterator<Item = EndView<'a>>;
+
+    /// Whether it is placed by both ends of a pipe, and so holds neither.
+    fn rides_on(self, pipe: ShapeView) -> bool;
+}
+
+impl<'a> ShapePiping<'a> for ShapeView<'a> {
+    fn problems(self) -> Vec<Problem> {
+        let mut found = Vec::new();
+        Plant::of(self.layout()).find_problems_of(self.slot(), &mut found);
+        found
+    }
+
+    fn ends(self) -> impl Iterator<Item = EndView<'a>> {
+        let plant = Plant::of(self.layout());
+        plant.parts_of(self.slot()).map(move |part| EndView { plant, part })
+    }
+
+    fn rides_on(self, pipe: ShapeView) -> bool {
+        Plant::of(self.layout()).rides(self.slot(), pipe.slot())
+    }
+}

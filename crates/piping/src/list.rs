@@ -1,0 +1,119 @@
+//! The search for problems, part by part.
+
+use loft_layout::{Field, format_mm};
+use loft_solver::{Con, ERROR, in_range};
+
+use crate::{CheckPiping, Plant, Problem, ProblemKind};
+
+/// The shapes in one part of the search, which then takes about a fifth of a millisecond.
+const PART_SLOTS: u32 = 512;
+
+/// The [part](crate::LayoutPiping::problems_in) that finds the problems whose first shape is in a slot.
+pub fn problem_part_of(slot: u32) -> usize {
+    (slot / PART_SLOTS) as usize
+}
+
+impl Plant<'_> {
+    pub(crate) fn problems_in(self, part: usize) -> Vec<Problem> {
+        let slots = part as u32 * PART_SLOTS..self.layout.shape_slots().min((part as u32 + 1) * PART_SLOTS);
+        if slots.is_empty() {
+            return Vec::new();
+        }
+        let checks = self.raw.checks_first_in(slots.clone());
+        let mut found: Vec<_> = checks.filter_map(|check| check.problem()).collect();
+        found.extend(self.raw.waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
+        slots
+            .filter(|&slot| self.layout.shape_at(slot).is_some())
+            .for_each(|shape| self.find_problems_of(shape, &mut found));
+        found
+    }
+
+    fn waiting_problem(self, con: Con) -> Problem {
+        let subject = self.raw.constraint_name(con).into_owned();
+        Problem {
+            kind: ProblemKind::Waiting,
+            message: format!(
+                "the constraint {subject} is not enforced, since it does not fit with the others"
+            ),
+            subject,
+            id: self.solver.priority(con),
+            by: None,
+            shapes: self.raw.shapes_of(con).map(|shape| self.raw.shape_name(shape).into()).collect(),
+            gap: None,
+            remedy: None,
+        }
+    }
+
+    fn double_problem(self, shape: u32) -> Option<Problem> {
+        let shape = self.layout.shape_at(shape)?;
+        let (first, subject) = (shape.double_of()?.name().into_owned(), shape.name().into_owned());
+        Some(Problem {
+            kind: ProblemKind::Double,
+            id: shape.id(),
+            by: None,
+            gap: None,
+            remedy: None,
+            message: format!("{first} has been brought back twice"),
+            shapes: vec![subject.clone(), first],
+            subject,
+        })
+    }
+
+    /// A frame is a line, and a shape that has never been given a size is a point.
+    fn flatness(self, shape: u32) -> Option<Problem> {
+        let sizes = [self.raw.attr(shape, &Field::W)?, self.raw.attr(shape, &Field::H)?];
+        let (zero, what) =
+            sizes.into_iter().zip(["width", "height"]).find(|it| self.solver.value(it.0) == 0)?;
+        let id = self.raw.shape_id(shape);
+        let is_given = |size| {
+            self.solver.value(size) != 0
+                || !self.solver.is_source(size)
+                || self.solver.written(size).1.with_part(0) != id.with_part(0)
+        };
+        (self.raw.kind(shape) != "frame" && sizes.into_iter().any(is_given)).then(|| Problem {
+            kind: ProblemKind::Flat,
+            subject: self.raw.attr_name(zero),
+            id,
+            by: None,
+            shapes: vec![self.raw.shape_name(shape).into()],
+            gap: None,
+            remedy: None,
+            message: format!("{} has no {what}", self.raw.shape_name(shape)),
+        })
+    }
+
+    pub(crate) fn find_problems_of(self, shape: u32, found: &mut Vec<Problem>) {
+        found.extend(self.double_problem(shape));
+        for (field, attr) in self.raw.attrs(shape) {
+            let raw = self.solver.value(attr);
+            let is_error = raw == ERROR || !(field.is_text() || in_range(raw));
+            if !(is_error || raw < 0 && matches!(field, Field::W | Field::H | Field::Bore)) {
+                continue;
+            }
+            let subject = self.raw.attr_name(attr);
+            let (kind, by, message) = if is_error {
+                (ProblemKind::Error, None, format!("the value of {subject} is an error"))
+            } else {
+                (ProblemKind::Negative, Some(-raw), format!("{subject} is {} mm, below zero", format_mm(raw)))
+            };
+            let shapes = vec![self.raw.shape_name(shape).into()];
+            found.push(Problem {
+                kind,
+                subject,
+                id: self.raw.shape_id(shape),
+                by,
+                shapes,
+                gap: None,
+                remedy: None,
+                message,
+            });
+        }
+        found.extend(self.flatness(shape));
+        found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
+        let ends = self.parts_of(shape).filter(|part| part.is_end());
+        found.extend(ends.filter_map(|end| self.fold(end)));
+        let guests = self.guests(shape);
+        self.find_overlaps(shape, &guests, found);
+        found.extend(guests.into_iter().filter_map(|guest| self.passage(shape, guest)));
+    }
+}

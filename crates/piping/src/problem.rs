@@ -1,0 +1,119 @@
+//! The entries of the problem list.
+
+use loft_layout::raw::Outcome;
+use loft_layout::{CheckView, Id, format_mm};
+
+/// What is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProblemKind {
+    /// A check does not hold, or cannot be worked out.
+    Check,
+    /// A constraint has no verdict, and is not enforced because it does not fit.
+    Waiting,
+    /// An attribute has the error value.
+    Error,
+    /// A width, height or bore is below zero.
+    Negative,
+    /// A shape has no width or no height.
+    Flat,
+    /// The end of a branch is tied to a pipe sideways, and no longer reaches it.
+    Branch,
+    /// A valve or another fitting follows a pipe, and is no longer on it.
+    Fitting,
+    /// A pipe's end or a fitting is neither joined nor declared open, or is both.
+    Loose,
+    /// Two pipes leave a shape along one line, a run doubles back on itself, or two fittings take up one stretch of a pipe.
+    Overlap,
+    /// A run passes through the shape that it leaves, and no check watches for that.
+    Through,
+    /// Two people have each brought one deleted shape back, and this is the later of the two.
+    Double,
+}
+
+impl ProblemKind {
+    /// The word used for it in JSON and in names.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Check => "check",
+            Self::Waiting => "waiting",
+            Self::Error => "error",
+            Self::Negative => "negative",
+            Self::Flat => "flat",
+            Self::Branch => "branch",
+            Self::Fitting => "fitting",
+            Self::Loose => "loose",
+            Self::Overlap => "overlap",
+            Self::Through => "through",
+            Self::Double => "double",
+        }
+    }
+}
+
+/// The [declaration](crate::DECLARATIONS) that would end a problem, by its full name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// Give it a reason.
+    Declare(String),
+    /// Empty it.
+    Undeclare(String),
+}
+
+/// One entry in the problem list.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Problem {
+    /// What is wrong.
+    pub kind: ProblemKind,
+    /// With what: the id of a check, a constraint or a fitting, or else the name of an attribute.
+    pub subject: String,
+    /// The identity of the check or constraint, or else of the first shape.
+    pub id: Id,
+    /// By how many micrometres, if that can be said.
+    pub by: Option<i64>,
+    /// The ids of the shapes concerned, the chief one first.
+    pub shapes: Vec<String>,
+    /// For a pipe's end or a fitting, where it is and the nearest place on its pipe, or the same place if it has none.
+    pub gap: Option<[[i64; 2]; 2]>,
+    /// For a pipe's end or a fitting, what to write if it is where it should be.
+    pub remedy: Option<Remedy>,
+    /// The same in words, without a full stop.
+    pub message: String,
+}
+
+impl Problem {
+    /// Its name, such as `check:k1`, which stays the same while it lasts, and which a release accepts it by.
+    pub fn name(&self) -> String {
+        format!("{}:{}", self.kind.as_str(), self.subject)
+    }
+
+    /// What the list is sorted by.
+    pub fn order(&self) -> (ProblemKind, Id) {
+        (self.kind, self.id)
+    }
+}
+
+/// What piping adds to a check.
+pub trait CheckPiping {
+    /// Its entry in the problem list, if it is broken.
+    fn problem(&self) -> Option<Problem>;
+}
+
+impl CheckPiping for CheckView<'_> {
+    fn problem(&self) -> Option<Problem> {
+        let (by, how) = match self.outcome() {
+            Outcome::Holds => return None,
+            Outcome::Misses(by) => (Some(by), format!("is out by {} mm", format_mm(by))),
+            Outcome::TextsDiffer => (None, "does not hold".into()),
+            Outcome::Fails => (None, "cannot be worked out".into()),
+        };
+        Some(Problem {
+            kind: ProblemKind::Check,
+            subject: self.name().into(),
+            id: self.id(),
+            by,
+            shapes: self.shapes().map(|shape| shape.name().into()).collect(),
+            gap: None,
+            remedy: None,
+            message: format!("{:.160} {how}", self.rule()),
+        })
+    }
+}

@@ -1,0 +1,47 @@
+//! The free ends that releases before 0.4.0 did not list. An upgrade declares them, so that it adds no problem.
+
+use loft_layout::raw::HIDDEN;
+use loft_layout::{Layout, Priority, identity_in};
+
+use crate::{EndView, LayoutPiping, MOUNTS, Plant, Problem, ProblemKind, Remedy};
+
+impl Problem {
+    /// Whether those releases listed it too.
+    pub fn was_listed(&self, layout: &Layout) -> bool {
+        match &self.remedy {
+            Some(Remedy::Declare(name)) => {
+                !layout.end_declared_by(name).is_some_and(|end| end.was_taken_as_open())
+            }
+            Some(Remedy::Undeclare(_)) => false,
+            None => self.kind != ProblemKind::Flat,
+        }
+    }
+}
+
+impl EndView<'_> {
+    /// Whether it is free, and those releases took it to be meant so.
+    pub fn was_taken_as_open(&self) -> bool {
+        let Self { plant, part } = *self;
+        let has_lost_its_shape = || match plant.text_named(part.shape, MOUNTS[part.index]) {
+            None | Some("") => self.has_lost_anchor(),
+            Some(name) => plant.raw.shape_named(name).is_none_or(|host| !plant.is_on(part, host)),
+        };
+        self.is_free() && plant.astray(part).is_none() && !has_lost_its_shape()
+    }
+
+    /// Whether a hidden text names a shape that is gone, and is newer than any mount.
+    fn has_lost_anchor(&self) -> bool {
+        let Self { plant, part } = *self;
+        let written = |name| text_and_priority(plant, part.shape, name);
+        written(HIDDEN[part.index]).is_some_and(|(anchor, priority)| {
+            identity_in(anchor).is_some_and(|host| plant.raw.find_shape(host).is_none())
+                && written(MOUNTS[part.index]).is_none_or(|mount| mount.1 < priority)
+        })
+    }
+}
+
+fn text_and_priority<'a>(plant: Plant<'a>, shape: u32, name: &str) -> Option<(&'a str, Priority)> {
+    let mut further = plant.raw.further_attrs(shape);
+    let (_, attr) = further.find(|(field, _)| field.is_text() && field.name() == name)?;
+    Some((plant.solver.texts.get(plant.solver.value(attr))?, plant.solver.written(attr).1))
+}
