@@ -345,6 +345,11 @@ impl LocalCopy {
         self.outbox.edits().iter().filter(|edit| edit.fate == Fate::Saved).map(|edit| edit.ticket)
     }
 
+    /// The same for those that are to be handed back.
+    pub fn unconfirmed_early(&self) -> impl Iterator<Item = u64> {
+        self.outbox.edits().iter().filter(|edit| edit.fate == Fate::Unconfirmed).map(|edit| edit.ticket)
+    }
+
     /// How many edits are [set aside](Event::SetAside).
     pub fn edits_aside(&self) -> usize {
         self.outbox.aside().len()

@@ -307,7 +307,11 @@ impl World<'_> {
                 for &edit in &early {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
-                let is_open = |it: &usize| !early.contains(it) && !desk.withdrawn.contains(*it);
+                let tickets = desk.copy.iter().flat_map(LocalCopy::unconfirmed_early);
+                let given_up = Vec::from_iter(tickets.map(|ticket| desk.own[ticket as usize - 1]));
+                let is_open = |it: &usize| {
+                    !early.contains(it) && !given_up.contains(it) && !desk.withdrawn.contains(*it)
+                };
                 let unsaved = Vec::from_iter(desk.own[saved..].iter().copied().filter(is_open));
                 let layout = desk.copy.as_ref().expect("the copy is running").layout();
                 let trace = |&edit: &usize| layout.trace(&self.history.edits[edit].edit);

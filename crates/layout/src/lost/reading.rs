@@ -129,7 +129,9 @@ pub(super) fn trace_winners(layout: &Layout, entries: &mut [Entry]) {
             && let Some(attr) = layout.attr_of(shape.identity(), field)
         {
             let view = layout.attribute_view(attr);
-            entry.winner = newest.behind(attr).or(view.kept()).or(Some(view.written()));
+            // A keep that the last resort has made is nobody's.
+            let kept = view.kept().filter(|it| !it.writer().is_reserved());
+            entry.winner = newest.behind(attr).or(kept).or(Some(view.written()));
         }
     }
 }
