@@ -14,8 +14,8 @@ use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, LocalCopy, Report, Store, Witness};
-use loft_layout::lost::Key;
-use loft_layout::{Layout, Reason, Refusal, Request, Restoration, Writer};
+use loft_layout::lost::{Key, Thing};
+use loft_layout::{Layout, Reason, Refusal, Request, Restoration, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
 use rustix::time::{ClockId, clock_gettime};
@@ -153,6 +153,18 @@ impl Client {
         let applied = self.copy.edit(self.now_us(), request)?;
         self.memos.iter_mut().for_each(|memos| memos.note_edit(applied.ticket));
         Ok(applied)
+    }
+
+    /// Whether this client and a colleague have each defined a constraint with a verdict's id, so that the id alone does not
+    /// say whose verdict it is.
+    pub fn has_rival(&self, verdict: &Verdict, is_own: bool) -> bool {
+        let (layout, name) = (self.layout(), &verdict.constraint);
+        let namesakes = layout.namesakes(Thing::Constraint, name).into_iter().map(|(id, _)| id);
+        let rejected = layout.rejections_of(self.copy.writers().filter(|_| !is_own));
+        let rejected = rejected.filter(|it| it.constraint == *name).map(|it| it.id);
+        let mut rivals =
+            layout.constraint(name).map(|it| it.id()).into_iter().chain(namesakes).chain(rejected);
+        rivals.any(|id| id != verdict.id && self.copy.is_own(id.writer()) != is_own)
     }
 
     /// The open entries of the inbox, oldest first. It has all that were recorded before the last sync.

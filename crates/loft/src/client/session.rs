@@ -261,7 +261,8 @@ impl Session {
                 self.answers.print(event::unconfirmed(&restated, id(ticket)))?;
             }
             Event::Verdict { verdict, own } => {
-                self.answers.print(event::verdict(&verdict).field("own", &own))?
+                let own = self.client.has_rival(&verdict, own).then_some(own);
+                self.answers.print(event::verdict(&verdict).optional("own", own))?
             }
             Event::Notice { report, ticket } => {
                 let event = self.describe(&report, event::plain(report.kind(), ticket.and_then(id)));
