@@ -131,3 +131,16 @@ fn thousands_of_linked_shapes_are_deleted_and_pasted() {
     }
     kind.check();
 }
+
+#[test]
+fn a_backlog_comes_to_somebody_who_has_tied_what_a_colleague_placed() {
+    let mut kind = Kind { layout: (0..303).flat_map(|it| row(it, 1)).collect(), ..Kind::default() };
+    kind.script.push((0, 3, nudge((0..301).map(|row| shape(row, 0)), 1)));
+    let tie = |row| define(format!("t{row}"), format!("{}.x = {}.x", shape(row, 0), shape(0, 0)));
+    kind.script.push((1_100, 0, Request::Batch((1..301).map(tie).collect())));
+    for step in 0..3 * MILLISECONDS {
+        kind.script.push((step / 3, 2, nudge([shape(301, 0)].into_iter(), step)));
+        kind.script.extend((step % 60 == 0).then(|| (step / 3, 0, nudge([shape(302, 0)].into_iter(), step))));
+    }
+    kind.check();
+}

@@ -23,7 +23,7 @@ use crate::Link;
 /// Settlement usually speaks within this. A finding waits so long before it asks, and as long again before it shows.
 const PATIENCE_US: u64 = 1_000_000;
 /// How many own writes are read at one look.
-const LOOK_BUDGET: usize = 2_000;
+const LOOK_BUDGET: usize = 400;
 
 /// One person's side of an entry.
 pub(crate) type Half = (Key, Side);

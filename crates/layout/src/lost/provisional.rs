@@ -189,18 +189,18 @@ impl Provisional {
         ids.sort_unstable_by(|a, b| b.cmp(a));
         ids.truncate(most);
         self.work += ids.len() as u64;
-        let (mut found, mut over) = (Vec::new(), Vec::new());
+        let mut found = Vec::new();
         for &id in ids.iter().rev() {
             if let Some(write) = self.open.writes().get(&id) {
                 if reading::shows(layout, write.place.0, &write.place.1, &write.value) {
-                    over.push(Key::Work(id));
+                    self.withdraw(Key::Work(id), changes);
                 } else if !self.entries.contains_key(&Key::Work(id)) {
                     found.push(reading::entry(layout, id, write));
                 }
             } else if let Some(renaming) = reading::renaming(layout, self.made[&id].thing, id) {
                 found.push(renaming);
             } else {
-                over.push(Key::Name(id));
+                self.withdraw(Key::Name(id), changes);
                 let stray = self.stray(layout, id);
                 let is_gone = reading::ids_of(layout, self.made[&id].thing, id).is_none();
                 if is_gone && stray.is_none() && !self.entries.contains_key(&Key::Work(id)) {
@@ -209,8 +209,6 @@ impl Provisional {
                 found.extend(stray);
             }
         }
-        changes
-            .extend(over.into_iter().filter(|key| self.entries.remove(key).is_some()).map(Change::Withdrawn));
         for mut entry in found {
             let gone = entry.shapes().into_iter().filter(|&it| layout.shape_with(it).is_none());
             for (shape, deletion) in gone.filter_map(|it| self.shapes.get(&it)) {
@@ -241,6 +239,10 @@ impl Provisional {
             winner: None,
             sure: true,
         })
+    }
+
+    fn withdraw(&mut self, key: Key, changes: &mut Vec<Change>) {
+        changes.extend(self.entries.remove(&key).map(|_| Change::Withdrawn(key)));
     }
 
     fn find(&mut self, entry: Entry, changes: &mut Vec<Change>) {
