@@ -8,9 +8,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use loft_access::Role;
 use loft_formats::{Object, ObjectWriter};
-use loft_layout::lost::{Closing, Key};
 use loft_layout::{Id, Layout, Reason, Request, Restoration};
 use loft_record::{OpenEntry, Report, Side};
+use loft_settlement::lost::{Closing, Key};
 use loft_wire::Author;
 
 use crate::call::{Answer, Call};

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use loft_formats::{Object, read_edit};
-use loft_layout::{Edit, Layout, Retention, Ruling, Trailing, Writer};
+use loft_layout::{Edit, Layout, Ruling, Writer};
+use loft_settlement::{Retention, Trailing};
 
 const SITES: usize = 3;
 /// The time at which a script starts.

@@ -14,10 +14,10 @@ use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, LocalCopy, Report, Store, Witness};
-use loft_layout::lost::{Key, Thing};
 use loft_layout::{Layout, Reason, Refusal, Request, Restoration, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
+use loft_settlement::lost::{Key, Thing, namesakes};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, Sleep};
@@ -159,7 +159,7 @@ impl Client {
     /// say whose verdict it is.
     pub fn has_rival(&self, verdict: &Verdict, is_own: bool) -> bool {
         let (layout, name) = (self.layout(), &verdict.constraint);
-        let namesakes = layout.namesakes(Thing::Constraint, name).into_iter().map(|(id, _)| id);
+        let namesakes = namesakes(layout, Thing::Constraint, name).into_iter().map(|(id, _)| id);
         let rejected = layout.rejections_of(self.copy.writers().filter(|_| !is_own));
         let rejected = rejected.filter(|it| it.constraint == *name).map(|it| it.id);
         let mut rivals =

@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use loft_copy::{Event, LocalCopy, Matter, Memo};
-use loft_layout::lost::{Key, Thing};
 use loft_layout::{Id, Request, WrittenBy, attributes_in, identity_in, split_attribute};
+use loft_settlement::lost::{Key, Thing, namesakes};
 
 #[derive(Default)]
 pub(crate) struct Given {
@@ -82,7 +82,7 @@ impl Given {
         let heeded = RefCell::new(&mut self.heeded);
         let own = |thing, name: &str| {
             let is_meant = |id: Id| copy.is_own(id.writer()) && !heeded.borrow().contains(&id);
-            copy.layout().namesakes(thing, name).into_iter().find(|&(id, _)| is_meant(id)).map(|it| it.1)
+            namesakes(copy.layout(), thing, name).into_iter().find(|&(id, _)| is_meant(id)).map(|it| it.1)
         };
         let mut differs = false;
         visit_ids(request, &mut |thing, name| {

@@ -13,9 +13,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use loft_layout::lost::{self, Closing, Entry, Grave, Key, Provisional, Shape, Work};
 use loft_layout::{Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
 use loft_record::{Change, OpenEntry, Side};
+use loft_settlement::lost::{self, Closing, Entry, Grave, Key, Provisional, Shape, Work};
 use loft_wire::{Author, MAX_HELLO_WRITERS, Page, ToServer, Whose};
 
 use crate::Link;

@@ -1,9 +1,9 @@
 //! What a copy asks its driver to do, and what it tells its user.
 
 use bytes::Bytes;
-use loft_layout::lost::Key;
 use loft_layout::{Edit, Verdict, Writer};
 use loft_record::Report;
+use loft_settlement::lost::Key;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use loft_layout::lost::{Closing, Key};
 use loft_layout::{Edit, Id, Priority, Rejection, Request, Writer, WrittenBy};
 use loft_record::{Matter, Report, Side};
+use loft_settlement::lost::{Closing, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, LocalCopy};

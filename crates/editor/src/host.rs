@@ -1,9 +1,9 @@
 //! Whatever holds the layout that an editor works on.
 
-use loft_layout::lost::Provisional;
 use loft_layout::{
     Author, Edit, Handle, Layout, Overheard, Piece, Refusal, Request, Restoration, Sight, Writer,
 };
+use loft_settlement::lost::Provisional;
 
 /// The owner of a layout.
 pub trait Host {

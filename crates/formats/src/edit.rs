@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::lost::Closing;
 use loft_layout::{Gesture, Request, Role, Value, format_mm, parse_held_mm, parse_identity};
+use loft_settlement::lost::Closing;
 
 use crate::object::{quoted, read_value, wrong_type};
 use crate::{FormatError, Object, ObjectWriter};

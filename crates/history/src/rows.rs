@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use loft_layout::{
-    Edit, Field, Gesture, Id, Layout, Op, Priority, Role, Ruling, Value, Verdicts, lost, parse_identity,
+    Edit, Field, Gesture, Id, Layout, Op, Priority, Role, Ruling, Value, Verdicts, parse_identity,
 };
 use loft_server::Item;
+use loft_settlement::lost;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Frame, Written};

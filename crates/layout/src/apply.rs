@@ -16,7 +16,8 @@ const ANTICIPATED_EDITS: usize = 256;
 const ANTICIPATED_OPS: usize = 4;
 
 /// An edit that is part-way applied.
-pub(crate) struct Context {
+pub struct Context {
+    /// Its priority.
     pub edit: Priority,
     /// Its templates so far. One that does not compile is `None`.
     pub templates: SmallVec<[Option<RelationId>; 2]>,
@@ -27,10 +28,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// For an edit of which nothing is applied yet.
     pub fn new(edit: Priority) -> Self {
         Self { edit, templates: SmallVec::new(), removal: edit, accepted: false }
     }
 
+    /// The version of its next removal.
     pub fn next_removal(&mut self) -> Priority {
         self.removal = self.removal.with_part(self.removal.part() + 1);
         self.removal

@@ -20,9 +20,10 @@ use crate::registry::Registry;
 use crate::{Id, Layout, Refusal, Template};
 
 /// A template and its rule, which many checks share.
-pub(crate) struct Compiled {
+pub struct Compiled {
+    /// The rule as its author wrote it.
     pub template: Template,
-    pub rule: Rule,
+    pub(crate) rule: Rule,
 }
 
 #[derive(Clone)]
@@ -34,11 +35,16 @@ pub(crate) struct Check {
 }
 
 /// A check apart from any one copy's slots.
-pub(crate) struct CheckRecord {
+pub struct CheckRecord {
+    /// Its identity.
     pub id: Id,
+    /// The id that it was given.
     pub name: String,
+    /// Its rule.
     pub compiled: Arc<Compiled>,
+    /// The identities of its shapes, in its rule's order.
     pub shapes: SmallVec<[Id; 2]>,
+    /// Its rule's constant.
     pub gap: i64,
 }
 

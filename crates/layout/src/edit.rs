@@ -6,8 +6,7 @@ use loft_solver::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, take};
-use crate::lost::{Closing, Key};
-use crate::{Field, Gesture, Id, Priority, Run, Template, Value, Writer};
+use crate::{Closing, Field, Gesture, Id, Key, Priority, Run, Template, Value, Writer};
 
 /// The largest encoded edit. An import is one edit.
 pub const MAX_EDIT_BYTES: usize = 512 << 20;
@@ -19,7 +18,7 @@ pub const MAX_NAME_BYTES: usize = 512;
 pub(crate) const PARTS_PER_OP: u32 = Priority::PARTS_PER_OP;
 
 /// The latest time that an edit may have, which leaves the clock room to count on.
-pub(crate) const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);
+pub const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);
 
 /// Bytes that are not what they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,8 +34,9 @@ pub enum DecodeError {
     Invalid(&'static str),
 }
 
+/// An error with a reason, unless a condition holds.
 #[inline]
-pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), DecodeError> {
+pub fn require(condition: bool, otherwise: &'static str) -> Result<(), DecodeError> {
     if condition { Ok(()) } else { Err(DecodeError::Invalid(otherwise)) }
 }
 
@@ -49,7 +49,8 @@ pub(crate) fn is_name(name: &str) -> bool {
 pub struct Ref(Priority);
 
 impl Ref {
-    pub(crate) fn new(target: Priority, edit: Priority) -> Self {
+    /// A reference to a priority, from within an edit.
+    pub fn new(target: Priority, edit: Priority) -> Self {
         Self(if target.with_part(0) == edit { Priority::default().with_part(target.part()) } else { target })
     }
 

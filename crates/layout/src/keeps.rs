@@ -11,8 +11,10 @@ use crate::{CarriedKeep, Layout, Priority, Ref, Value};
 
 /// The contents of a keep slot, apart from any one copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Slot {
+pub struct Slot {
+    /// The removal or correction that set it last.
     pub version: Priority,
+    /// The kept value, with its rank.
     pub keep: Option<(Rank, Value)>,
 }
 

@@ -1,7 +1,7 @@
 //! One copy's state: shapes, constraints, checks, keeps and verdicts, as a function of the set of edits.
 //!
 //! An author turns a [`Request`] into an [`Edit`], which every other copy applies in any causal order. The
-//! arbiter's [`Ruling`]s make definitions final, and a [`Trailing`] copy settles what removals keep.
+//! arbiter's [`Ruling`]s make definitions final, and the trailing copy settles what removals keep.
 //!
 //! ```
 //! use loft_layout::{Layout, Request, Value, Writer};
@@ -24,6 +24,7 @@ mod apply;
 mod author;
 mod bounds;
 mod checks;
+mod closing;
 mod columns;
 mod constraints;
 mod deflated;
@@ -40,7 +41,7 @@ mod grounds;
 mod heal_tests;
 mod identities;
 mod keeps;
-pub mod lost;
+mod mend;
 mod misfits;
 #[cfg(feature = "model")]
 pub mod model;
@@ -48,6 +49,7 @@ mod names;
 mod origins;
 mod overheard;
 mod patch;
+mod piece;
 pub mod raw;
 mod records;
 mod registry;
@@ -62,7 +64,6 @@ mod size;
 mod slices;
 mod snapshot;
 mod standings;
-mod trailing;
 mod twins;
 mod unwritten;
 mod value;
@@ -75,6 +76,7 @@ use std::collections::BTreeMap;
 
 pub use author::{Author, Authored};
 pub use bounds::MAX_NEW_OPS;
+pub use closing::{Closing, Key, NotAKey};
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
 pub use equation::{
     MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, shift_equation, split_attribute,
@@ -90,9 +92,10 @@ pub use names::Run;
 pub use origins::Handle;
 pub use overheard::Overheard;
 pub use patch::Base;
+pub use piece::Piece;
 pub use registry::{identity_in, parse_identity};
 pub use request::{Reason, Refusal, Request};
-pub use restore::{Fit, Piece, Refitter, Restoration, free_id};
+pub use restore::{Fit, Refitter, Restoration, free_id};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };
@@ -103,7 +106,6 @@ pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use standings::Standings;
-pub use trailing::{AnnalsError, Library, RemovalOrder, Retention, Settlement, Trailing, Understudy, Volume};
 pub use twins::Trace;
 pub use value::{Value, parse_held_mm, parse_mm};
 pub use view::{

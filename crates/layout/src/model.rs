@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_solver::{Rank, Texts, reference};
 
 use crate::equation::{Form, Rule, compile};
-use crate::trailing::claims::{MOST_MOVES, overlap};
+use crate::twins::{MOST_MOVES, overlap};
 use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
 use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
 

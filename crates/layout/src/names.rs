@@ -51,7 +51,7 @@ impl Edit {
     }
 
     /// Each op that deletes a shape, with that shape.
-    pub(crate) fn deletions(&self) -> impl Iterator<Item = (Priority, Id)> {
+    pub fn deletions(&self) -> impl Iterator<Item = (Priority, Id)> {
         self.parts().filter_map(|(priority, op)| match op {
             Op::Delete { shape } => Some((priority, shape.resolve(self.priority()))),
             _ => None,
@@ -59,7 +59,7 @@ impl Edit {
     }
 
     /// The constraints and checks that it removes.
-    pub(crate) fn removals(&self) -> impl Iterator<Item = Id> {
+    pub fn removals(&self) -> impl Iterator<Item = Id> {
         self.ops.iter().filter_map(|op| match op {
             Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
                 Some(tie.resolve(self.priority()))

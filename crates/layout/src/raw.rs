@@ -2,16 +2,32 @@
 //!
 //! A shape's or a check's *slot*, an [`Attr`] and a [`Con`] belong to one copy, and last until what they stand for is
 //! removed. One that has lapsed may cause a panic. Values are raw, and are up to date only after a solve.
+//!
+//! [`Raw`] reads. [`RawMut`] changes a layout by less than a whole edit or ruling.
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
-use loft_solver::{Attr, Con, Solver};
+use loft_solver::{Attr, Con, Flow, Solver};
 
+pub use self::write::RawMut;
+pub use crate::apply::Context;
 pub use crate::bounds::MAX_ATTRIBUTES;
+pub use crate::checks::{CheckRecord, Compiled};
+pub use crate::edit::{LATEST_TIME, require};
 pub use crate::equation::Outcome;
 pub use crate::field::{HIDDEN, PIPE_KIND};
-use crate::{CheckView, Field, Id, Layout, Value};
+pub use crate::keeps::Slot;
+pub use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
+pub use crate::registry::derived;
+pub use crate::twins::{MOST_MOVES, overlap};
+pub use crate::unwritten::UNWRITTEN;
+pub use crate::writers::Progress;
+use crate::{
+    AttributeView, CheckView, ConstraintView, Edit, Field, Id, Layout, Priority, Refusal, Template, Trace,
+    Value, Writer, WrittenBy,
+};
 
 /// Declares methods, each of which passes its arguments to the layout's method after the `=`.
 macro_rules! forward {
@@ -23,6 +39,8 @@ macro_rules! forward {
         }
     )*};
 }
+
+mod write;
 
 /// What can be read.
 #[derive(Clone, Copy)]
@@ -49,18 +67,26 @@ impl<'a> Raw<'a> {
         fn find_shape(id: Id) -> Option<u32> = shapes.find;
         /// The shape that shows an id.
         fn shape_named(name: &str) -> Option<u32> = shapes.named;
+        /// The shapes that were given an id, whichever they show.
+        fn shapes_given(name: &'a str) -> impl Iterator<Item = u32> = shapes.registry.given;
+        /// Every shape, in no set order.
+        fn shapes() -> impl Iterator<Item = u32> = shapes.slots;
         /// A shape's identity.
         fn shape_id(shape: u32) -> Id = shapes.id;
         /// The id that a shape shows.
         fn shape_name(shape: u32) -> Cow<'a, str> = shapes.name;
         /// A shape's kind.
         fn kind(shape: u32) -> &'a str = shapes.kind;
+        /// A shape as plain data.
+        fn shape_record(shape: u32) -> ShapeRecord = shape_record;
     }
 
     // Attributes.
     forward! {
         /// One of a shape's attributes.
         fn attr(shape: u32, field: &Field) -> Option<Attr> = shapes.attr;
+        /// The same, of the shape with an identity.
+        fn attr_of(shape: Id, field: &Field) -> Option<Attr> = attr_of;
         /// The one that shows a name.
         fn attr_named(shape: u32, name: &str) -> Option<(&'a Field, Attr)> = shapes.attr_named;
         /// All of them, hidden or not: the standard ones in their order, and then the rest in order of field.
@@ -73,20 +99,106 @@ impl<'a> Raw<'a> {
         fn attr_name(attr: Attr) -> String = attr_name;
         /// Its solved value, as users see it.
         fn shown(attr: Attr) -> Value = shown;
+        /// What a raw value of its type stands for.
+        fn typed(attr: Attr, raw: i64) -> Value = typed;
+        /// Whether it exists only because a constraint, a check or a keep names it.
+        fn is_unwritten(attr: Attr) -> bool = is_unwritten;
+        /// Its write, if that makes it a source.
+        fn write_in_force(attr: Attr) -> Option<Priority> = write_in_force;
+        /// Its keep slot, if that was ever set.
+        fn slot(attr: Attr) -> Option<Slot> = slot;
+        /// Its write and keep slot as plain data.
+        fn attr_record(field: &Field, attr: Attr) -> AttrRecord = attr_record;
+        /// Its view.
+        fn attribute_view(attr: Attr) -> AttributeView<'a> = attribute_view;
     }
 
-    // Constraints and checks.
+    // Constraints.
     forward! {
+        /// The constraint with an identity.
+        fn find_constraint(id: Id) -> Option<Con> = find_constraint;
+        /// The constraint that shows an id.
+        fn constraint_named(name: &str) -> Option<Con> = constraint_named;
+        /// The constraints that name a shape, active or not, in order of identity.
+        fn constraints_on(shape: u32) -> Vec<Con> = constraints_on;
+        /// The same in the order that a deletion removes them: the waiting ones first, so that none is let in.
+        fn constraints_to_remove(shape: u32) -> Vec<Con> = constraints_to_remove;
+        /// A constraint's identity.
+        fn constraint_id(con: Con) -> Id = solver.priority;
         /// The id that a constraint shows.
         fn constraint_name(con: Con) -> Cow<'a, str> = constraint_name;
         /// The shapes that it names, in its template's order.
         fn shapes_of(con: Con) -> impl Iterator<Item = u32> = shapes_of;
         /// The constraints that do not fit, in no set order.
         fn waiting() -> impl Iterator<Item = &'a Con> = waiting.keys;
+        /// A constraint as plain data.
+        fn constraint_record(con: Con) -> ConstraintRecord = constraint_record;
+        /// Its view. One [flow](Solver::flow) serves any number.
+        fn view_of(con: Con, flow: &mut Flow) -> ConstraintView<'a> = view_of;
+    }
+
+    /// Every constraint, in no set order.
+    pub fn constraints(self) -> impl Iterator<Item = Con> {
+        self.0.constraints.slots().map(Con)
+    }
+
+    /// The constraints that were given an id, whichever they show.
+    pub fn constraints_given(self, name: &'a str) -> impl Iterator<Item = Con> {
+        self.0.constraints.given(name).map(Con)
+    }
+
+    /// The id that a constraint was given.
+    pub fn constraint_given_name(self, con: Con) -> &'a str {
+        self.0.constraints.given_name(con.0)
+    }
+
+    // Checks.
+    forward! {
+        /// The check with an identity.
+        fn find_check(id: Id) -> Option<u32> = checks.find;
+        /// The check that shows an id.
+        fn check_named(name: &str) -> Option<u32> = checks.named;
+        /// The checks that were given an id, whichever they show.
+        fn checks_given(name: &'a str) -> impl Iterator<Item = u32> = checks.given;
+        /// The checks that name a shape, in order of identity.
+        fn checks_on(shape: u32) -> Vec<u32> = checks.on;
+        /// The id that a check shows.
+        fn check_name(check: u32) -> Cow<'a, str> = checks.name;
+        /// The id that it was given.
+        fn check_given_name(check: u32) -> &'a str = checks.given_name;
+        /// A check as plain data.
+        fn check_record(check: u32) -> CheckRecord = check_record;
+        /// Compiles a rule, unless a check here has it already.
+        fn compile_rule(rule: &Template) -> Result<Arc<Compiled>, Refusal> = checks.compile;
+    }
+
+    /// A check's identity.
+    #[inline]
+    pub fn check_id(self, check: u32) -> Id {
+        self.0.checks.get(check).id
     }
 
     /// The checks whose first shape is in some slots.
     pub fn checks_first_in(self, shapes: Range<u32>) -> impl Iterator<Item = CheckView<'a>> {
         self.0.checks.first_in(shapes).map(move |check| self.0.check_at(check))
+    }
+
+    // Writers and their edits.
+    forward! {
+        /// How far a writer has got.
+        fn progress(writer: Writer) -> Progress = progress;
+        /// Whether an edit is later than its writer's last, by both number and time.
+        fn is_next(edit: &Edit) -> bool = is_next;
+        /// What shapes, constraints and checks say of an edit, whatever the table of writers does.
+        fn trace_in_contents(edit: &Edit) -> Trace = trace_in_contents;
+        /// The identities that an edit would give, and that something here has.
+        fn taken_identities(edit: &'a Edit) -> impl Iterator<Item = Id> = taken_identities;
+        /// Whether there are any.
+        fn has_identity_of(edit: &Edit) -> bool = has_identity_of;
+    }
+
+    /// Whether a definition was rejected, and its author is not known to have heard.
+    pub fn is_unheard(self, id: Id) -> bool {
+        self.0.rejections.contains_key(&(id.writer(), id))
     }
 }

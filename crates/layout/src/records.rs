@@ -9,25 +9,35 @@ use smallvec::SmallVec;
 use crate::keeps::Slot;
 use crate::{Field, Id, Layout, Priority, Template, Value};
 
+/// An attribute's write and keep slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct AttrRecord {
+pub struct AttrRecord {
+    /// Which attribute.
     pub field: Field,
+    /// The value of its write.
     pub written: Value,
+    /// The priority of that.
     pub priority: Priority,
+    /// Its keep slot, if that was ever set.
     pub slot: Option<Slot>,
 }
 
+/// A shape with its attributes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ShapeRecord {
+pub struct ShapeRecord {
+    /// Its identity.
     pub id: Id,
     name: String,
     kind: String,
     attrs: Vec<AttrRecord>,
 }
 
+/// A constraint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ConstraintRecord {
+pub struct ConstraintRecord {
+    /// Its identity.
     pub id: Id,
+    /// The id that it was given.
     pub name: String,
     template: Arc<Template>,
     shapes: SmallVec<[Id; 2]>,
@@ -35,6 +45,7 @@ pub(crate) struct ConstraintRecord {
 }
 
 impl ShapeRecord {
+    /// The same with no keep slots.
     pub fn without_slots(&self) -> Self {
         let mut record = self.clone();
         record.attrs.iter_mut().for_each(|attr| attr.slot = None);

@@ -17,7 +17,7 @@ const NAMES_A_PAGE: usize = 64;
 const _: () = assert!(NAMES_A_PAGE * MAX_NAME_BYTES <= u16::MAX as usize);
 
 /// A name with a suffix, cut short if need be so that an import will take it.
-pub(crate) fn derived(name: &str, suffix: &str) -> String {
+pub fn derived(name: &str, suffix: &str) -> String {
     format!("{}~{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - 1 - suffix.len())])
 }
 

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::lost::{Closing, Key};
-use crate::{Gesture, Id, Value};
+use crate::{Closing, Gesture, Id, Key, Value};
 
 /// An edit that names things by their ids, before an author has checked it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -87,9 +87,12 @@ fn block_of(id: Id) -> Priority {
 /// What one keep slot holds once a cut is settled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Correction {
-    pub(crate) shape: Id,
-    pub(crate) field: Field,
-    pub(crate) slot: Slot,
+    /// The shape's identity.
+    pub shape: Id,
+    /// The attribute.
+    pub field: Field,
+    /// What its slot holds.
+    pub slot: Slot,
 }
 
 /// One writer's edits in one cut that were older than settlement could go back. They were settled by the last resort.

@@ -16,6 +16,8 @@ use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Request, Value, Writer
 
 /// Where an edit may start. Those that do not say lie below.
 pub(crate) const STARTS: Range<u32> = 1 << 10..1 << 22;
+/// An edit that has moved so often is left out. That takes edits of one microsecond with millions of ops between them.
+pub const MOST_MOVES: usize = 32;
 /// A print covers this many ops.
 const PRINTED_OPS: usize = 1 << 10;
 
@@ -32,6 +34,11 @@ impl Lineage {
     }
 }
 
+/// Whether two [claims](Edit::claim) share a priority.
+pub fn overlap(one: &Range<Priority>, other: &Range<Priority>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
 fn start_for(hash: u64) -> u32 {
     STARTS.start + (hash % STARTS.len() as u64) as u32
 }
@@ -46,7 +53,8 @@ impl Request {
 }
 
 impl Op {
-    pub(crate) fn makes_something(&self) -> bool {
+    /// Whether it makes a shape, a constraint or a check.
+    pub fn makes_something(&self) -> bool {
         matches!(self, Self::Create { .. } | Self::Define { .. } | Self::Check { .. })
     }
 }
@@ -234,8 +242,24 @@ impl Edit {
         span.start.with_part(span.start.part() / block * block)..span.end.with_part(end)
     }
 
+    /// An edit of the same writer and time that ends all that this one makes.
+    pub fn vacating(&self) -> Edit {
+        let own = |id: Id| Ref::new(id, self.priority());
+        let ending = |(id, op): (Id, &Op)| match op {
+            Op::Define { .. } => Some(Op::Remove { constraint: own(id), keep: None }),
+            Op::Check { .. } => Some(Op::Uncheck { check: own(id) }),
+            Op::Create { .. } => Some(Op::Delete { shape: own(id) }),
+            _ => None,
+        };
+        let mut ops = Vec::from_iter(self.parts().filter_map(ending));
+        ops.reverse();
+        ops.push(Op::Names(Box::default()));
+        ops.insert(0, Op::Start { at: MAX_OPS.saturating_sub(ops.len() + 1) as u32 });
+        Edit { ops, ..*self }
+    }
+
     /// The same edit with another start, where its parts are clear of a twin's with the same time.
-    pub(crate) fn set_aside(mut self) -> Self {
+    pub fn set_aside(mut self) -> Self {
         let (edit, old, print) = (self.priority(), self.span(), self.print());
         let had_start = matches!(self.ops.first(), Some(Op::Start { .. }));
         let Some(last) = (MAX_OPS - self.ops.len()).checked_sub(1) else { return self };

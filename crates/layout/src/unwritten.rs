@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::{Field, Id, Layout, Priority, Value};
 
 /// Stands for the priority of any unwritten attribute.
-pub(crate) const UNWRITTEN: Priority = Priority::new(0, 0, 0);
+pub const UNWRITTEN: Priority = Priority::new(0, 0, 0);
 /// Above the priority of every unwritten attribute, and no higher than that of any edit.
 pub(crate) const FIRST_WRITTEN: Priority = Priority::new(1, 0, 0);
 

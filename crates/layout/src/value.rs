@@ -16,7 +16,7 @@ pub enum Value {
 
 impl Value {
     /// The value of an attribute that is left out.
-    pub(crate) fn empty(field: &crate::Field) -> Self {
+    pub fn empty(field: &crate::Field) -> Self {
         if field.is_text() { Self::Text(String::new()) } else { Self::Number(0) }
     }
 
@@ -38,7 +38,7 @@ impl Value {
     }
 
     /// What users see: a number out of range shows as an error.
-    pub(crate) fn shown(self) -> Self {
+    pub fn shown(self) -> Self {
         match self {
             Self::Number(number) if !in_range(number) => Self::Error,
             value => value,

@@ -14,7 +14,8 @@ impl Writer {
         Self((bits & Priority::MAX_WRITER).clamp(1, Priority::MAX_WRITER - 1))
     }
 
-    pub(crate) fn is_reserved(self) -> bool {
+    /// Whether it is one of the two numbers that no client has.
+    pub fn is_reserved(self) -> bool {
         self != Self::from_random(self.0)
     }
 
@@ -38,9 +39,12 @@ impl WrittenBy for Priority {
 
 /// A writer's last applied edit. The derived order is the order in which progress is made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
+    /// Its number.
     pub seq: u64,
+    /// Its time.
     pub time: u64,
+    /// Whether the writer has been retired since.
     pub retired: bool,
 }
 

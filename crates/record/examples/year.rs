@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use loft_layout::lost::{Closing, Entry, Key, Row, Shape, Work};
 use loft_layout::{Field, Handle, Id, Layout, Priority, Value, WrittenBy};
 use loft_record::{RETENTION_DAYS, Record, Terms};
+use loft_settlement::lost::{Closing, Entry, Key, Row, Shape, Work};
 use loft_wire::{Author, Reading, Whose};
 
 const PEOPLE: u64 = 400;

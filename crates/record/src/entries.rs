@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use loft_layout::lost::{Closing, Entry, Grave, Key};
 use loft_layout::{Layout, Rejection};
+use loft_settlement::lost::{Closing, Entry, Grave, Key};
 use serde::{Deserialize, Serialize};
 
 /// One of the two people of an entry.

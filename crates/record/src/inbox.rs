@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::lost::Key;
 use loft_layout::{Id, Rejection};
+use loft_settlement::lost::Key;
 use loft_wire::{Bookmark, InboxRequest, Page, ToServer, Whose};
 
 use crate::entries::PageRows;

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::lost::{Closing, Entry, Key, Work};
 use loft_layout::{Field, Id, Priority, Writer, WrittenBy};
+use loft_settlement::lost::{Closing, Entry, Key, Work};
 use loft_wire::Author;
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-use loft_layout::lost::Key;
-use loft_layout::{Library, Rejection};
+use loft_layout::Rejection;
+use loft_settlement::Library;
+use loft_settlement::lost::Key;
 use loft_wire::{Bookmark, Page, Reading};
 
 use crate::entries::{InboxRow, Lot, PageRows};

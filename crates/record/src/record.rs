@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::lost::{Entry, Grave, Replaced, Row};
-use loft_layout::{Id, Layout, Library, Trailing, Writer, WrittenBy};
+use loft_layout::{Id, Layout, Writer, WrittenBy};
+use loft_settlement::lost::{Entry, Grave, Replaced, Row};
+use loft_settlement::{Library, Trailing};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{InboxRow, Lot};
@@ -243,7 +244,8 @@ fn lots(
 
 #[cfg(test)]
 mod tests {
-    use loft_layout::{Gesture, Request, Retention, Role, Trailing, Value};
+    use loft_layout::{Gesture, Request, Role, Value};
+    use loft_settlement::{Retention, Trailing};
 
     use super::*;
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
-use loft_layout::{Library, Volume};
+use loft_settlement::{Library, Volume};
 use loft_wire::bounded_count;
 use serde::{Deserialize, Serialize};
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::lost::{Closing, Entry, Grave, Key, Row, Shape, Work};
 use loft_layout::{Field, Handle, Id, Layout, Priority, Value, Writer};
 use loft_record::{Change, Inbox, MAX_OPEN_ENTRIES, Record, Side, Terms};
+use loft_settlement::lost::{Closing, Entry, Grave, Key, Row, Shape, Work};
 use loft_wire::{Author, Bookmark, InboxRequest, Reading, ToServer, Whose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

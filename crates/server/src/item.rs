@@ -4,7 +4,7 @@
 //! since then. Items never change once made.
 
 use bytes::Bytes;
-use loft_layout::Retention;
+use loft_settlement::Retention;
 use loft_wire::{Position, StreamId, Vector, bounded_count};
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,7 @@ pub struct Cut {
     /// How much of their past the trailing copies keep. A cut that release 0.1.0 made has none.
     pub retention: Option<Retention>,
     /// How it settles a deletion.
-    pub order: loft_layout::RemovalOrder,
+    pub order: loft_settlement::RemovalOrder,
     /// How the record is kept. A cut from before release 0.4.0 has none, and writes nothing there: servers come to that
     /// release at different cuts, and must all begin their record at the same.
     pub terms: Option<loft_record::Terms>,

@@ -4,7 +4,8 @@
 //! stay pending until the site's reports say so.
 
 use bytes::Bytes;
-use loft_layout::{Layout, Trailing};
+use loft_layout::Layout;
+use loft_settlement::Trailing;
 use loft_store::{Condition, Handle, Position, Store};
 use loft_wire::{StreamId, Vector};
 

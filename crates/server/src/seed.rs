@@ -13,8 +13,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Layout, Library, Trailing, Volume};
+use loft_layout::Layout;
 use loft_record::Record;
+use loft_settlement::{Library, Trailing, Volume};
 use loft_store::Store;
 use loft_wire::{StreamId, Vector};
 

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use loft_layout::Retention;
+use loft_settlement::Retention;
 use loft_store::Position;
 use loft_wire::Vector;
 

@@ -135,9 +135,9 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
 
 /// A ruling's cut, if any, in a form whose first two cases are format 4's, first three format 5's, and first four format 6's.
 pub(crate) mod stored_cut {
-    use loft_layout::RemovalOrder::{OldestFirst, WaitingFirst};
-    use loft_layout::Retention;
     use loft_record::Terms;
+    use loft_settlement::RemovalOrder::{OldestFirst, WaitingFirst};
+    use loft_settlement::Retention;
     use loft_wire::bounded_count;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{LocalCopy, Matter, Memo, Report};
 use loft_editor::Host;
-use loft_layout::lost::Key;
 use loft_layout::{Handle, Piece, Request, Value, attribute_name, format_mm, parse_identity};
+use loft_settlement::lost::Key;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;

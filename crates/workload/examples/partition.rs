@@ -10,7 +10,8 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use loft_formats::{Object, read_edit, read_layout};
-use loft_layout::{Edit, Layout, Request, Retention, Ruling, Trailing, Writer};
+use loft_layout::{Edit, Layout, Request, Ruling, Writer};
+use loft_settlement::{Retention, Trailing};
 use loft_workload::script::{Options, Script};
 use loft_workload::ship::{FULL_SHAPES, Ship};
 

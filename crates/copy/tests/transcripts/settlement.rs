@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Correction, Edit, Layout, Retention, Ruling, Trailing};
+use loft_layout::{Correction, Edit, Layout, Ruling};
 use loft_record::{Record, Terms};
+use loft_settlement::{Retention, Trailing};
 use loft_wire::{Bookmark, InboxRequest, Reading, ToCopy, Whose};
 
 const TERMS: Terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: 0, run_bytes: 1 << 20 };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::lost::{Closing, Key};
 use loft_layout::{Refusal, Request, Role};
+use loft_settlement::lost::{Closing, Key};
 
 use super::revert::{Deed, Reversal};
 use super::step::{Change, Place};

@@ -1,7 +1,7 @@
 //! Undo never destroys a colleague's work.
 
-use loft_layout::lost::{self, Entry};
 use loft_layout::{AttributeView, ConstraintView, Edit, Id, Layout, Op, Value, WrittenBy, attribute_name};
+use loft_settlement::lost::{self, Entry};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use loft_editor::{Editor, Host, Solo};
-use loft_layout::lost::{Change, Closing, Entry, Work};
 use loft_layout::{Edit, Id, Layout, Op, Piece, Request, Ruling, Value, attribute_name};
+use loft_settlement::lost::{Change, Closing, Entry, Work};
 use serde_json::{Value as Json, json};
 
 pub struct Desk {

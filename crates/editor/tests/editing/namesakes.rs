@@ -1,9 +1,9 @@
 //! A gesture and its undo stay with their own shapes when a colleague's edit changes who shows an id.
 
 use loft_editor::Host;
-use loft_layout::lost::Entry;
 use loft_layout::{Layout, Request, Ruling};
 use loft_piping::LayoutPiping;
+use loft_settlement::lost::Entry;
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};

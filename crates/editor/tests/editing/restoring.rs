@@ -1,8 +1,8 @@
 //! Bringing lost work back to a layout that has moved on, and merging what two people have both brought back.
 
 use loft_editor::Host;
-use loft_layout::lost::Entry;
 use loft_layout::{Request, Restoration};
+use loft_settlement::lost::Entry;
 use serde_json::{Value as Json, json};
 
 use crate::desk::{Desk, RUN};

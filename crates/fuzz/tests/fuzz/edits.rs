@@ -1,7 +1,8 @@
 //! Edits and rulings, decoded and then applied to a live layout and to the trailing copy.
 
 use loft_fuzz::{Input, Target};
-use loft_layout::{Edit, Layout, Ruling, Trailing};
+use loft_layout::{Edit, Layout, Ruling};
+use loft_settlement::Trailing;
 
 use crate::sample::{self, END_US, Step};
 
@@ -28,7 +29,7 @@ fn edits_under_an_honest_arbiter() {
         };
         let (mut layout, mut trailing) = (Layout::new(), Trailing::new());
         let (mut lost, first) =
-            (loft_layout::lost::Provisional::default(), edits.first().map(|edit| edit.writer));
+            (loft_settlement::lost::Provisional::default(), edits.first().map(|edit| edit.writer));
         for edits in edits.chunks(5) {
             for edit in edits {
                 layout.apply(edit);

@@ -1,9 +1,8 @@
 //! A small history with every kind of op, verdict and correction, and what to expect of any layout.
 
-use loft_layout::{
-    AnnalsError, Edit, Layout, Request, Retention, Ruling, Settlement, Trailing, Value, Writer,
-};
+use loft_layout::{Edit, Layout, Request, Ruling, Value, Writer};
 use loft_piping::LayoutPiping;
+use loft_settlement::{AnnalsError, Retention, Settlement, Trailing};
 
 /// Later than every edit in the sample.
 pub const END_US: u64 = 10_000;

@@ -4,7 +4,8 @@ use std::io::Write;
 
 use flate2::{Compression, write::ZlibEncoder};
 use loft_fuzz::{Input, Target};
-use loft_layout::{Layout, Trailing};
+use loft_layout::Layout;
+use loft_settlement::Trailing;
 
 use crate::sample::{self, END_US};
 

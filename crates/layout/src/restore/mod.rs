@@ -1,17 +1,15 @@
 //! Bringing work back. It is kept as [pieces](Piece), which know their shapes by origin. When it is wanted, those are
 //! [restated](Refitter) with the ids of the day, and what no longer fits is left out. The result is an ordinary edit.
 
-mod piece;
 mod refit;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use self::piece::Piece;
 pub use self::refit::{Fit, Refitter, free_id};
 use crate::field::PIPE_KIND;
 use crate::registry::derived;
 use crate::{
-    Field, Handle, Id, Layout, Reason, Refusal, Request, Value, Writer, attribute_name, attributes_in,
+    Field, Handle, Id, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name, attributes_in,
     split_attribute,
 };
 

@@ -4,8 +4,7 @@ use std::borrow::Cow;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Piece;
-use crate::{Handle, Id, Layout, Request, ShapeView, identity_in, rename_shapes};
+use crate::{Handle, Id, Layout, Piece, Request, ShapeView, identity_in, rename_shapes};
 
 impl Request {
     /// The same creation, write, definition or check, with other ids for its shapes.

@@ -106,7 +106,7 @@ impl Layout {
 
 impl Op {
     /// The request for a definition or a check, given its edit's templates and the ids of its shapes that are known.
-    pub(crate) fn tie_request(
+    pub fn tie_request(
         &self,
         templates: &[&Template],
         shapes: &[Option<String>],

@@ -9,10 +9,10 @@ use anyhow::Result;
 use loft_client::{Applied, Client, Event, Report};
 use loft_exchange::{Format, export};
 use loft_formats::{FormatError, Object, ObjectWriter, event};
-use loft_layout::lost::Key;
 use loft_layout::{Belated, Refusal, Request};
 use loft_piping::LayoutPiping;
 use loft_query::{Query, QueryError};
+use loft_settlement::lost::Key;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 

@@ -13,8 +13,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use loft_layout::{Belated, Correction, Retention, Verdicts};
+use loft_layout::{Belated, Correction, Verdicts};
 use loft_record::Terms;
+use loft_settlement::Retention;
 use loft_wire::{Position, Vector};
 
 use super::ageing::{Ageing, older_than};

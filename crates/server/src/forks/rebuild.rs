@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::Understudy;
+use loft_settlement::Understudy;
 use loft_wire::Vector;
 
 use super::Merge;

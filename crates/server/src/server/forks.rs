@@ -1,6 +1,7 @@
 //! The server's part in mending [forks](crate::forks).
 
-use loft_layout::{Understudy, Writer};
+use loft_layout::Writer;
+use loft_settlement::Understudy;
 
 use super::Server;
 use crate::Notice;

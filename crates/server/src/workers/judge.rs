@@ -5,7 +5,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Belated, Correction, Edit, Layout, Ruling, Trailing, Understudy, Verdicts};
+use loft_layout::{Belated, Correction, Edit, Layout, Ruling, Verdicts};
+use loft_settlement::{Trailing, Understudy};
 use loft_wire::FeedItem;
 
 use super::live::apply;

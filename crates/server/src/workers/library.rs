@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
-use loft_layout::{Library, Trailing, Volume};
 use loft_record::Record;
+use loft_settlement::{Library, Trailing, Volume};
 use loft_store::{Error, Handle};
 
 const PREFIX: &str = "past-";

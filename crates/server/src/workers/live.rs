@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use loft_layout::{Base, Edit, Layout, Understudy};
+use loft_layout::{Base, Edit, Layout};
+use loft_settlement::Understudy;
 use loft_wire::{FeedItem, ToCopy, Vector};
 
 use super::rebuild::NOT_BEGUN;

@@ -16,8 +16,9 @@ mod trailing;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Layout, Ruling, Understudy, Writer};
+use loft_layout::{Base, Layout, Ruling, Writer};
 use loft_record::Record;
+use loft_settlement::Understudy;
 use loft_wire::{Page, Reading, Vector};
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};

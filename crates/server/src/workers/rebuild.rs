@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Understudy};
+use loft_layout::Edit;
+use loft_settlement::Understudy;
 
 use super::{Failure, decode_ruling};
 use crate::item::{ENTRY_BYTES, Item};

@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::lost::Row;
-use loft_layout::{Edit, Layout, Settlement, Trailing};
+use loft_layout::{Edit, Layout};
 use loft_record::{Inboxes, Record};
+use loft_settlement::lost::Row;
+use loft_settlement::{Settlement, Trailing};
 use loft_store::Handle;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};

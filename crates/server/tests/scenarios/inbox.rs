@@ -1,9 +1,9 @@
 //! The record, and the inboxes that copies read from it.
 
-use loft_layout::lost::{Closing, Work};
 use loft_layout::{Reason, Request, Standing, Value};
 use loft_record::{Finding, Inbox, Side};
 use loft_server::{Config, Lane, Notice};
+use loft_settlement::lost::{Closing, Work};
 use loft_wire::{Author, Claims, ErrorKind, Role, Whose};
 
 use crate::cluster::{Cluster, SECOND};

@@ -5,9 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::LocalCopy;
-use loft_layout::lost::{Closing, Entry, Key, Work};
-use loft_layout::{Edit, Field, Id, Layout, Library, Op, Priority, Ref, Value, Writer, WrittenBy};
+use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Ref, Value, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
+use loft_settlement::Library;
+use loft_settlement::lost::{Closing, Entry, Key, Work};
 use loft_wire::{Author, Reading, Whose};
 
 use super::claims::Placed;

@@ -1,0 +1,108 @@
+//! Work that is put by for later, and knows which shapes it is about.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttributeView, CheckView, ConstraintView, Handle, Request, ShapeView, Value, attribute_name,
+    attributes_in, split_attribute,
+};
+
+/// A creation, a write, a definition or a check, with the shapes that its ids meant when it was noted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    request: Request,
+    /// In order of id.
+    shapes: Vec<(String, Handle)>,
+    was_in_force: bool,
+}
+
+impl Piece {
+    /// `None` if the request is of another kind, or if `meant` does not know one of its shapes.
+    pub fn new(request: Request, meant: impl Fn(&str) -> Option<Handle>) -> Option<Self> {
+        let names: Vec<String> = match &request {
+            Request::Create { shape, .. } => vec![shape.clone()],
+            Request::Set { values } => values
+                .iter()
+                .map(|(name, _)| Some(split_attribute(name).ok()?.0.into()))
+                .collect::<Option<_>>()?,
+            Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => {
+                attributes_in(text).ok()?.into_iter().map(|(shape, _)| shape).collect()
+            }
+            _ => return None,
+        };
+        let shapes = names.into_iter().map(|name| meant(&name).map(|handle| (name, handle)));
+        Some(Self::of(request, shapes.collect::<Option<_>>()?))
+    }
+
+    /// A write of one attribute of the shape that had an id.
+    pub fn write(name: &str, shape: Handle, field: &str, value: Value) -> Self {
+        Self::of(
+            Request::Set { values: vec![(attribute_name(name, field), value)] },
+            vec![(name.into(), shape)],
+        )
+    }
+
+    fn of(request: Request, mut shapes: Vec<(String, Handle)>) -> Self {
+        shapes.sort_unstable();
+        shapes.dedup();
+        Self { request, shapes, was_in_force: false }
+    }
+
+    /// What it does, with the ids of its own time.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+
+    /// Those ids, each with the shape that it meant.
+    pub fn shapes(&self) -> &[(String, Handle)] {
+        &self.shapes
+    }
+
+    /// Whether it is a constraint that was in force, so that its return is not meant to move any other shape.
+    pub fn was_in_force(&self) -> bool {
+        self.was_in_force
+    }
+
+    /// Its request, with the ids that `rename` gives for each old id and the shape that it meant.
+    pub fn restated(&self, rename: impl Fn(&str, Handle) -> String) -> Request {
+        self.request.with_shapes(|name| match self.shapes.binary_search_by_key(&name, |it| &it.0) {
+            Ok(at) => rename(name, self.shapes[at].1),
+            Err(_) => name.into(),
+        })
+    }
+}
+
+fn meaning(shape: ShapeView) -> (String, Handle) {
+    (shape.name().into(), shape.handle())
+}
+
+impl ShapeView<'_> {
+    /// What would make it again as it is now.
+    pub fn piece(&self) -> Piece {
+        Piece::of(self.request(), vec![meaning(*self)])
+    }
+
+    /// That, and then its constraints and checks. Where a constraint may move it, it is the follower.
+    pub fn pieces(&self) -> Vec<Piece> {
+        let constraints = self.constraints().map(|constraint| {
+            let mut adjustable = constraint.terms().take(constraint.adjustable());
+            constraint.piece(adjustable.find(|term| term.shape().slot() == self.slot()))
+        });
+        [self.piece()].into_iter().chain(constraints).chain(self.checks().map(|it| it.piece())).collect()
+    }
+}
+
+impl ConstraintView<'_> {
+    /// What would define it again, with one of its adjustable terms as the follower, or else its own.
+    pub fn piece(&self, follower: Option<AttributeView>) -> Piece {
+        let shapes = self.shapes().map(meaning).collect();
+        Piece { was_in_force: self.output().is_some(), ..Piece::of(self.request_for(follower), shapes) }
+    }
+}
+
+impl CheckView<'_> {
+    /// What would add it again.
+    pub fn piece(&self) -> Piece {
+        Piece::of(self.request(), self.shapes().map(meaning).collect())
+    }
+}

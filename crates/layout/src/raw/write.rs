@@ -1,0 +1,80 @@
+//! Changing a layout by less than a whole edit or ruling.
+
+use loft_solver::{Attr, Con, Keep};
+
+use super::{CheckRecord, ConstraintRecord, Context, ShapeRecord, Slot};
+use crate::{CarriedKeep, Edit, Field, Id, Layout, Op, Priority, Value, Verdict, Verdicts};
+
+/// What can be changed. Each call leaves a sound layout, but it is for the caller to see that copies still converge.
+pub struct RawMut<'a>(&'a mut Layout);
+
+impl Layout {
+    /// Its [raw](super) side, to change.
+    #[inline]
+    pub fn raw_mut(&mut self) -> RawMut<'_> {
+        RawMut(self)
+    }
+}
+
+impl RawMut<'_> {
+    // An edit, op by op.
+    forward! {
+        /// Applies one op.
+        fn apply_op(context: &mut Context, priority: Priority, op: &Op) = apply_op;
+        /// Ends an edit's ops, whether it is kept or not.
+        fn release_templates(context: Context) = release_templates;
+        /// Notes that an edit has been applied.
+        fn count_edit(edit: &Edit) = count_edit;
+        /// Forgets that an edit's definitions await verdicts.
+        fn withdraw_unjudged(edit: &Edit) = withdraw_unjudged;
+        /// Applies a ruling's verdicts alone. `is_due` picks from the rejections of definitions that await no verdict here.
+        fn apply_verdicts(verdicts: &Verdicts, is_due: impl Fn(&Layout, Id) -> bool) -> Vec<Verdict> = apply_verdicts;
+    }
+
+    // Writes and keeps.
+    forward! {
+        /// Replaces an attribute's write, whatever its priority, which may be [`UNWRITTEN`](super::UNWRITTEN).
+        fn set_write(attr: Attr, raw: i64, priority: Priority) = set_write;
+        /// The wish that holds an attribute, if one does.
+        fn taken_at(attr: Attr) -> Option<Priority> = solver.taken_at;
+        /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
+        fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
+        /// The attribute that a carried keep is for, if it still exists.
+        fn kept_attr(keep: &CarriedKeep, edit: Priority) -> Option<Attr> = kept_attr;
+        /// An attribute, which is added unwritten if its shape lacks it and may have it. Give it a slot next.
+        fn attr_for_slot(shape: Id, field: &Field) -> Option<Attr> = attr_for_slot;
+        /// Gives a slot to the removal `version`, and returns the keep to [remove](Self::remove) with.
+        fn claim_slot(attr: Attr, keep: &CarriedKeep, edit: Priority, version: Priority) -> (Attr, Keep) = claim_slot;
+        /// Replaces a slot if this one's version is higher.
+        fn merge_slot(attr: Attr, slot: &Slot) = merge_slot;
+        /// Replaces a slot, whatever its version.
+        fn set_slot(attr: Attr, slot: Option<&Slot>) = set_slot;
+        /// Removes those of some attributes that are unwritten, and that nothing holds any more.
+        fn drop_unheld(attrs: &[Attr]) = drop_unheld;
+    }
+
+    /// The raw form of a value for a field.
+    #[inline]
+    pub fn raw_value(self, field: &Field, value: &Value) -> i64 {
+        value.to_raw(field.is_text(), &mut self.0.solver.texts)
+    }
+
+    // Taking things away, and putting them back.
+    forward! {
+        /// Removes a constraint if it is here, and sets a keep.
+        fn remove(id: Id, keep: Option<(Attr, Keep)>) = remove;
+        /// Removes a check if it is here.
+        fn remove_check(id: Id) = remove_check;
+        /// Deletes a shape if it is here, with its constraints and checks. That leaves no keep.
+        fn delete(id: Id) = delete;
+        /// Adds a shape if it is absent, and takes each write and keep slot that outranks the one held.
+        fn merge_shape(record: &ShapeRecord) = merge_shape;
+        /// Adds an absent constraint. `None` if a shape that it names is absent too.
+        fn insert_constraint(record: &ConstraintRecord) -> Option<Con> = insert_constraint;
+        /// Adds a check, unless it is here already, a shape that it names is gone, or its rule needs other shapes.
+        fn add_check(record: CheckRecord) -> bool = add_check;
+        /// Whether a layout of the same edits and rulings differs. If so and it may, that takes this one's place, but for
+        /// retirements and unheard rejections.
+        fn mend(rebuilt: Layout, may_replace: bool) -> bool = mend;
+    }
+}

@@ -1,0 +1,444 @@
+//! The trailing copy, which applies edits strictly in priority order and works out every keep itself.
+//!
+//! It is a deterministic function of the calls made on it. Wherever its keep differs from the author's, the slots
+//! of both are *touched*. At the end of a cut each touched slot becomes a correction, versioned just above the
+//! cut's bound: so it supersedes the keep of every removal settled so far, and of none that is still to come.
+//!
+//! An overdue edit is taken in as any copy would take it. At the end of its cut, one [replay](replay) of the
+//! [annals](annals) finds the keeps that all such edits change, and those become corrections too.
+
+mod annals;
+mod claims;
+mod deferred;
+mod forked;
+pub mod lost;
+mod notes;
+mod replay;
+mod stepper;
+mod understudy;
+mod upstream;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::raw::{LATEST_TIME, Slot, require};
+use loft_layout::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer};
+use serde::{Deserialize, Serialize};
+
+use self::annals::{Annals, Draft};
+pub use self::annals::{AnnalsError, Library, Retention, Volume};
+use self::claims::Step;
+use self::deferred::Deferred;
+use self::forked::{Forked, Rivals, Ties};
+use self::lost::{Recorder, Row};
+use self::notes::{Kept, Place};
+use self::replay::{Reopened, replay};
+pub use self::stepper::RemovalOrder;
+use self::stepper::{Changes, Rule, Stepper};
+pub use self::understudy::Understudy;
+
+/// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work, and vacates no claim.
+const FORMAT: u8 = 3;
+
+/// What a cut found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settlement {
+    /// The corrections to release.
+    pub corrections: Vec<Correction>,
+    /// How many edits had missed their own cut.
+    pub overdue: u64,
+    /// Those of them that were older than the horizon.
+    pub belated: Vec<Belated>,
+    /// What to add to the record of lost work.
+    pub rows: Vec<Row>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Progress {
+    bound_us: u64,
+    /// In any order, and perhaps with duplicates.
+    buffered: Vec<Edit>,
+    /// Rejected definitions that the annals have yet to be told of.
+    rejected: BTreeSet<Id>,
+    /// Empty between cuts. Checkpoints have them all the same.
+    unused: (Vec<Place>, Vec<(Writer, u64)>),
+    /// How many overdue removals have been settled at the bound, by cuts that keep no past.
+    overdue_removals: u32,
+}
+
+/// Whether work is watched.
+#[derive(Clone, Serialize, Deserialize)]
+enum Watch {
+    Off,
+    On(Box<Recorder>),
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self::On(Box::default())
+    }
+}
+
+impl Watch {
+    fn recorder(&mut self) -> Option<&mut Recorder> {
+        if let Self::On(recorder) = self { Some(recorder) } else { None }
+    }
+}
+
+/// The layout as of the last cut, with the edits that wait for a later one.
+#[derive(Clone, Default)]
+pub struct Trailing {
+    layout: Layout,
+    progress: Progress,
+    annals: Annals,
+    deferred: Deferred,
+    forked: Forked,
+    watch: Watch,
+    /// Of the cut in hand.
+    order: RemovalOrder,
+    changes: Changes,
+    reopened: Reopened,
+    belated: BTreeMap<Writer, Belated>,
+    settlement: Settlement,
+}
+
+/// Of twins' edits with one priority, the first keeps its identities, which later edits may name.
+fn settling_order(a: &Edit, b: &Edit) -> std::cmp::Ordering {
+    a.span().start.cmp(&b.span().start).then_with(|| b.makes_something().cmp(&a.makes_something()))
+}
+
+impl Trailing {
+    /// The trailing copy of an empty layout.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Takes a live layout as settled, up to its latest time.
+    pub fn rebase(layout: Layout) -> Self {
+        Self {
+            progress: Progress { bound_us: layout.latest_time(), ..Progress::default() },
+            annals: Annals::starting_at(layout.latest_time()),
+            layout,
+            ..Self::default()
+        }
+    }
+
+    /// After a rebase, takes the writes that an earlier copy found lost, so that a later write of each attribute gives a row.
+    pub fn resume_contests(&mut self, lost: impl Iterator<Item = (Id, loft_layout::Field, Priority)>) {
+        if let Some(recorder) = self.watch.recorder() {
+            let alive = lost.filter(|(shape, ..)| self.layout.shape_with(*shape).is_some());
+            alive.for_each(|(shape, field, write)| recorder.contest(shape, field, write));
+        }
+    }
+
+    /// The time up to which edits have been settled.
+    pub fn bound(&self) -> u64 {
+        self.progress.bound_us
+    }
+
+    /// The settled layout.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Buffers a saved edit. Duplicates are ignored.
+    pub fn add(&mut self, edit: Edit) {
+        // A twin's edit may seem outranked only because the shape that it names is still in the buffer.
+        if self.may_be_new(&edit) || self.layout.raw().trace_in_contents(&edit) == Trace::Outranked {
+            self.progress.buffered.push(edit);
+        }
+    }
+
+    fn may_be_new(&self, edit: &Edit) -> bool {
+        self.forked.is_new(&self.layout, edit) || self.forked.has_forgotten(&self.layout, &self.annals, edit)
+    }
+
+    /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
+    pub fn note(&mut self, ruling: &Ruling) {
+        self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
+        let is_late = |layout: &Layout, id: Id| layout.has_constraint(id) || !ruling.verdicts.judges(id);
+        if let Some(recorder) = self.watch.recorder() {
+            ruling.verdicts.rejected.iter().for_each(|it| recorder.note_rejection(&mut self.layout, it));
+        }
+        self.layout.raw_mut().apply_verdicts(&ruling.verdicts, is_late);
+    }
+
+    /// States whether the next cut yields [rows](Settlement::rows), before its ruling is [noted](Self::note). One that an
+    /// older release made does not, so that the record begins at the same cut on every server.
+    pub fn set_watching(&mut self, is_watching: bool) {
+        if is_watching != self.watch.recorder().is_some() {
+            self.watch = if is_watching { Watch::default() } else { Watch::Off };
+        }
+    }
+
+    /// States the order for the cut that is about to begin.
+    pub fn set_removal_order(&mut self, order: RemovalOrder) {
+        self.order = order;
+    }
+
+    /// The volumes that it can go back through, oldest first.
+    pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Volume> {
+        self.annals.volumes.iter()
+    }
+
+    /// How far it can go back with no volume.
+    pub fn recent_from_us(&self) -> u64 {
+        self.annals.open_from_us()
+    }
+
+    /// The volumes that a cut would read now.
+    pub fn volumes_needed(&self) -> impl Iterator<Item = &Volume> {
+        let new = self.progress.buffered.iter().filter(|edit| self.may_be_new(edit));
+        let new = new.map(|edit| edit.time).filter(|&time| time <= self.bound());
+        self.annals.volumes_for(new.chain(self.reopened.from_us).min().unwrap_or(u64::MAX))
+    }
+
+    /// Settles a part of a long cut: the buffered edits that are overdue, or up to a time. It reads no volume,
+    /// and so leaves all to the cut if some edit must be looked up in one.
+    ///
+    /// A cut with no retention is one that release 0.1.0 made. It keeps no past, and settles an overdue edit at the
+    /// bound with no last resort, so that it still comes to what was released for it.
+    pub fn step(
+        &mut self,
+        bound_us: u64,
+        retention: Option<Retention>,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        let is_forgotten = |edit| self.forked.has_forgotten(&self.layout, &self.annals, edit);
+        if self.progress.buffered.iter().any(is_forgotten) || self.contested().next().is_some() {
+            return Ok(());
+        }
+        let bound_us = bound_us.max(self.progress.bound_us);
+        self.settle_up_to(bound_us, retention.is_some(), Ties::default());
+        self.end_step(bound_us, BTreeMap::new(), retention, library)
+    }
+
+    /// Settles the buffered edits up to and including a time. The bound always moves on by at least a microsecond.
+    pub fn cut(
+        &mut self,
+        bound_us: u64,
+        retention: Option<Retention>,
+        library: &mut dyn Library,
+    ) -> Result<Settlement, AnnalsError> {
+        let bound_us = bound_us.max(self.progress.bound_us + 1);
+        // A cut of overdue edits alone has waited for no site.
+        let has_waited = bound_us > self.progress.bound_us + 1;
+        self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
+        let ties = self.recall_ties(library)?;
+        self.settle_up_to(bound_us, retention.is_some(), ties);
+        let replayed =
+            replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
+        let mut amendment = Draft::default();
+        amendment.notes.tracks = replayed.tracks;
+        self.annals.append(amendment, bound_us);
+        self.end_step(bound_us, replayed.keeps, retention, library)?;
+        if has_waited {
+            self.forked.end_cut();
+        }
+        if let Some(recorder) = self.watch.recorder() {
+            self.settlement.rows =
+                recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
+        }
+        let belated = std::mem::take(&mut self.belated).into_values();
+        self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
+        Ok(std::mem::take(&mut self.settlement))
+    }
+
+    fn end_step(
+        &mut self,
+        bound_us: u64,
+        mut keeps: BTreeMap<Place, Kept>,
+        retention: Option<Retention>,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        if bound_us > self.progress.bound_us {
+            (self.progress.bound_us, self.progress.overdue_removals) = (bound_us, 0);
+            for place in std::mem::take(&mut self.changes.touched) {
+                keeps.entry(place).or_insert_with_key(|place| notes::kept(&self.layout, place));
+            }
+            let version = Priority::new(bound_us, Priority::MAX_WRITER, Priority::MAX_PART);
+            for ((shape, field), keep) in keeps {
+                if let Some(attr) = self.layout.raw_mut().attr_for_slot(shape, &field) {
+                    let slot = Slot { version, keep };
+                    self.layout.raw_mut().merge_slot(attr, &slot);
+                    self.settlement.corrections.push(Correction { shape, field, slot });
+                }
+            }
+            self.layout.solve();
+        }
+        match retention {
+            Some(it) => self.annals.bind(it, self.reopened.from_us.unwrap_or(u64::MAX), library)?,
+            None => self.annals = Annals::starting_at(bound_us),
+        }
+        Ok(())
+    }
+
+    /// Whether the cut in hand [vacates](claims) what two edits claim. That began with the record.
+    fn vacates(&self) -> bool {
+        matches!(self.watch, Watch::On(_))
+    }
+
+    /// The priorities of the buffered edits that may claim what a settled one has.
+    fn contested(&self) -> impl Iterator<Item = Priority> {
+        let may_have_rival = |edit: &&Edit| self.vacates() && self.forked.may_have_rival(&self.layout, edit);
+        self.progress.buffered.iter().filter(may_have_rival).map(Edit::priority)
+    }
+
+    /// Looks up the settled edits that those may meet.
+    fn recall_ties(&self, library: &mut dyn Library) -> Result<Ties, AnnalsError> {
+        let (contested, mut ties) = (BTreeSet::from_iter(self.contested()), Ties::default());
+        ties.holders.extend(contested.iter().map(|&priority| (priority, Vec::new())));
+        let Some(first) = contested.first() else { return Ok(ties) };
+        self.annals.read_edits(first.time(), library, |edit| {
+            if let Some(holders) = ties.holders.get_mut(&edit.priority()) {
+                ties.crowded.extend((edit.span().start == edit.priority()).then(|| edit.priority()));
+                holders.extend(self.forked.holds_claim(&edit).then_some(edit));
+            }
+        })?;
+        Ok(ties)
+    }
+
+    fn settle_up_to(&mut self, bound_us: u64, has_past: bool, mut ties: Ties) {
+        let mut buffered = std::mem::take(&mut self.progress.buffered);
+        buffered.sort_by(settling_order);
+        buffered.dedup();
+        self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
+        let mut draft = Draft::default();
+        // These were rejected late. An edit below may have the layout forget that.
+        let is_on_record = |id: &Id| self.layout.raw().is_unheard(*id);
+        let dropped = BTreeSet::from_iter(self.progress.rejected.iter().copied().filter(is_on_record));
+        for pair in buffered.windows(2).filter(|pair| pair[0].priority() == pair[1].priority()) {
+            ties.holders.entry(pair[0].priority()).or_default();
+            ties.crowded.extend((pair[1].span().start == pair[0].priority()).then(|| pair[0].priority()));
+        }
+        for edit in buffered {
+            if self.layout.has_seen(edit.priority()) {
+                self.deferred.make_all(&mut self.layout);
+            }
+            // A cut of release 0.1.0 kept one side of a fork.
+            if !has_past && !self.layout.raw().is_next(&edit) {
+                continue;
+            }
+            let rivals = match has_past && self.vacates() {
+                true => ties.rivals_of(&edit),
+                false => Rivals::Fixed,
+            };
+            for step in self.forked.admit(&self.layout, edit, rivals) {
+                match step {
+                    Step::Apply(edit) => self.settle(&edit, &mut draft, has_past),
+                    Step::Vacate(edit) => self.vacate(&edit, &mut draft),
+                }
+            }
+        }
+        self.deferred.make_all(&mut self.layout);
+        if draft.has_edits() {
+            // After a fork, a definition may be rejected once it is settled. No replay must bring it back.
+            self.progress.rejected.retain(|&id| {
+                if self.forked.may_come(&self.layout, id) {
+                    return true;
+                }
+                draft.notes.rejected.push(id);
+                // What was settled may have been a twin's edit of the same time.
+                !dropped.contains(&id) && self.forked.remembers(id)
+            });
+        }
+        let track = std::mem::take(&mut self.changes.track);
+        draft.notes.tracks.extend((!track.is_empty()).then_some((self.annals.next_number, track)));
+        self.annals.append(draft, bound_us);
+    }
+
+    fn settle(&mut self, edit: &Edit, draft: &mut Draft, has_past: bool) {
+        let is_overdue = edit.time <= self.progress.bound_us;
+        self.settlement.overdue += u64::from(is_overdue);
+        if is_overdue && has_past {
+            self.reopen(edit);
+        }
+        draft.push(edit, is_overdue);
+        let Progress { bound_us, rejected, overdue_removals, .. } = &mut self.progress;
+        let rule = if is_overdue && !has_past {
+            Rule::Placed { at_us: *bound_us, count: overdue_removals, is_last_resort: false }
+        } else if self.reopened.is_certain {
+            // The replay will work these keeps out.
+            Rule::Carried
+        } else {
+            Rule::Exact
+        };
+        let (layout, deferred, changes) = (&mut self.layout, &mut self.deferred, &mut self.changes);
+        let mut watch = self.watch.recorder().map(|recorder| {
+            let deleted = Vec::from_iter(edit.deletions().filter_map(|(_, id)| layout.raw().find_shape(id)));
+            deleted.iter().for_each(|&shape| deferred.make_for_shape(layout, shape));
+            if !deleted.is_empty() {
+                layout.solve();
+            }
+            recorder.note_replaced(layout, edit, |attr| deferred.written(layout, attr));
+            let is_belated = is_overdue && edit.time <= self.annals.horizon_us();
+            (recorder.begin(layout, edit, !is_belated), recorder)
+        });
+        Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
+            let is_rejected = matches!(op, Op::Define { .. }) && rejected.remove(&id);
+            if let Some((reading, recorder)) = &mut watch {
+                recorder.before(layout, reading, (id, op), is_rejected);
+            }
+            match is_rejected {
+                true => draft.notes.rejected.push(id),
+                false => draft.notes.before(layout, edit.priority(), op),
+            }
+            !is_rejected
+        });
+        self.layout.raw_mut().count_edit(edit);
+    }
+
+    /// Its definitions leave no keep, and the replay skips them, so that they have never moved anything.
+    fn vacate(&mut self, holder: &Edit, draft: &mut Draft) {
+        let vacating = holder.vacating();
+        draft.notes.rejected.extend(holder.definitions());
+        self.watch.recorder().into_iter().for_each(|recorder| recorder.forget_writes(holder));
+        self.reopened.add(&vacating, false);
+        self.settle(&vacating, draft, true);
+    }
+
+    fn reopen(&mut self, edit: &Edit) {
+        let (writer, at_us) = (edit.writer, self.annals.horizon_us());
+        self.reopened.add(edit, edit.time <= at_us);
+        if edit.time <= at_us {
+            let none =
+                Belated { writer, edits: 0, first_us: edit.time, last_us: edit.time, at_us, cut_us: 0 };
+            let all = self.belated.entry(writer).or_insert(none);
+            (all.first_us, all.last_us) = (all.first_us.min(edit.time), all.last_us.max(edit.time));
+            all.edits += 1;
+        }
+    }
+
+    /// The whole state between two cuts, with the buffered edits and without the volumes' contents.
+    pub fn checkpoint(&self) -> Vec<u8> {
+        let layout = self.layout.checkpoint();
+        let mut bytes =
+            postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals, &self.forked, &self.watch))
+                .expect("a vector takes any bytes");
+        bytes.extend(postcard::to_stdvec(&self.forked.vacated).expect("a vector takes any bytes"));
+        bytes.extend(layout);
+        bytes
+    }
+
+    /// Reads a [`checkpoint`](Trailing::checkpoint).
+    pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (version, rest) = postcard::take_from_bytes(bytes)?;
+        if !(1..=FORMAT).contains(&version) {
+            return Err(DecodeError::Version(version));
+        }
+        let (progress, rest): (Progress, _) = postcard::take_from_bytes(rest)?;
+        let in_range = progress.bound_us <= LATEST_TIME && progress.overdue_removals < Priority::MAX_PART;
+        require(in_range, "the trailing copy's bound is out of range")?;
+        progress.buffered.iter().try_for_each(Edit::validate)?;
+        let ((annals, mut forked), rest): ((_, Forked), _) = match version {
+            1 => ((Annals::starting_at(progress.bound_us), Forked::default()), rest),
+            _ => postcard::take_from_bytes(rest)?,
+        };
+        let (watch, rest) = if version < 3 { (Watch::Off, rest) } else { postcard::take_from_bytes(rest)? };
+        let (vacated, rest) =
+            if version < 3 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        forked.vacated = vacated;
+        let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
+        require(in_range, "a count in the trailing copy is out of range")?;
+        Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, watch, ..Self::default() })
+    }
+}

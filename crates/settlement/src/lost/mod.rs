@@ -1,0 +1,26 @@
+//! Lost work: one rule, which the trailing copy applies once and for all, and a running copy provisionally.
+//!
+//! An edit [names](loft_layout::Op::Names) each write that it makes cease to be a source on its author's copy. A user's last
+//! write of an attribute is **lost** if the settled layout does not show its value and no edit has named it. A constraint
+//! or check is lost if it was rejected, or went with a deleted shape and no edit has removed or named it.
+//!
+//! That is a function of the set of edits. A shape's first values are not watched. Nor is an edit that has no list of
+//! names, since the release that made it did not name all that it displaced.
+
+mod grave;
+mod open;
+mod provisional;
+mod reading;
+mod recorder;
+mod replaced;
+mod row;
+mod stirred;
+
+pub use loft_layout::{Closing, Key, NotAKey};
+
+pub use self::grave::{Grave, Shape};
+pub use self::provisional::{Change, Provisional};
+pub use self::reading::namesakes;
+pub(crate) use self::recorder::Recorder;
+pub use self::replaced::Replaced;
+pub use self::row::{Entry, Row, Thing, Work};

@@ -1,0 +1,169 @@
+//! All that the rule asks of a solved layout.
+
+use std::borrow::Cow;
+
+use loft_layout::{Field, Id, Layout, Op, Piece, Priority, Template, Value, WrittenBy};
+use loft_solver::{Attr, Con, Flow, Mover};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::open::{Place, Write};
+use super::{Entry, Shape, Thing, Work};
+
+pub(super) fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
+    layout.raw().attr_of(shape, field).is_some_and(|attr| layout.raw().shown(attr) == *value)
+}
+
+/// What an attribute's value moves with.
+pub(super) fn mover(layout: &Layout, (shape, field): &Place) -> Option<Mover> {
+    layout.raw().solver().mover(layout.raw().attr_of(*shape, field)?)
+}
+
+/// The id that something was given, and the one that it shows.
+pub(super) fn ids_of(layout: &Layout, thing: Thing, id: Id) -> Option<(&str, Cow<'_, str>)> {
+    match thing {
+        Thing::Shape => layout.shape_with(id).map(|shape| (shape.given_name(), shape.name())),
+        Thing::Constraint => {
+            let con = layout.raw().find_constraint(id)?;
+            Some((layout.raw().constraint_given_name(con), layout.raw().constraint_name(con)))
+        }
+        Thing::Check => layout
+            .raw()
+            .find_check(id)
+            .map(|it| (layout.raw().check_given_name(it), layout.raw().check_name(it))),
+    }
+}
+
+/// Those that were given an id and show another, since an earlier one has it too. Each comes with the one that it shows.
+pub fn namesakes(layout: &Layout, thing: Thing, name: &str) -> Vec<(Id, String)> {
+    let given = match thing {
+        Thing::Shape => SmallVec::<[Id; 2]>::from_iter(
+            layout.raw().shapes_given(name).map(|it| layout.raw().shape_id(it)),
+        ),
+        Thing::Constraint => {
+            layout.raw().constraints_given(name).map(|it| layout.raw().constraint_id(it)).collect()
+        }
+        Thing::Check => layout.raw().checks_given(name).map(|it| layout.raw().check_id(it)).collect(),
+    };
+    let earliest = given.iter().copied().min();
+    let later = given.into_iter().filter(|&id| Some(id) != earliest);
+    later.filter_map(|id| Some((id, ids_of(layout, thing, id)?.1.into()))).collect()
+}
+
+/// The one that shows an id.
+pub(super) fn holder_of(layout: &Layout, thing: Thing, name: &str) -> Option<Id> {
+    match thing {
+        Thing::Shape => layout.shape(name).map(|shape| shape.id()),
+        Thing::Constraint => layout.raw().constraint_named(name).map(|con| layout.raw().constraint_id(con)),
+        Thing::Check => layout.raw().check_named(name).map(|check| layout.raw().check_id(check)),
+    }
+}
+
+/// What an op makes, and the id that it gives that.
+pub(super) fn made_by(op: &Op) -> Option<(Thing, &str)> {
+    match op {
+        Op::Create { name, .. } => Some((Thing::Shape, name)),
+        Op::Define { name, .. } => Some((Thing::Constraint, name)),
+        Op::Check { name, .. } => Some((Thing::Check, name)),
+        _ => None,
+    }
+}
+
+/// The entry for something that shows another id than it was given.
+pub(super) fn renaming(layout: &Layout, thing: Thing, id: Id) -> Option<Entry> {
+    let (from, to) = ids_of(layout, thing, id).filter(|(given, shown)| given != shown)?;
+    let work = Work::Renamed { thing, from: from.into(), to: to.into() };
+    Some(Entry { id, work, winner: holder_of(layout, thing, from), sure: true })
+}
+
+pub(super) fn shape(layout: &Layout, identity: Id) -> Shape {
+    layout.shape_with(identity).map_or_else(|| Shape::gone(identity), Shape::of)
+}
+
+/// A definition or a check as its op states it, given its edit's templates.
+pub(super) fn stated(layout: &Layout, edit: Priority, op: &Op, templates: &[&Template]) -> Option<Piece> {
+    let (Op::Define { shapes, .. } | Op::Check { shapes, .. }) = op else { return None };
+    let shapes = Vec::from_iter(shapes.iter().map(|it| shape(layout, it.resolve(edit))));
+    let names = Vec::from_iter(shapes.iter().map(|shape| Some(shape.name.clone())));
+    let request = op.tie_request(templates, &names)?.ok()?;
+    Piece::new(request, |name| shapes.iter().find(|shape| shape.name == name).map(|shape| shape.handle))
+}
+
+/// The pieces of shapes' constraints and checks, each with its identity. It pays for a rigid group's depth once.
+pub(super) struct Ties<'a>(&'a Layout, Flow<'a>);
+
+impl<'a> Ties<'a> {
+    pub fn new(layout: &'a Layout) -> Self {
+        Self(layout, layout.raw().solver().flow())
+    }
+
+    /// Where a constraint may move the shape, that is the follower, so that its return moves little else.
+    pub fn on(&mut self, slot: u32) -> Vec<(Id, Thing, Piece)> {
+        let Self(layout, flow) = self;
+        let constraints =
+            layout.raw().constraints_on(slot).into_iter().map(|con| layout.raw().view_of(con, flow));
+        let constraints = constraints.map(|constraint| {
+            let mut adjustable = constraint.terms().take(constraint.adjustable());
+            let follower = adjustable.find(|term| term.shape().slot() == slot);
+            (constraint.id(), Thing::Constraint, constraint.piece(follower))
+        });
+        let checks = layout.shape_at(slot).into_iter().flat_map(|shape| shape.checks());
+        constraints.chain(checks.map(|check| (check.id(), Thing::Check, check.piece()))).collect()
+    }
+}
+
+/// The entry for a write that does not show. Its winner is the colleague's wish that holds the attribute now, if one does.
+pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
+    let ((identity, field), value) = (write.place.clone(), write.value.clone());
+    let wish = layout.raw().attr_of(identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
+    let winner = wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer());
+    Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
+}
+
+/// Gives each lost write that has no winner the newest of the constraints that bring its attribute a value, or else the
+/// loser's own wish that has taken its place. That can take a step for each constraint in a group.
+pub(super) fn trace_winners(layout: &Layout, entries: &mut [Entry]) {
+    let mut newest = Newest { layout, flow: layout.raw().solver().flow(), known: FxHashMap::default() };
+    for entry in entries.iter_mut().filter(|entry| entry.winner.is_none()) {
+        if let Work::Write { shape, field, .. } = &entry.work
+            && let Some(attr) = layout.raw().attr_of(shape.identity(), field)
+        {
+            let view = layout.raw().attribute_view(attr);
+            // A keep that the last resort has made is nobody's.
+            let kept = view.kept().filter(|it| !it.writer().is_reserved());
+            entry.winner = newest.behind(attr).or(kept).or(Some(view.written()));
+        }
+    }
+}
+
+/// Finds the newest constraint behind attributes, and follows no constraint twice.
+struct Newest<'a> {
+    layout: &'a Layout,
+    flow: Flow<'a>,
+    known: FxHashMap<Attr, Option<Priority>>,
+}
+
+impl Newest<'_> {
+    fn driver(&mut self, attr: Attr) -> Option<Con> {
+        self.layout.raw().solver().constraints_at(attr).find(|&con| self.flow.output(con) == attr)
+    }
+
+    fn behind(&mut self, start: Attr) -> Option<Priority> {
+        let (solver, mut stack) = (self.layout.raw().solver(), vec![start]);
+        while let Some(&attr) = stack.last() {
+            let driver = self.driver(attr);
+            let inputs = || {
+                let terms = driver.into_iter().flat_map(|con| solver.terms(con).take(solver.adjustable(con)));
+                terms.filter(|&term| term != attr)
+            };
+            let depth = stack.len();
+            stack.extend(inputs().filter(|input| !self.known.contains_key(input)));
+            if stack.len() == depth {
+                let behind = inputs().filter_map(|input| self.known[&input]).max();
+                self.known.insert(attr, behind.max(driver.map(|con| solver.priority(con))));
+                stack.pop();
+            }
+        }
+        self.known[&start]
+    }
+}

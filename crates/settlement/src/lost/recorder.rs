@@ -1,0 +1,284 @@
+//! The rule as the trailing copy applies it. It is shown each edit before that is settled, and the layout after each cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use loft_layout::{
+    Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Template, Writer, WrittenBy,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use super::open::{Open, Place, writes_in};
+use super::reading::{self, Ties};
+use super::stirred::Stirred;
+use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
+
+/// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
+const MOST_EARLY_NAMES: usize = 1 << 16;
+
+/// An attribute that has had a loss.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Contest {
+    newest_lost: Priority,
+    /// The last writer that a row has shown to have written it since.
+    told: Option<Writer>,
+}
+
+/// A definition that was rejected since a shape of its own is deleted, and that comes before the deletion.
+#[derive(Clone, Serialize, Deserialize)]
+struct Doomed {
+    piece: Piece,
+    sure: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Recorder {
+    open: Open,
+    /// By shape, and then field.
+    contests: BTreeMap<Id, BTreeMap<Field, Contest>>,
+    /// The runs that were named before their edit came, each last by its first. A server need not have what an edit names.
+    early: BTreeMap<Priority, Priority>,
+    /// The rejections of definitions that are still to come.
+    rejections: BTreeMap<Id, Rejection>,
+    doomed: BTreeMap<Id, Doomed>,
+    gestures: super::replaced::Gestures,
+    /// Those since the last cut.
+    rows: Vec<Row>,
+    #[serde(skip)]
+    cut: Cut,
+    #[serde(skip)]
+    stirred: Stirred,
+}
+
+/// What is gathered during a cut.
+#[derive(Clone, Default)]
+struct Cut {
+    /// What may have lost its id.
+    namesakes: BTreeSet<(Id, Thing)>,
+    wrote: BTreeMap<(Place, Writer), Priority>,
+    /// These come last, since one may be for a provisional entry whose row is in this same cut.
+    closed: Vec<Row>,
+}
+
+/// What is needed of an edit while its ops are settled.
+pub(crate) struct Reading<'a> {
+    /// What it names of itself, if it deletes anything.
+    own_names: Vec<RangeInclusive<Priority>>,
+    templates: Vec<&'a Template>,
+    sure: bool,
+}
+
+impl Recorder {
+    /// Takes in a rejection, before its constraint is dropped.
+    pub fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
+        self.rows.push(Row::Rejected(rejection.clone().into()));
+        layout.solve();
+        match layout.constraint_with(rejection.id) {
+            Some(constraint) => self.reject(rejection.clone(), constraint.piece(None), true),
+            None => _ = self.rejections.insert(rejection.id, rejection.clone()),
+        }
+    }
+
+    fn reject(&mut self, rejection: Rejection, piece: Piece, sure: bool) {
+        self.lose(Entry { id: rejection.id, work: Work::Rejected { rejection, piece }, winner: None, sure });
+    }
+
+    /// Notes that a write of an attribute is lost.
+    pub fn contest(&mut self, shape: Id, field: loft_layout::Field, lost: Priority) {
+        let new = Contest { newest_lost: lost, told: None };
+        let held = self.contests.entry(shape).or_default().entry(field).or_insert(new);
+        *held = Contest { newest_lost: held.newest_lost.max(lost), ..new };
+    }
+
+    fn lose(&mut self, entry: Entry) {
+        self.rows.push(Row::Lost(entry.into()));
+    }
+
+    /// Notes what an edit is about to replace, given each attribute's write.
+    pub fn note_replaced(
+        &mut self,
+        layout: &Layout,
+        edit: &Edit,
+        written: impl Fn(loft_solver::Attr) -> (i64, Priority),
+    ) {
+        self.rows.extend(self.gestures.row(layout, edit, written).map(|row| Row::Replaced(row.into())));
+    }
+
+    /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.
+    pub fn begin<'a>(&mut self, layout: &Layout, edit: &'a Edit, sure: bool) -> Reading<'a> {
+        let here = edit.priority();
+        for run in edit.named().filter(|run| run.start().with_part(0) != here) {
+            self.take_name(layout, run);
+        }
+        self.open.take_writes(edit, sure);
+        for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
+            self.open.take_name(first..=last);
+        }
+        for (write, shape, field, _) in writes_in(edit) {
+            self.stirred.shapes.insert(shape);
+            let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
+                Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
+                Some(_) => true,
+                None => layout.shape_with(shape).is_none(),
+            };
+            if is_due {
+                self.cut.note_write((shape, field.clone()), write);
+            }
+        }
+        self.bury(layout, edit, sure);
+        let template = |op: &'a Op| if let Op::Template(it) = op { Some(&**it) } else { None };
+        let deletes = edit.deletions().next().is_some();
+        let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
+        Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), sure }
+    }
+
+    /// Stops watching the writes of an edit that is about to be made again.
+    pub fn forget_writes(&mut self, edit: &Edit) {
+        let span = edit.span();
+        self.open.take_name(span.start..=span.end.with_part(span.end.part() - 1));
+    }
+
+    fn take_name(&mut self, layout: &Layout, run: RangeInclusive<Priority>) {
+        let (first, last) = (*run.start(), *run.end());
+        let ops = ((last.part() - first.part()) / Priority::PARTS_PER_OP) as usize + 1;
+        if self.open.take_name(run.clone()) == ops {
+            return;
+        }
+        if layout.has_seen(first) {
+            self.doomed.extract_if(run, |_, _| true).for_each(drop);
+            return self.rows.push(Row::Named { first, last });
+        }
+        self.early.entry(first).and_modify(|held| *held = last.max(*held)).or_insert(last);
+        if self.early.len() > MOST_EARLY_NAMES {
+            self.early.pop_first();
+        }
+    }
+
+    /// Writes the graves of the shapes that an edit deletes, and the entries for what goes with them unseen.
+    fn bury(&mut self, layout: &Layout, edit: &Edit, sure: bool) {
+        let mut deleted =
+            edit.deletions().filter_map(|(by, id)| Some((by, layout.shape_with(id)?))).peekable();
+        if deleted.peek().is_none() {
+            return;
+        }
+        let mut accounted = FxHashSet::from_iter(edit.removals());
+        let named = BTreeMap::from_iter(edit.named().map(RangeInclusive::into_inner));
+        let is_named = |id: Id| named.range(..=id).next_back().is_some_and(|(_, &last)| id <= last);
+        let mut ties = Ties::new(layout);
+        for (deletion, view) in deleted {
+            if !accounted.insert(view.id()) {
+                continue;
+            }
+            let (shape, ties) = (Shape::of(view), ties.on(view.slot()));
+            let is_seen = |id, thing| is_named(id) || thing == Thing::Check && !edit.has_names();
+            let unseen = ties.iter().filter(|&&(id, thing, _)| !is_seen(id, thing));
+            let unseen = unseen.map(|(id, _, piece)| (*id, Doomed { piece: piece.clone(), sure }));
+            let is_on_it = |it: &Doomed| it.piece.shapes().iter().any(|(_, on)| on.shape == view.id());
+            let doomed = self.doomed.extract_if(.., |_, it| is_on_it(it));
+            let lost = Vec::from_iter(unseen.chain(doomed).filter(|(id, _)| accounted.insert(*id)));
+            let pieces =
+                [view.piece()].into_iter().chain(ties.into_iter().map(|(.., piece)| piece)).collect();
+            self.rows.push(Row::Buried(Grave { shape: shape.clone(), deletion, pieces }.into()));
+            for (id, Doomed { piece, sure }) in lost {
+                let work = Work::Tie { shape: shape.clone(), piece };
+                self.lose(Entry { id, work, winner: Some(deletion), sure });
+            }
+            self.stirred.shapes.insert(view.id());
+            self.contests.remove(&view.id());
+        }
+    }
+
+    /// Takes in an op that is about to be settled, or skipped as rejected.
+    pub fn before(&mut self, layout: &Layout, reading: &Reading, (id, op): (Id, &Op), is_rejected: bool) {
+        let (edit, sure) = (id.with_part(0), reading.sure);
+        match op {
+            // Its edit goes on to delete one of its shapes.
+            Op::Check { .. } if reading.own_names.iter().any(|run| run.contains(&id)) => {}
+            Op::Define { shapes, .. } | Op::Check { shapes, .. } => {
+                let gone =
+                    shapes.iter().map(|it| it.resolve(edit)).find(|&it| layout.shape_with(it).is_none());
+                let rejection = if is_rejected { self.rejections.remove(&id) } else { None };
+                if gone.is_some() || is_rejected {
+                    let Some(piece) = reading::stated(layout, edit, op, &reading.templates) else { return };
+                    return match (rejection, gone.map(Shape::gone)) {
+                        (Some(it), _) if it.reason != Reason::Missing => self.reject(it, piece, sure),
+                        (_, Some(shape)) => {
+                            self.lose(Entry { id, work: Work::Tie { shape, piece }, winner: None, sure })
+                        }
+                        (Some(_), None) => _ = self.doomed.insert(id, Doomed { piece, sure }),
+                        // Its verdict came before the watch began.
+                        (None, None) => {}
+                    };
+                }
+            }
+            Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
+                let tie = tie.resolve(edit);
+                let is_here = layout.has_constraint(tie) || layout.check_with(tie).is_some();
+                if !is_here && self.doomed.remove(&tie).is_none() {
+                    self.rows.push(Row::Named { first: tie, last: tie });
+                }
+            }
+            &Op::Close { key, closing } => {
+                if let (Key::Work(write), Closing::Restored) = (key, closing) {
+                    self.open.remove(write);
+                }
+                self.cut.closed.push(Row::Closed { key, closing, by: id.writer() });
+            }
+            _ => {}
+        }
+        if let Some((thing, name)) = reading::made_by(op)
+            && let Some(holder) = reading::holder_of(layout, thing, name)
+        {
+            self.cut.namesakes.insert((holder.max(id), thing));
+        }
+    }
+
+    /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come.
+    pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
+        self.rejections.retain(|&id, _| is_awaited(id));
+        let mut cut = std::mem::take(&mut self.cut);
+        let fallen = self.stirred.fallen(layout, &self.open).into_iter();
+        let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
+        let mut entries = Vec::from_iter(lost.iter().map(|(at, write)| reading::entry(layout, *at, write)));
+        reading::trace_winners(layout, &mut entries);
+        for (priority, write) in lost {
+            let (shape, field) = &write.place;
+            let latest =
+                layout.raw().attr_of(*shape, field).map(|attr| layout.raw().attribute_view(attr).written());
+            if latest.is_some() {
+                self.contest(*shape, field.clone(), priority);
+            }
+            let later = write.later.into_iter().chain(latest.filter(|&it| it > priority));
+            later.for_each(|later| cut.note_write(write.place.clone(), later));
+        }
+        entries.extend(cut.namesakes.into_iter().filter_map(|(id, it)| reading::renaming(layout, it, id)));
+        entries.into_iter().for_each(|entry| self.lose(entry));
+        let wrote =
+            cut.wrote.into_iter().map(|(((shape, field), _), write)| Row::Wrote { shape, field, write });
+        self.rows.extend(wrote.chain(cut.closed));
+        recognised(std::mem::take(&mut self.rows))
+    }
+}
+
+impl Cut {
+    fn note_write(&mut self, place: Place, write: Priority) {
+        let held = self.wrote.entry((place, write.writer())).or_insert(write);
+        *held = write.max(*held);
+    }
+}
+
+/// Shows each entry the graves that came before it in the same cut.
+fn recognised(mut rows: Vec<Row>) -> Vec<Row> {
+    let mut graves = FxHashMap::<Id, &Grave>::default();
+    for row in &mut rows {
+        match row {
+            Row::Buried(grave) => _ = graves.insert(grave.shape.identity(), grave),
+            Row::Lost(entry) => {
+                entry.shapes().iter().filter_map(|it| graves.get(it)).for_each(|it| entry.recognise(it));
+            }
+            _ => {}
+        }
+    }
+    rows
+}

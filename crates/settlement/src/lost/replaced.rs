@@ -1,0 +1,217 @@
+//! What each gesture replaced, so that a layout can be taken back to before it. No computed value is kept.
+//!
+//! An edit gives a row only for what its gesture had not replaced already, so a drag gives one, however many frames it has.
+//! It gives another wherever a colleague's write has come in between, and when its role changes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use loft_layout::raw::{CheckRecord, ConstraintRecord, ShapeRecord, Slot, UNWRITTEN};
+use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Role, Template, Value, Writer};
+use loft_solver::Attr;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+/// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
+const MOST_WRITERS: usize = 8_192;
+
+type Write = (Priority, Value);
+
+/// What one edit of a gesture replaced, in the order of settlement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replaced {
+    /// The priority of its gesture's first edit, which identifies the change.
+    pub change: Priority,
+    /// Its own.
+    pub edit: Priority,
+    /// What its gesture is for, as of this edit.
+    pub role: Role,
+    /// The write that each attribute had, if it had one.
+    writes: Vec<(Id, Field, Option<Write>)>,
+    /// The keep slots of the attributes that its removals may have kept.
+    keeps: Vec<(Id, Field, Option<Slot>)>,
+    /// What it took away.
+    shapes: Vec<ShapeRecord>,
+    constraints: Vec<ConstraintRecord>,
+    checks: Vec<EndedCheck>,
+    /// The identities of whatever it made are among these.
+    made: Option<Range<Priority>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct EndedCheck {
+    id: Id,
+    name: String,
+    rule: Template,
+    shapes: Vec<Id>,
+    gap: i64,
+}
+
+/// A writer's latest gesture.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Latest {
+    number: u32,
+    role: Role,
+    first: Priority,
+    last_us: u64,
+}
+
+/// The gestures that may go on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Gestures(BTreeMap<Writer, Latest>);
+
+impl Gestures {
+    /// The row for an edit that is about to be settled. `written` gives an attribute's write, which may not be in the layout yet.
+    pub fn row(
+        &mut self,
+        layout: &Layout,
+        edit: &Edit,
+        written: impl Fn(Attr) -> (i64, Priority),
+    ) -> Option<Replaced> {
+        let (change, role, has_turned) = self.follow(edit);
+        let (here, made) = (edit.priority(), edit.makes_something().then(|| edit.span()));
+        let (writes, keeps, shapes, constraints, checks) = Default::default();
+        let mut row = Replaced { change, edit: here, role, writes, keeps, shapes, constraints, checks, made };
+        let mut ended = FxHashSet::default();
+        for (priority, op) in edit.parts() {
+            match op {
+                Op::Write { shape, field, .. } => {
+                    let shape = shape.resolve(here);
+                    let Some(slot) = layout.raw().find_shape(shape) else { continue };
+                    let attr = layout.raw().attr(slot, field).filter(|&it| !layout.raw().is_unwritten(it));
+                    let old = attr.map(|attr| (attr, written(attr)));
+                    let is_own = |old: Priority| old.writer_number() == here.writer_number() && old >= change;
+                    if old.is_none_or(|(_, (_, old))| old < priority && !is_own(old)) {
+                        let old = old.map(|(attr, (raw, old))| (old, layout.raw().typed(attr, raw)));
+                        row.writes.push((shape, field.clone(), old));
+                    }
+                }
+                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
+                    row.end_tie(layout, tie.resolve(here), &mut ended)
+                }
+                Op::Delete { shape } => {
+                    let Some(shape) =
+                        layout.shape_with(shape.resolve(here)).filter(|it| ended.insert(it.id()))
+                    else {
+                        continue;
+                    };
+                    let constraints = layout
+                        .raw()
+                        .constraints_on(shape.slot())
+                        .into_iter()
+                        .map(|it| layout.raw().constraint_id(it));
+                    for tie in constraints.chain(shape.checks().map(|it| it.id())) {
+                        row.end_tie(layout, tie, &mut ended);
+                    }
+                    row.shapes.push(layout.raw().shape_record(shape.slot()));
+                }
+                _ => {}
+            }
+        }
+        if !ended.is_empty() || edit.removals().next().is_some() {
+            row.note_passing_ties(layout, edit);
+        }
+        (has_turned || row.made.is_some() || !row.writes.is_empty() || !ended.is_empty()).then_some(row)
+    }
+
+    /// The change that an edit is part of, its role, and whether that differs from the edit's before it.
+    fn follow(&mut self, edit: &Edit) -> (Priority, Role, bool) {
+        let Some(gesture) = edit.gesture() else { return (edit.priority(), Role::Do, false) };
+        if self.0.len() >= MOST_WRITERS {
+            let mut times = Vec::from_iter(self.0.values().map(|it| it.last_us));
+            let (_, &mut middle_us, _) = times.select_nth_unstable(MOST_WRITERS / 2);
+            self.0.retain(|_, it| it.last_us > middle_us);
+        }
+        let earlier = self.0.get(&edit.writer).filter(|it| it.number == gesture.number).copied();
+        let first = earlier.map_or(edit.priority(), |it| it.first);
+        self.0.insert(
+            edit.writer,
+            Latest { number: gesture.number, role: gesture.role, first, last_us: edit.time },
+        );
+        (first, gesture.role, earlier.is_some_and(|it| it.role != gesture.role))
+    }
+}
+
+impl Replaced {
+    /// Notes the keep slots that a constraint may set which the edit both defines and takes away.
+    fn note_passing_ties(&mut self, layout: &Layout, edit: &Edit) {
+        let (removed, deleted) =
+            (FxHashSet::from_iter(edit.removals()), FxHashSet::from_iter(edit.deletions().map(|it| it.1)));
+        for (id, op) in edit.parts() {
+            match op {
+                Op::Define { shapes, .. } => {
+                    let shapes = shapes.iter().map(|it| it.resolve(self.edit));
+                    if removed.contains(&id) || shapes.clone().any(|it| deleted.contains(&it)) {
+                        for (shape, slot) in shapes.filter_map(|it| Some((it, layout.raw().find_shape(it)?)))
+                        {
+                            let attrs = layout.raw().attrs(slot);
+                            self.keeps.extend(
+                                attrs.map(|(field, attr)| (shape, field.clone(), layout.raw().slot(attr))),
+                            );
+                        }
+                    }
+                }
+                Op::Remove { keep: Some(keep), .. } => {
+                    let shape = keep.shape.resolve(self.edit);
+                    let is_new =
+                        shape.with_part(0) != self.edit && layout.raw().attr_of(shape, &keep.field).is_none();
+                    self.keeps.extend(is_new.then(|| (shape, keep.field.clone(), None)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn end_tie(&mut self, layout: &Layout, id: Id, ended: &mut FxHashSet<Id>) {
+        if let Some(con) = layout.raw().find_constraint(id).filter(|_| ended.insert(id)) {
+            self.constraints.push(layout.raw().constraint_record(con));
+            for attr in layout.raw().solver().terms(con).take(layout.raw().solver().adjustable(con)) {
+                let (shape, field) = layout.raw().place(attr);
+                self.keeps.push((layout.raw().shape_id(shape), field.clone(), layout.raw().slot(attr)));
+            }
+        } else if let Some(check) = layout.raw().find_check(id).filter(|_| ended.insert(id)) {
+            let CheckRecord { id, name, compiled, shapes, gap } = layout.raw().check_record(check);
+            self.checks.push(EndedCheck {
+                id,
+                name,
+                rule: compiled.template.clone(),
+                shapes: shapes.into_vec(),
+                gap,
+            });
+        }
+    }
+
+    /// Takes a scratch copy of the settled layout back past this row, once it has been taken back past all later ones. Solve next.
+    pub fn rewind(&self, layout: &mut Layout) {
+        let made = self.made.iter().flat_map(|span| {
+            (span.start.part()..span.end.part())
+                .step_by(Priority::PARTS_PER_OP as usize)
+                .rev()
+                .map(|it| span.start.with_part(it))
+        });
+        for id in made {
+            layout.raw_mut().remove(id, None);
+            layout.raw_mut().remove_check(id);
+            layout.raw_mut().delete(id);
+        }
+        self.shapes.iter().for_each(|record| layout.raw_mut().merge_shape(record));
+        self.constraints.iter().for_each(|record| _ = layout.raw_mut().insert_constraint(record));
+        for EndedCheck { id, name, rule, shapes, gap } in self.checks.iter().cloned() {
+            if let Ok(compiled) = layout.raw().compile_rule(&rule) {
+                layout.raw_mut().add_check(CheckRecord { id, name, compiled, shapes: shapes.into(), gap });
+            }
+        }
+        for (shape, field, slot) in &self.keeps {
+            let Some(attr) = layout.raw().attr_of(*shape, field) else { continue };
+            layout.raw_mut().set_slot(attr, slot.as_ref());
+            layout.raw_mut().drop_unheld(&[attr]);
+        }
+        for (shape, field, old) in &self.writes {
+            let Some(attr) = layout.raw().attr_of(*shape, field) else { continue };
+            let (priority, value) = old.clone().unwrap_or_else(|| (UNWRITTEN, Value::empty(field)));
+            let raw = layout.raw_mut().raw_value(field, &value);
+            layout.raw_mut().set_write(attr, raw, priority);
+            layout.raw_mut().drop_unheld(&[attr]);
+        }
+    }
+}

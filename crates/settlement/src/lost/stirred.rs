@@ -1,0 +1,56 @@
+//! Finding the shapes whose open writes may have ceased to show, so that a cut costs what it changed and not what is open.
+
+use loft_layout::{Id, Layout, Priority};
+use loft_solver::Mover;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::open::{Open, Write};
+use super::reading;
+
+/// The lists are made afresh once they are this many times as long as they need be.
+const MOST_SLACK: usize = 4;
+
+#[derive(Clone, Default)]
+pub(super) struct Stirred {
+    /// The shapes that edits have written or deleted since the last cut.
+    pub shapes: FxHashSet<Id>,
+    /// The shapes with open writes that each mover moves, and some that it once moved.
+    by_mover: FxHashMap<Mover, Vec<Id>>,
+    listed: usize,
+}
+
+impl Stirred {
+    /// The open writes that a solved layout does not show, in order. Nothing else may take the layout's changes.
+    pub fn fallen(&mut self, layout: &Layout, open: &Open) -> Vec<Priority> {
+        let mut shapes = std::mem::take(&mut self.shapes);
+        match layout.take_changes().filter(|_| self.listed <= MOST_SLACK * open.writes().len()) {
+            Some(changes) => {
+                for moved in changes.movers.iter().filter_map(|mover| self.by_mover.remove(mover)) {
+                    self.listed -= moved.len();
+                    shapes.extend(moved);
+                }
+                let owners = changes.owners.into_iter().filter_map(|slot| layout.shape_at(slot));
+                shapes.extend(owners.map(|shape| shape.id()).filter(|&id| open.on(id).next().is_some()));
+            }
+            None => {
+                *self = Self::default();
+                shapes.extend(open.shapes());
+            }
+        }
+        let mut fallen = Vec::new();
+        for (shape, (priority, write)) in
+            shapes.into_iter().flat_map(|id| open.on(id).map(move |it| (id, it)))
+        {
+            if !reading::shows(layout, shape, &write.place.1, &write.value) {
+                fallen.push(priority);
+            } else if let Some(mover) = reading::mover(layout, &write.place) {
+                self.by_mover.entry(mover).or_default().push(shape);
+                self.listed += 1;
+            }
+        }
+        fallen.sort_unstable();
+        let is_hidden = |it: &Write| !reading::shows(layout, it.place.0, &it.place.1, &it.value);
+        debug_assert_eq!(fallen.len(), open.writes().values().filter(|it| is_hidden(it)).count());
+        fallen
+    }
+}

@@ -1,0 +1,82 @@
+//! What a step displaced, so that the layout can be taken back to before it.
+//!
+//! Writes, shapes and constraints do not depend on order, so what is noted of them stays true whatever comes late.
+//! Keeps do. When a step is replayed and they come out differently, a later chapter replaces its *track*.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::raw::{ConstraintRecord, ShapeRecord, UNWRITTEN};
+use loft_layout::{Field, Id, Layout, Op, Priority, Value};
+use loft_solver::{Attr, Con, Rank};
+use serde::{Deserialize, Serialize};
+
+/// An attribute: its shape's identity and its field.
+pub(crate) type Place = (Id, Field);
+pub(crate) type Kept = Option<(Rank, Value)>;
+/// The keeps that a step changed, as they were before it.
+pub(crate) type Track = BTreeMap<Place, Kept>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// The write that each written attribute had before the step.
+    pub writes: BTreeMap<Place, (Priority, Value)>,
+    /// The shapes and constraints that it ended.
+    pub shapes: Vec<ShapeRecord>,
+    pub constraints: Vec<ConstraintRecord>,
+    /// The shapes that those constraints name, and any definition that came after a shape of its own was deleted.
+    pub freed: BTreeSet<Id>,
+    /// The definitions in its edits that were rejected.
+    pub rejected: Vec<Id>,
+    /// By the number of the chapter that each is for.
+    pub tracks: Vec<(u64, Track)>,
+}
+
+impl Notes {
+    /// Notes what an op is about to displace.
+    pub fn before(&mut self, layout: &Layout, edit: Priority, op: &Op) {
+        match op {
+            Op::Write { shape, field, .. } => {
+                let shape = shape.resolve(edit);
+                self.writes.entry((shape, field.clone())).or_insert_with(|| {
+                    let held =
+                        layout.raw().attr_of(shape, field).map(|attr| layout.raw().attr_record(field, attr));
+                    held.map_or((UNWRITTEN, Value::empty(field)), |held| (held.priority, held.written))
+                });
+            }
+            Op::Define { shapes, .. } => {
+                let named = shapes.iter().map(|shape| shape.resolve(edit));
+                if named.clone().any(|shape| layout.raw().find_shape(shape).is_none()) {
+                    self.freed.extend(named);
+                }
+            }
+            Op::Remove { constraint, .. } => {
+                layout
+                    .raw()
+                    .find_constraint(constraint.resolve(edit))
+                    .into_iter()
+                    .for_each(|con| self.end(layout, con));
+            }
+            Op::Delete { shape } => {
+                if let Some(shape) = layout.raw().find_shape(shape.resolve(edit)) {
+                    layout.raw().constraints_on(shape).into_iter().for_each(|con| self.end(layout, con));
+                    self.shapes.push(layout.raw().shape_record(shape));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn end(&mut self, layout: &Layout, con: Con) {
+        self.freed.extend(layout.raw().shapes_of(con).map(|shape| layout.raw().shape_id(shape)));
+        self.constraints.push(layout.raw().constraint_record(con));
+    }
+}
+
+pub(crate) fn kept(layout: &Layout, (shape, field): &Place) -> Kept {
+    layout.raw().slot(layout.raw().attr_of(*shape, field)?)?.keep
+}
+
+pub(crate) fn place_of(layout: &Layout, attr: Attr) -> Place {
+    let (shape, field) = layout.raw().place(attr);
+    (layout.raw().shape_id(shape), field.clone())
+}

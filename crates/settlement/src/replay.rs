@@ -1,0 +1,242 @@
+//! Taking settlement up again from before some overdue edits.
+//!
+//! The trailing copy has taken them in as any copy would, which is right for everything but keeps. A clone of its
+//! layout is taken back to the start of the chapter that the earliest belongs in, and given every edit since in
+//! priority order. Only the clone's keeps are used.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::raw::{ConstraintRecord, ShapeRecord, Slot};
+use loft_layout::{DecodeError, Edit, Id, Layout, Op, Priority, Value};
+use rustc_hash::FxHashMap;
+
+use crate::annals::{Annals, AnnalsError, Chapter, Edits, Library};
+use crate::deferred::Deferred;
+use crate::notes::{self, Kept, Place, Track};
+use crate::stepper::{Changes, RemovalOrder, Rule, Stepper};
+use crate::upstream::reaches;
+
+/// The overdue edits that one replay will answer for.
+#[derive(Clone, Default)]
+pub(crate) struct Reopened {
+    /// The time of the earliest.
+    pub from_us: Option<u64>,
+    /// Whether there must be a replay. If not, they only make shapes and write these attributes.
+    pub is_certain: bool,
+    written: BTreeSet<Place>,
+    /// Those that are older than the horizon.
+    belated: Spans,
+}
+
+/// The [spans](Edit::span) of some edits, each end by its start. A priority would stand for a twin's edit of that time too.
+type Spans = BTreeMap<Priority, Priority>;
+
+impl Reopened {
+    pub fn add(&mut self, edit: &Edit, is_belated: bool) {
+        self.from_us = Some(self.from_us.map_or(edit.time, |from_us| from_us.min(edit.time)));
+        self.is_certain |= is_belated || edit.needs_settling();
+        self.belated.extend(is_belated.then(|| (edit.span().start, edit.span().end)));
+        for op in edit.ops.iter().filter(|_| !self.is_certain) {
+            if let Op::Write { shape, field, .. } = op {
+                self.written.insert((shape.resolve(edit.priority()), field.clone()));
+            }
+        }
+    }
+}
+
+/// What a replay came to.
+#[derive(Default)]
+pub(crate) struct Replayed {
+    /// The keeps that the trailing copy has wrong, as they should be.
+    pub keeps: BTreeMap<Place, Kept>,
+    /// The tracks that came out differently, by chapter.
+    pub tracks: Vec<(u64, Track)>,
+}
+
+/// What the chapters since the starting point say of it.
+#[derive(Default)]
+struct Past {
+    start_us: Option<u64>,
+    belated: Spans,
+    /// Each attribute's highest displaced write from before the start.
+    writes: FxHashMap<Place, (Priority, Value)>,
+    /// What existed at the start and has ended since.
+    shapes: Vec<ShapeRecord>,
+    constraints: Vec<ConstraintRecord>,
+    freed: BTreeSet<Id>,
+    rejected: BTreeSet<Id>,
+    tracks: BTreeMap<u64, Track>,
+    /// They stay encoded until their turn, since a site that was given up on brings millions. Each says
+    /// whether it is belated.
+    overdue: Vec<(Priority, Box<[u8]>, bool)>,
+}
+
+/// Works out the keeps that the overdue edits change. All that the layout has taken must be in the annals.
+pub(crate) fn replay(
+    layout: &Layout,
+    annals: &mut Annals,
+    reopened: Reopened,
+    order: RemovalOrder,
+    library: &mut dyn Library,
+) -> Result<Replayed, AnnalsError> {
+    let Reopened { from_us: Some(from_us), is_certain, written, belated } = reopened else {
+        return Ok(Replayed::default());
+    };
+    let mut past = Past { belated, ..Past::default() };
+    annals.read_from(from_us, library, |chapter| past.gather(&chapter))?;
+    if !is_certain && !reaches(layout, written, std::mem::take(&mut past.freed)) {
+        return Ok(Replayed::default());
+    }
+    let (start_us, mut overdue) = (past.start_us.unwrap_or(0), std::mem::take(&mut past.overdue));
+    overdue.sort_by_key(|(priority, ..)| *priority);
+    let (earlier, later) = overdue.split_at(overdue.partition_point(|it| it.0.time() <= start_us));
+    let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
+
+    let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past, order };
+    stage.take_back_structure();
+    stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
+    let mut places = stage.take_back_keeps();
+    stage.deferred.make_all(&mut stage.layout);
+    let rule = Rule::Placed { at_us: start_us, count: &mut annals.lifts, is_last_resort: true };
+    places.extend(stage.play(rule, belated.into_iter().map(|(_, bytes, _)| decode(bytes)))?.into_keys());
+
+    let (mut later, mut tracks) = (later.iter().peekable(), Vec::new());
+    annals.read_from(from_us, library, |mut chapter| {
+        let mut next = chapter.on_time.take()?;
+        let in_order = std::iter::from_fn(|| {
+            let is_first = |priority: Priority| match &next {
+                Some((edit, _)) => priority < edit.priority(),
+                None => priority.time() <= chapter.upto_us,
+            };
+            match later.next_if(|it| is_first(it.0)) {
+                Some((_, bytes, _)) => Some(decode(bytes)),
+                None => chapter
+                    .on_time
+                    .take()
+                    .map(|after| Some(std::mem::replace(&mut next, after)?.0))
+                    .transpose(),
+            }
+        });
+        let track = stage.play(Rule::Exact, in_order)?;
+        places.extend(track.keys().cloned());
+        if stage.past.tracks.remove(&chapter.number).unwrap_or_default() != track {
+            tracks.push((chapter.number, track));
+        }
+        Ok(())
+    })?;
+    let keeps = places.into_iter().map(|place| (notes::kept(&stage.layout, &place), place));
+    let keeps =
+        keeps.filter(|(kept, place)| *kept != notes::kept(layout, place)).map(|(kept, place)| (place, kept));
+    Ok(Replayed { keeps: keeps.collect(), tracks })
+}
+
+fn decode(bytes: &[u8]) -> Result<Edit, DecodeError> {
+    Ok(postcard::from_bytes(bytes)?)
+}
+
+impl Past {
+    /// Whether the layout at the start lacks what has this priority.
+    fn is_later(&self, priority: Priority) -> bool {
+        Some(priority.time()) > self.start_us
+            || self.belated.range(..=priority).next_back().is_some_and(|(_, &end)| priority < end)
+    }
+
+    fn gather(&mut self, chapter: &Chapter) -> Result<(), DecodeError> {
+        self.start_us.get_or_insert(chapter.from_us);
+        let mut notes = chapter.notes()?;
+        notes.writes.retain(|_, write| !self.is_later(write.0));
+        for (place, write) in notes.writes {
+            if self.writes.get(&place).is_none_or(|held| held.0 < write.0) {
+                self.writes.insert(place, write);
+            }
+        }
+        notes.shapes.retain(|record| !self.is_later(record.id));
+        notes.constraints.retain(|record| !self.is_later(record.id));
+        self.shapes.extend(notes.shapes);
+        self.constraints.extend(notes.constraints);
+        self.freed.extend(notes.freed);
+        self.rejected.extend(notes.rejected);
+        self.tracks.insert(chapter.number, Track::new());
+        for (number, track) in notes.tracks {
+            self.tracks.entry(number).and_modify(|held| *held = track);
+        }
+        let mut overdue: Edits = chapter.overdue;
+        while let Some((edit, bytes)) = overdue.take()? {
+            self.overdue.push((edit.priority(), bytes.into(), self.belated.contains_key(&edit.span().start)));
+        }
+        Ok(())
+    }
+}
+
+/// The clone.
+struct Stage {
+    layout: Layout,
+    deferred: Deferred,
+    past: Past,
+    order: RemovalOrder,
+}
+
+impl Stage {
+    /// Undoes all but keeps. What overdue edits from before the start did may be undone too.
+    fn take_back_structure(&mut self) {
+        let (layout, past) = (&mut self.layout, &self.past);
+        let constraints = layout.raw().constraints().map(|con| layout.raw().constraint_id(con));
+        let mut made: Vec<Id> = constraints.filter(|&id| past.is_later(id)).collect();
+        made.sort_unstable();
+        made.into_iter().rev().for_each(|id| layout.raw_mut().remove(id, None));
+        let shapes = layout.raw().shapes().map(|shape| layout.raw().shape_id(shape));
+        let made: Vec<Id> = shapes.filter(|&id| past.is_later(id)).collect();
+        made.into_iter().for_each(|id| layout.raw_mut().delete(id));
+        past.shapes.iter().for_each(|record| layout.raw_mut().merge_shape(&record.without_slots()));
+        for ((shape, field), (priority, value)) in &past.writes {
+            if let Some(attr) = layout.raw().attr_of(*shape, field)
+                && past.is_later(layout.raw().solver().written(attr).1)
+            {
+                let raw = layout.raw_mut().raw_value(field, value);
+                layout.raw_mut().set_write(attr, raw, *priority);
+            }
+        }
+        for record in &past.constraints {
+            if layout.raw().find_constraint(record.id).is_none() {
+                layout.raw_mut().insert_constraint(record);
+            }
+        }
+    }
+
+    /// Returns the places that any step since the start changed.
+    fn take_back_keeps(&mut self) -> BTreeSet<Place> {
+        let mut keeps = BTreeMap::new();
+        keeps.extend(self.past.tracks.values().rev().flatten());
+        for (&(shape, field), &keep) in &keeps {
+            if let Some(attr) = self.layout.raw_mut().attr_for_slot(*shape, field) {
+                self.layout
+                    .raw_mut()
+                    .set_slot(attr, Some(&Slot { version: Priority::default(), keep: keep.clone() }));
+            }
+        }
+        keeps.into_keys().cloned().collect()
+    }
+
+    /// Applies what can bear on a keep. Under [`Rule::Bare`], the layout may have some of that already.
+    fn play(
+        &mut self,
+        rule: Rule,
+        edits: impl Iterator<Item = Result<Edit, DecodeError>>,
+    ) -> Result<Track, DecodeError> {
+        let (is_again, mut changes) = (matches!(rule, Rule::Bare), Changes::default());
+        let (layout, deferred) = (&mut self.layout, &mut self.deferred);
+        let mut stepper = Stepper { layout, deferred, changes: &mut changes, rule, order: self.order };
+        for edit in edits {
+            stepper.apply(&edit?, |layout, id, op| match op {
+                Op::Create { .. } => !is_again,
+                Op::Define { .. } => {
+                    !self.past.rejected.contains(&id) && layout.raw().find_constraint(id).is_none()
+                }
+                Op::Start { .. } => true,
+                _ => matches!(op, Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }),
+            });
+        }
+        self.deferred.shorten(&mut self.layout);
+        Ok(changes.track)
+    }
+}

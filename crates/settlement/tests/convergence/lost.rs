@@ -1,0 +1,171 @@
+//! The rule for lost work in its plainest form, which shares no code with the trailing copy's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::model::{Place, replay};
+use loft_layout::{Edit, Id, Layout, Op, Priority, Ruling, Value, Writer, WrittenBy};
+use loft_settlement::lost::{Entry, Key, Row, Work};
+
+use crate::support::seeds;
+use crate::{Run, converge, play};
+
+fn is_first_value(write: Priority, (shape, _): &Place) -> bool {
+    write.with_part(0) == shape.with_part(0)
+}
+
+fn writes(edit: &Edit) -> impl Iterator<Item = (Priority, Place, &Value)> {
+    let all = edit.parts().filter_map(|(priority, op)| match op {
+        Op::Write { shape, field, value } => {
+            Some((priority, (shape.resolve(edit.priority()), field.clone()), value))
+        }
+        _ => None,
+    });
+    all.filter(|(write, place, _)| !is_first_value(*write, place))
+}
+
+fn named(edit: &Edit) -> impl Iterator<Item = Priority> {
+    edit.named().flat_map(|run| {
+        let parts = (run.start().part()..=run.end().part()).step_by(Priority::PARTS_PER_OP as usize);
+        parts.map(move |part| run.start().with_part(part))
+    })
+}
+
+/// The writes that are sources.
+pub fn sources(layout: &Layout) -> BTreeMap<Priority, Place> {
+    let all = layout.shapes().flat_map(|shape| shape.attributes());
+    let all = all.filter(|it| it.is_source() && it.kept().is_none());
+    let all = all.map(|it| (it.written(), (it.shape().id(), it.field().clone())));
+    all.filter(|(write, place)| !is_first_value(*write, place)).collect()
+}
+
+/// An edit names each source before it, and each of its own writes, that is no source after it. It leaves out only
+/// those that their own writer has replaced.
+pub fn check_names(edit: &Edit, before: &BTreeMap<Priority, Place>, after: &Layout) {
+    let mut fallen = before.clone();
+    fallen.extend(writes(edit).map(|(write, place, _)| (write, place)));
+    let now = sources(after);
+    fallen.retain(|write, _| !now.contains_key(write));
+    let is_replaced = |write: Priority, place: &Place| {
+        write.writer() == edit.writer && writes(edit).any(|it| it.0 > write && it.1 == *place)
+    };
+    let named = BTreeSet::from_iter(named(edit));
+    for (write, place) in &fallen {
+        assert!(named.contains(write) || is_replaced(*write, place), "{write:?} is not named in {edit:?}");
+    }
+    let deletes = edit.ops.iter().any(|op| matches!(op, Op::Delete { .. }));
+    assert!(deletes || named.iter().all(|it| fallen.contains_key(it)), "{edit:?} names more than {fallen:?}");
+}
+
+/// The keys of all that is lost, from the set of edits and the settled result alone.
+fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64) -> BTreeSet<Key> {
+    let picture = replay(edits, rulings);
+    let (mut given_up, mut last, mut ties) = (BTreeSet::new(), BTreeMap::new(), Vec::new());
+    for edit in edits {
+        given_up.extend(named(edit));
+        for (write, place, value) in writes(edit) {
+            let held = last.entry((user(edit.writer), place)).or_insert((write, value));
+            *held = if write > held.0 { (write, value) } else { *held };
+        }
+        for (id, op) in edit.parts() {
+            match op {
+                Op::Define { .. } | Op::Check { .. } => ties.push(id),
+                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
+                    given_up.insert(tie.resolve(edit.priority()));
+                }
+                _ => {}
+            }
+        }
+    }
+    last.retain(|(_, place), (_, value)| picture.values.get(place) != Some(value));
+    ties.retain(|id| !picture.computes.contains_key(id) && !picture.checks.contains_key(id));
+    let gone = last.into_values().map(|(write, _)| write).chain(ties);
+    gone.filter(|id| !given_up.contains(id)).map(Key::Work).collect()
+}
+
+fn renamed(layout: &Layout) -> impl Iterator<Item = Key> {
+    let shapes = layout.shapes().map(|it| (it.id(), it.name()));
+    let ties = layout
+        .constraints()
+        .map(|it| (it.id(), it.name()))
+        .chain(layout.checks().map(|it| (it.id(), it.name())));
+    shapes.chain(ties).filter(|(_, name)| name.contains('~')).map(|(id, _)| Key::Name(id))
+}
+
+/// The entries that a record of these rows shows.
+fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> BTreeMap<Key, Entry> {
+    let (mut open, mut graves) = (BTreeMap::<Key, Entry>::new(), BTreeMap::<Id, _>::new());
+    for row in rows {
+        match row {
+            Row::Lost(entry) => {
+                let told = open.insert(entry.key(), (**entry).clone());
+                assert!(
+                    told.is_none() || matches!(entry.work, Work::Renamed { .. }),
+                    "told twice: {entry:?}"
+                );
+            }
+            Row::Buried(grave) => assert!(graves.insert(grave.shape.identity(), grave).is_none()),
+            Row::Named { first, last } => {
+                open.retain(|key, _| !(Key::Work(*first)..=Key::Work(*last)).contains(key))
+            }
+            Row::Wrote { shape, field, write } => open.retain(|_, entry| {
+                let is_there = matches!(&entry.work, Work::Write { shape: on, field: at, .. }
+                    if on.identity() == *shape && at == field);
+                !(is_there && entry.id < *write && user(entry.loser()) == user(write.writer()))
+            }),
+            Row::Rejected(_) => {}
+            Row::Replaced(_) => {}
+            Row::Closed { .. } => unreachable!("nobody closes an entry here"),
+        }
+    }
+    for entry in open.values_mut() {
+        entry.shapes().iter().filter_map(|it| graves.get(it)).for_each(|grave| entry.recognise(grave));
+    }
+    open.retain(|_, entry| !entry.is_moot(layout));
+    open
+}
+
+#[test]
+fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arrive() {
+    let (mut kinds, mut compared) = ([0; 4], 0);
+    for seed in seeds(300) {
+        let (mut run, overdue) = converge(seed, false);
+        assert!(run.rows == play(seed, false, false).0.rows, "seed {seed}: a checkpoint changes the rows");
+        let ((edits, rulings), settled) = (run.edits_and_rulings(), run.trailing.layout());
+        let open = open_entries(&run.rows, settled, Writer::get);
+        let mut expected = plainly_lost(&edits, &rulings, Writer::get);
+        expected.extend(renamed(settled));
+        assert_eq!(BTreeSet::from_iter(open.keys().copied()), expected, "seed {seed}");
+        compared += usize::from(overdue == 0);
+        check_two_writers_of_one_user(&run, overdue == 0);
+        for entry in open.values() {
+            kinds[match entry.work {
+                Work::Write { .. } => 0,
+                Work::Tie { .. } => 1,
+                Work::Rejected { .. } => 2,
+                Work::Renamed { .. } => 3,
+            }] += 1;
+            assert!(entry.winner.is_some() || matches!(entry.work, Work::Rejected { .. }), "{entry:?}");
+            assert!(entry.shape().is_none_or(|shape| shape.name.starts_with('S')), "{entry:?}");
+            assert!(entry.sure || run.retention.total_bytes < u64::MAX, "{entry:?}");
+        }
+        for (writer, copy) in (1..).zip(&mut run.copies[1..]) {
+            while copy.provisional.is_due() {
+                copy.provisional.look(&mut copy.layout, 6);
+            }
+            let own = expected.iter().copied().filter(|key| key.priority().writer().get() == writer);
+            let found = copy.provisional.entries().map(Entry::key);
+            assert_eq!(Vec::from_iter(found), Vec::from_iter(own), "seed {seed}, writer {writer}");
+        }
+    }
+    println!("writes, ties, rejections and renamings: {kinds:?}");
+    assert!(compared > 0 && kinds.iter().all(|&count| count > 0));
+}
+
+/// An overdue write meets only its attribute's latest. So it may be told although its user wrote again in between.
+fn check_two_writers_of_one_user(run: &Run, is_exact: bool) {
+    let ((edits, rulings), user) = (run.edits_and_rulings(), |writer: Writer| writer.get() / 2);
+    let open = open_entries(&run.rows, run.trailing.layout(), user).into_keys();
+    let open = BTreeSet::from_iter(open.filter(|key| matches!(key, Key::Work(_))));
+    let expected = plainly_lost(&edits, &rulings, user);
+    assert!(if is_exact { open == expected } else { open.is_superset(&expected) }, "{open:?} {expected:?}");
+}

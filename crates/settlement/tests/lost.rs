@@ -1,0 +1,476 @@
+//! Who loses what, to whom. Each scenario also holds every person's provisional entries to the record's.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Author, Edit, Layout, Op, Request, Ruling, Sight, Value, Writer, WrittenBy, format_mm};
+use loft_settlement::lost::{Change, Closing, Entry, Grave, Key, Provisional, Row, Work};
+use loft_settlement::{Retention, Trailing};
+
+const ANA: usize = 0;
+const BEN: usize = 1;
+const CY: usize = 2;
+const NAMES: [&str; 3] = ["Ana", "Ben", "Cy"];
+const NONE: [&str; 0] = [];
+
+fn writer(who: usize) -> Writer {
+    Writer::from_random(1 + who as u64)
+}
+
+/// A request from words such as `A.x 5`, `c: B.x = A.x`, `k? A.w >= 1`, `make A`, `move A B`, `remove c` and `delete A`.
+fn request(words: &str) -> Request {
+    match words.split_once(' ').unwrap() {
+        _ if words.contains("; ") => Request::Batch(words.split("; ").map(request).collect()),
+        ("make", shape) => Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() },
+        ("move", shapes) => {
+            Request::Move { shapes: shapes.split(' ').map(Into::into).collect(), dx: 1_000, dy: 0 }
+        }
+        ("remove", constraint) => Request::Remove { constraint: constraint.into() },
+        ("delete", shape) => Request::Delete { shape: shape.into() },
+        (name, eq) if let Some(name) = name.strip_suffix(':') => {
+            Request::Define { constraint: name.into(), eq: eq.into(), adjust: None, computes: None }
+        }
+        (name, rule) if let Some(name) = name.strip_suffix('?') => {
+            Request::Check { check: name.into(), rule: rule.into() }
+        }
+        (name, mm) => {
+            Request::Set { values: vec![(name.into(), Value::Number(mm.parse::<i64>().unwrap() * 1_000))] }
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Person {
+    layout: Layout,
+    provisional: Provisional,
+    sight: Option<Sight>,
+    is_away: bool,
+    rulings: usize,
+}
+
+#[derive(Default)]
+struct Office {
+    people: [Person; 3],
+    now_us: u64,
+    /// Each with whether it has been shared.
+    edits: Vec<(Edit, bool)>,
+    rulings: Vec<Ruling>,
+    arbiter: Layout,
+    trailing: Trailing,
+    forgets: bool,
+    library: BTreeMap<String, Vec<u8>>,
+    rows: Vec<Row>,
+    open: BTreeMap<Key, Entry>,
+    graves: Vec<Grave>,
+}
+
+impl Office {
+    /// Everybody has boxes A, B and C, and some more.
+    fn with(more: &[&str]) -> Self {
+        let mut office = Self::default();
+        office.edit(CY, &[&["make A", "make B", "make C"], more].concat().join("; "));
+        office.settle();
+        office
+    }
+
+    fn edit(&mut self, who: usize, words: &str) -> Edit {
+        self.ask(who, &request(words))
+    }
+
+    fn ask(&mut self, who: usize, request: &Request) -> Edit {
+        self.now_us += 1_000;
+        let Person { layout, provisional, sight, .. } = &mut self.people[who];
+        let edit =
+            Author::default().edit(layout, (writer(who), self.now_us), request, sight.as_ref()).unwrap().edit;
+        provisional.note_own(layout, &edit);
+        self.edits.push((edit.clone(), false));
+        edit
+    }
+
+    /// All who are not away exchange their edits, which are then settled.
+    fn settle(&mut self) {
+        for (edit, is_shared) in &mut self.edits {
+            if !*is_shared && !self.people[edit.writer.get() as usize - 1].is_away {
+                *is_shared = self.arbiter.apply(edit);
+                self.trailing.add(Edit::decode_new(&edit.encode()).unwrap());
+            }
+        }
+        let mut ruling = Ruling { verdicts: self.arbiter.judge(&[]).unwrap(), ..Ruling::default() };
+        self.trailing.note(&ruling);
+        self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
+        let retention =
+            if self.forgets { Retention { total_bytes: 0, volume_bytes: 0 } } else { Retention::ALL };
+        self.now_us += 1_000;
+        let cut = self.trailing.cut(self.now_us, Some(retention), &mut self.library).unwrap();
+        ruling.corrections = cut.corrections;
+        self.arbiter.apply_ruling(&ruling);
+        self.rulings.push(ruling);
+        cut.rows.iter().for_each(|row| self.fold(row));
+        self.rows = cut.rows.into_iter().filter(|row| !matches!(row, Row::Replaced(_))).collect();
+        for Person { layout, provisional, rulings, .. } in self.people.iter_mut().filter(|it| !it.is_away) {
+            let news = self.edits.iter().filter(|(edit, is_shared)| *is_shared && layout.apply(edit));
+            news.for_each(|(edit, _)| provisional.note(edit));
+            self.rulings[*rulings..]
+                .iter()
+                .for_each(|it| provisional.note_verdicts(&layout.apply_ruling(it)));
+            *rulings = self.rulings.len();
+            layout.solve();
+            provisional.look(layout, 1_000);
+        }
+    }
+
+    fn fold(&mut self, row: &Row) {
+        match row {
+            Row::Lost(entry) => {
+                let mut entry = (**entry).clone();
+                self.graves.iter().for_each(|grave| entry.recognise(grave));
+                assert_eq!(self.open.insert(entry.key(), entry), None);
+            }
+            Row::Replaced(_) => {}
+            Row::Buried(grave) => self.graves.push((**grave).clone()),
+            Row::Named { first, last } => self.open.retain(|key, _| !(Key::Work(*first)..=Key::Work(*last)).contains(key)),
+            Row::Wrote { shape, field, write } => self.open.retain(|_, it| {
+                let is_there = matches!(&it.work, Work::Write { shape: on, field: at, .. } if on.identity() == *shape && at == field);
+                !(is_there && it.loser() == write.writer() && it.id < *write)
+            }),
+            Row::Rejected(_) => {}
+            Row::Closed { key, .. } => _ = self.open.remove(key),
+        }
+    }
+
+    fn recorded(&mut self) -> Vec<String> {
+        self.settle();
+        self.open.values().filter(|it| !it.is_moot(self.trailing.layout())).map(describe).collect()
+    }
+
+    fn told(&mut self) -> Vec<String> {
+        let recorded = self.recorded();
+        let mut provisional = Vec::from_iter(self.people.iter().flat_map(|it| it.provisional.entries()));
+        provisional.retain(|it| !it.is_moot(self.trailing.layout()));
+        provisional.sort_by_key(|it| it.key());
+        let traced = |it: &Entry| Entry {
+            winner: it.winner.or(self.open.get(&it.key()).and_then(|it| it.winner)),
+            ..it.clone()
+        };
+        assert_eq!(Vec::from_iter(provisional.into_iter().map(|it| describe(&traced(it)))), recorded);
+        recorded
+    }
+}
+
+fn describe(entry: &Entry) -> String {
+    let text = || match entry.piece().unwrap().request() {
+        Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => text.clone(),
+        other => panic!("{other:?}"),
+    };
+    let work = match &entry.work {
+        Work::Write { shape, field, value: Value::Number(it) } => {
+            format!("{}.{} {}", shape.name, field.name(), format_mm(*it))
+        }
+        Work::Write { .. } => unreachable!("only numbers are written"),
+        Work::Tie { shape, .. } => format!("{} with {}", text(), shape.name),
+        Work::Rejected { rejection, .. } => format!("{} as a {}", text(), rejection.reason.as_str()),
+        Work::Renamed { thing, from, to } => {
+            assert!(to.starts_with(&format!("{from}~")));
+            format!("{thing:?} {from}")
+        }
+    };
+    let name = |writer: Writer| NAMES[writer.get() as usize - 1];
+    let winner = entry.winner.map_or(String::new(), |it| format!(" to {}", name(it.writer())));
+    format!("{}'s {work}{winner}", name(entry.loser()))
+}
+
+/// What is told once each has made their edits in this order, with no word from the others.
+fn apart(start: &[&str], edits: &[(usize, &str)]) -> Vec<String> {
+    let mut office = Office::with(start);
+    edits.iter().for_each(|&(who, words)| drop(office.edit(who, words)));
+    let told = office.told();
+
+    // Whoever is overdue, the answer is the same.
+    for away in [ANA, BEN] {
+        let mut office = Office::with(start);
+        edits.iter().for_each(|&(who, words)| drop(office.edit(who, words)));
+        office.people[away].is_away = true;
+        office.settle();
+        office.people[away].is_away = false;
+        assert_eq!(office.recorded().len(), told.len(), "{} is overdue", NAMES[away]);
+    }
+    told
+}
+
+const LINK: &str = "c: B.x = A.x + 50";
+
+#[test]
+fn a_write_is_lost_to_a_concurrent_one_on_its_attribute_or_in_its_group() {
+    assert_eq!(apart(&[], &[(ANA, "A.x 1"), (BEN, "A.x 2")]), ["Ana's A.x 1 to Ben"]);
+    assert_eq!(apart(&[LINK], &[(ANA, "A.x 1"), (BEN, "B.x 2")]), ["Ana's A.x 1 to Ben"]);
+    assert_eq!(apart(&[], &[(ANA, "A.x 1"), (ANA, "A.x 3"), (BEN, "A.x 2")]), ["Ana's A.x 3 to Ben"]);
+}
+
+#[test]
+fn edits_that_do_not_clash_lose_nothing() {
+    for (ana, ben) in [("A.x 1", "A.y 2"), ("A.x 1", "A.x 1"), ("A.x 1", "B.x 51"), ("delete A", "delete A")]
+    {
+        assert_eq!(apart(&[LINK], &[(ANA, ana), (BEN, ben)]), NONE);
+    }
+}
+
+#[test]
+fn people_who_take_turns_lose_nothing() {
+    let mut office = Office::with(&[LINK]);
+    let turns = [
+        "A.x 1",
+        "B.x 2",
+        "move A B",
+        "move B",
+        "C.x 7",
+        "d: C.x = B.x + 1",
+        "move C A B",
+        "A.x 9",
+        "remove c",
+        "B.x 3",
+        "lock: B.x := 4",
+        "k? A.w >= 0",
+        "A.y 1; C.y 5",
+        "delete A",
+        "C.y 1; delete C",
+    ];
+    for (turn, words) in turns.into_iter().enumerate() {
+        office.edit(turn % 3, words);
+        assert_eq!(office.told(), NONE, "{words}");
+    }
+}
+
+#[test]
+fn a_move_of_linked_shapes_is_lost_once_and_not_for_each_shape() {
+    let edits = [(ANA, "move A B C"), (BEN, "C.x 900")];
+    assert_eq!(apart(&[LINK, "d: C.x = B.x + 50"], &edits), ["Ana's A.x 1 to Ben"]);
+}
+
+#[test]
+fn a_definition_or_a_lock_wins_whether_it_is_earlier_or_later() {
+    for words in ["d: A.x = C.x + 7", "d: A.x := 7", "d: B.x := 7"] {
+        assert_eq!(apart(&[LINK], &[(ANA, "A.x 40"), (BEN, words)]), ["Ana's A.x 40 to Ben"], "{words}");
+    }
+    assert_eq!(apart(&[LINK], &[(BEN, "d: B.x := 7"), (ANA, "A.x 40")]), ["Ana's A.x 40 to Ben"]);
+}
+
+#[test]
+fn a_value_that_its_own_author_moves_by_an_unseen_constraint_is_lost_to_that() {
+    assert_eq!(apart(&[], &[(BEN, LINK), (ANA, "A.x 100"), (ANA, "B.x 900")]), ["Ana's A.x 100 to Ben"]);
+}
+
+#[test]
+fn a_value_that_only_a_correction_moves_is_lost() {
+    let edits = [(ANA, "A.x 100"), (BEN, "B.x 900"), (ANA, "remove c")];
+    assert_eq!(apart(&[LINK], &edits), ["Ana's A.x 100 to Ben"]);
+}
+
+#[test]
+fn a_value_that_its_author_had_moved_is_not_lost_whatever_a_colleague_does() {
+    assert_eq!(apart(&[LINK], &[(ANA, "A.x 100"), (ANA, "B.x 900"), (BEN, "remove c")]), NONE);
+    assert_eq!(apart(&[LINK], &[(ANA, "B.x 1"), (ANA, "A.x 2"), (BEN, "remove c"), (BEN, "B.x 9")]), NONE);
+    let edits = [(ANA, "B.x 1"), (BEN, "remove c"), (BEN, "d: B.x = A.x + 3"), (ANA, "A.x 9")];
+    assert_eq!(apart(&[LINK], &edits), NONE);
+}
+
+#[test]
+fn a_drag_has_not_seen_what_came_after_it_began() {
+    let mut office = Office::with(&[]);
+    office.people[BEN].sight = Some(office.people[BEN].layout.sight());
+    for (who, words) in [(BEN, "A.x 5"), (ANA, "A.x 100"), (BEN, "A.x 9")] {
+        office.edit(who, words);
+        office.settle();
+    }
+    assert_eq!(office.told(), ["Ana's A.x 100 to Ben"]);
+}
+
+#[test]
+fn a_loss_ends_when_its_write_is_named_or_made_again_and_rests_while_it_shows() {
+    let lost = || {
+        let mut office = Office::with(&[]);
+        office.edit(ANA, "A.x 1");
+        office.people[BEN].is_away = true;
+        office.settle();
+        office.people[CY].is_away = true;
+        office.people[BEN].is_away = false;
+        office.edit(BEN, "A.x 2");
+        assert_eq!(office.told(), ["Ana's A.x 1 to Ben"]);
+        office
+    };
+    for words in ["A.x 3", "A.x 3; delete A"] {
+        let mut office = lost();
+        office.edit(ANA, words);
+        assert_eq!(office.told(), NONE);
+    }
+
+    let mut office = lost();
+    office.edit(BEN, "A.x 1");
+    assert_eq!(office.told(), NONE);
+    office.edit(BEN, "A.x 2");
+    assert_eq!(office.told(), ["Ana's A.x 1 to Ben"]);
+
+    let mut office = lost();
+    office.edit(CY, "A.x 2");
+    office.people[CY].is_away = false;
+    assert_eq!(office.told(), NONE);
+}
+
+#[test]
+fn a_name_counts_though_it_is_settled_before_its_write() {
+    let mut office = Office::with(&[]);
+    let write = office.edit(ANA, "A.x 1");
+    office.people[BEN].layout.apply(&write);
+    office.edit(BEN, "A.x 2");
+    office.people[ANA].is_away = true;
+    office.settle();
+    office.people[ANA].is_away = false;
+    assert_eq!(office.told(), NONE);
+}
+
+#[test]
+fn all_that_a_deletion_had_not_seen_is_lost_whichever_came_first() {
+    let work = [(ANA, "A.y 5"), (ANA, "d: C.h = A.h + 1"), (ANA, "k? A.w >= 0")];
+    let told = ["Ana's A.y 5 to Ben", "Ana's C.h = A.h + 1 with A to Ben", "Ana's A.w >= 0 with A to Ben"];
+    assert_eq!(apart(&[LINK], &[&work[..], &[(BEN, "delete A")]].concat()), told);
+    assert_eq!(apart(&[LINK], &[&[(BEN, "delete A")], &work[..]].concat()), told);
+    let taken_back = [(BEN, "delete A"), (ANA, "d: C.h = A.h + 1"), (ANA, "remove d")];
+    assert_eq!(apart(&[], &taken_back), NONE);
+    assert_eq!(apart(&[], &[(BEN, "delete A"), (ANA, "k? A.w >= 0; delete A")]), NONE);
+}
+
+#[test]
+fn a_grave_and_its_entries_bring_everything_back() {
+    let mut office = Office::with(&[LINK, "k? A.w >= 0"]);
+    for (who, words) in [(ANA, "B.x 70"), (BEN, "delete A"), (ANA, "A.y 5"), (ANA, "d: C.h = A.h + 1")] {
+        office.edit(who, words);
+    }
+    assert_eq!(office.told().len(), 2);
+    let [grave] = &office.graves[..] else { panic!("one grave") };
+    let pieces =
+        Vec::from_iter(grave.pieces.iter().cloned().chain(office.open.values().filter_map(Entry::piece)));
+    let mut requests = office.people[BEN].layout.restore(writer(BEN), &pieces).requests;
+    requests.extend(office.open.keys().map(|&key| Request::Close { key, closing: Closing::Restored }));
+    office.ask(BEN, &Request::Batch(requests));
+    assert_eq!(office.told(), NONE);
+    let layout = office.trailing.layout();
+    let mm = |name| layout.get(name).unwrap();
+    assert_eq!(["A.x", "A.y", "B.x"].map(mm), [20_000, 5_000, 70_000].map(Value::Number));
+    assert_eq!((layout.constraint_count(), layout.check_count()), (2, 1));
+}
+
+#[test]
+fn a_rejection_has_its_equation() {
+    let edits = [(ANA, LINK), (BEN, "d: B.x = A.x + 60")];
+    assert_eq!(apart(&[], &edits), ["Ben's B.x = A.x + 60 as a cycle"]);
+}
+
+#[test]
+fn the_later_of_two_with_one_id_is_told_its_new_one() {
+    let edits = [(ANA, "make V; c: A.x = B.x; k? A.w >= 0"), (BEN, "make V; c: A.y = B.y; k? B.w >= 0")];
+    assert_eq!(
+        apart(&[], &edits),
+        ["Ben's Shape V to Ana", "Ben's Constraint c to Ana", "Ben's Check k to Ana"]
+    );
+}
+
+#[test]
+fn a_provisional_entry_may_be_dismissed_before_it_is_recorded() {
+    let mut office = Office::with(&[]);
+    office.edit(ANA, "A.x 1");
+    let theirs = office.edit(BEN, "A.x 2");
+    let Person { layout, provisional, .. } = &mut office.people[ANA];
+    layout.apply(&theirs);
+    provisional.note(&theirs);
+    layout.solve();
+    let [Change::Found(entry)] = &provisional.look(layout, 10)[..] else { panic!("one entry") };
+    assert_eq!(entry.key().to_string().parse(), Ok(entry.key()));
+    office.ask(ANA, &Request::Close { key: entry.key(), closing: Closing::DismissedByLoser });
+    assert_eq!(office.told(), NONE);
+    assert!(matches!(office.rows[..], [Row::Lost(_), .., Row::Closed { by, .. }] if by == writer(ANA)));
+}
+
+#[test]
+fn a_write_from_beyond_the_reach_is_not_sure() {
+    let mut office = Office { forgets: true, ..Office::with(&[]) };
+    office.edit(ANA, "A.x 1");
+    office.people[ANA].is_away = true;
+    office.edit(BEN, "A.x 2");
+    office.settle();
+    office.people[ANA].is_away = false;
+    assert_eq!(office.told(), ["Ana's A.x 1 to Ben"]);
+    assert!(office.open.values().all(|entry| !entry.sure));
+}
+
+#[test]
+fn edits_of_an_older_release_cause_no_false_entry() {
+    let mut office = Office::with(&[LINK]);
+    for (who, words) in [(ANA, "move A B"), (BEN, "B.x 7"), (ANA, "k? C.w >= 0; C.x 1"), (BEN, "delete C")] {
+        office.edit(who, words);
+        office.edits.last_mut().unwrap().0.ops.retain(|op| !matches!(op, Op::Names(_)));
+        assert_eq!(office.recorded(), NONE);
+    }
+    office.edit(CY, "A.x 3");
+    assert_eq!((office.recorded().len(), office.graves.len()), (0, 1));
+}
+
+#[test]
+fn a_cut_that_an_older_release_made_has_no_rows() {
+    let mut office = Office::with(&[]);
+    office.trailing.set_watching(false);
+    for (who, words) in [(ANA, "A.x 1"), (BEN, "A.x 2"), (BEN, "delete C")] {
+        office.edit(who, words);
+    }
+    office.settle();
+    assert_eq!(office.rows, []);
+    office.trailing.set_watching(true);
+    assert_eq!(office.recorded(), NONE);
+}
+
+#[test]
+fn only_the_step_that_takes_over_from_a_colleague_names_anything() {
+    let mut office = Office::with(&[LINK, "d: C.x = B.x + 50"]);
+    office.edit(ANA, "A.x 1; A.y 1");
+    office.settle();
+    let extra_bytes = |edit: Edit| {
+        let ops = edit.ops.iter().filter(|op| !matches!(op, Op::Names(_))).cloned().collect();
+        edit.encode().len() - Edit { ops, ..edit }.encode().len()
+    };
+    let steps = ["A.x 2; A.y 2", "A.x 3; A.y 3", "move A B C", "move A B C"];
+    assert_eq!(steps.map(|words| extra_bytes(office.edit(BEN, words))), [7, 2, 6, 6]);
+}
+
+#[test]
+fn a_look_keeps_to_its_budget_and_finds_the_newest_loss_first_and_the_oldest_in_the_end() {
+    let shapes = Vec::from_iter((0..200).map(|at| format!("make S{at}")));
+    let mut office = Office::with(&[&shapes.join("; ")]);
+    (0..200).for_each(|at| drop(office.edit(ANA, &format!("S{at}.x 1"))));
+    let theirs = office.edit(BEN, "S0.x 2; S199.x 2");
+    let Person { layout, provisional, .. } = &mut office.people[ANA];
+    layout.apply(&theirs);
+    provisional.note(&theirs);
+    layout.solve();
+    let mut found = Vec::new();
+    while provisional.is_due() {
+        let before = provisional.work();
+        found.push(provisional.look(layout, 20).len());
+        assert!(provisional.work() - before <= 20);
+    }
+    assert_eq!((found[0], found.iter().sum::<usize>()), (1, 2));
+}
+
+#[test]
+fn after_a_snapshot_only_unsaved_work_is_told_provisionally() {
+    let mut office = Office::with(&[]);
+    office.edit(ANA, "A.x 1");
+    office.settle();
+    office.people[ANA].is_away = true;
+    let unsaved = office.edit(ANA, "B.x 1");
+    office.edit(BEN, "A.x 2; B.x 2");
+    office.settle();
+    let mut layout = Layout::load(&office.people[BEN].layout.snapshot()).unwrap();
+    layout.apply(&unsaved);
+    layout.solve();
+    let provisional = &mut office.people[ANA].provisional;
+    provisional.skip(&layout, unsaved.time);
+    provisional.look(&mut layout, 10);
+    assert_eq!(Vec::from_iter(provisional.entries().map(describe)), ["Ana's B.x 1 to Ben"]);
+}
