@@ -296,3 +296,17 @@ fn servers_mark_the_same_writes_though_only_one_recorded_them_before_the_upgrade
         ["a-2", "a-3"].iter().all(|node| changes(&cluster, node) == changes(&cluster, "a-1"))
     });
 }
+
+#[test]
+fn the_record_of_a_stored_folder_begins_with_the_first_work_that_is_lost_after_the_upgrade() {
+    for sample in &SAMPLES {
+        let cluster = sample.cluster();
+        let api = Api::at(&cluster, "a-1");
+        let entries = || api.get("inbox?sync=true&timeout_ms=60000")["entries"].take();
+        assert_eq!(entries(), json!([]), "{}", sample.version);
+        api.edit(json!({"op": "create", "shape": "Late", "kind": "box"}));
+        let edits = [json!({"op": "set", "values": {"Late.x": 1}}), json!({"op": "delete", "shape": "Late"})];
+        edits.map(|edit| api.post("drafts", &edit)).iter().for_each(|draft| _ = api.post("edits", draft));
+        assert_eq!(entries()[0]["lost"], json!({"Late.x": 1}), "{}", sample.version);
+    }
+}
