@@ -45,6 +45,14 @@ when no definition, removal or deletion is unsettled. With those in the traffic 
 
 The simulator allowed no overdue edit in a calm run. It now allows exactly those that a hurried cut passed.
 
+| `sync` after one write, medians of three runs | 0.3.0 | now |
+|---|--:|--:|
+| nine servers on one machine | 30 to 35 ms | 44 to 62 ms |
+| with 80 ms between sites | 110 to 118 ms | 211 to 231 ms |
+
+That is one more round trip, for the cut's commit. Waiting for the marks would have cost about as much as a `sync` after a definition does, 1.2 and 1.45 s.
+The request could go out beside the inquiry and save that round trip, but the cut would then pass edits that other sites had already saved.
+
 ## What the checker found
 
 The simulator states the rule over the set of saved edits, and compares every server's inboxes with that. Of the first 300 seeds, 3 failed.
@@ -53,6 +61,9 @@ The simulator states the rule over the set of saved edits, and compares every se
 - Twice, a user's write came late from one copy, after their later write from another had been settled and knowingly replaced. Nothing then remembers that
   the late one was not their last. An exact answer needs each user's last write of each attribute for ever. The notice is true as far as it goes, so it stays, and the
   checker allows that one order. My first statement of it went by batch times alone, and failed 1 seed in 2,400 where the write had simply missed its cut.
+
+Once copies followed their inboxes, one seed in 200 never came to rest: its pages had room for 0 bytes, and so took no row. And with runs as small as the
+simulator's volumes, a new server fetched 315 volumes of a row each, one for each round trip. Runs now have a least size. Fetching is still one volume at a time.
 
 A rejection could not be read from the inbox alone: its entry may have been dismissed elsewhere, and the definition would then have been called accepted. Rejections
 are rows of their own, which nothing closes. They are sent only for the writers in a connection's hello, so a rejected import is not downloaded by every later tab.

@@ -47,6 +47,8 @@ const MAX_CHANGES: usize = 32;
 /// does not wait.
 const INTERVAL_PER_VOTER_US: u64 = 500;
 
+/// A new server fetches each of the record's volumes in a round trip of its own, so none is made for a row or two.
+const MIN_RUN_BYTES: u64 = 4 << 10;
 /// Cuts that are asked for come up to this many times as often as others.
 const HURRY: u64 = 16;
 
@@ -336,7 +338,7 @@ impl Office {
             forgotten_us: older_than(cx, &self.rulings, cx.config.keep_record_us).unwrap_or(0),
             budget_bytes: cx.config.record_budget_bytes,
             changes_bytes: retention.total_bytes / CHANGES_SHARE,
-            run_bytes: retention.volume_bytes,
+            run_bytes: retention.volume_bytes.max(MIN_RUN_BYTES),
         };
         Cut {
             bound_us,
