@@ -92,6 +92,7 @@ impl Shown {
                 && is_own
                 && op(entry.id).is_some()
                 && open.shows(&self.layout)
+                && !self.has_written_over(entry)
                 && !closed.contains(&entry.key())
             {
                 tally.check("a copy had an entry when its sync ended");
@@ -104,6 +105,13 @@ impl Shown {
             }
         }
         Ok(())
+    }
+
+    /// An own later write hides an entry at once, though it may never be saved.
+    fn has_written_over(&self, entry: &Entry) -> bool {
+        let Work::Write { shape, field, .. } = &entry.work else { return false };
+        let held = self.layout.shape_with(shape.identity()).and_then(|it| it.attribute(field.name()));
+        held.is_some_and(|it| it.written() > entry.id && it.written().writer() == entry.loser())
     }
 
     /// It shows no entry that is closed.
