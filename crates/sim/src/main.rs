@@ -63,6 +63,8 @@ fn planted(name: &str) -> Result<loft_server::Planted, String> {
         TrimTooEarly,
         SkipAudit,
         SyncInDoubt,
+        DropRecord,
+        SyncBeforeRecord,
     ];
     all.into_iter().find(|fault| format!("{fault:?}") == name).ok_or(format!("expected one of {all:?}"))
 }
