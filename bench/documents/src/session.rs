@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Value};
 use scene::{Change, Ship, changes};
 

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use history_log::History;
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Value};
 use measure::{figure, print_table, quantile, row, timed};
 use scene::{Change, FULL_SHAPES, Options, START_US, Ship, changes, hash};

@@ -6,6 +6,7 @@ mod cluster;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use anyhow::Result;
+use loft_authoring::Authoring;
 use loft_formats::{Object, read_edit, read_layout};
 use loft_layout::{Layout, Request, Ruling, Writer};
 pub use loft_workload::script::Options;

@@ -6,8 +6,9 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
+use loft_authoring::Authored;
 use loft_cluster::ClusterFile;
-use loft_layout::{Authored, Edit, Writer};
+use loft_layout::{Edit, Writer};
 use loft_wire::{Sent, Vector};
 use serde::{Deserialize, Serialize};
 

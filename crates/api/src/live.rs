@@ -12,6 +12,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use futures_util::future::try_join;
 use loft_access::User;
+use loft_authoring::Authoring;
 use loft_exchange::{Incoming, Plan};
 use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};

@@ -5,7 +5,8 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use loft_layout::{Authored, Layout, Refusal, Request, Writer};
+use loft_authoring::{Authored, Authoring};
+use loft_layout::{Layout, Refusal, Request, Writer};
 use loft_wire::Author;
 
 /// A user with more unsaved drafts than this loses the writers of the oldest.

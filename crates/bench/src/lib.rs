@@ -6,6 +6,7 @@ pub mod sites;
 use std::time::Duration;
 
 use anyhow::Result;
+use loft_authoring::Authoring;
 use loft_formats::read_layout;
 use loft_layout::{Layout, Request, Ruling, Writer};
 use loft_workload::hard::Knot;

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
+use loft_authoring::Authoring;
 use loft_bench::behind::{Task, Traffic};
 use loft_bench::sites::{self, Item, Played};
 use loft_bench::{IMPORTER, accept, cpu_time};

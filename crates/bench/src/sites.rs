@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use loft_authoring::Authoring;
 use loft_formats::{Object, read_edit};
 use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_settlement::{Retention, Trailing};

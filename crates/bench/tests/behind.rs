@@ -4,6 +4,7 @@
 
 use std::fmt::Write;
 
+use loft_authoring::Authoring;
 use loft_bench::behind::{Task, Traffic};
 use loft_bench::{IMPORTER, accept};
 use loft_copy::LocalCopy;

@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
+use loft_authoring::Restoration;
 use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, LocalCopy, Report, Store, Witness};
-use loft_layout::{Layout, Reason, Refusal, Request, Restoration, Verdict, Writer, WrittenBy};
+use loft_layout::{Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
 use loft_settlement::lost::{Key, Thing, namesakes};

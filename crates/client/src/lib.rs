@@ -30,6 +30,7 @@ use std::sync::LazyLock;
 
 pub use client::{Client, Options};
 pub use import::{Import, Imported};
+pub use loft_authoring::{Authoring, Restoration, Restoring};
 pub use loft_cluster::ClusterFile;
 pub use loft_copy::{Applied, Event, Matter, Report, STRANDED, Side};
 pub use loft_piping::{CheckPiping, LayoutPiping, Problem, ProblemKind, ShapePiping};

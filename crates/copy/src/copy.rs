@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use loft_layout::{Author, DecodeError, Layout, Priority, Refusal, Request, Sight, Writer};
+use loft_authoring::Author;
+use loft_layout::{DecodeError, Layout, Priority, Refusal, Request, Sight, Writer};
 use loft_wire::{LACKS_EDITS, ToCopy, Vector};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,5 +1,6 @@
 //! What only a copy with a person at it needs.
 
+use loft_authoring::{Authoring, Restoring};
 use loft_layout::{Layout, Refusal, Request};
 
 use crate::LocalCopy;
@@ -11,12 +12,12 @@ impl LocalCopy {
     }
 
     /// The edit that would [bring some work back](Layout::restore) now.
-    pub fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_layout::Restoration {
+    pub fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_authoring::Restoration {
         self.layout.restore(self.writer, pieces)
     }
 
     /// The edit that would [merge some doubles](Layout::merge_doubles) now.
-    pub fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_layout::Restoration {
+    pub fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_authoring::Restoration {
         self.layout.merge_doubles(self.writer, doubles)
     }
 

@@ -1,8 +1,8 @@
 //! Edits that are typed or clicked in a panel.
 
+use loft_authoring::free_id;
 use loft_layout::{
     ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
-    free_id,
 };
 use loft_piping::{DECLARATIONS, LayoutPiping};
 

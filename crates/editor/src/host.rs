@@ -1,8 +1,7 @@
 //! Whatever holds the layout that an editor works on.
 
-use loft_layout::{
-    Author, Edit, Handle, Layout, Overheard, Piece, Refusal, Request, Restoration, Sight, Writer,
-};
+use loft_authoring::{Author, Authoring, Restoration, Restoring};
+use loft_layout::{Edit, Handle, Layout, Overheard, Piece, Refusal, Request, Sight, Writer};
 use loft_settlement::lost::Provisional;
 
 /// The owner of a layout.

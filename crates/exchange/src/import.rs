@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
 
+use loft_authoring::Authoring;
 use loft_editor::look::has_symbol;
 use loft_formats::{FormatError, LayoutFile};
 use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};

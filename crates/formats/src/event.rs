@@ -2,7 +2,8 @@
 //!
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
-use loft_layout::{Layout, Reason, Refusal, Rejection, Request, Restoration, Value, Verdict};
+use loft_authoring::Restoration;
+use loft_layout::{Layout, Reason, Refusal, Rejection, Request, Value, Verdict};
 use loft_piping::Problem;
 use loft_query::{Query, QueryError};
 

@@ -1,5 +1,6 @@
 //! Edits, layout files and events, against literal text.
 
+use loft_authoring::Authoring;
 use loft_formats::{
     Lines, MAX_BATCH_DEPTH, MAX_LINE_BYTES, edit_json, event, parse_edit, read_layout, write_layout,
 };

@@ -1,5 +1,6 @@
 //! States that are awkward to write down still come back from an export with the same values.
 
+use loft_authoring::Authoring;
 use loft_formats::{edit_json, parse_edit, read_layout, write_layout};
 use loft_layout::{Edit, Layout, Request, Writer};
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use loft_authoring::Authoring;
 use loft_history::{History, Limits, Question};
 use loft_layout::{Edit, Field, Layout, Op, Request, Value, Writer};
 use loft_server::{Batch, Entry, Item};

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use loft_authoring::{Authoring, Restoring};
 use loft_history::{Answer, Event, History, Limits, Question, Sighting};
 use loft_layout::{Edit, Gesture, Layout, Op, Request, Role, Ruling, Value, Writer};
 use loft_server::{Batch, Decision, Entry, Item};

@@ -14,14 +14,16 @@ pub const MAX_ATTRIBUTES: usize = 255;
 /// The most ops in a new edit.
 pub const MAX_NEW_OPS: usize = 4_000_000;
 /// The most memory that a new edit may take once it is decoded.
-pub(crate) const MAX_DECODED_BYTES: usize = 1 << 30;
+pub const MAX_DECODED_BYTES: usize = 1 << 30;
 /// The most shapes or attributes that an op lists.
 const MAX_LISTED: usize = loft_solver::Relation::MAX_TERMS;
 /// About what a byte of an equation takes once it is compiled.
 const COMPILED_BYTES: usize = 16;
 
-pub(crate) const TOO_MANY_PARTS: &str = "the edit has more than 4,000,000 parts";
-pub(crate) const TOO_HEAVY: &str = "the edit would take too much memory";
+/// Why an edit with more than [`MAX_NEW_OPS`] is refused.
+pub const TOO_MANY_PARTS: &str = "the edit has more than 4,000,000 parts";
+/// Why one of more than [`MAX_DECODED_BYTES`] is.
+pub const TOO_HEAVY: &str = "the edit would take too much memory";
 
 /// The limits that an edit is read within.
 #[derive(Clone, Copy)]
@@ -60,7 +62,7 @@ pub(crate) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, DecodeEr
 }
 
 /// About how much memory some ops take at a node.
-pub(crate) fn decoded_bytes(ops: &[Op]) -> usize {
+pub fn decoded_bytes(ops: &[Op]) -> usize {
     ops.iter().map(Op::decoded_bytes).fold(0, usize::saturating_add)
 }
 

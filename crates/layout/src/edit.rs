@@ -40,7 +40,8 @@ pub fn require(condition: bool, otherwise: &'static str) -> Result<(), DecodeErr
     if condition { Ok(()) } else { Err(DecodeError::Invalid(otherwise)) }
 }
 
-pub(crate) fn is_name(name: &str) -> bool {
+/// Whether a text is neither empty nor too long for a name.
+pub fn is_name(name: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&name.len())
 }
 
@@ -177,12 +178,12 @@ pub struct Edit {
 }
 
 /// The number of the first of an edit's ops.
-pub(crate) fn start_of(ops: &[Op]) -> usize {
+pub fn start_of(ops: &[Op]) -> usize {
     if let Some(&Op::Start { at }) = ops.first() { at as usize } else { 0 }
 }
 
 /// The priority of op number `index` in an edit.
-pub(crate) fn op_priority(edit: Priority, index: usize) -> Priority {
+pub fn op_priority(edit: Priority, index: usize) -> Priority {
     edit.with_part(index as u32 * PARTS_PER_OP)
 }
 

@@ -63,7 +63,7 @@ impl Field {
 
     /// Its place among the standard fields of a pipe, or of any other kind.
     #[inline]
-    pub(crate) fn standard_index(&self, is_pipe: bool) -> Option<usize> {
+    pub fn standard_index(&self, is_pipe: bool) -> Option<usize> {
         match (self, is_pipe) {
             (Self::X, false) | (Self::X1, true) => Some(0),
             (Self::Y, false) | (Self::Y1, true) => Some(1),
@@ -132,7 +132,7 @@ impl Field {
 }
 
 /// What a shorthand stands for: a position, plus so many halves of a size.
-pub(crate) fn shorthand(name: &str) -> Option<(Field, i64, Field)> {
+pub fn shorthand(name: &str) -> Option<(Field, i64, Field)> {
     Some(match name {
         "left" => (Field::X, 0, Field::W),
         "cx" => (Field::X, 1, Field::W),

@@ -2,7 +2,7 @@
 //!
 //! `P.y2 = P.y1 + (P.x2 - P.x1) / 1000` rounds `y2`, and an `x` that was worked out from that would be up to half a
 //! millimetre out. Such a constraint is a **gear**: its *fine* adjustable terms weigh under half as much as its follower.
-//! Authors [steady](crate::author) their edits so that a gear computes a fine term only if nothing else can give way.
+//! Authors steady their edits so that a gear computes a fine term only if nothing else can give way.
 
 use crate::Field;
 use crate::equation::Form;

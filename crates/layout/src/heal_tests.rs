@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-use crate::{Edit, Layout, MAX_NAMED, Request, Ruling, Writer};
+use crate::edit::op_priority;
+use crate::{Edit, Field, Layout, MAX_NAMED, Op, Priority, Ref, Ruling, Template, Value, Writer};
 
 thread_local! {
     /// How many obstacles have been named.
@@ -39,46 +40,57 @@ enum Reading {
     ComputedEdge,
 }
 
+/// Applies and solves some ops as a writer's next edit.
+fn make(layout: &mut Layout, writer: u64, time: u64, ops: Vec<Op>) -> Edit {
+    let writer = Writer::from_random(writer);
+    let edit = Edit { writer, seq: layout.last_seq(writer) + 1, time, ops };
+    assert!(layout.apply(&edit));
+    layout.solve();
+    edit
+}
+
+fn template(text: String) -> Op {
+    Op::Template(Template { text, ..Template::default() }.into())
+}
+
+/// A definition by its edit's one template, over some of the boxes that the first edit made.
+fn define(name: String, edit: Priority, boxes: &[usize], gap: i64) -> Op {
+    let shapes = boxes.iter().map(|&at| Ref::new(op_priority(Priority::new(1, 1, 0), at), edit)).collect();
+    Op::Define { name: name.into(), template: 0, shapes, gap }
+}
+
 /// The obstacles named and the bonds checked for each box, as the later site takes in the other's links and judges them all.
 fn work_for_each(boxes: usize, leaders: Leaders, heal: Heal) -> [usize; 2] {
-    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let values = || Field::standard("box").iter().map(Value::empty).collect();
+    let create = |at| Op::Create { name: format!("S{at}").into(), kind: "box".into(), values: values() };
     let mut start = Layout::new();
-    start.author(Writer::from_random(1), 1, &Request::Batch((0..boxes).map(create).collect())).unwrap();
+    make(&mut start, 1, 1, (0..boxes).map(create).collect());
     let reading = if let Heal::OverruledBitByBit(reading) = heal { reading } else { Reading::Place };
     let side = if reading == Reading::Place { "x" } else { "right" };
     if reading == Reading::ComputedEdge {
-        let square = |at| Request::Define {
-            constraint: format!("w{at}"),
-            eq: format!("S{at}.w = S{at}.h"),
-            adjust: None,
-            computes: None,
-        };
-        start.author(Writer::from_random(1), 2, &Request::Batch((0..boxes).map(square).collect())).unwrap();
+        let squares = (0..boxes).map(|at| define(format!("w{at}"), Priority::new(2, 1, 0), &[at], 0));
+        make(&mut start, 1, 2, [template("_0.w = _0.h".into())].into_iter().chain(squares).collect());
         let verdicts = start.judge_after(&[]);
         start.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     }
-    let link = |site: usize, at: usize| Request::Define {
-        constraint: format!("c{site}_{at}"),
-        eq: format!("S{at}.x = S{}.{side} + 1", leaders[site](at)),
-        adjust: None,
-        computes: None,
+    let link = |layout: &mut Layout, writer: u64, time_us: usize, site: usize, at: usize| {
+        let (time_us, shapes) = (time_us as u64, [at, leaders[site](at)]);
+        let definition = define(format!("c{site}_{at}"), Priority::new(time_us, writer, 0), &shapes, 1_000);
+        make(layout, writer, time_us, vec![template(format!("_0.x = _1.{side}")), definition])
     };
     let first = if let Heal::Bridged(links) = heal { links + 1 } else { 1 };
     let [(_, earlier), (mut layout, later)] = [0, 1].map(|site| {
         let mut layout = start.clone();
         let author = |step| {
             let at = if site == 1 && heal == Heal::Backwards { boxes - step } else { step };
-            let (writer, time_us) = (Writer::from_random(2 + site as u64), 2 + site * boxes + step);
-            layout.author(writer, time_us as u64, &link(site, at)).unwrap().edit
+            link(&mut layout, 2 + site as u64, 2 + site * boxes + step, site, at)
         };
         let edits: Vec<Edit> = (first..boxes).map(author).collect();
         layout.solve();
         (layout, edits)
     });
     for at in 1..first {
-        layout.apply(
-            &start.author(Writer::from_random(4), (3 * boxes + at) as u64, &link(0, at)).unwrap().edit,
-        );
+        layout.apply(&link(&mut start, 4, 3 * boxes + at, 0, at));
         layout.apply_ruling(&Ruling { verdicts: start.judge_after(&[]), ..Ruling::default() });
     }
 

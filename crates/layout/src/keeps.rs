@@ -51,6 +51,12 @@ impl Layout {
         self.slot_versions.get(&attr).is_none_or(|&held| version > held)
     }
 
+    /// An attribute's write, if that makes it a source. Solve first.
+    pub(crate) fn write_in_force(&self, attr: Attr) -> Option<Priority> {
+        let view = self.attribute_view(attr);
+        (view.is_source() && view.kept().is_none() && !self.is_unwritten(attr)).then(|| view.written())
+    }
+
     fn raw_keep(&mut self, attr: Attr, rank: Rank, value: &Value) -> Keep {
         Keep { rank, value: value.to_raw(self.solver.is_text(attr), &mut self.solver.texts) }
     }

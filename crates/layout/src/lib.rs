@@ -3,25 +3,9 @@
 //! An author turns a [`Request`] into an [`Edit`], which every other copy applies in any causal order. The
 //! arbiter's [`Ruling`]s make definitions final, and the trailing copy settles what removals keep.
 //!
-//! ```
-//! use loft_layout::{Layout, Request, Value, Writer};
-//!
-//! let shape = |id: &str| Request::Create { shape: id.into(), kind: "box".into(), values: vec![] };
-//! let eq = "B.x = A.right + 50".into();
-//! let link = Request::Define { constraint: "c".into(), eq, adjust: None, computes: None };
-//!
-//! let (mut mine, mut theirs) = (Layout::new(), Layout::new());
-//! let batch = Request::Batch(vec![shape("A"), shape("B"), link]);
-//! let edit = mine.author(Writer::from_random(7), 1_000, &batch).unwrap().edit;
-//! assert_eq!(mine.get("B.x"), Some(Value::Number(50_000)));
-//!
-//! theirs.apply(&edit);
-//! theirs.solve();
-//! assert_eq!(theirs.digest(), mine.digest());
-//! ```
+//! Authoring, settlement and piping are crates above this one, which use its views and its [`raw`] side.
 
 mod apply;
-mod author;
 mod bounds;
 mod checks;
 mod closing;
@@ -55,7 +39,6 @@ mod records;
 mod registry;
 mod removed;
 mod request;
-mod restore;
 mod routes;
 mod ruling;
 mod shapes;
@@ -74,7 +57,6 @@ mod writers;
 
 use std::collections::BTreeMap;
 
-pub use author::{Author, Authored};
 pub use bounds::MAX_NEW_OPS;
 pub use closing::{Closing, Key, NotAKey};
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
@@ -95,7 +77,6 @@ pub use patch::Base;
 pub use piece::Piece;
 pub use registry::{identity_in, parse_identity};
 pub use request::{Reason, Refusal, Request};
-pub use restore::{Fit, Refitter, Restoration, free_id};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };

@@ -28,7 +28,7 @@ impl Run {
 }
 
 /// The ops by which an edit names some priorities. There is one even if it names none.
-pub(crate) fn ops_naming(edit: Priority, mut named: Vec<Priority>) -> Vec<Op> {
+pub fn ops_naming(edit: Priority, mut named: Vec<Priority>) -> Vec<Op> {
     named.sort_unstable();
     named.dedup();
     let is_next = |a: &Priority, b: &Priority| a.with_part(a.part() + PARTS_PER_OP) == *b;

@@ -16,7 +16,8 @@ use crate::{Field, Id, Layout, ShapeView};
 const ORIGIN: &str = "\0origin";
 
 impl Field {
-    pub(crate) fn origin() -> Self {
+    /// The hidden text that holds a shape's origin.
+    pub fn origin() -> Self {
         Self::Text(ORIGIN.into())
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeView, CheckView, ConstraintView, Handle, Request, ShapeView, Value, attribute_name,
-    attributes_in, split_attribute,
+    attributes_in, rename_shapes, split_attribute,
 };
 
 /// A creation, a write, a definition or a check, with the shapes that its ids meant when it was noted.
@@ -69,6 +69,34 @@ impl Piece {
             Ok(at) => rename(name, self.shapes[at].1),
             Err(_) => name.into(),
         })
+    }
+}
+
+impl Request {
+    /// The same creation, write, definition or check, with other ids for its shapes.
+    pub fn with_shapes(&self, rename: impl Fn(&str) -> String) -> Self {
+        let text = |text: &String| rename_shapes(text, |id| Some(rename(id))).unwrap_or_else(|| text.clone());
+        let mut request = self.clone();
+        match &mut request {
+            Self::Create { shape, .. } | Self::Origin { shape, .. } => *shape = rename(shape),
+            Self::Set { values } => values.iter_mut().for_each(|(name, _)| *name = text(name)),
+            Self::Define { eq, adjust, computes, .. } => {
+                adjust.iter_mut().flatten().chain(computes).chain([eq]).for_each(|it| *it = text(it))
+            }
+            Self::Check { rule, .. } => *rule = text(rule),
+            _ => {}
+        }
+        request
+    }
+
+    /// The id and the text of a definition or a check.
+    pub fn stated(&self) -> Option<(&str, &str)> {
+        match self {
+            Self::Define { constraint: id, eq: text, .. } | Self::Check { check: id, rule: text } => {
+                Some((id, text))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -6,27 +6,30 @@
 //! [`Raw`] reads. [`RawMut`] changes a layout by less than a whole edit or ruling.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use loft_solver::{Attr, Con, Flow, Solver};
+use loft_solver::{Attr, Con, Flow, RelationId, Solver};
 
 pub use self::write::RawMut;
 pub use crate::apply::Context;
-pub use crate::bounds::MAX_ATTRIBUTES;
+pub use crate::bounds::{MAX_ATTRIBUTES, MAX_DECODED_BYTES, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 pub use crate::checks::{CheckRecord, Compiled};
-pub use crate::edit::{LATEST_TIME, require};
-pub use crate::equation::Outcome;
-pub use crate::field::{HIDDEN, PIPE_KIND};
+pub use crate::edit::{LATEST_TIME, is_name, op_priority, require, start_of};
+pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
+pub use crate::field::{HIDDEN, PIPE_KIND, shorthand};
 pub use crate::keeps::Slot;
+pub use crate::names::ops_naming;
 pub use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
 pub use crate::registry::derived;
-pub use crate::twins::{MOST_MOVES, overlap};
+pub use crate::size::full;
+pub use crate::twins::{Lineage, MOST_MOVES, STARTS, overlap};
 pub use crate::unwritten::UNWRITTEN;
 pub use crate::writers::Progress;
 use crate::{
-    AttributeView, CheckView, ConstraintView, Edit, Field, Id, Layout, Priority, Refusal, Template, Trace,
-    Value, Writer, WrittenBy,
+    AttributeView, CheckView, ConstraintView, Edit, Field, Id, Layout, Priority, Refusal, Rejection,
+    Template, Trace, Value, Writer, WrittenBy,
 };
 
 /// Declares methods, each of which passes its arguments to the layout's method after the `=`.
@@ -75,6 +78,12 @@ impl<'a> Raw<'a> {
         fn shape_id(shape: u32) -> Id = shapes.id;
         /// The id that a shape shows.
         fn shape_name(shape: u32) -> Cow<'a, str> = shapes.name;
+        /// The id that it was given.
+        fn shape_given_name(shape: u32) -> &'a str = shapes.given_name;
+        /// The shape that stands for a line.
+        fn shape_of_origin(origin: Id) -> Option<u32> = shapes.of_origin;
+        /// The origin of the shape with an identity.
+        fn origin_of(shape: Id) -> Id = shapes.lines.origin_of;
         /// A shape's kind.
         fn kind(shape: u32) -> &'a str = shapes.kind;
         /// A shape as plain data.
@@ -91,6 +100,8 @@ impl<'a> Raw<'a> {
         fn attr_named(shape: u32, name: &str) -> Option<(&'a Field, Attr)> = shapes.attr_named;
         /// All of them, hidden or not: the standard ones in their order, and then the rest in order of field.
         fn attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shapes.attrs;
+        /// Those that users see.
+        fn shown_attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shapes.shown_attrs;
         /// Those that are not standard.
         fn further_attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shapes.further_attrs;
         /// An attribute's shape and field.
@@ -131,10 +142,22 @@ impl<'a> Raw<'a> {
         fn shapes_of(con: Con) -> impl Iterator<Item = u32> = shapes_of;
         /// The constraints that do not fit, in no set order.
         fn waiting() -> impl Iterator<Item = &'a Con> = waiting.keys;
+        /// Those of them that name a shape, some perhaps twice.
+        fn waiting_on(shape: u32) -> impl Iterator<Item = Con> = waiting_on;
+        /// The rejection that a constraint would get, if it is waiting.
+        fn clash(con: Con) -> Option<Rejection> = clash;
+        /// The compiled template that a relation stands for.
+        fn form(relation: RelationId) -> &'a Form = forms.form;
         /// A constraint as plain data.
         fn constraint_record(con: Con) -> ConstraintRecord = constraint_record;
         /// Its view. One [flow](Solver::flow) serves any number.
         fn view_of(con: Con, flow: &mut Flow) -> ConstraintView<'a> = view_of;
+    }
+
+    /// The constraints that are [gears](Form::is_gear), by identity.
+    #[inline]
+    pub fn gears(self) -> &'a BTreeMap<Id, Con> {
+        &self.0.gears
     }
 
     /// Every constraint, in no set order.
@@ -195,6 +218,13 @@ impl<'a> Raw<'a> {
         fn taken_identities(edit: &'a Edit) -> impl Iterator<Item = Id> = taken_identities;
         /// Whether there are any.
         fn has_identity_of(edit: &Edit) -> bool = has_identity_of;
+    }
+
+    /// The rejected definitions that a writer is not known to have heard of, oldest first.
+    #[inline]
+    pub fn unheard(self, writer: Writer) -> impl Iterator<Item = Id> {
+        let from_own = self.0.rejections.range((writer, Priority::default())..).map(|(&key, _)| key);
+        from_own.take_while(move |key| key.0 == writer).map(|key| key.1)
     }
 
     /// Whether a definition was rejected, and its author is not known to have heard.

@@ -115,17 +115,18 @@ impl Refusal {
     }
 
     /// The same, naming the constraint or check that it is about.
-    pub(crate) fn within(self, name: &str, text: &str) -> Self {
+    pub fn within(self, name: &str, text: &str) -> Self {
         Self { message: format!("in {name}, `{text:.120}`: {self}"), ..self }
     }
 
     /// The same, saying that the definition can be kept as a check with this rule.
-    pub(crate) fn offering(self, rule: String) -> Self {
+    pub fn offering(self, rule: String) -> Self {
         let message = format!("{}. It can be kept as a check", self.message.trim_end_matches('.'));
         Self { message, rule: Some(rule.into()), ..self }
     }
 
-    pub(crate) fn malformed(message: impl Into<String>) -> Self {
+    /// For a request that makes no sense.
+    pub fn malformed(message: impl Into<String>) -> Self {
         Self::new(Reason::Malformed, message)
     }
 }

@@ -19,7 +19,7 @@ impl Layout {
 }
 
 /// The refusal of an edit that would grow a layout past the limit.
-pub(crate) fn full() -> Refusal {
+pub fn full() -> Refusal {
     let message = format!(
         "the layout is full: this edit would take it past {} MiB, counting computed texts too; \
          delete shapes or shorten texts first",

@@ -15,7 +15,7 @@ use crate::ruling::BLOCK_OPS;
 use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Request, Value, Writer, WrittenBy};
 
 /// Where an edit may start. Those that do not say lie below.
-pub(crate) const STARTS: Range<u32> = 1 << 10..1 << 22;
+pub const STARTS: Range<u32> = 1 << 10..1 << 22;
 /// An edit that has moved so often is left out. That takes edits of one microsecond with millions of ops between them.
 pub const MOST_MOVES: usize = 32;
 /// A print covers this many ops.
@@ -23,7 +23,7 @@ const PRINTED_OPS: usize = 1 << 10;
 
 /// A hash of all that a copy has been asked to do. Twins' differ once they have been asked different things.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Lineage(u64);
+pub struct Lineage(u64);
 
 impl Lineage {
     /// Takes in a request, and says where its edit starts. A plain one is spared the bytes if the clock gives it its

@@ -6,6 +6,7 @@
 #[allow(dead_code, reason = "these runs make their own requests")]
 mod support;
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Value, Writer};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;

@@ -1,5 +1,6 @@
 //! What a rejection names, how large it is, and how long it is kept.
 
+use loft_authoring::{Authoring, obstacles};
 use loft_layout::{Edit, Layout, MAX_NAMED, Reason, Rejection, Request, Ruling, Standing, Verdicts, Writer};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -64,7 +65,7 @@ fn a_verdict_and_a_refusal_name_the_newest_and_count_the_rest() {
 
         let refusal = layout.author(Writer::from_random(4), 30, &link("loop", 0, links)).unwrap_err();
         assert_eq!((refusal.with, refusal.more), (rejection.with, rejection.more));
-        assert_eq!(layout.obstacles(&link("loop", 0, links)).unwrap().len(), links);
+        assert_eq!(obstacles(&layout, &link("loop", 0, links)).unwrap().len(), links);
     }
 }
 
@@ -75,8 +76,8 @@ fn a_long_conflict_is_bounded_and_traced_too() {
     let second = define("second", "S100.x := 5");
     let refusal = layout.author(Writer::from_random(1), 3, &second).unwrap_err();
     assert_eq!((refusal.reason, refusal.with.len(), refusal.more), (Reason::Conflict, MAX_NAMED, 37));
-    assert_eq!(layout.obstacles(&second).unwrap().len(), 101);
-    assert!(layout.obstacles(&define("fits", "S100.y := 5")).is_none());
+    assert_eq!(obstacles(&layout, &second).unwrap().len(), 101);
+    assert!(obstacles(&layout, &define("fits", "S100.y := 5")).is_none());
 }
 
 #[test]
@@ -179,7 +180,7 @@ fn assert_name_the_last(layout: &Layout, links: &[(usize, usize)], rejected: &[R
     let id = |name: &String| layout.constraint(name).unwrap().id();
     for rejection in rejected {
         let (to, from) = links[rejection.constraint[1..].parse::<usize>().unwrap()];
-        let all = layout.obstacles(&link("again", to, from)).unwrap();
+        let all = obstacles(layout, &link("again", to, from)).unwrap();
         let mut all: Vec<String> = all.iter().map(|it| it.name().into_owned()).collect();
         all.sort_by_key(|name| (layout.standing(id(name)) == Standing::Pending, id(name)));
         let mut last = all.split_off(all.len().saturating_sub(MAX_NAMED));

@@ -1,5 +1,6 @@
 //! Edits that name what their author cannot have seen. Only a modified client makes one.
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Value, Writer};
 
 fn author(layout: &mut Layout, writer: u64, time_us: u64, request: Request) -> Edit {

@@ -1,5 +1,6 @@
 //! Two edits with one timestamp are never mixed. No user can choose a timestamp, so this drives the layout directly.
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Value, Writer};
 
 #[test]

@@ -1,5 +1,6 @@
 //! Checks and the problem list.
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Reason, Refusal, Request, Value, Writer};
 use loft_piping::{CheckPiping, LayoutPiping};
 

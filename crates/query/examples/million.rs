@@ -5,6 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_query::{Matcher, Query, census};
 use rand::prelude::*;

@@ -1,5 +1,6 @@
 //! What queries mean, how bad ones are refused, and that a matcher agrees with a naive reading of random ones.
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, ShapeView, Value, Writer};
 use loft_query::{MAX_CONDITIONS, MAX_NESTING, MAX_QUERY_BYTES, Query, census, quoted};
 use rand::prelude::*;

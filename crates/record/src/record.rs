@@ -244,6 +244,7 @@ fn lots(
 
 #[cfg(test)]
 mod tests {
+    use loft_authoring::Authoring;
     use loft_layout::{Gesture, Request, Role, Value};
     use loft_settlement::{Retention, Trailing};
 

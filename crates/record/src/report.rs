@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use loft_authoring::Restoration;
 use loft_formats::{ObjectWriter, event};
-use loft_layout::{
-    Handle, Layout, Piece, Priority, Rejection, Restoration, Value, Writer, WrittenBy, attribute_name,
-};
+use loft_layout::{Handle, Layout, Piece, Priority, Rejection, Value, Writer, WrittenBy, attribute_name};
 use loft_settlement::lost::{Key, Shape, Thing, Work};
 
 use crate::{OpenEntry, Side};

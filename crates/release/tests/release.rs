@@ -1,5 +1,6 @@
 //! Digests, comparisons, snapshots' files and backups.
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Writer};
 use loft_piping::LayoutPiping;
 use loft_release::backup::{self, Backup, Manifest};

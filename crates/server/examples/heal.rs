@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Value, Writer};
 use loft_server::{Action, Config, Done, Job, Lane, Now, PeerMessage, Server, Worker};
 use loft_store::{Folder, Identity, Store};

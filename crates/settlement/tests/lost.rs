@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Author, Edit, Layout, Op, Request, Ruling, Sight, Value, Writer, WrittenBy, format_mm};
+use loft_authoring::{Author, Restoring};
+use loft_layout::{Edit, Layout, Op, Request, Ruling, Sight, Value, Writer, WrittenBy, format_mm};
 use loft_settlement::lost::{Change, Closing, Entry, Grave, Key, Provisional, Row, Work};
 use loft_settlement::{Retention, Trailing};
 

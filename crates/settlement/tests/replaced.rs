@@ -5,6 +5,7 @@ mod support;
 
 use std::collections::BTreeMap;
 
+use loft_authoring::Authoring;
 use loft_layout::{Gesture, Layout, Request, Role, Ruling, Value, Writer};
 use loft_settlement::lost::{Replaced, Row};
 use loft_settlement::{Retention, Trailing};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Ruling, Value, Writer};
 use loft_settlement::{Library, Retention, Settlement, Trailing};
 

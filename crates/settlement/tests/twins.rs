@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Author, Edit, Layout, Rejection, Request, Ruling, Value, Verdicts, Writer, model};
+use loft_authoring::{Author, Authoring};
+use loft_layout::{Edit, Layout, Rejection, Request, Ruling, Value, Verdicts, Writer, model};
 use loft_settlement::lost::Row;
 use loft_settlement::{Retention, Trailing};
 

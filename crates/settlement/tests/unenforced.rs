@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use loft_authoring::Authoring;
 use loft_layout::model::{observe, replay};
 use loft_layout::{Edit, Layout, Rejection, Request, Ruling, Value, Writer};
 use loft_settlement::{RemovalOrder, Retention, Trailing};

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use loft_authoring::Authoring;
 use loft_copy::Link;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_wire::{Author, Decoder, Hello, ToCopy, ToServer};

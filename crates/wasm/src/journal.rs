@@ -80,6 +80,7 @@ impl Journal {
 
 #[cfg(test)]
 mod tests {
+    use loft_authoring::Authoring;
     use loft_layout::{Request, Writer};
 
     use super::*;

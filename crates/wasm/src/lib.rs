@@ -80,11 +80,11 @@ impl Host for Timed {
         self.copy.overheard()
     }
 
-    fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_layout::Restoration {
+    fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_authoring::Restoration {
         self.copy.restore(pieces)
     }
 
-    fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_layout::Restoration {
+    fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_authoring::Restoration {
         self.copy.merge_doubles(doubles)
     }
 

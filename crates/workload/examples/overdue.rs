@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use loft_authoring::Authoring;
 use loft_formats::{Object, read_edit, read_layout};
 use loft_layout::{Edit, Layout, Request, Ruling, Writer};
 use loft_settlement::{Retention, Trailing};

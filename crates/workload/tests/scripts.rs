@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_workload::script::{Options, Script};
 use loft_workload::ship::Ship;

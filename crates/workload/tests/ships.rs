@@ -1,5 +1,6 @@
 //! Generated layouts, as the independent checker reads them.
 
+use loft_authoring::Authoring;
 use loft_piping::LayoutPiping;
 use loft_workload::ship::{FULL_RIPPLE, FULL_SHAPES, Form, Ship};
 

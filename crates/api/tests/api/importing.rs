@@ -1,6 +1,7 @@
 //! An import that is repeated, at a server that cannot see what became of the first try.
 
 use axum::Router;
+use loft_authoring::Authoring;
 use loft_layout::{Ruling, Writer};
 use loft_wire::ToCopy;
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use axum::response::IntoResponse;
 use futures_util::FutureExt;
 use loft_api::{Draft, Live};
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Reason, Writer};
 use loft_piping::LayoutPiping;
 use loft_wire::{Author, FeedItem, Position, StreamId, ToCopy, print};

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use loft_authoring::Authoring;
 use loft_bench::sites::{self, Item};
 use loft_bench::{IMPORTER, accept, cpu_time};
 use loft_editor::{Camera, Editor, Palette, Picture, Surface};

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
+use loft_authoring::Authoring;
 use loft_bench::{accept, cpu_time, open};
 use loft_layout::{Edit, Layout, Request, Value, Writer, format_mm};
 use loft_workload::hard::{Form, Knot, Links};

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use loft_authoring::Authoring;
 use loft_bench::{IMPORTER, accept};
 use loft_formats::{event, read_layout};
 use loft_layout::{Layout, Request, Value, Writer, attribute_name};

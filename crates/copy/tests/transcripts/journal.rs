@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Op, Ruling};
 use loft_wire::ToCopy;
 use rand::{Rng, SeedableRng};

@@ -1,5 +1,6 @@
 //! Who is told of a loss, by whichever way the other edit arrives. A `?` marks a provisional notice.
 
+use loft_authoring::Authoring;
 use loft_copy::{LocalCopy, Matter};
 use loft_layout::{Request, Ruling, Writer};
 use loft_wire::ToCopy;

@@ -3,6 +3,7 @@
 //! Servers are called A, B, C and writers w, x, y, z in the order that the copy first names them.
 
 use bytes::Bytes;
+use loft_authoring::Authoring;
 use loft_copy::{Action, Config, Event, Link, LocalCopy, Matter, Memo, Record, Report, Store};
 use loft_layout::{Edit, Layout, Ruling, Value, Writer};
 use loft_wire::{Decoder, FeedItem, Hello, Last, StreamId, ToCopy, ToServer, Vector};

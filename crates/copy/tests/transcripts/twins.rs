@@ -1,7 +1,8 @@
 //! A clone of the copy's memory makes other edits under the same writer and numbers.
 
+use loft_authoring::{Author, Authoring};
 use loft_formats::parse_edit;
-use loft_layout::{Author, Edit, Layout, Reason, Rejection, Ruling, Verdicts, Writer};
+use loft_layout::{Edit, Layout, Reason, Rejection, Ruling, Verdicts, Writer};
 use loft_wire::{Forked, Position, ToCopy};
 
 use crate::script::{STREAM, Script, define, set};

@@ -1,5 +1,6 @@
 //! A refusal or rejection in plain words, with what to highlight and the ways out.
 
+use loft_authoring::obstacles;
 use loft_layout::{
     ConstraintView, Id, Layout, Piece, Reason, Refusal, Rejection, Request, Verdict, attributes_in,
     identity_in,
@@ -111,7 +112,7 @@ fn responsible<'a>(
     with: &[String],
     more: usize,
 ) -> (Vec<ConstraintView<'a>>, usize) {
-    let traced = definition.filter(|_| more > 0).and_then(|definition| layout.obstacles(definition));
+    let traced = definition.filter(|_| more > 0).and_then(|definition| obstacles(layout, definition));
     // The id of a rejected constraint passes to a rival that was given it too.
     let shown = with.iter().map(|name| {
         identity_in(name).and_then(|id| layout.constraint_with(id)).map_or(name.into(), |it| it.name())

@@ -1,6 +1,7 @@
 //! Bringing back work that was lost, and merging shapes that two people have each brought back.
 
-use loft_layout::{Handle, Piece, Request, Restoration};
+use loft_authoring::Restoration;
+use loft_layout::{Handle, Piece, Request};
 
 use super::travel::renaming;
 use crate::explain::Problem;

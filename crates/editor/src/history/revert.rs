@@ -11,9 +11,10 @@
 //! Later steps of one's own have been taken back by then, so what differs is a colleague's doing, whoever wrote it last.
 //! This only proposes. A [trial](super::trial) finds what the edit would really move, and has it proposed again without that.
 
+use loft_authoring::{Fit, Refitter};
 use loft_layout::{
-    AttributeView, Fit, Handle, Id, Layout, Overheard, Piece, Refitter, Request, ShapeView, Value, Writer,
-    WrittenBy, attribute_name, shown_values,
+    AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
+    attribute_name, shown_values,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 

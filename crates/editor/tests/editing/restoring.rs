@@ -1,7 +1,8 @@
 //! Bringing lost work back to a layout that has moved on, and merging what two people have both brought back.
 
+use loft_authoring::Restoration;
 use loft_editor::Host;
-use loft_layout::{Request, Restoration};
+use loft_layout::Request;
 use loft_settlement::lost::Entry;
 use serde_json::{Value as Json, json};
 

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 
+use loft_authoring::Authoring;
 use loft_editor::print::prints;
 use loft_formats::{FormatError, read_layout};
 use loft_layout::{

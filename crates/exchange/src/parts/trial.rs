@@ -1,5 +1,6 @@
 //! Trying a list's changes on a copy of the layout, since only the solved result shows whether tied cells agree.
 
+use loft_authoring::Authoring;
 use loft_layout::{AttributeView, Layout, Request, Value, Writer, attribute_name};
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -1,5 +1,6 @@
 //! Which shape a list's row is for, and the cells that its user decides on.
 
+use loft_authoring::Authoring;
 use loft_exchange::{Choices, Format, ImportOptions, Incoming, Report};
 use loft_layout::{Layout, Writer};
 

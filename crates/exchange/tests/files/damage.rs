@@ -2,6 +2,7 @@
 
 use std::io::{Read, repeat};
 
+use loft_authoring::Authoring;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

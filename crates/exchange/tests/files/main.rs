@@ -11,6 +11,7 @@ mod round_trips;
 mod routes;
 mod symbols;
 
+use loft_authoring::Authoring;
 use loft_exchange::{Format, ImportOptions, Incoming, Report};
 use loft_layout::{Layout, Request, Value, Writer};
 

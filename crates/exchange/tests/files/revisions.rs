@@ -1,5 +1,6 @@
 //! What Loft exports comes back as it was, and whatever a drawing says that Loft does not take is reported.
 
+use loft_authoring::Authoring;
 use loft_layout::{Ruling, ShapeView, attribute_name};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -1,5 +1,7 @@
 //! A list is exported, edited, and imported again, while colleagues go on working.
 
+use loft_authoring::Authoring;
+
 use super::*;
 
 fn plant() -> (Layout, String) {

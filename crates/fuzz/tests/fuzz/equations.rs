@@ -1,5 +1,6 @@
 //! Text from users: equations, adjustable sets, attribute names and lengths.
 
+use loft_authoring::Authoring;
 use loft_fuzz::{Input, Target};
 use loft_layout::{Edit, Layout, Request, Writer, format_mm, parse_mm};
 use loft_piping::LayoutPiping;

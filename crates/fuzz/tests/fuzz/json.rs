@@ -1,5 +1,6 @@
 //! Edits and layout files in JSON, through to the layout and out again.
 
+use loft_authoring::Authoring;
 use loft_formats::{edit_json, parse_edit, read_layout, write_layout};
 use loft_fuzz::{Input, Target};
 use loft_layout::{Layout, Request, Writer};

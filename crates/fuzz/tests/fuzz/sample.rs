@@ -1,5 +1,6 @@
 //! A small history with every kind of op, verdict and correction, and what to expect of any layout.
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Ruling, Value, Writer};
 use loft_piping::LayoutPiping;
 use loft_settlement::{AnnalsError, Retention, Settlement, Trailing};

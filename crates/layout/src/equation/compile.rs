@@ -12,9 +12,10 @@ use crate::{Reason, Refusal};
 
 /// A compiled template.
 #[derive(Clone, Debug)]
-pub(crate) struct Form {
+pub struct Form {
     /// The adjustable terms, the follower first, and then those that are only read.
     pub terms: Vec<Term>,
+    /// What the solver enforces.
     pub relation: Relation,
     /// How many shapes the template names. One whose attributes all cancel out has no term.
     pub shapes: usize,
@@ -32,7 +33,8 @@ impl Form {
     }
 }
 
-pub(crate) fn check_term_count(count: usize) -> Result<(), Refusal> {
+/// Refuses an equation of too many terms.
+pub fn check_term_count(count: usize) -> Result<(), Refusal> {
     if count > Relation::MAX_TERMS {
         return Err(Refusal::new(
             Reason::Limit,

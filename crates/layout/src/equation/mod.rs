@@ -11,14 +11,15 @@ mod shift;
 mod template;
 mod typed;
 
-pub(crate) use compile::{Form, check_term_count, compile};
+pub(crate) use compile::compile;
+pub use compile::{Form, check_term_count};
 pub use lexer::{attribute_name, split_attribute};
 pub use normal::{NormalForm, adds_constant};
 pub use rule::Outcome;
 pub(crate) use rule::Rule;
 pub use shift::shift_equation;
-pub use template::Template;
-pub(crate) use template::{Slotted, Statement, slot_of};
+pub(crate) use template::slot_of;
+pub use template::{Slotted, Statement, Template};
 pub use typed::plain_equation;
 
 /// The longest equation.

@@ -15,18 +15,21 @@ use crate::{Field, Refusal, parse_mm};
 
 /// A shape, by its place among those that a template names, and the name of a field.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Slotted(pub usize, pub String);
+pub struct Slotted(pub usize, pub String);
 
 /// The form of an equation, shared by constraints that differ only in their shapes and one constant.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Template {
-    pub(crate) text: String,
+    /// The equation, with `_0`, `_1` and so on for its shapes.
+    pub text: String,
+    /// The adjustable terms, if its author listed them.
     #[serde(deserialize_with = "clipped_if_any")]
-    pub(crate) adjust: Option<Vec<Slotted>>,
-    pub(crate) computes: Option<Slotted>,
+    pub adjust: Option<Vec<Slotted>>,
+    /// The term that it computes at first, if its author chose one.
+    pub computes: Option<Slotted>,
     /// The further attributes that hold text.
     #[serde(deserialize_with = "clipped")]
-    pub(crate) texts: Vec<Slotted>,
+    pub texts: Vec<Slotted>,
 }
 
 /// How a template ends when its whole right side is the gap.
@@ -61,7 +64,8 @@ impl Template {
             .expect("it is plain data")
     }
 
-    pub(crate) fn term(&self, slot: usize, field: &str) -> Term {
+    /// The term that one of its attributes is.
+    pub fn term(&self, slot: usize, field: &str) -> Term {
         (slot, Field::named(field, self.texts.iter().any(|text| text.0 == slot && text.1 == field)))
     }
 
@@ -94,12 +98,13 @@ impl Template {
 }
 
 /// An equation as its author typed it.
-pub(crate) struct Statement<'a> {
+pub struct Statement<'a> {
     source: &'a str,
     tokens: Vec<Token<'a>>,
 }
 
 impl<'a> Statement<'a> {
+    /// Splits it into tokens.
     pub fn new(source: &'a str) -> Result<Self, Refusal> {
         Ok(Self { source, tokens: tokens(source)? })
     }

@@ -1,9 +1,11 @@
 //! Changing a layout by less than a whole edit or ruling.
 
-use loft_solver::{Attr, Con, Keep};
+use loft_solver::{Attr, Con, Keep, RelationId};
 
 use super::{CheckRecord, ConstraintRecord, Context, ShapeRecord, Slot};
-use crate::{CarriedKeep, Edit, Field, Id, Layout, Op, Priority, Value, Verdict, Verdicts};
+use crate::{
+    CarriedKeep, Edit, Field, Id, Layout, Op, Priority, Refusal, Template, Value, Verdict, Verdicts,
+};
 
 /// What can be changed. Each call leaves a sound layout, but it is for the caller to see that copies still converge.
 pub struct RawMut<'a>(&'a mut Layout);
@@ -29,6 +31,28 @@ impl RawMut<'_> {
         fn withdraw_unjudged(edit: &Edit) = withdraw_unjudged;
         /// Applies a ruling's verdicts alone. `is_due` picks from the rejections of definitions that await no verdict here.
         fn apply_verdicts(verdicts: &Verdicts, is_due: impl Fn(&Layout, Id) -> bool) -> Vec<Verdict> = apply_verdicts;
+        /// Solves, but leaves texts uncomputed once the solver holds more than so many bytes.
+        fn solve_within(ceiling_bytes: usize) -> usize = solver.solve_within;
+    }
+
+    /// Compiles a template unless it is in use, and holds it until it is [released](Self::release_template).
+    pub fn acquire_template(self, template: &Template) -> Result<RelationId, Refusal> {
+        self.0.forms.acquire(&mut self.0.solver, template)
+    }
+
+    /// Gives up one hold on a template.
+    pub fn release_template(self, relation: RelationId) {
+        self.0.forms.release(&mut self.0.solver, relation);
+    }
+
+    /// Forgets an edit whose ops have all been taken back.
+    pub fn abandon(self, edit: Priority) {
+        self.0.unjudged.remove(&edit);
+    }
+
+    /// Puts the latest time back to what it was before some records were merged.
+    pub fn restore_latest_time(self, time_us: u64) {
+        self.0.latest_time = time_us;
     }
 
     // Writes and keeps.
@@ -41,7 +65,9 @@ impl RawMut<'_> {
         fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
         /// The attribute that a carried keep is for, if it still exists.
         fn kept_attr(keep: &CarriedKeep, edit: Priority) -> Option<Attr> = kept_attr;
-        /// An attribute, which is added unwritten if its shape lacks it and may have it. Give it a slot next.
+        /// An attribute, which is added unwritten if its shape lacks it and may have it. Name it or give it a slot next.
+        fn attr_or_unwritten(shape: u32, field: &Field) -> Option<Attr> = attr_or_unwritten;
+        /// The same, of the shape with an identity.
         fn attr_for_slot(shape: Id, field: &Field) -> Option<Attr> = attr_for_slot;
         /// Gives a slot to the removal `version`, and returns the keep to [remove](Self::remove) with.
         fn claim_slot(attr: Attr, keep: &CarriedKeep, edit: Priority, version: Priority) -> (Attr, Keep) = claim_slot;
@@ -63,6 +89,8 @@ impl RawMut<'_> {
     forward! {
         /// Removes a constraint if it is here, and sets a keep.
         fn remove(id: Id, keep: Option<(Attr, Keep)>) = remove;
+        /// Removes a further attribute that no constraint names.
+        fn drop_further(shape: u32, field: &Field) = drop_further;
         /// Removes a check if it is here.
         fn remove_check(id: Id) = remove_check;
         /// Deletes a shape if it is here, with its constraints and checks. That leaves no keep.
@@ -76,5 +104,11 @@ impl RawMut<'_> {
         /// Whether a layout of the same edits and rulings differs. If so and it may, that takes this one's place, but for
         /// retirements and unheard rejections.
         fn mend(rebuilt: Layout, may_replace: bool) -> bool = mend;
+    }
+
+    /// [Inserts](Self::insert_constraint) a constraint as if it had never been removed, so that it may still be judged.
+    pub fn revive_constraint(self, record: &ConstraintRecord) -> Option<Con> {
+        self.0.unjudged_definition(record.id).into_iter().for_each(|definition| definition.ended = None);
+        self.0.insert_constraint(record)
     }
 }

@@ -1,11 +1,9 @@
 //! Following the plan: back from a value to its source, and onwards to all that a write would move.
 
-use std::collections::BTreeSet;
-
-use loft_solver::{Attr, Con, Flow, Naming};
+use loft_solver::{Attr, Con, Flow};
 
 use super::{AttributeView, ConstraintView};
-use crate::{Id, Layout, Request, Value, Writer, attributes_in};
+use crate::{Id, Layout};
 
 /// A set of small numbers.
 #[derive(Default)]
@@ -165,31 +163,14 @@ impl Layout {
         }
         found
     }
-
-    /// All the active constraints that keep a definition out, of which a rejection names only some.
-    /// `None` if it fits now, or makes no sense here.
-    pub fn obstacles(&self, definition: &Request) -> Option<Vec<ConstraintView<'_>>> {
-        let Request::Define { constraint, eq, .. } = definition else { return None };
-        let names: BTreeSet<String> = attributes_in(eq).ok()?.into_iter().map(|(shape, _)| shape).collect();
-        let blank = |name: String| {
-            let shape = self.shape(&name)?;
-            let values = shape.attributes().map(|it| (it.field().name().into(), Value::empty(it.field())));
-            Some(Request::Create { kind: shape.kind().into(), values: values.collect(), shape: name })
-        };
-        // Among blank shapes it fits, and shows which attributes it adjusts and which it reads.
-        let requests = names.into_iter().map(blank).chain([Some(definition.clone())]);
-        let mut alone = Layout::new();
-        alone.author(Writer::from_random(1), 1, &Request::Batch(requests.collect::<Option<_>>()?)).ok()?;
-        let defined = alone.constraint(constraint)?;
-        let attrs = defined.terms().map(|term| Some(self.attribute(&term.name())?.attr));
-        let clash =
-            self.solver.clash(&attrs.collect::<Option<Vec<_>>>()?, defined.adjustable(), Naming::ALL)?;
-        let mut flow = self.solver.flow();
-        Some(clash.with.into_iter().map(|con| self.view_of(con, &mut flow)).collect())
-    }
 }
 
 impl<'a> AttributeView<'a> {
+    /// Its [raw](crate::raw) handle.
+    pub fn attr(&self) -> Attr {
+        self.attr
+    }
+
     /// The identities of the active constraints that may adjust it.
     pub fn ties(&self) -> impl Iterator<Item = Id> + use<'a> {
         let (solver, attr) = (&self.layout.solver, self.attr);

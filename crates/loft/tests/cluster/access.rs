@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use loft_authoring::Authoring;
 use loft_cluster::ClusterFile;
 use loft_layout::{Layout, Request, Writer};
 use loft_wire::{

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Writer};
 use loft_wire::{Author, ToServer, encode};
 use serde_json::{Value, json};

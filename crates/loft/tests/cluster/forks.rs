@@ -1,5 +1,6 @@
 //! A modified client that sends different edits under one writer and number, through two nodes.
 
+use loft_authoring::Authoring;
 use loft_cluster::ClusterFile;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_wire::{Author, Decoder, ErrorKind, Hello, ToCopy, ToServer, Vector, copy_path, encode};

@@ -1,5 +1,6 @@
 //! The plainest copy that speaks the protocol. It never reconnects by itself.
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Request, Value, Verdict, Writer};
 use loft_record::Inbox;
 use loft_wire::{Decoder, ErrorKind, FeedItem, Hello, ToCopy, ToServer, Unpacker, Vector};

@@ -1,5 +1,6 @@
 //! Different edits under one writer and number, through two servers.
 
+use loft_authoring::Authoring;
 use loft_layout::{Request, Writer};
 use loft_server::{Checkup, Config, Lane, Notice};
 use loft_wire::ToServer;

@@ -1,5 +1,6 @@
 //! Clusters that start from a backup.
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Writer};
 use loft_server::{Lane, Notice, Seed};
 

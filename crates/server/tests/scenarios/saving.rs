@@ -1,5 +1,6 @@
 //! The path of an edit.
 
+use loft_authoring::Authoring;
 use loft_layout::Request;
 use loft_server::{Config, Lane, Notice};
 use loft_wire::{ErrorKind, MAX_AHEAD_US, MAX_TIME_US, ToServer};

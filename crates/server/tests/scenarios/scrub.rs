@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use loft_authoring::Authoring;
 use loft_layout::Writer;
 use loft_server::{Config, Lane, Notice, Role};
 

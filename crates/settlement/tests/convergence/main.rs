@@ -6,6 +6,7 @@ mod support;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_authoring::Authoring;
 use loft_layout::model::{observe, replay};
 use loft_layout::{Edit, Layout, Request, Ruling, Value, Verdicts, Writer, attribute_name};
 use loft_settlement::lost::{Provisional, Row};

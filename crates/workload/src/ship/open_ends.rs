@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Writer};
 use loft_piping::ShapePiping;
 

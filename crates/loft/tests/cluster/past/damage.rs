@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_store::{Folder, Identity, Store};
 use rustix::process::Signal;

@@ -2,37 +2,8 @@
 
 use std::borrow::Cow;
 
+use loft_layout::{Handle, Id, Layout, Piece, Request, ShapeView, identity_in};
 use rustc_hash::{FxHashMap, FxHashSet};
-
-use crate::{Handle, Id, Layout, Piece, Request, ShapeView, identity_in, rename_shapes};
-
-impl Request {
-    /// The same creation, write, definition or check, with other ids for its shapes.
-    pub fn with_shapes(&self, rename: impl Fn(&str) -> String) -> Self {
-        let text = |text: &String| rename_shapes(text, |id| Some(rename(id))).unwrap_or_else(|| text.clone());
-        let mut request = self.clone();
-        match &mut request {
-            Self::Create { shape, .. } | Self::Origin { shape, .. } => *shape = rename(shape),
-            Self::Set { values } => values.iter_mut().for_each(|(name, _)| *name = text(name)),
-            Self::Define { eq, adjust, computes, .. } => {
-                adjust.iter_mut().flatten().chain(computes).chain([eq]).for_each(|it| *it = text(it))
-            }
-            Self::Check { rule, .. } => *rule = text(rule),
-            _ => {}
-        }
-        request
-    }
-
-    /// The id and the text of a definition or a check.
-    pub fn stated(&self) -> Option<(&str, &str)> {
-        match self {
-            Self::Define { constraint: id, eq: text, .. } | Self::Check { check: id, rule: text } => {
-                Some((id, text))
-            }
-            _ => None,
-        }
-    }
-}
 
 /// An id without the suffix that tells it from a namesake's.
 fn plain(id: &str) -> &str {
@@ -119,11 +90,11 @@ impl<'a> Refitter<'a> {
     /// The requests that make a shape again. If another stands for its line, it starts one of its own.
     pub fn remake(&mut self, piece: &Piece) -> Vec<Request> {
         let Some(&(ref old, handle)) = piece.shapes().first() else { return Vec::new() };
-        let shapes = &self.layout.shapes;
+        let raw = self.layout.raw();
         let is_taken = |id: &str| {
-            let mut holders = shapes.registry.given(id).chain(shapes.named(id));
+            let mut holders = raw.shapes_given(id).chain(raw.shape_named(id));
             self.made_ids.contains(id)
-                || holders.any(|it| !self.dropped.contains(&shapes.id(it)))
+                || holders.any(|it| !self.dropped.contains(&raw.shape_id(it)))
                 || identity_in(id).is_some_and(|origin| self.made_lines.contains_key(&origin))
         };
         let shape = if is_taken(old) { free_id(old, is_taken) } else { old.clone() };
@@ -195,10 +166,12 @@ impl<'a> Refitter<'a> {
         let stays = |id: Id| !self.dropped.contains(&id);
         self.tie_ids.contains(&(is_check, id.into()))
             || match is_check {
-                true => self.layout.checks.given(id).any(|slot| stays(self.layout.checks.get(slot).id)),
+                true => {
+                    self.layout.raw().checks_given(id).any(|slot| stays(self.layout.raw().check_id(slot)))
+                }
                 false => {
-                    let mut given = self.layout.constraints.given(id);
-                    given.any(|slot| stays(self.layout.solver.priority(loft_solver::Con(slot))))
+                    let mut given = self.layout.raw().constraints_given(id);
+                    given.any(|con| stays(self.layout.raw().constraint_id(con)))
                 }
             }
     }

@@ -12,20 +12,19 @@ mod steady;
 mod undo;
 mod writes;
 
+use loft_layout::raw::{
+    Context, LATEST_TIME, Lineage, MAX_DECODED_BYTES, STARTS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes, full,
+    is_name, op_priority, start_of,
+};
+use loft_layout::{
+    Edit, Layout, MAX_EDIT_BYTES, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS, Op,
+    Priority, Reason, Ref, Refusal, Request, Sight, Writer,
+};
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
 
 use self::naming::Exposed;
 use self::undo::Undo;
-use crate::apply::Context;
-use crate::bounds::{MAX_DECODED_BYTES, MAX_NEW_OPS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
-use crate::edit::{LATEST_TIME, is_name, op_priority, start_of};
-use crate::size::{MAX_LAYOUT_BYTES, full};
-use crate::twins::{Lineage, STARTS};
-use crate::{
-    Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_OPS, Op, Priority, Reason, Ref, Refusal,
-    Request, Sight, Writer,
-};
 
 /// An edit that has been applied and solved on its author's copy.
 #[derive(Clone, Debug)]
@@ -60,12 +59,12 @@ struct Draft<'a> {
     passed_over: Option<&'a mut Vec<Refusal>>,
 }
 
-/// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](crate::Trace).
+/// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](loft_layout::Trace).
 #[derive(Clone, Copy, Default)]
 pub struct Author(Lineage);
 
 impl Author {
-    /// Makes an edit, as [`Layout::author`] does. A later step of a gesture is worked out from how things were when it
+    /// Makes an edit, as [`Authoring::author`] does. A later step of a gesture is worked out from how things were when it
     /// began, and an undo from how they were at its step. So each gives the `sight` of that moment, and names nothing newer.
     pub fn edit(
         &mut self,
@@ -75,101 +74,113 @@ impl Author {
         sight: Option<&Sight>,
     ) -> Result<Authored, Refusal> {
         let start = self.0.start(layout, writer, now_us, request);
-        layout.commit((writer, now_us, start), request, sight)
+        commit(layout, (writer, now_us, start), request, sight)
     }
 }
 
-impl Layout {
+/// Making edits on a layout.
+pub trait Authoring {
     /// Checks a request, and applies and solves it as the writer's next edit. A refusal changes nothing.
-    pub fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        self.commit((writer, now_us, None), request, None)
-    }
-
-    /// The same, from a [start](Op::Start) if one is given.
-    fn commit(
-        &mut self,
-        stamp: (Writer, u64, Option<u32>),
-        request: &Request,
-        sight: Option<&Sight>,
-    ) -> Result<Authored, Refusal> {
-        self.draft(stamp, request, sight, None, None).inspect(|authored| self.count_edit(&authored.edit))
-    }
+    fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal>;
 
     /// Works out the writer's next edit as [`author`](Self::author) does, and leaves the layout as it was.
-    pub fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
-        self.draft((writer, now_us, None), request, None, Some(&mut |_| {}), None)
-    }
+    fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal>;
 
     /// Lets `look` see the layout as the writer's next edit would leave it, solved, and leaves the layout as it was.
-    pub fn foresee(
+    fn foresee(
+        &mut self,
+        writer: Writer,
+        request: &Request,
+        look: &mut dyn FnMut(&Layout),
+    ) -> Result<(), Refusal>;
+}
+
+impl Authoring for Layout {
+    fn author(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
+        commit(self, (writer, now_us, None), request, None)
+    }
+
+    fn rehearse(&mut self, writer: Writer, now_us: u64, request: &Request) -> Result<Authored, Refusal> {
+        draft(self, (writer, now_us, None), request, None, Some(&mut |_| {}), None)
+    }
+
+    fn foresee(
         &mut self,
         writer: Writer,
         request: &Request,
         look: &mut dyn FnMut(&Layout),
     ) -> Result<(), Refusal> {
-        self.draft((writer, 0, None), request, None, Some(look), None).map(drop)
+        draft(self, (writer, 0, None), request, None, Some(look), None).map(drop)
     }
+}
 
-    /// The refusals of a flat batch's definitions and checks, in order, up to any other part that is refused. It takes
-    /// one rehearsal, in which a definition that clashes stays in the layout and has no effect.
-    pub(crate) fn refused_ties(&mut self, writer: Writer, batch: &Request) -> Vec<Refusal> {
-        let mut refusals = Vec::new();
-        _ = self.draft((writer, 0, None), batch, None, Some(&mut |_| {}), Some(&mut refusals));
-        refusals
-    }
+/// The same, from a [start](Op::Start) if one is given.
+fn commit(
+    layout: &mut Layout,
+    stamp: (Writer, u64, Option<u32>),
+    request: &Request,
+    sight: Option<&Sight>,
+) -> Result<Authored, Refusal> {
+    draft(layout, stamp, request, sight, None, None)
+        .inspect(|authored| layout.raw_mut().count_edit(&authored.edit))
+}
 
-    fn draft(
-        &mut self,
-        (writer, now_us, start): (Writer, u64, Option<u32>),
-        request: &Request,
-        sight: Option<&Sight>,
-        rehearsal: Option<&mut dyn FnMut(&Layout)>,
-        passed_over: Option<&mut Vec<Refusal>>,
-    ) -> Result<Authored, Refusal> {
-        let keep = rehearsal.is_none();
-        let (seq, time) = (self.last_seq(writer) + 1, now_us.max(self.latest_time + 1));
-        if time > LATEST_TIME {
-            return Err(Refusal::new(
-                Reason::Limit,
-                "the clock is past the latest time that an edit can have",
-            ));
-        }
-        self.solve();
-        let most_bytes = self.size_bytes().max(MAX_LAYOUT_BYTES);
-        let context = Context::new(Priority::new(time, writer.get(), 0));
-        let (ops, undo, templates, changed, moved, has_overflowed) = Default::default();
-        let mut draft = Draft {
-            exposed: Exposed::default(),
-            sight,
-            layout: self,
-            context,
-            ops,
-            undo,
-            templates,
-            changed,
-            moved,
-            most_bytes,
-            has_overflowed,
-            passed_over,
-        };
-        let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
-        let outcome = outcome.and_then(|()| draft.request(request, 0));
-        let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
-        let outcome = outcome.and_then(|()| draft.check_size());
-        let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
-        if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
-            draft.solve();
-            look(draft.layout);
-        }
-        if outcome.is_err() || !keep {
-            draft.roll_back();
-        }
-        let Draft { context, ops, changed, moved, .. } = draft;
-        self.release_templates(context);
-        let changed = changed + self.solve();
-        outcome?;
-        Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved })
+/// The refusals of a flat batch's definitions and checks, in order, up to any other part that is refused. It takes
+/// one rehearsal, in which a definition that clashes stays in the layout and has no effect.
+pub(crate) fn refused_ties(layout: &mut Layout, writer: Writer, batch: &Request) -> Vec<Refusal> {
+    let mut refusals = Vec::new();
+    _ = draft(layout, (writer, 0, None), batch, None, Some(&mut |_| {}), Some(&mut refusals));
+    refusals
+}
+
+fn draft(
+    layout: &mut Layout,
+    (writer, now_us, start): (Writer, u64, Option<u32>),
+    request: &Request,
+    sight: Option<&Sight>,
+    rehearsal: Option<&mut dyn FnMut(&Layout)>,
+    passed_over: Option<&mut Vec<Refusal>>,
+) -> Result<Authored, Refusal> {
+    let keep = rehearsal.is_none();
+    let (seq, time) = (layout.last_seq(writer) + 1, now_us.max(layout.latest_time() + 1));
+    if time > LATEST_TIME {
+        return Err(Refusal::new(Reason::Limit, "the clock is past the latest time that an edit can have"));
     }
+    layout.solve();
+    let most_bytes = layout.size_bytes().max(MAX_LAYOUT_BYTES);
+    let context = Context::new(Priority::new(time, writer.get(), 0));
+    let (ops, undo, templates, changed, moved, has_overflowed) = Default::default();
+    let mut draft = Draft {
+        exposed: Exposed::default(),
+        sight,
+        layout,
+        context,
+        ops,
+        undo,
+        templates,
+        changed,
+        moved,
+        most_bytes,
+        has_overflowed,
+        passed_over,
+    };
+    let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
+    let outcome = outcome.and_then(|()| draft.request(request, 0));
+    let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
+    let outcome = outcome.and_then(|()| draft.check_size());
+    let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
+    if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
+        draft.solve();
+        look(draft.layout);
+    }
+    if outcome.is_err() || !keep {
+        draft.roll_back();
+    }
+    let Draft { context, ops, changed, moved, .. } = draft;
+    layout.raw_mut().release_templates(context);
+    let changed = changed + layout.solve();
+    outcome?;
+    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
@@ -211,7 +222,7 @@ impl Draft<'_> {
     fn batch(&mut self, items: &[Request], depth: usize) -> Result<(), Refusal> {
         let mut items = items.iter().enumerate().peekable();
         loop {
-            let removals = std::iter::from_fn(|| items.next_if(|(_, item)| item.only_removes()));
+            let removals = std::iter::from_fn(|| items.next_if(|(_, item)| removals::only_removes(item)));
             self.remove_together(&removals.collect::<Vec<_>>())?;
             let Some((index, item)) = items.next() else { return Ok(()) };
             self.item(index, item, depth)?;
@@ -249,7 +260,7 @@ impl Draft<'_> {
             _ => self.next_priority(),
         };
         self.prepare_undo(priority, &op);
-        self.layout.apply_op(&mut self.context, priority, &op);
+        self.layout.raw_mut().apply_op(&mut self.context, priority, &op);
         self.ops.push(op);
         Ok(())
     }
@@ -257,7 +268,7 @@ impl Draft<'_> {
     /// One small edit can lengthen any number of computed texts, so this gives up once the layout is far too large.
     fn solve(&mut self) {
         let ceiling_bytes = self.most_bytes + MAX_LAYOUT_BYTES;
-        self.changed += self.layout.solver.solve_within(ceiling_bytes);
+        self.changed += self.layout.raw_mut().solve_within(ceiling_bytes);
         self.has_overflowed |= self.layout.size_bytes() > ceiling_bytes;
     }
 
@@ -268,13 +279,13 @@ impl Draft<'_> {
 
     fn shape(&self, name: &str) -> Result<u32, Refusal> {
         self.layout
-            .shapes
-            .named(name)
+            .raw()
+            .shape_named(name)
             .ok_or_else(|| Refusal::new(Reason::Unknown, format!("there is no shape {name:.80}")))
     }
 
     fn shape_ref(&self, shape: u32) -> Ref {
-        Ref::new(self.layout.shapes.id(shape), self.context.edit)
+        Ref::new(self.layout.raw().shape_id(shape), self.context.edit)
     }
 
     fn check_size(&self) -> Result<(), Refusal> {
@@ -295,13 +306,8 @@ impl Draft<'_> {
 
     /// Lets the other copies forget the rejections that this writer has had.
     fn note_heard(&mut self, writer: Writer) -> Result<(), Refusal> {
-        let own = self
-            .layout
-            .rejections
-            .range((writer, Priority::default())..)
-            .take_while(|(key, _)| key.0 == writer);
-        let heard: Vec<_> =
-            own.take((MAX_NEW_OPS - self.ops.len()).min(10_000)).map(|(key, _)| key.1).collect();
+        let most = (MAX_NEW_OPS - self.ops.len()).min(10_000);
+        let heard = Vec::from_iter(self.layout.raw().unheard(writer).take(most));
         heard
             .into_iter()
             .try_for_each(|id| self.push(Op::Heard { constraint: Ref::new(id, self.context.edit) }))

@@ -1,5 +1,6 @@
 //! Edits at the limits, and those that would make every copy slow for good.
 
+use loft_authoring::Authoring;
 use loft_layout::{
     Edit, Field, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request,
     Ruling, Value, Writer,

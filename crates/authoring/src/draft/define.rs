@@ -1,11 +1,10 @@
 //! Requests that define a constraint: binding an equation's names to this copy's shapes.
 
+use loft_layout::raw::{Slotted, Statement, check_term_count, shorthand};
+use loft_layout::{Field, Op, Reason, Ref, Refusal, Template, Value, split_attribute};
 use loft_solver::RelationId;
 
 use super::{Draft, Undo, check_name};
-use crate::equation::{Slotted, Statement, check_term_count, split_attribute};
-use crate::field::shorthand;
-use crate::{Field, Op, Reason, Ref, Refusal, Template, Value};
 
 /// To count the definitions that move something, a batch is solved after each, until it has changed this many
 /// attributes. The rest are counted against the values of that moment.
@@ -39,7 +38,7 @@ impl Draft<'_> {
         computes: Option<&str>,
     ) -> Result<(), Refusal> {
         check_name("a constraint's id", name)?;
-        if self.layout.constraint_named(name).is_some() {
+        if self.layout.raw().constraint_named(name).is_some() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a constraint {name} already")));
         }
         let explain = |refusal: Refusal| refusal.within(name, eq);
@@ -55,9 +54,12 @@ impl Draft<'_> {
         let id = self.next_priority();
         self.push(op)?;
         let cause = "two of its shapes have one identity, until a fork is mended";
-        let con =
-            self.layout.find_constraint(id).ok_or_else(|| explain(Refusal::new(Reason::Unknown, cause)))?;
-        if let Some(clash) = self.layout.clash(con) {
+        let con = self
+            .layout
+            .raw()
+            .find_constraint(id)
+            .ok_or_else(|| explain(Refusal::new(Reason::Unknown, cause)))?;
+        if let Some(clash) = self.layout.raw().clash(con) {
             let refusal = Refusal {
                 with: clash.with.clone(),
                 more: clash.more,
@@ -65,11 +67,11 @@ impl Draft<'_> {
             };
             self.solve();
             // A formula that does not hold asks for a change, which a check would never make.
-            let solver = &self.layout.solver;
+            let solver = self.layout.raw().solver();
             let is_rule = !statement.is_one_way() || solver.holds(con, solver.term(con, 0));
             return Err(if is_rule { refusal.offering(statement.as_rule()) } else { refusal });
         }
-        let solver = &self.layout.solver;
+        let solver = self.layout.raw().solver();
         let holds = solver.holds(con, solver.term(con, 0));
         let terms = || solver.terms(con).take(solver.adjustable(con));
         let gears = if may_turn_a_gear || !holds { self.gears_near(terms()) } else { Vec::new() };
@@ -88,7 +90,7 @@ impl Draft<'_> {
         self.add_missing_output(&source.statement)?;
         let (mut relation, mut gap) = self.template(source, &names)?;
         // A shape whose attributes all cancel out takes no part, so the equation is restated without it.
-        let form = self.layout.forms.form(relation);
+        let form = self.layout.raw().form(relation);
         let taking_part: Vec<&str> = (0..names.len())
             .filter(|&slot| form.term_of_shape(slot).is_some())
             .map(|slot| names[slot])
@@ -96,16 +98,18 @@ impl Draft<'_> {
         if taking_part.len() < names.len() {
             (relation, gap) = self.template(source, &taking_part)?;
         }
-        let (form, held) = (self.layout.forms.form(relation), &self.layout.shapes);
+        let (form, held) = (self.layout.raw().form(relation), self.layout.raw());
         let (is_gear, (slot, field)) = (form.is_gear(), &form.terms[0]);
-        let follower = held.named(taking_part[*slot]).and_then(|shape| held.attr(shape, field));
+        let follower = held.shape_named(taking_part[*slot]).and_then(|shape| held.attr(shape, field));
         let terms = form.terms.iter().take(form.relation.adjustable());
         self.expose(
-            terms.filter_map(|(slot, field)| held.attr(held.named(taking_part[*slot])?, field)).collect(),
+            terms
+                .filter_map(|(slot, field)| held.attr(held.shape_named(taking_part[*slot])?, field))
+                .collect(),
         );
-        let may_turn_a_gear = (is_gear || !self.layout.gears.is_empty()) && {
+        let may_turn_a_gear = (is_gear || !self.layout.raw().gears().is_empty()) && {
             self.solve();
-            follower.is_some_and(|follower| !self.layout.solver.is_source(follower))
+            follower.is_some_and(|follower| !self.layout.raw().solver().is_source(follower))
         };
         let shapes = self.shape_refs(&taking_part)?;
         Ok((
@@ -118,13 +122,13 @@ impl Draft<'_> {
         names.iter().map(|name| Ok(self.shape_ref(self.shape(name)?))).collect()
     }
 
-    /// A formula may compute a further attribute that its shape does not have yet. That stays [unwritten](crate::unwritten).
+    /// A formula may compute a further attribute that its shape does not have yet. That stays unwritten.
     fn add_missing_output(&mut self, statement: &Statement) -> Result<(), Refusal> {
         let Some((shape, field)) = statement.attributes().next().filter(|_| statement.is_one_way()) else {
             return Ok(());
         };
         let shape = self.shape(shape)?;
-        if shorthand(field).is_some() || self.layout.shapes.attr_named(shape, field).is_some() {
+        if shorthand(field).is_some() || self.layout.raw().attr_named(shape, field).is_some() {
             return Ok(());
         }
         let mut inputs = statement.attributes().skip(1);
@@ -132,8 +136,8 @@ impl Draft<'_> {
             statement.has_text() || inputs.any(|(shape, field)| self.is_text(shape, field).unwrap_or(false));
         let (_, field, _) = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?;
         self.check_room(shape, &field)?;
-        self.layout.attr_or_unwritten(shape, &field);
-        self.undo.push(Undo::DropUnheld(self.layout.shapes.id(shape), field.into()));
+        self.layout.raw_mut().attr_or_unwritten(shape, &field);
+        self.undo.push(Undo::DropUnheld(self.layout.raw().shape_id(shape), field.into()));
         Ok(())
     }
 
@@ -141,11 +145,11 @@ impl Draft<'_> {
     fn is_text(&self, name: &str, field: &str) -> Result<bool, Refusal> {
         let shape = self.shape(name)?;
         let position = shorthand(field).map(|(position, ..)| position);
-        let found = self.layout.shapes.attr_named(shape, position.as_ref().map_or(field, Field::name));
+        let found = self.layout.raw().attr_named(shape, position.as_ref().map_or(field, Field::name));
         let problem = match found {
             Some((found, _)) if position.is_some() || found.name() == field => return Ok(found.is_text()),
             Some(_) => format!("{name}.{field} is a derived name, which a new equation cannot use"),
-            None => format!("{name}, a {}, has no attribute {field:.80}", self.layout.shapes.kind(shape)),
+            None => format!("{name}, a {}, has no attribute {field:.80}", self.layout.raw().kind(shape)),
         };
         Err(Refusal::new(Reason::Unknown, problem))
     }
@@ -194,14 +198,14 @@ impl Draft<'_> {
         };
         let (template, gap) = self.spell(&source.statement, names, template)?;
 
-        let relation = self.layout.forms.acquire(&mut self.layout.solver, &template)?;
+        let relation = self.layout.raw_mut().acquire_template(&template)?;
         let pushed = if self.templates.contains_key(&relation) {
             Ok(())
         } else {
             self.templates.insert(relation, self.context.templates.len() as u32);
             self.push(Op::Template(template.into()))
         };
-        self.layout.forms.release(&mut self.layout.solver, relation);
+        self.layout.raw_mut().release_template(relation);
         pushed.map(|()| (relation, gap))
     }
 }

@@ -1,11 +1,11 @@
-//! Finding the writes that an edit makes cease to be sources, so that it can [name](crate::Op::Names) them.
+//! Finding the writes that an edit makes cease to be sources, so that it can [name](loft_layout::Op::Names) them.
 
+use loft_layout::raw::ops_naming;
+use loft_layout::{Field, Id, Layout, Op, Priority, Refusal, WrittenBy};
 use loft_solver::Attr;
 use rustc_hash::FxHashSet;
 
 use super::Draft;
-use crate::names::ops_naming;
-use crate::{Field, Id, Layout, Op, Priority, Refusal, WrittenBy};
 
 /// A batch is solved before each write and definition, to see what that may displace, until it has changed this many
 /// attributes. It is then cheaper to note every source in the layout.
@@ -24,9 +24,9 @@ pub(super) struct Exposed {
 
 impl Exposed {
     fn add(&mut self, layout: &Layout, attr: Attr) {
-        if let Some(write) = layout.write_in_force(attr) {
-            let (shape, field) = layout.place(attr);
-            let shape = layout.shapes.id(shape);
+        if let Some(write) = layout.raw().write_in_force(attr) {
+            let (shape, field) = layout.raw().place(attr);
+            let shape = layout.raw().shape_id(shape);
             // Whoever can name a shape has seen its first values.
             if write.with_part(0) != shape.with_part(0) {
                 self.writes.push((write, shape, field.clone()));
@@ -35,19 +35,11 @@ impl Exposed {
     }
 }
 
-impl Layout {
-    /// An attribute's write, if that makes it a source. Solve first.
-    pub(crate) fn write_in_force(&self, attr: Attr) -> Option<Priority> {
-        let view = self.attribute_view(attr);
-        (view.is_source() && view.kept().is_none() && !self.is_unwritten(attr)).then(|| view.written())
-    }
-}
-
 impl Draft<'_> {
     /// Notes the sources of which one gives way for each of some attributes that is written or computed.
     pub(super) fn expose(&mut self, mut attrs: Vec<Attr>) {
         let (layout, edit) = (&*self.layout, self.context.edit);
-        attrs.retain(|&attr| layout.shapes.id(layout.solver.owner(attr)).with_part(0) != edit);
+        attrs.retain(|&attr| layout.raw().shape_id(layout.raw().solver().owner(attr)).with_part(0) != edit);
         if attrs.is_empty() || self.exposed.has_all {
             return;
         }
@@ -55,11 +47,11 @@ impl Draft<'_> {
         let (layout, exposed) = (&*self.layout, &mut self.exposed);
         exposed.has_all = self.changed >= MOST_CHANGES_TRACED;
         if exposed.has_all {
-            let all = layout.shapes.slots().flat_map(|shape| layout.shapes.attrs(shape));
+            let all = layout.raw().shapes().flat_map(|shape| layout.raw().attrs(shape));
             return all.for_each(|(_, attr)| exposed.add(layout, attr));
         }
         for attr in attrs {
-            let sources = layout.solver.sources_behind(attr, &mut exposed.visited);
+            let sources = layout.raw().solver().sources_behind(attr, &mut exposed.visited);
             sources.into_iter().for_each(|source| exposed.add(layout, source));
         }
     }
@@ -67,7 +59,7 @@ impl Draft<'_> {
     /// Call it before a constraint is removed, which may let in any that is waiting.
     pub(super) fn expose_to_waiting(&mut self) {
         if !std::mem::replace(&mut self.exposed.has_waiting, true) {
-            let (solver, waiting) = (&self.layout.solver, self.layout.waiting.keys());
+            let (solver, waiting) = (self.layout.raw().solver(), self.layout.raw().waiting());
             self.expose(waiting.flat_map(|&con| solver.terms(con).take(solver.adjustable(con))).collect());
         }
     }
@@ -75,8 +67,10 @@ impl Draft<'_> {
     /// Notes all that goes with a shape. Solve first.
     pub(super) fn expose_shape(&mut self, shape: u32) {
         let layout = &*self.layout;
-        layout.shapes.attrs(shape).for_each(|(_, attr)| self.exposed.add(layout, attr));
-        self.exposed.checks.extend(layout.checks.on(shape).into_iter().map(|it| layout.checks.get(it).id));
+        layout.raw().attrs(shape).for_each(|(_, attr)| self.exposed.add(layout, attr));
+        self.exposed
+            .checks
+            .extend(layout.raw().checks_on(shape).into_iter().map(|it| layout.raw().check_id(it)));
     }
 
     /// Names what has given way in its author's sight, and its own writes that are no sources.
@@ -91,10 +85,10 @@ impl Draft<'_> {
             (shape.with_part(0) != edit).then_some((write, shape, field))
         });
         let has_fallen = |&(write, shape, field): &(Priority, Id, &Field)| {
-            layout.attr_of(shape, field).is_none_or(|attr| {
-                let latest = layout.solver.written(attr).1;
+            layout.raw().attr_of(shape, field).is_none_or(|attr| {
+                let latest = layout.raw().solver().written(attr).1;
                 let is_replaced = latest != write && latest.writer() == write.writer();
-                !is_replaced && layout.write_in_force(attr) != Some(write)
+                !is_replaced && layout.raw().write_in_force(attr) != Some(write)
             })
         };
         let is_seen = |it: &Priority| {

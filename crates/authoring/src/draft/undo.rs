@@ -1,9 +1,9 @@
 //! Taking back the ops of an edit that is refused part-way.
 
+use loft_layout::raw::{AttrRecord, CheckRecord, ConstraintRecord, ShapeRecord};
+use loft_layout::{Field, Id, Op, Priority};
+
 use super::Draft;
-use crate::checks::CheckRecord;
-use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
-use crate::{Field, Id, Op, Priority};
 
 pub(super) enum Undo {
     DropShape(Id),
@@ -21,30 +21,33 @@ impl Draft<'_> {
     /// Notes how to take back an op that is about to be applied.
     pub(super) fn prepare_undo(&mut self, priority: Priority, op: &Op) {
         let (layout, edit) = (&*self.layout, self.context.edit);
-        let restore = |shape: Id, field: &Field| match layout.attr_of(shape, field) {
-            Some(attr) => Undo::RestoreAttr(shape, layout.attr_record(field, attr).into()),
+        let restore = |shape: Id, field: &Field| match layout.raw().attr_of(shape, field) {
+            Some(attr) => Undo::RestoreAttr(shape, layout.raw().attr_record(field, attr).into()),
             None => Undo::DropFurther(shape, field.clone().into()),
         };
-        let restore_check = |check| Undo::RestoreCheck(layout.check_record(check).into());
+        let restore_check = |check| Undo::RestoreCheck(layout.raw().check_record(check).into());
         match op {
             Op::Check { .. } => self.undo.push(Undo::DropCheck(priority)),
             Op::Uncheck { check } => {
-                self.undo.extend(layout.checks.find(check.resolve(edit)).map(restore_check))
+                self.undo.extend(layout.raw().find_check(check.resolve(edit)).map(restore_check))
             }
             Op::Create { .. } => self.undo.push(Undo::DropShape(priority)),
             Op::Define { .. } => self.undo.push(Undo::DropConstraint(priority)),
             Op::Write { shape, field, .. } => self.undo.push(restore(shape.resolve(edit), field)),
             Op::Remove { constraint, keep } => {
                 self.undo.extend(keep.iter().map(|keep| restore(keep.shape.resolve(edit), &keep.field)));
-                let con = layout.find_constraint(constraint.resolve(edit));
-                self.undo
-                    .extend(con.map(|con| Undo::RestoreConstraint(layout.constraint_record(con).into())));
+                let con = layout.raw().find_constraint(constraint.resolve(edit));
+                self.undo.extend(
+                    con.map(|con| Undo::RestoreConstraint(layout.raw().constraint_record(con).into())),
+                );
             }
             Op::Delete { shape } => {
-                let shape = layout.shapes.find(shape.resolve(edit));
+                let shape = layout.raw().find_shape(shape.resolve(edit));
+                self.undo.extend(
+                    shape.into_iter().flat_map(|shape| layout.raw().checks_on(shape)).map(restore_check),
+                );
                 self.undo
-                    .extend(shape.into_iter().flat_map(|shape| layout.checks.on(shape)).map(restore_check));
-                self.undo.extend(shape.map(|shape| Undo::RestoreShape(layout.shape_record(shape).into())));
+                    .extend(shape.map(|shape| Undo::RestoreShape(layout.raw().shape_record(shape).into())));
             }
             Op::Template(_)
             | Op::Heard { .. }
@@ -70,38 +73,38 @@ impl Draft<'_> {
 
     pub(super) fn roll_back(&mut self) {
         self.undo_from(0);
-        self.layout.unjudged.remove(&self.context.edit);
+        self.layout.raw_mut().abandon(self.context.edit);
     }
 
     fn undo_from(&mut self, first: usize) {
         let layout = &mut *self.layout;
-        let latest_time = layout.latest_time;
+        let latest_time = layout.latest_time();
         for undo in self.undo.drain(first..).rev() {
             match undo {
-                Undo::DropShape(id) => layout.delete(id),
-                Undo::DropConstraint(id) => layout.remove(id, None),
-                Undo::DropCheck(id) => layout.remove_check(id),
-                Undo::RestoreCheck(record) => drop(layout.add_check(*record)),
+                Undo::DropShape(id) => layout.raw_mut().delete(id),
+                Undo::DropConstraint(id) => layout.raw_mut().remove(id, None),
+                Undo::DropCheck(id) => layout.raw_mut().remove_check(id),
+                Undo::RestoreCheck(record) => drop(layout.raw_mut().add_check(*record)),
                 Undo::DropFurther(id, field) => {
-                    layout.drop_further(layout.shapes.find(id).expect("restored"), &field)
+                    let shape = layout.raw().find_shape(id).expect("restored");
+                    layout.raw_mut().drop_further(shape, &field)
                 }
-                Undo::DropUnheld(id, field) => layout.drop_unheld(layout.attr_of(id, &field).as_slice()),
-                Undo::RestoreShape(record) => layout.merge_shape(&record),
+                Undo::DropUnheld(id, field) => {
+                    let attr = layout.raw().attr_of(id, &field);
+                    layout.raw_mut().drop_unheld(attr.as_slice())
+                }
+                Undo::RestoreShape(record) => layout.raw_mut().merge_shape(&record),
                 Undo::RestoreAttr(id, record) => {
-                    let attr = layout.attr_of(id, &record.field).expect("restored");
-                    let raw = record.written.to_raw(record.field.is_text(), &mut layout.solver.texts);
-                    layout.set_write(attr, raw, record.priority);
-                    layout.set_slot(attr, record.slot.as_ref());
+                    let attr = layout.raw().attr_of(id, &record.field).expect("restored");
+                    let raw = layout.raw_mut().raw_value(&record.field, &record.written);
+                    layout.raw_mut().set_write(attr, raw, record.priority);
+                    layout.raw_mut().set_slot(attr, record.slot.as_ref());
                 }
                 Undo::RestoreConstraint(record) => {
-                    layout
-                        .unjudged_definition(record.id)
-                        .into_iter()
-                        .for_each(|definition| definition.ended = None);
-                    layout.insert_constraint(&record).expect("its shapes are restored");
+                    layout.raw_mut().revive_constraint(&record).expect("its shapes are restored");
                 }
             }
         }
-        layout.latest_time = latest_time;
+        layout.raw_mut().restore_latest_time(latest_time);
     }
 }

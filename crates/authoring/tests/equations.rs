@@ -1,5 +1,6 @@
 //! Each form of equation, each refusal, and the edges of the arithmetic.
 
+use loft_authoring::Authoring;
 use loft_layout::{Layout, Reason, Refusal, Request, Value, Writer, parse_mm};
 
 struct Author(Layout);

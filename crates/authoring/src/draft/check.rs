@@ -1,14 +1,15 @@
 //! Requests that add or remove a check.
 
+use loft_layout::raw::Statement;
+use loft_layout::{Op, Reason, Ref, Refusal, Template};
+
 use super::define::shapes_in;
 use super::{Draft, check_name};
-use crate::equation::Statement;
-use crate::{Op, Reason, Ref, Refusal, Template};
 
 impl Draft<'_> {
     pub(super) fn check(&mut self, name: &str, rule: &str) -> Result<(), Refusal> {
         check_name("a check's id", name)?;
-        if self.layout.checks.named(name).is_some() {
+        if self.layout.raw().check_named(name).is_some() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a check {name} already")));
         }
         let op = Statement::new(rule).and_then(|statement| self.bind_check(name, &statement));
@@ -19,13 +20,13 @@ impl Draft<'_> {
         let names = shapes_in(statement)?;
         statement.check_grammar()?;
         let (template, gap) = self.spell(statement, &names, Template::default())?;
-        self.layout.checks.compile(&template)?;
+        self.layout.raw().compile_rule(&template)?;
         Ok(Op::Check { name: name.into(), rule: template.into(), shapes: self.shape_refs(&names)?, gap })
     }
 
     pub(super) fn uncheck(&mut self, name: &str) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no check {name:.80}"));
-        let check = self.layout.checks.named(name).ok_or_else(unknown)?;
-        self.push(Op::Uncheck { check: Ref::new(self.layout.checks.get(check).id, self.context.edit) })
+        let check = self.layout.raw().check_named(name).ok_or_else(unknown)?;
+        self.push(Op::Uncheck { check: Ref::new(self.layout.raw().check_id(check), self.context.edit) })
     }
 }

@@ -1,5 +1,6 @@
 //! A sloped pipe keeps its length unless an edit means to change it.
 
+use loft_authoring::Authoring;
 use loft_layout::{Edit, Layout, Op, Request, Value, Writer};
 
 const ACROSS: [&str; 4] = ["Pump.x", "P.x1", "P.x2", "Tank.x"];

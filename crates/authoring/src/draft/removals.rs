@@ -3,15 +3,13 @@
 //! Removing an active constraint lets in those that it kept out, which would move things before they were removed in
 //! their turn. So of the constraints that go together, the waiting ones go first.
 
+use loft_layout::{Op, Reason, Ref, Refusal, Request};
 use loft_solver::Con;
 
 use super::Draft;
-use crate::{Op, Reason, Ref, Refusal, Request};
 
-impl Request {
-    pub(super) fn only_removes(&self) -> bool {
-        matches!(self, Self::Remove { .. } | Self::Delete { .. } | Self::Uncheck { .. })
-    }
+pub(super) fn only_removes(request: &Request) -> bool {
+    matches!(request, Request::Remove { .. } | Request::Delete { .. } | Request::Uncheck { .. })
 }
 
 impl Draft<'_> {
@@ -21,20 +19,25 @@ impl Draft<'_> {
         let (mut waiting, mut rest) = (Vec::new(), Vec::new());
         for &(index, request) in run {
             let named = match request {
-                Request::Remove { constraint } => layout.constraint_named(constraint),
+                Request::Remove { constraint } => layout.raw().constraint_named(constraint),
                 Request::Delete { shape } => {
-                    waiting
-                        .extend(layout.shapes.named(shape).into_iter().flat_map(|it| layout.waiting_on(it)));
+                    waiting.extend(
+                        layout
+                            .raw()
+                            .shape_named(shape)
+                            .into_iter()
+                            .flat_map(|it| layout.raw().waiting_on(it)),
+                    );
                     None
                 }
                 _ => None,
             };
             match named {
-                Some(con) if !layout.solver.is_active(con) => waiting.push(con),
+                Some(con) if !layout.raw().solver().is_active(con) => waiting.push(con),
                 _ => rest.push((index, request)),
             }
         }
-        waiting.sort_unstable_by_key(|&con| layout.solver.priority(con));
+        waiting.sort_unstable_by_key(|&con| layout.raw().constraint_id(con));
         waiting.dedup();
         waiting.into_iter().try_for_each(|con| self.remove(con))?;
         rest.into_iter().try_for_each(|(index, request)| self.item(index, request, 0))
@@ -42,15 +45,16 @@ impl Draft<'_> {
 
     pub(super) fn remove_named(&mut self, name: &str) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no constraint {name:.80}"));
-        self.remove(self.layout.constraint_named(name).ok_or_else(unknown)?)
+        self.remove(self.layout.raw().constraint_named(name).ok_or_else(unknown)?)
     }
 
     fn remove(&mut self, con: Con) -> Result<(), Refusal> {
         self.expose_to_waiting();
         self.solve();
-        let keep = self.layout.keep_for(con, self.next_priority()).map(Box::new);
+        let priority = self.next_priority();
+        let keep = self.layout.raw_mut().keep_for(con, priority).map(Box::new);
         self.push(Op::Remove {
-            constraint: Ref::new(self.layout.solver.priority(con), self.context.edit),
+            constraint: Ref::new(self.layout.raw().constraint_id(con), self.context.edit),
             keep,
         })
     }
@@ -59,7 +63,7 @@ impl Draft<'_> {
         let shape = self.shape(name)?;
         self.solve();
         self.expose_shape(shape);
-        for con in self.layout.constraints_to_remove(shape) {
+        for con in self.layout.raw().constraints_to_remove(shape) {
             self.remove(con)?;
         }
         self.push(Op::Delete { shape: self.shape_ref(shape) })

@@ -1,13 +1,13 @@
-//! Keeping writes and definitions from moving things by way of a [gear's](crate::gears) fine terms.
+//! Keeping writes and definitions from moving things by way of a gear's fine terms.
 //!
 //! The solver has the oldest wish give way, and that stays so. An edit that would have a fine term give way leaves out
 //! the writes that follow from its others, if that is enough. If not, it also writes the fine terms as they were.
 
+use loft_layout::{Op, Refusal, Value};
 use loft_solver::{Attr, Con, in_range};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Draft;
-use crate::{Op, Refusal, Value};
 
 /// A gear, and the values of its adjustable terms before a request.
 pub(super) struct Gear {
@@ -21,7 +21,7 @@ type Wish = (Attr, i64);
 impl Draft<'_> {
     /// The gears that are in a group with one of some attributes, oldest first.
     pub(super) fn gears_near(&self, attrs: impl Iterator<Item = Attr>) -> Vec<Gear> {
-        let (solver, gears) = (&self.layout.solver, &self.layout.gears);
+        let (solver, gears) = (self.layout.raw().solver(), self.layout.raw().gears());
         if gears.is_empty() {
             return Vec::new();
         }
@@ -49,11 +49,11 @@ impl Draft<'_> {
         }
         let (written, mut by_group) = (self.ops[mark.0..].to_vec(), FxHashMap::<_, Vec<_>>::default());
         for wish in written.iter().filter_map(|op| self.wish_of(op)) {
-            by_group.entry(self.layout.solver.group_of(wish.0)).or_default().push(wish);
+            by_group.entry(self.layout.raw().solver().group_of(wish.0)).or_default().push(wish);
         }
         let mut pinned = FxHashSet::default();
         for gear in gears {
-            let group = self.layout.solver.group_of(self.layout.solver.term(gear.con, 0));
+            let group = self.layout.raw().solver().group_of(self.layout.raw().solver().term(gear.con, 0));
             if self.pin(gear, by_group.get(&group).map_or(&[], Vec::as_slice))? {
                 pinned.insert(group);
             }
@@ -64,7 +64,7 @@ impl Draft<'_> {
 
         // A pin would replace what a colleague is doing along the other axis, so see whether fewer writes need none.
         self.solve();
-        let (solver, with_pins) = (&self.layout.solver, self.ops[mark.0..].to_vec());
+        let (solver, with_pins) = (self.layout.raw().solver(), self.ops[mark.0..].to_vec());
         let follows = |op: &Op| {
             self.wish_of(op)
                 .is_some_and(|(attr, _)| pinned.contains(&solver.group_of(attr)) && !solver.is_source(attr))
@@ -85,8 +85,8 @@ impl Draft<'_> {
     /// If a gear has moved a fine term, writes those back. That is kept if it undoes nothing that the request meant.
     fn pin(&mut self, gear: &Gear, wishes: &[Wish]) -> Result<bool, Refusal> {
         self.solve();
-        let (solver, con) = (&self.layout.solver, gear.con);
-        let (form, output) = (self.layout.forms.form(solver.equation(con).0), solver.flow().output(con));
+        let (solver, con) = (self.layout.raw().solver(), gear.con);
+        let (form, output) = (self.layout.raw().form(solver.equation(con).0), solver.flow().output(con));
         let terms =
             || solver.terms(con).zip(&gear.before).enumerate().map(|(at, (attr, &was))| (at, attr, was));
         let has_slipped = |(at, attr, was)| {
@@ -108,7 +108,7 @@ impl Draft<'_> {
         }
         let mark = self.mark();
         for (attr, number) in pins.into_iter().chain(outranked) {
-            let (shape, field) = self.layout.place(attr);
+            let (shape, field) = self.layout.raw().place(attr);
             self.push(Op::Write {
                 shape: self.shape_ref(shape),
                 field: field.clone(),
@@ -116,8 +116,8 @@ impl Draft<'_> {
             })?;
         }
         let is_sound = self.all_show(&kept) && {
-            let (solver, count) = (&self.layout.solver, gear.before.len());
-            let (form, output) = (self.layout.forms.form(solver.equation(con).0), solver.flow().output(con));
+            let (solver, count) = (self.layout.raw().solver(), gear.before.len());
+            let (form, output) = (self.layout.raw().form(solver.equation(con).0), solver.flow().output(con));
             (0..count).any(|at| solver.term(con, at) == output && !form.is_fine(at))
         };
         if !is_sound {
@@ -128,11 +128,11 @@ impl Draft<'_> {
 
     fn wish_of(&self, op: &Op) -> Option<Wish> {
         let Op::Write { shape, field, value: Value::Number(number) } = op else { return None };
-        Some((self.layout.attr_of(shape.resolve(self.context.edit), field)?, *number))
+        Some((self.layout.raw().attr_of(shape.resolve(self.context.edit), field)?, *number))
     }
 
     fn all_show(&mut self, wishes: &[Wish]) -> bool {
         self.solve();
-        wishes.iter().all(|&(attr, number)| self.layout.solver.value(attr) == number)
+        wishes.iter().all(|&(attr, number)| self.layout.raw().solver().value(attr) == number)
     }
 }

@@ -1,12 +1,10 @@
 //! Requests that write attributes: `create`, `set` and `move`.
 
+use loft_layout::raw::{MAX_ATTRIBUTES, shorthand};
+use loft_layout::{Field, Op, Reason, Refusal, Value, attribute_name, split_attribute};
 use loft_solver::{MAX_TEXT_BYTES, in_range};
 
 use super::{Draft, check_name};
-use crate::bounds::MAX_ATTRIBUTES;
-use crate::equation::split_attribute;
-use crate::field::shorthand;
-use crate::{Field, Op, Reason, Refusal, Value, attribute_name};
 
 type Write = (u32, Field, Value);
 
@@ -46,7 +44,7 @@ impl Draft<'_> {
     ) -> Result<(), Refusal> {
         check_name("a shape's id", name)?;
         check_name("a shape's kind", kind)?;
-        if self.layout.shapes.named(name).is_some() {
+        if self.layout.raw().shape_named(name).is_some() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a shape {name} already")));
         }
         let standard = Field::standard(kind);
@@ -57,7 +55,7 @@ impl Draft<'_> {
         let id = self.next_priority();
         let initial = standard.iter().map(initial).collect::<Result<_, _>>()?;
         self.push(Op::Create { name: name.into(), kind: kind.into(), values: initial })?;
-        let shape = self.layout.shapes.find(id).expect("just created");
+        let shape = self.layout.raw().find_shape(id).expect("just created");
         for (at, (field, value)) in values.iter().enumerate() {
             if standard.iter().all(|known| known.name() != field) {
                 let (_, field, _) = self.checked_write(shape, field, as_checked(values, at))?;
@@ -81,14 +79,14 @@ impl Draft<'_> {
         let mut writes = Vec::new();
         for name in names {
             let shape = self.shape(name)?;
-            for (field, attr) in self.layout.shapes.attrs(shape) {
+            for (field, attr) in self.layout.raw().attrs(shape) {
                 let distance = match field {
                     Field::X | Field::X1 | Field::X2 if dx != 0 => dx,
                     Field::Y | Field::Y1 | Field::Y2 if dy != 0 => dy,
                     _ => continue,
                 };
-                let value = Value::Number(self.layout.solver.value(attr).saturating_add(distance));
-                if !self.layout.solver.is_locked(attr) {
+                let value = Value::Number(self.layout.raw().solver().value(attr).saturating_add(distance));
+                if !self.layout.raw().solver().is_locked(attr) {
                     check_value(name, field, &value)?;
                 }
                 writes.push((shape, field.clone(), value));
@@ -101,15 +99,15 @@ impl Draft<'_> {
 
     /// A write to the shape's attribute of this name, or to a new one of the value's type.
     pub(super) fn checked_write(&self, shape: u32, name: &str, value: &Value) -> Result<Write, Refusal> {
-        let shapes = &self.layout.shapes;
-        let known = shapes.attr_named(shape, name).map(|(field, _)| field.clone());
+        let raw = self.layout.raw();
+        let known = raw.attr_named(shape, name).map(|(field, _)| field.clone());
         let field = known.clone().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
-        let shape_name = shapes.given_name(shape);
+        let shape_name = raw.shape_given_name(shape);
         if known.is_none() && (!field.can_be_added() || field.is_hidden()) {
             check_name("an attribute's name", name)?;
             let why = if shorthand(name).is_some() { ": that is shorthand in equations" } else { "" };
             let message =
-                format!("{shape_name}, a {}, cannot have an attribute {name}{why}", shapes.kind(shape));
+                format!("{shape_name}, a {}, cannot have an attribute {name}{why}", raw.kind(shape));
             return Err(Refusal::new(Reason::Unknown, message));
         }
         check_value(shape_name, &field, value)?;
@@ -117,13 +115,13 @@ impl Draft<'_> {
     }
 
     fn is_locked(&self, (shape, field, _): &Write) -> bool {
-        self.layout.shapes.attr(*shape, field).is_some_and(|attr| self.layout.solver.is_locked(attr))
+        self.layout.raw().attr(*shape, field).is_some_and(|attr| self.layout.raw().solver().is_locked(attr))
     }
 
     fn refuse_if_all_locked(&self, writes: &[Write]) -> Result<(), Refusal> {
         match writes.first() {
             Some((shape, field, _)) if writes.iter().all(|write| self.is_locked(write)) => {
-                let name = attribute_name(&self.layout.shapes.name(*shape), field.name());
+                let name = attribute_name(&self.layout.raw().shape_name(*shape), field.name());
                 let rest = if writes.len() > 1 { ", like all else that this edit sets" } else { "" };
                 Err(Refusal::new(Reason::Locked, format!("{name} is locked or computed one-way{rest}")))
             }
@@ -135,16 +133,16 @@ impl Draft<'_> {
     fn write_together(&mut self, mut writes: Vec<Write>) -> Result<(), Refusal> {
         self.refuse_if_all_locked(&writes)?;
         self.expose(
-            writes.iter().filter_map(|(shape, field, _)| self.layout.shapes.attr(*shape, field)).collect(),
+            writes.iter().filter_map(|(shape, field, _)| self.layout.raw().attr(*shape, field)).collect(),
         );
-        if writes.len() > 1 || !self.layout.gears.is_empty() {
+        if writes.len() > 1 || !self.layout.raw().gears().is_empty() {
             self.solve();
             let layout = &*self.layout;
             writes.sort_by_cached_key(|(shape, field, _)| {
-                layout.shapes.attr(*shape, field).is_some_and(|attr| !layout.solver.is_source(attr))
+                layout.raw().attr(*shape, field).is_some_and(|attr| !layout.raw().solver().is_source(attr))
             });
         }
-        let attrs = writes.iter().filter_map(|(shape, field, _)| self.layout.shapes.attr(*shape, field));
+        let attrs = writes.iter().filter_map(|(shape, field, _)| self.layout.raw().attr(*shape, field));
         let (gears, mark) = (self.gears_near(attrs), self.mark());
         writes.into_iter().rev().try_for_each(|write| self.write(write))?;
         self.steady_writes(&gears, mark)
@@ -156,11 +154,10 @@ impl Draft<'_> {
     }
 
     pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {
-        let shapes = &self.layout.shapes;
-        if shapes.attr(shape, field).is_none() && shapes.shown_attrs(shape).nth(MAX_ATTRIBUTES - 1).is_some()
-        {
+        let raw = self.layout.raw();
+        if raw.attr(shape, field).is_none() && raw.shown_attrs(shape).nth(MAX_ATTRIBUTES - 1).is_some() {
             let message =
-                format!("{} would have more than {MAX_ATTRIBUTES} attributes", shapes.given_name(shape));
+                format!("{} would have more than {MAX_ATTRIBUTES} attributes", raw.shape_given_name(shape));
             return Err(Refusal::new(Reason::Limit, message));
         }
         Ok(())

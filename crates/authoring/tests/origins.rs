@@ -1,6 +1,7 @@
 //! Shapes that come back, and the work that finds them again.
 
-use loft_layout::{Edit, Layout, Piece, Reason, Request, Restoration, Value, Writer};
+use loft_authoring::{Authoring, Restoration, Restoring};
+use loft_layout::{Edit, Layout, Piece, Reason, Request, Value, Writer};
 use loft_piping::{LayoutPiping, ProblemKind};
 
 #[derive(Clone)]

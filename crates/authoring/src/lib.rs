@@ -1,0 +1,27 @@
+//! Turning a request into an edit on its author's copy, and working out the requests that bring work back.
+//!
+//! ```
+//! use loft_authoring::Authoring;
+//! use loft_layout::{Layout, Request, Value, Writer};
+//!
+//! let shape = |id: &str| Request::Create { shape: id.into(), kind: "box".into(), values: vec![] };
+//! let eq = "B.x = A.right + 50".into();
+//! let link = Request::Define { constraint: "c".into(), eq, adjust: None, computes: None };
+//!
+//! let (mut mine, mut theirs) = (Layout::new(), Layout::new());
+//! let batch = Request::Batch(vec![shape("A"), shape("B"), link]);
+//! let edit = mine.author(Writer::from_random(7), 1_000, &batch).unwrap().edit;
+//! assert_eq!(mine.get("B.x"), Some(Value::Number(50_000)));
+//!
+//! theirs.apply(&edit);
+//! theirs.solve();
+//! assert_eq!(theirs.digest(), mine.digest());
+//! ```
+
+mod draft;
+mod obstacles;
+mod restore;
+
+pub use draft::{Author, Authored, Authoring};
+pub use obstacles::obstacles;
+pub use restore::{Fit, Refitter, Restoration, Restoring, free_id};

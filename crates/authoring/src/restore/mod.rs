@@ -1,0 +1,258 @@
+//! Bringing work back. It is kept as [pieces](Piece), which know their shapes by origin. When it is wanted, those are
+//! [restated](Refitter) with the ids of the day, and what no longer fits is left out. The result is an ordinary edit.
+
+mod refit;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::raw::{PIPE_KIND, derived};
+use loft_layout::{
+    Field, Handle, Id, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name, attributes_in,
+    split_attribute,
+};
+
+pub use self::refit::{Fit, Refitter, free_id};
+use crate::draft::{Authoring, refused_ties};
+
+/// What can be made now of some pieces.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Restoration {
+    /// The shapes, the ties and then the values that can come back, without those that are there already.
+    pub requests: Vec<Request>,
+    /// The definitions and checks that wait for another shape to come back. They name it by its origin.
+    pub later: Vec<Request>,
+    /// Why each other part cannot come back.
+    pub left_out: Vec<String>,
+    /// The old and the new id of each shape whose own has been taken.
+    pub renamed: Vec<[String; 2]>,
+}
+
+/// The name for a value, which is a derived one if its shape has a value of the other type under its own.
+fn beside(field: &str, value: &Value, is_text: Option<bool>) -> String {
+    match (value, is_text) {
+        (Value::Text(_), Some(false)) => derived(field, "text"),
+        (Value::Number(_), Some(true)) => derived(field, "number"),
+        _ => field.into(),
+    }
+}
+
+/// Working out the edits that bring work back.
+pub trait Restoring {
+    /// Works out the edit that brings some pieces back, in whatever order they are given. It changes nothing.
+    fn restore(&mut self, writer: Writer, pieces: &[Piece]) -> Restoration;
+
+    /// Works out the edit that deletes some doubles. What was tied to them or written on them since they came back goes
+    /// to the shapes that stand for their lines, unless those have been written later. It changes nothing.
+    fn merge_doubles(&mut self, writer: Writer, doubles: &[Handle]) -> Restoration;
+}
+
+impl Restoring for Layout {
+    fn restore(&mut self, writer: Writer, pieces: &[Piece]) -> Restoration {
+        self.solve();
+        restore_without(self, writer, &[], pieces)
+    }
+
+    fn merge_doubles(&mut self, writer: Writer, doubles: &[Handle]) -> Restoration {
+        self.solve();
+        let (mut gone, mut pieces) = (Vec::new(), Vec::new());
+        for double in doubles.iter().filter_map(|it| self.shape_with(it.shape)) {
+            let Some(first) = double.double_of() else { continue };
+            gone.push(double.id());
+            pieces.extend(double.pieces().into_iter().skip(1));
+            for attribute in double.attributes().filter(|it| !it.has_first_value() && it.shows_its_write()) {
+                let (field, rival) = (attribute.field_name(), first.attribute(&attribute.field_name()));
+                if rival.is_none_or(|it| it.has_first_value() || it.written() < attribute.written()) {
+                    pieces.push(Piece::write(&first.name(), first.handle(), &field, attribute.value()));
+                }
+            }
+        }
+        gone.sort_unstable_by(|a, b| b.cmp(a));
+        restore_without(self, writer, &gone, &pieces)
+    }
+}
+
+/// The edit that deletes some shapes, in their order, and then brings some pieces back.
+fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[Piece]) -> Restoration {
+    let (mut fitter, mut back) = (Refitter::new(layout), Restoration::default());
+    for shape in gone.iter().filter_map(|&id| layout.shape_with(id)) {
+        let ties = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));
+        ties.chain([shape.id()]).for_each(|id| fitter.drop(id));
+        back.requests.push(Request::Delete { shape: shape.name().into() });
+    }
+    let (mut ties, mut values, mut in_force) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for piece in pieces.iter().filter(|it| matches!(it.request(), Request::Create { .. })) {
+        if piece.shapes().iter().all(|it| fitter.name(it.1).is_none()) {
+            back.requests.extend(fitter.remake(piece));
+        }
+    }
+    for piece in pieces.iter().filter(|it| it.request().stated().is_some()) {
+        match fitter.tie(piece) {
+            Fit::There => {}
+            Fit::Later(tie) => back.later.push(tie),
+            Fit::Now(tie) => {
+                in_force.extend(tie.stated().filter(|_| piece.was_in_force()).map(|it| it.0.to_owned()));
+                ties.push(tie);
+            }
+        }
+    }
+    for piece in pieces.iter().filter(|it| matches!(it.request(), Request::Set { .. })) {
+        match (piece.shapes().iter().find(|it| fitter.name(it.1).is_none()), fitter.restate(piece)) {
+            (Some((name, _)), _) => back.left_out.push(format!("{name} has been deleted")),
+            (None, Request::Set { values: more }) => values.extend(more),
+            (None, _) => {}
+        }
+    }
+    back.renamed = fitter.renamed().to_vec();
+    back.left_out.extend(sift(layout, writer, &back.requests, &mut ties, |_| true));
+    back.left_out.extend(sift_pulling(layout, writer, &back.requests, &mut ties, &in_force));
+    back.requests.extend(ties);
+    let before = [back.requests.clone(), stand_ins(layout, &back)].concat();
+    // Any other refusal may be a stand-in's fault.
+    let is_clash = |it: &Refusal| matches!(it.reason, Reason::Cycle | Reason::Conflict);
+    back.left_out.extend(sift(layout, writer, &before, &mut back.later, is_clash));
+    add_values(layout, writer, &mut back, values);
+    back
+}
+
+/// Takes out the definitions and checks that would be refused after some other requests, and says why.
+fn sift(
+    layout: &mut Layout,
+    writer: Writer,
+    before: &[Request],
+    ties: &mut Vec<Request>,
+    counts: impl Fn(&Refusal) -> bool,
+) -> Vec<String> {
+    let mut reasons = Vec::new();
+    // A refused formula may have added an attribute that another needs, so what is left is tried again.
+    while !ties.is_empty() {
+        #[cfg(test)]
+        tests::REHEARSALS.set(tests::REHEARSALS.get() + 1);
+        let refusals = refused_ties(layout, writer, &Request::Batch([before, ties].concat()));
+        let placed = |it: Refusal| Some((it.item?.checked_sub(before.len())?, it.message));
+        let refused = BTreeMap::from_iter(refusals.into_iter().filter(&counts).filter_map(placed));
+        if refused.is_empty() {
+            break;
+        }
+        take_out(ties, refused, &mut reasons);
+    }
+    reasons
+}
+
+/// Takes out those of the constraints that were `in_force` which would move a shape that is here, and says why.
+fn sift_pulling(
+    layout: &mut Layout,
+    writer: Writer,
+    before: &[Request],
+    ties: &mut Vec<Request>,
+    in_force: &BTreeSet<String>,
+) -> Vec<String> {
+    let is_tried =
+        |tie: &Request| matches!(tie, Request::Define { constraint, .. } if in_force.contains(constraint));
+    let mut reasons = Vec::new();
+    while ties.iter().any(is_tried) {
+        let tried = || ties.iter().enumerate().filter(|(_, tie)| is_tried(tie));
+        let terms = Vec::from_iter(tried().map(|(at, tie)| (at, terms_in(layout, tie))));
+        let batch = Request::Batch(before.iter().chain(tried().map(|it| it.1)).cloned().collect());
+        let mut pulling = BTreeMap::new();
+        // What is refused for another reason is refused again, and explained, when the edit is made.
+        _ = layout.foresee(writer, &batch, &mut |after| {
+            for (at, terms) in &terms {
+                let moved = terms.iter().find(|(name, value)| after.get(name).as_ref() != Some(value));
+                let why = |name| format!("a constraint would move {name}, which has changed since");
+                pulling.extend(moved.map(|(name, _)| (*at, why(name))));
+            }
+        });
+        if pulling.is_empty() {
+            break;
+        }
+        take_out(ties, pulling, &mut reasons);
+    }
+    reasons
+}
+
+/// The attributes here that a tie names, with their values.
+fn terms_in(layout: &Layout, tie: &Request) -> Vec<(String, Value)> {
+    let named = tie.stated().and_then(|(_, text)| attributes_in(text).ok()).unwrap_or_default();
+    let names = named.into_iter().map(|(shape, field)| attribute_name(&shape, &field));
+    names.filter_map(|name| layout.get(&name).map(|value| (name, value))).collect()
+}
+
+/// Adds the write of those values that would not show without it, and says which cannot.
+fn add_values(layout: &mut Layout, writer: Writer, back: &mut Restoration, values: Vec<(String, Value)>) {
+    if values.is_empty() {
+        return;
+    }
+    // On a shape that comes back they are written in any case, so that a merge can tell them from its first values.
+    let (mut wanted, mut is_astray) =
+        (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
+    _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
+        for (name, value) in &values {
+            let Ok((shape, field)) = split_attribute(name) else { continue };
+            let is_text = after.attribute(name).map(|it| it.field().is_text());
+            let name = attribute_name(&shape, &beside(&field, value, is_text));
+            let shows = after.get(&name).as_ref() == Some(value);
+            if !shows && after.attribute(&name).is_some_and(|it| it.is_locked()) {
+                back.left_out.push(format!("{name} is held by a constraint"));
+            } else if !after.attribute(&name).is_some_and(|it| it.is_locked()) {
+                is_astray |= !shows;
+                wanted.push((name, value.clone()));
+            }
+        }
+    });
+    back.requests.extend((is_astray && !wanted.is_empty()).then_some(Request::Set { values: wanted }));
+}
+
+/// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.
+fn stand_ins(layout: &Layout, back: &Restoration) -> Vec<Request> {
+    let mut gone = BTreeMap::<String, BTreeSet<String>>::new();
+    for (_, text) in back.later.iter().filter_map(Request::stated) {
+        for (shape, field) in attributes_in(text).unwrap_or_default() {
+            gone.entry(shape).or_default().insert(field);
+        }
+    }
+    for item in &back.requests {
+        if let Request::Create { shape, .. } = item {
+            gone.remove(shape);
+        }
+    }
+    gone.retain(|shape, _| layout.shape(shape).is_none());
+    let stand_in = |(shape, names): (String, BTreeSet<String>)| {
+        let fields = Vec::from_iter(names.iter().map(|name| Field::named(name, false)));
+        let is_pipe =
+            fields.iter().any(|it| it.standard_index(true).is_some() && it.standard_index(false).is_none());
+        let further = fields.iter().filter(|it| it.can_be_added());
+        let values = further.map(|it| (it.name().into(), Value::empty(it))).collect();
+        Request::Create { shape, kind: if is_pipe { PIPE_KIND } else { "box" }.into(), values }
+    };
+    gone.into_iter().map(stand_in).collect()
+}
+
+/// Removes the ties at some places, and notes why.
+fn take_out(ties: &mut Vec<Request>, faults: BTreeMap<usize, String>, reasons: &mut Vec<String>) {
+    let mut places = 0..;
+    ties.retain(|_| places.next().is_some_and(|at| !faults.contains_key(&at)));
+    reasons.extend(faults.into_values());
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local!(pub static REHEARSALS: Cell<usize> = const { Cell::new(0) });
+
+    #[test]
+    fn any_number_of_refused_ties_take_two_rehearsals() {
+        let lock = |at: usize| Request::Define {
+            constraint: format!("c{at}"),
+            eq: format!("A.x = {at}"),
+            adjust: None,
+            computes: None,
+        };
+        let shape = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        let mut ties = Vec::from_iter((0..100).map(lock));
+        let reasons = sift(&mut Layout::new(), Writer::from_random(1), &[shape], &mut ties, |_| true);
+        assert_eq!((ties, reasons.len(), REHEARSALS.get()), (vec![lock(0)], 99, 2));
+    }
+}
