@@ -102,7 +102,8 @@ impl LocalCopy {
     }
 
     pub(crate) fn adopt(&mut self, writer: Writer) {
-        if self.config.may_have(writer) && self.inbox.adopt(&[], Some(writer)) && self.config.journal {
+        let is_new = !self.inbox.is_own(writer) && self.config.may_have(writer);
+        if is_new && self.inbox.adopt(&[], Some(writer)) && self.config.journal {
             self.events.push_back(Event::Memo(Memo::Writer(writer)));
         }
     }

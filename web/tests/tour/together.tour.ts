@@ -185,3 +185,24 @@ scenario("users", { layout: plant }, async ({ ann, bob, cluster }) => {
   await shot(bob, "signed-out-status");
   await bob.page.close();
 });
+
+scenario("the inbox", { layout: plant }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.define("C.y = A.y + 20");
+  for (const shape of ["TK1", "V1"]) {
+    await ann.select(shape);
+    await ann.enter("attr-label", "Port side");
+  }
+  await bob.define("C.y = A.y + 60");
+  await bob.select("TK1");
+  await bob.enter("attr-label", "Starboard");
+  await bob.select("V1");
+  await bob.press("Delete");
+  await bob.sync();
+  await ann.setOnline(true);
+  await ann.sync();
+  await ann.the("losses-open").click();
+  await shot(ann, "inbox");
+  await ann.page.setViewportSize({ width: 800, height: 600 });
+  await shot(ann, "inbox-small");
+});
