@@ -52,7 +52,8 @@ On the same chain, in a native release build on a loaded machine, the old and ne
 | deleting those | 197 to 252 | 124 to 162 |
 | its undo | 244 to 302 | 222 to 304 |
 
-The first row was measured with the walk still in the edit.
+Those had the walk still in the edit. Without it, at a higher load, typing took 0.2 ms in both, and its undo 18 to 26 ms against 10 to 14.
+One run of the last row then took 1,039 ms, against at most 621.
 
 ## What a layout cannot say
 

@@ -42,8 +42,8 @@ pub struct Reversal {
     pub values: Vec<(String, Value, bool)>,
     /// Those of them that the step had set itself.
     pub meant: FxHashSet<String>,
-    /// The colleagues' work that the step ran over, and that those values are from.
-    pub interrupters: Vec<Id>,
+    /// The colleagues' work that shows afterwards, though the step ran over it or this makes it follow.
+    pub still_shown: Vec<Id>,
     /// The ids of what is left as it is, for a colleague's sake.
     pub left: Vec<(String, Deed)>,
     /// The shapes that it brings back.
@@ -303,7 +303,7 @@ impl<'a> Planner<'a> {
                 Some(attribute) if self.can_restore(place, change) => {
                     self.reversal.values.push((attribute.name(), before, change.was_source));
                     self.reversal.meant.extend(change.is_meant.then(|| attribute.name()));
-                    self.reversal.interrupters.extend(&change.interrupters);
+                    self.reversal.still_shown.extend(&change.interrupters);
                 }
                 attribute if attribute.map(|it| it.value()) == change.before => {}
                 Some(it) => {

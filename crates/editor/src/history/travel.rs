@@ -71,7 +71,7 @@ impl Editor {
         let Request::Batch(mut edit) = request else { unreachable!("a reversal is a batch") };
         // Nobody has lost what shows again, or what they have given up.
         let mut found =
-            BTreeSet::from_iter(reversal.interrupters.iter().copied().filter(|_| !edit.is_empty()));
+            BTreeSet::from_iter(reversal.still_shown.iter().copied().filter(|_| !edit.is_empty()));
         let mut role = role;
         if role == Role::Cancel {
             let restored = BTreeSet::from_iter(reversal.values.iter().map(|(name, ..)| name));

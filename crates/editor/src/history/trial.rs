@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{AttributeView, Layout, Refusal, Request, Value, WrittenBy};
+use loft_layout::{AttributeView, Id, Layout, Refusal, Request, Value, WrittenBy};
 
 use super::Step;
 use super::known::Forerunners;
@@ -32,7 +32,8 @@ struct Aim {
 type Aims = BTreeMap<String, Aim>;
 
 enum Outcome {
-    Works(Request),
+    /// The edit, and those of the colleagues' later writes that it makes followers, with the values that they have.
+    Works(Request, Vec<Id>),
     /// The attributes that miss their aims, and those that they could follow from.
     Misses(Vec<String>, Vec<String>),
 }
@@ -144,12 +145,20 @@ fn writes(layout: &Layout, aims: &Aims, reversal: &Reversal) -> Vec<Request> {
 }
 
 /// Finds the writes with which some requests meet their aims.
-fn try_out(host: &mut impl Host, reversal: &Reversal, mut aims: Aims) -> Result<Outcome, Refusal> {
+fn try_out(
+    host: &mut impl Host,
+    reversal: &Reversal,
+    mut aims: Aims,
+    theirs: &[(String, Id)],
+) -> Result<Outcome, Refusal> {
     for round in 1.. {
         let request =
             Request::Batch([reversal.requests.clone(), writes(host.layout(), &aims, reversal)].concat());
         let (mut more, mut outcome) = (BTreeSet::new(), None);
+        let mut tied = Vec::new();
         host.foresee(&request, &mut |layout: &Layout| {
+            let follows = |name: &str| layout.attribute(name).is_some_and(|it| !it.is_source());
+            tied.extend(theirs.iter().filter(|(name, _)| follows(name)).map(|&(_, write)| write));
             let missed =
                 aims.iter().filter_map(|(name, aim)| layout.attribute(name).filter(|&it| !aim.is_met_by(it)));
             let missed = Vec::from_iter(missed);
@@ -164,7 +173,7 @@ fn try_out(host: &mut impl Host, reversal: &Reversal, mut aims: Aims) -> Result<
             }
         })?;
         if outcome.is_some() || more.is_empty() {
-            return Ok(outcome.unwrap_or(Outcome::Works(request)));
+            return Ok(outcome.unwrap_or(Outcome::Works(request, tied)));
         }
         aims.iter_mut().for_each(|(name, aim)| aim.is_written |= more.contains(name));
     }
@@ -186,10 +195,18 @@ impl Editor {
             let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
             let is_exact = exact.is_some();
             let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
+            let sources =
+                aims.keys().filter_map(|name| host.layout().attribute(name)).filter(|it| it.is_source());
+            let theirs = sources.filter(|it| step.is_news(host.layout(), &self.writers, it.written()));
+            let theirs =
+                Vec::from_iter(theirs.filter(|it| !it.has_first_value()).map(|it| (it.name(), it.written())));
             let touched = Vec::from_iter(step.values.keys().filter_map(|it| case.name(&reversal, it)));
             let restored = || reversal.values.iter().map(|(name, ..)| name);
-            let blamed: Vec<&String> = match try_out(host, &reversal, aims) {
-                Ok(Outcome::Works(request)) => return Ok((request, reversal)),
+            let blamed: Vec<&String> = match try_out(host, &reversal, aims, &theirs) {
+                Ok(Outcome::Works(request, tied)) => {
+                    reversal.still_shown.extend(tied);
+                    return Ok((request, reversal));
+                }
                 _ if is_exact => continue,
                 Ok(Outcome::Misses(missed, before)) => {
                     // As little as can be to blame: the values that miss, or those behind a miss, or the ties behind it.

@@ -450,6 +450,11 @@ impl Yard {
                 let own =
                     Vec::from_iter(writes.filter(|it| it.writer() == work.edit.writer()).chain([work.edit]));
                 work.named |= edits.iter().any(|edit| own.iter().any(|&it| names(edit, it)));
+                let is_deleted_by = |edit: &Edit| {
+                    let deletes = |op: &Op| matches!(op, Op::Delete { shape } if shape.resolve(edit.priority()) == work.identity);
+                    edit.ops.iter().any(deletes)
+                };
+                work.named |= edits.iter().any(|it| it.writer == work.edit.writer() && is_deleted_by(it));
                 work.faded |= !(work.shows(&self.whole) && work.shows(&self.desks[work.by].host.layout));
             }
             has_parted |= !online;
@@ -487,7 +492,7 @@ fn play(seed: u64) -> usize {
 
 #[test]
 fn no_undo_removes_the_others_work_in_sight_or_untold() {
-    let told: usize = seeds(2_500).chain([3_244]).map(play).sum();
+    let told: usize = seeds(2_500).chain([3_244, 104_903, 200_585]).map(play).sum();
     assert!(told >= 20, "only {told} undos wiped anything");
 }
 
