@@ -63,6 +63,9 @@ is its step's, widened by those. If such an edit came inside a snapshot, the und
 
 A colleague's equal value that was outranked leaves no trace at all. The undo then goes ahead, and the rule for lost work tells both.
 
+An undo can make a colleague's later write a follower and leave its value. With its step's sight it did not name that, and the next move gave a false notice, once in some 5,000 seeds.
+The trial now finds such writes, and the undo closes them.
+
 Esc writes back a value that a colleague typed during the drag. Their write was displaced unseen by the drag's next frame, so its entry would only be hidden while the value shows,
 and would turn up at the next move. Esc therefore closes it, and the drag's own fallen writes too.
 

@@ -59,7 +59,12 @@ impl History {
     /// Notes what an edit is about to change, for [`record`](Self::record).
     pub fn before(&self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
         let mut edit = Step::before(layout, request);
-        self.open.iter().for_each(|open| open.mark_interruptions(&mut edit, layout, own));
+        if let Some(open) = &self.open {
+            open.mark_interruptions(&mut edit, layout, own);
+            if !matches!(request, Request::Set { .. }) {
+                open.carry_values(&mut edit, layout);
+            }
+        }
         edit
     }
 

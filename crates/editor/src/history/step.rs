@@ -208,6 +208,15 @@ impl Step {
         }
     }
 
+    /// Has the notes on its next edit watch the values that are as it left them, since a definition may move those.
+    pub(super) fn carry_values(&self, edit: &mut Self, layout: &Layout) {
+        for (place, change) in &self.values {
+            if let Some(attribute) = place.attribute(layout).filter(|it| Some(it.value()) == change.after) {
+                edit.watch(attribute.shape(), &place.field);
+            }
+        }
+    }
+
     /// Takes in the notes on a request that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, request: &Request, layout: &Layout) {
         let is_made_now = |id: Id| id.time() == layout.latest_time();
@@ -232,9 +241,7 @@ impl Step {
                 (change.before, change.was_source) = (Some(before), true);
             }
             // Nothing says what a follower was before the step's earlier edits, if this one is the first to name it.
-            let is_only_named = !change.was_source
-                && attribute
-                    .is_some_and(|it| change.before == Some(it.value()) && !is_made_now(it.written()));
+            let is_only_named = !change.was_source && attribute.is_some_and(|it| !is_made_now(it.written()));
             if may_have_moved_followers && is_only_named && !self.values.contains_key(&place) {
                 continue;
             }

@@ -266,7 +266,7 @@ fn alone(seed: u64, mut desk: Desk, export: fn(&Layout) -> Vec<String>) {
 
 #[test]
 fn alone_any_gestures_undo_and_redo_exactly() {
-    seeds(600).for_each(|seed| alone(seed, Desk::new(&RUN), export));
+    seeds(600).chain([50_493]).for_each(|seed| alone(seed, Desk::new(&RUN), export));
 }
 
 #[test]
