@@ -8,12 +8,13 @@ use serde_json::{Value as Json, json};
 
 use crate::explain::why;
 use crate::figure::{Figure, Symbol};
+use crate::filter::Rest;
 use crate::geometry::{Axis, Point, Rect};
 use crate::gesture::Handle;
 use crate::history::Way;
 use crate::length::{parse_equation, parse_length, parse_number};
 use crate::recipes::Recipe;
-use crate::search::{Found, search};
+use crate::search::{Found, matching, search};
 use crate::selection::Mode;
 use crate::ties::Tie;
 use crate::{Editor, Host};
@@ -35,7 +36,12 @@ enum Op {
     },
     Search {
         query: String,
+        #[serde(default)]
+        skip: usize,
     },
+    Filter,
+    FilterBounds,
+    Facets,
     Complete {
         typed: String,
     },
@@ -67,6 +73,15 @@ enum Op {
         eq: String,
     },
     Dismiss,
+    SetFilter {
+        query: String,
+        rest: Rest,
+    },
+    Tick {
+        attribute: String,
+        value: String,
+        on: bool,
+    },
     CloseProblem,
     // Selecting.
     Select {
@@ -77,6 +92,9 @@ enum Op {
         from: Point,
         to: Point,
         mode: Mode,
+    },
+    SelectMatches {
+        query: String,
     },
     // Gestures.
     BeginDrag {
@@ -123,6 +141,10 @@ enum Op {
     },
     AddAttribute {
         shape: String,
+        field: String,
+        typed: String,
+    },
+    SetAll {
         field: String,
         typed: String,
     },
@@ -190,7 +212,10 @@ impl Editor {
                 let shapes = names.iter().filter_map(|name| layout.shape(name));
                 json!(shapes.map(|shape| Found::of(layout, shape)).collect::<Vec<_>>())
             }
-            Op::Search { query } => json!(search(layout, &query)),
+            Op::Search { query, skip } => json!(search(layout, &query, skip)),
+            Op::Filter => json!(self.filter.shown(layout)),
+            Op::FilterBounds => json!(self.filter.bounds(layout)),
+            Op::Facets => json!(self.filter.facets(layout)),
             Op::Complete { typed } => json!(self.complete(layout, &typed)),
             Op::ReadNumber { typed } => json!(parse_number(&typed)),
             Op::Why { attribute } => json!(why(layout, &attribute, &self.writers)),
@@ -228,12 +253,26 @@ impl Editor {
             }
 
             Op::CloseProblem => json!(self.close_problem(host)),
+            Op::SetFilter { query, rest } => {
+                json!(self.set_filter(layout, &query, rest).err().map(|it| it.to_string()))
+            }
+            Op::Tick { attribute, value, on } => {
+                json!(self.tick(layout, &attribute, value, on).err().map(|it| it.to_string()))
+            }
 
             Op::Select { names, mode } => {
                 json!(self.selection.pick(mode, names.iter().filter_map(|name| layout.shape(name))))
             }
             Op::SelectArea { from, to, mode } => {
-                json!(self.selection.pick(mode, Self::enclosed(&self.scene, layout, Rect::between(from, to))))
+                let shapes = Self::enclosed(&self.scene, layout, Rect::between(from, to));
+                json!(self.selection.pick(mode, shapes.filter(|shape| self.filter.matches(shape.slot()))))
+            }
+            Op::SelectMatches { query } => {
+                let slots = query.parse().map(|query| matching(layout, &query)).unwrap_or_default();
+                json!(
+                    self.selection
+                        .pick(Mode::Replace, slots.into_iter().filter_map(|it| layout.shape_at(it)))
+                )
             }
 
             Op::BeginDrag { handle } => json!(self.begin_drag(host, handle)),
@@ -255,6 +294,7 @@ impl Editor {
             Op::AddAttribute { shape, field, typed } => {
                 json!(self.add_attribute(host, &shape, &field, &typed))
             }
+            Op::SetAll { field, typed } => json!(self.set_all(host, &field, &typed)),
             Op::SetSystem { system } => json!(self.set_system(host, &system)),
             Op::Delete => json!(self.delete(host)),
             Op::Copy => json!(self.copy(layout)),

@@ -9,12 +9,12 @@ use loft_layout::{
 use loft_piping::MOUNTS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::bulk::MAX_HANDLED;
 use crate::explain::Problem;
 use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
 use crate::gesture::offset_of;
 use crate::history::{definition_of, shape_request};
-use crate::selection::MAX_SELECTED;
 use crate::{Editor, Host, count, items};
 
 /// The most constraints that a remark spells out.
@@ -92,7 +92,8 @@ impl Editor {
     }
 
     pub(crate) fn copy(&mut self, layout: &Layout) -> Option<String> {
-        let text = (self.selection.len() > 0).then(|| loft_formats::edit_json(&self.clip(layout)))?;
+        let text = (self.selection.len() > 0 && self.can_be("copied"))
+            .then(|| loft_formats::edit_json(&self.clip(layout)))?;
         self.trouble.remark = self.left_out(layout);
         self.copied = Some(Copied { text: text.clone(), remark: self.trouble.remark.clone() });
         Some(text)
@@ -141,6 +142,9 @@ impl Editor {
 
     /// Copies the selection to a little below and to the right of itself.
     pub(crate) fn duplicate(&mut self, host: &mut impl Host) -> bool {
+        if !self.can_be("duplicated") {
+            return false;
+        }
         let shift = Point([self.camera.round(self.camera.length(24.0)); 2]);
         let (clip, remark) = (self.clip(host.layout()), self.left_out(host.layout()));
         self.selection.len() > 0 && self.insert(host, "Duplicate", &clip, shift, remark)
@@ -198,8 +202,8 @@ impl Editor {
                 }
             }
         }
-        if names.len() > MAX_SELECTED {
-            let message = format!("at most {} can be pasted at once", count(MAX_SELECTED, "shape"));
+        if names.len() > MAX_HANDLED {
+            let message = format!("at most {} can be pasted at once", count(MAX_HANDLED, "shape"));
             self.trouble.problem = Some(Problem::malformed(message));
             return false;
         }

@@ -42,7 +42,12 @@ impl Editor {
         }
     }
 
-    fn commit_parsed(&mut self, host: &mut impl Host, label: &str, request: Result<Request, String>) -> bool {
+    pub(crate) fn commit_parsed(
+        &mut self,
+        host: &mut impl Host,
+        label: &str,
+        request: Result<Request, String>,
+    ) -> bool {
         match request {
             Ok(request) => return self.commit(host, label, &request),
             Err(message) => self.trouble.problem = Some(Problem::malformed(message)),

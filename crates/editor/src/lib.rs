@@ -17,11 +17,13 @@
 //! assert_eq!(host.layout.shape_count(), 0);
 //! ```
 
+mod bulk;
 mod call;
 mod clipboard;
 mod commands;
 mod explain;
 mod figure;
+mod filter;
 mod geometry;
 mod gesture;
 mod history;
@@ -53,6 +55,7 @@ pub struct Editor {
     camera: Camera,
     scene: scene::Scene,
     selection: selection::Selection,
+    filter: filter::Filter,
     hovered: Option<loft_layout::Id>,
     drag: Option<gesture::Drag>,
     history: history::History,
@@ -74,6 +77,7 @@ impl Editor {
             camera: Camera::default(),
             scene: scene::Scene::default(),
             selection: selection::Selection::default(),
+            filter: filter::Filter::default(),
             hovered: None,
             drag: None,
             history: history::History::default(),
@@ -102,6 +106,7 @@ impl Editor {
     pub fn layout_changed(&mut self, layout: &loft_layout::Layout) {
         self.scene.follow(layout);
         self.survey.invalidate();
+        self.filter.invalidate(layout);
         self.selection.revalidate(layout);
     }
 
@@ -110,6 +115,7 @@ impl Editor {
         self.focus = explain::Focus::default();
         self.scene.follow(layout);
         self.survey.reload();
+        self.filter.renew_all(layout);
         self.selection.revalidate(layout);
     }
 

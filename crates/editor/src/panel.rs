@@ -4,6 +4,7 @@ use loft_layout::{AttributeView, Layout, ShapeView, Value, format_mm};
 use serde::Serialize;
 
 use crate::Editor;
+use crate::bulk::MAX_HANDLED;
 use crate::explain::{Described, Problem, Watched, Wrong, describe};
 use crate::figure::{Figure, SYSTEM, Symbol, text};
 use crate::geometry::{AXES, Rect};
@@ -171,7 +172,8 @@ impl Editor {
 
     /// The slots of the shapes that dragging the selection would move, along each axis.
     pub(crate) fn drag_reach(&self, layout: &Layout) -> [Vec<u32>; 2] {
-        let shapes = self.selection.shapes(layout);
+        let shapes =
+            if self.selection.len() <= MAX_HANDLED { self.selection.shapes(layout) } else { Vec::new() };
         AXES.map(|axis| {
             Translation::plan(layout, &shapes, &[axis])
                 .map(|(_, reach)| reach.slots().to_vec())

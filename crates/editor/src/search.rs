@@ -1,6 +1,7 @@
-//! Finding shapes by id, label or part number, and completing equations.
+//! Finding shapes by words or by a query, and completing equations.
 
 use loft_layout::{Layout, ShapeView, attribute_name};
+use loft_query::{Matcher, Query, fold};
 use serde::Serialize;
 
 use crate::Editor;
@@ -8,7 +9,9 @@ use crate::figure::{Figure, Symbol, text};
 use crate::geometry::Rect;
 use crate::panel::shown;
 
-const MOST_FOUND: usize = 30;
+const PAGE_SHAPES: usize = 100;
+/// Whoever types one of these means a query.
+const QUERY_SIGNS: [char; 6] = ['=', '<', '>', '~', '(', '"'];
 const MOST_COMPLETIONS: usize = 8;
 
 #[derive(Serialize)]
@@ -29,42 +32,28 @@ impl Found {
     }
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Matches {
     found: Vec<Found>,
     total: usize,
+    /// What was typed, as a query.
+    query: String,
+    /// Why it may not mean what was meant.
+    note: Option<String>,
 }
 
 fn all(layout: &Layout) -> impl Iterator<Item = ShapeView<'_>> {
     (0..layout.shape_slots()).filter_map(|slot| layout.shape_at(slot))
 }
 
-/// Writes a text without case, and with one space for each run of spaces and line breaks between its words.
-fn fold(text: &str, folded: &mut String) {
-    folded.clear();
-    for char in text.trim().chars() {
-        if char.is_whitespace() {
-            if !folded.ends_with(' ') {
-                folded.push(' ');
-            }
-        } else if char.is_ascii() {
-            folded.push(char.to_ascii_lowercase());
-        } else {
-            // Through both cases, ß meets SS and ς meets σ. Turkish İ leaves a dot behind.
-            let chars = char.to_lowercase().flat_map(char::to_uppercase).flat_map(char::to_lowercase);
-            folded.extend(chars.filter(|&char| char != '\u{307}'));
-        }
-    }
-}
-
 /// What is looked for, and room to fold each text that it is held against.
 #[derive(Default)]
-struct Query {
+struct Words {
     wanted: String,
     text: String,
 }
 
-impl Query {
+impl Words {
     fn new(typed: &str) -> Self {
         let mut query = Self::default();
         fold(typed, &mut query.wanted);
@@ -85,19 +74,43 @@ impl Query {
     }
 }
 
-/// The shapes that match best, and how many match at all.
-pub fn search(layout: &Layout, typed: &str) -> Matches {
-    let mut query = Query::new(typed);
-    let is_asked = !query.wanted.is_empty();
-    let mut rank = |shape: ShapeView| {
-        let texts = [shape.given_name(), text(shape, "part"), text(shape, "label")];
-        texts.into_iter().zip(0u8..).filter_map(|(text, place)| Some((query.fit(text)?, place))).min()
+/// The slots of the shapes that match a query.
+pub fn matching(layout: &Layout, query: &Query) -> Vec<u32> {
+    Matcher::new(query, layout).slots().collect()
+}
+
+/// A page of the shapes that match, after the first `skip`. What was typed is a query if it reads as one whose names the
+/// layout has, so that the label “valve in tank” is still found. Otherwise it is words, and the best fits come first.
+pub fn search(layout: &Layout, typed: &str, skip: usize) -> Matches {
+    if typed.trim().is_empty() {
+        return Matches::default();
+    }
+    let read = typed.parse::<Query>();
+    let (query, slots, note) = match read.map(|query| (query.doubt(layout), query)) {
+        Ok((None, query)) => (query.to_string(), matching(layout, &query), None),
+        doubted => {
+            let (query, mut words) = (Query::mentioning(typed.trim()), Words::new(typed));
+            let mut slots = matching(layout, &query);
+            slots.sort_by_cached_key(|&slot| {
+                let shape = layout.shape_at(slot).expect("it has matched");
+                let texts = [shape.given_name(), text(shape, "part"), text(shape, "label")];
+                let fits =
+                    texts.into_iter().zip(0u8..).filter_map(|(text, place)| Some((words.fit(text)?, place)));
+                fits.min().unwrap_or((u8::MAX, 0))
+            });
+            match doubted {
+                Ok((doubt, query)) if slots.is_empty() => {
+                    (query.to_string(), matching(layout, &query), doubt)
+                }
+                Err(error) if slots.is_empty() && typed.contains(QUERY_SIGNS) => {
+                    (query.to_string(), slots, Some(error.to_string()))
+                }
+                _ => (query.to_string(), slots, None),
+            }
+        }
     };
-    let shapes = all(layout).take_while(|_| is_asked);
-    let mut ranked: Vec<_> = shapes.filter_map(|shape| Some((rank(shape)?, shape.slot()))).collect();
-    ranked.sort_unstable();
-    let best = ranked.iter().take(MOST_FOUND).filter_map(|&(_, slot)| layout.shape_at(slot));
-    Matches { found: best.map(|shape| Found::of(layout, shape)).collect(), total: ranked.len() }
+    let page = slots.iter().skip(skip).take(PAGE_SHAPES).filter_map(|&slot| layout.shape_at(slot));
+    Matches { found: page.map(|shape| Found::of(layout, shape)).collect(), total: slots.len(), query, note }
 }
 
 #[derive(Serialize)]
@@ -136,7 +149,7 @@ impl Editor {
             return fields.map(|name| offer(attribute_name(&shape.name(), name), value(name))).collect();
         }
         let prefix = unquoted(word);
-        let mut query = Query::new(&prefix);
+        let mut query = Words::new(&prefix);
         let fits =
             |shape: &ShapeView| prefix.is_empty() || query.fit(shape.given_name()).is_some_and(|fit| fit < 2);
         let others =

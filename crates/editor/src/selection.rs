@@ -4,12 +4,6 @@ use loft_layout::{Id, Layout, ShapeView};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 
-use crate::figure::figures;
-use crate::geometry::Rect;
-
-/// The most shapes that can be selected at once.
-pub const MAX_SELECTED: usize = 20_000;
-
 /// What picking shapes does to the selection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -30,8 +24,7 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// Returns whether all of them fitted.
-    pub fn pick<'a>(&mut self, mode: Mode, shapes: impl IntoIterator<Item = ShapeView<'a>>) -> bool {
+    pub fn pick<'a>(&mut self, mode: Mode, shapes: impl IntoIterator<Item = ShapeView<'a>>) {
         self.version += 1;
         if mode == Mode::Replace {
             self.shapes.clear();
@@ -40,13 +33,10 @@ impl Selection {
         for shape in shapes {
             if mode == Mode::Toggle && self.slots.remove(&shape.slot()) {
                 self.shapes.retain(|&(slot, _)| slot != shape.slot());
-            } else if self.shapes.len() == MAX_SELECTED {
-                return false;
             } else if self.slots.insert(shape.slot()) {
                 self.shapes.push((shape.slot(), shape.id()));
             }
         }
-        true
     }
 
     /// Drops the shapes that are gone, and finds those that have changed slots.
@@ -77,9 +67,5 @@ impl Selection {
     /// The selected shape, if there is just one.
     pub fn only<'a>(&self, layout: &'a Layout) -> Option<ShapeView<'a>> {
         self.slots().next().filter(|_| self.len() == 1).and_then(|slot| layout.shape_at(slot))
-    }
-
-    pub fn bounds(&self, layout: &Layout) -> Option<Rect> {
-        self.slots().filter_map(figures(layout)).map(|figure| figure.bounds()).reduce(Rect::union)
     }
 }

@@ -81,7 +81,7 @@ pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };
 pub use shapes::outline::Outline;
-pub use shapes::scan::{Cell, Column, Scan};
+pub use shapes::scan::{BLOCK_SLOTS, Cell, Column, Scan, places};
 pub use sight::Sight;
 pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;

@@ -3,12 +3,13 @@
 //! `cargo run --release -p loft-query --example million`
 
 use std::hint::black_box;
-use std::time::Instant;
+use std::time::Duration;
 
 use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Value, Writer};
 use loft_query::{Matcher, Query, census};
 use rand::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 
 const SHAPES: usize = 1_000_000;
 /// A shape takes 16 bytes, and each entry in its list 12. Each of its 22 values takes 8.
@@ -44,12 +45,14 @@ fn shape(index: usize, random: &mut impl Rng) -> Request {
     Request::Create { shape: format!("S{index}"), kind: kind.into(), values }
 }
 
-/// The least and the greatest of five runs.
+/// The least, the median and the greatest of nine runs, in processor time, which other work on the machine disturbs less.
 fn time(work: impl Fn() -> usize) -> String {
-    let run = |_| (Instant::now(), black_box(work()));
-    let mut runs: Vec<_> = (0..5).map(run).map(|(began, count)| (began.elapsed(), count)).collect();
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
+    let run = |_| (now(), black_box(work()));
+    let mut runs: Vec<_> =
+        (0..9).map(run).map(|(began, count)| ((now() - began).as_millis(), count)).collect();
     runs.sort();
-    format!("{:4} to {:4} ms {:8}", runs[0].0.as_millis(), runs[4].0.as_millis(), runs[0].1)
+    format!("{:4} {:4} {:4} ms {:8}", runs[0].0, runs[4].0, runs[8].0, runs[0].1)
 }
 
 fn main() {
@@ -69,10 +72,7 @@ fn main() {
     println!("{}  the systems", time(|| census(&layout, "system").len()));
     for text in QUERIES {
         let query: Query = text.parse().expect("it is a query");
-        let count = || {
-            let mut matcher = Matcher::new(&query, &layout);
-            (0..layout.shape_slots()).filter(|&slot| matcher.matches(slot)).count()
-        };
+        let count = || Matcher::new(&query, &layout).slots().count();
         println!("{}  {text}", time(count));
     }
 }

@@ -1,6 +1,6 @@
 //! The values that an attribute has, for people who choose from a list.
 
-use loft_layout::{Cell, Layout, format_mm};
+use loft_layout::{BLOCK_SLOTS, Cell, Layout, format_mm, places};
 use rustc_hash::FxHashMap;
 
 use crate::condition::number_in;
@@ -19,21 +19,22 @@ pub fn census(layout: &Layout, attribute: &str) -> Vec<Share> {
     let mut scan = layout.scan();
     let column = (attribute != "kind").then(|| scan.column(attribute));
     let mut counts = FxHashMap::<Cell, (String, usize)>::default();
-    for slot in 0..layout.shape_slots() {
-        if !scan.go_to(slot) {
-            continue;
+    let mut cells = [Cell::Missing; BLOCK_SLOTS];
+    for block in 0..layout.shape_blocks() {
+        let occupied = scan.go_to(block, u64::MAX);
+        match column {
+            Some(column) => scan.read(column, occupied, &mut cells),
+            None => places(occupied).for_each(|place| cells[place] = Cell::Text(scan.kind_key(place))),
         }
-        let cell = match column {
-            Some(column) => scan.cell(column),
-            None => Cell::Text(scan.kind_key()),
-        };
-        let value = || match cell {
-            Cell::Text(_) if column.is_none() => scan.kind().into(),
-            Cell::Text(key) => scan.text(key).into(),
-            Cell::Number(number) => format_mm(number),
-            Cell::Missing | Cell::Error => String::new(),
-        };
-        counts.entry(cell).or_insert_with(|| (value(), 0)).1 += 1;
+        for place in places(occupied) {
+            let value = || match cells[place] {
+                Cell::Text(_) if column.is_none() => scan.kind(place).into(),
+                Cell::Text(key) => scan.text(key).into(),
+                Cell::Number(number) => format_mm(number),
+                Cell::Missing | Cell::Error => String::new(),
+            };
+            counts.entry(cells[place]).or_insert_with(|| (value(), 0)).1 += 1;
+        }
     }
     counts.remove(&Cell::Error);
     let mut merged = FxHashMap::<String, usize>::default();

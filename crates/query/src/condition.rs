@@ -83,6 +83,12 @@ pub fn number_in(text: &str) -> Option<i64> {
     }
 }
 
+impl List {
+    pub fn texts(self) -> Vec<String> {
+        self.texts.into_iter().collect()
+    }
+}
+
 impl FromIterator<Constant> for List {
     fn from_iter<T: IntoIterator<Item = Constant>>(constants: T) -> Self {
         let mut list = Self::default();

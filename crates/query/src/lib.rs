@@ -20,6 +20,7 @@
 
 mod area;
 mod census;
+mod choices;
 mod condition;
 mod lexer;
 mod matcher;
@@ -34,6 +35,7 @@ use loft_piping::Problem;
 
 pub use area::Area;
 pub use census::{Share, census};
+pub use choices::{choosing, chosen};
 use condition::{Condition, Reach, Region, Subject, Test};
 pub use matcher::Matcher;
 pub use text::{fold, quoted};
@@ -128,8 +130,9 @@ impl Query {
     /// The shapes that match, oldest first, which is the same order on every copy.
     pub fn shapes<'a>(&self, layout: &'a Layout) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
         let mut matcher = Matcher::new(self, layout);
-        let matches: Vec<bool> = (0..layout.shape_slots()).map(|slot| matcher.matches(slot)).collect();
-        layout.shapes().filter(move |shape| matches[shape.slot() as usize])
+        let blocks: Vec<u64> = (0..layout.shape_blocks()).map(|block| matcher.block(block)).collect();
+        let matches = move |slot: u32| blocks[(slot / u64::BITS) as usize] >> (slot % u64::BITS) & 1 != 0;
+        layout.shapes().filter(move |shape| matches(shape.slot()))
     }
 
     /// Keeps the problems that concern a shape which matches.

@@ -1,6 +1,6 @@
 //! Holding a query against the shapes of one layout.
 
-use loft_layout::{Cell, Column, Layout, Scan};
+use loft_layout::{BLOCK_SLOTS, Cell, Column, Layout, Scan, places};
 use loft_piping::Problem;
 
 use crate::condition::{Condition, Reach, Region, Subject, Test};
@@ -14,6 +14,7 @@ pub struct Matcher<'a> {
     layout: &'a Layout,
     scan: Scan<'a>,
     root: Node<'a>,
+    cells: [Cell; BLOCK_SLOTS],
 }
 
 enum Node<'a> {
@@ -53,13 +54,35 @@ impl<'a> Matcher<'a> {
     /// Binds a query. That takes microseconds.
     pub fn new(query: &'a Query, layout: &'a Layout) -> Self {
         let mut scan = layout.scan();
-        Self { root: Node::new(&query.condition, layout, &mut scan), layout, scan }
+        Self {
+            root: Node::new(&query.condition, layout, &mut scan),
+            layout,
+            scan,
+            cells: [Cell::Missing; BLOCK_SLOTS],
+        }
     }
 
-    /// Whether a slot holds a shape that matches.
-    #[inline]
+    /// The places in a [block](Scan) of slots whose shapes match.
+    pub fn block(&mut self, block: u32) -> u64 {
+        self.among(block, u64::MAX)
+    }
+
+    fn among(&mut self, block: u32, among: u64) -> u64 {
+        let occupied = self.scan.go_to(block, among);
+        self.root.holds(&mut self.scan, occupied, &mut self.cells)
+    }
+
+    /// The slots of all the shapes that match, in order.
+    pub fn slots(mut self) -> impl Iterator<Item = u32> {
+        let blocks = 0..self.layout.shape_blocks();
+        let slots_in =
+            move |block| places(self.block(block)).map(move |place| block * u64::BITS + place as u32);
+        blocks.flat_map(slots_in)
+    }
+
+    /// Whether a slot holds a shape that matches. A whole block is quicker to ask for than its slots one by one.
     pub fn matches(&mut self, slot: u32) -> bool {
-        self.scan.go_to(slot) && self.root.holds(&mut self.scan)
+        self.among(slot / u64::BITS, 1 << (slot % u64::BITS)) != 0
     }
 
     /// Whether any shape of a problem matches.
@@ -86,43 +109,58 @@ impl<'a> Node<'a> {
             Condition::Place(reach, Region::Area(area)) => Self::Place(*reach, *area),
             Condition::Place(reach, Region::Shape(id)) => match layout.shape(id) {
                 Some(shape) => {
-                    let mut scan = layout.scan();
-                    scan.go_to(shape.slot());
-                    Self::Place(*reach, Area::between(ends(&scan).1))
+                    scan.go_to(shape.slot() / u64::BITS, u64::MAX);
+                    Self::Place(*reach, Area::between(ends(scan, shape.slot() as usize % BLOCK_SLOTS).1))
                 }
                 None => Self::Any(Vec::new()),
             },
         }
     }
 
-    fn holds(&mut self, scan: &mut Scan) -> bool {
+    /// Those of some places at which it holds. `cells` is room to read into.
+    fn holds(&mut self, scan: &mut Scan, among: u64, cells: &mut [Cell; BLOCK_SLOTS]) -> u64 {
         match self {
-            Self::All(parts) => parts.iter_mut().all(|part| part.holds(scan)),
-            Self::Any(parts) => parts.iter_mut().any(|part| part.holds(scan)),
-            Self::Not(part) => !part.holds(scan),
-            Self::Id(judge) => judge.test.passes_text(&scan.id(), &mut judge.room),
-            Self::Kind(judge) => judge.passes(scan.kind_key(), || scan.kind()),
-            Self::Attribute(column, judge) => match scan.cell(*column) {
-                Cell::Number(number) => judge.test.passes_number(number),
-                Cell::Text(key) => judge.passes(key, || scan.text(key)),
-                Cell::Missing => judge.passes(0, || ""),
-                Cell::Error => judge.test.passes_error(),
-            },
-            Self::Texts(judge) => scan.texts().any(|key| judge.passes(key, || scan.text(key))),
-            Self::Place(Reach::Inside, area) => area.contains(Area::between(ends(scan).1)),
-            Self::Place(Reach::Touches, area) => {
-                // A slanting pipe can pass by, though its bounds do not.
-                let (is_pipe, ends) = ends(scan);
-                area.meets(Area::between(ends)) && !(is_pipe && area.is_beside(ends))
+            _ if among == 0 => 0,
+            Self::All(parts) => parts.iter_mut().fold(among, |left, part| part.holds(scan, left, cells)),
+            Self::Any(parts) => {
+                parts.iter_mut().fold(0, |held, part| held | part.holds(scan, among & !held, cells))
             }
+            Self::Not(part) => among & !part.holds(scan, among, cells),
+            Self::Id(judge) => those(among, |place| judge.test.passes_text(&scan.id(place), &mut judge.room)),
+            Self::Kind(judge) => {
+                those(among, |place| judge.passes(scan.kind_key(place), || scan.kind(place)))
+            }
+            Self::Attribute(column, judge) => {
+                scan.read(*column, among, cells);
+                those(among, |place| match cells[place] {
+                    Cell::Number(number) => judge.test.passes_number(number),
+                    Cell::Text(key) => judge.passes(key, || scan.text(key)),
+                    Cell::Missing => judge.passes(0, || ""),
+                    Cell::Error => judge.test.passes_error(),
+                })
+            }
+            Self::Texts(judge) => scan.with_text(among, |key| judge.passes(key, || scan.text(key))),
+            Self::Place(Reach::Inside, area) => {
+                those(among, |it| area.contains(Area::between(ends(scan, it).1)))
+            }
+            Self::Place(Reach::Touches, area) => those(among, |place| {
+                // A slanting pipe can pass by, though its bounds do not.
+                let (is_pipe, ends) = ends(scan, place);
+                area.meets(Area::between(ends)) && !(is_pipe && area.is_beside(ends))
+            }),
         }
     }
 }
 
+#[inline(always)]
+fn those(among: u64, mut holds: impl FnMut(usize) -> bool) -> u64 {
+    places(among).fold(0, |set, place| set | u64::from(holds(place)) << place)
+}
+
 /// Whether a shape is a pipe, and its ends or two opposite corners. An error counts as 0, as it does on the canvas.
 #[inline]
-fn ends(scan: &Scan) -> (bool, [[i64; 2]; 2]) {
-    let (is_pipe, cells) = scan.place();
+fn ends(scan: &Scan, place: usize) -> (bool, [[i64; 2]; 2]) {
+    let (is_pipe, cells) = scan.geometry(place);
     let [a, b, c, d] = cells.map(|cell| if let Cell::Number(number) = cell { number } else { 0 });
     (is_pipe, [[a, b], if is_pipe { [c, d] } else { [a + c, b + d] }])
 }

@@ -3,11 +3,16 @@
 /// Writes a text without case, and with one space for each run of spaces and line breaks between its words.
 pub fn fold(text: &str, folded: &mut String) {
     folded.clear();
-    if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+    // Most texts need only their case changed. These loops have no early exit, so that they take many bytes a step.
+    let (text, bytes) = (text.trim(), text.as_bytes());
+    let is_plain = bytes.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
+    let has_gap =
+        bytes.iter().zip(bytes.iter().skip(1)).fold(false, |any, (&a, &b)| any | (a == b' ') & (b == b' '));
+    if is_plain && !has_gap {
         folded.push_str(text);
         return folded.make_ascii_lowercase();
     }
-    for char in text.trim().chars() {
+    for char in text.chars() {
         if char.is_whitespace() {
             if !folded.ends_with(' ') {
                 folded.push(' ');

@@ -2,7 +2,9 @@
 
 use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, ShapeView, Value, Writer};
-use loft_query::{MAX_CONDITIONS, MAX_NESTING, MAX_QUERY_BYTES, Query, census, quoted};
+use loft_query::{
+    MAX_CONDITIONS, MAX_NESTING, MAX_QUERY_BYTES, Matcher, Query, census, choosing, chosen, quoted,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -182,12 +184,33 @@ fn a_census_counts_what_its_values_find() {
     assert_eq!(shares("kind"), ["box 2", "pipe 2", "valve 1"]);
 }
 
+#[test]
+fn ticks_change_one_condition_and_leave_the_rest_as_typed() {
+    let (one, two) = (["a"].map(String::from), ["", "b \"c\""].map(String::from));
+    for (query, values, expected) in [
+        ("", &one[..], r#"deck = "a""#),
+        ("deck=1", &[], ""),
+        ("w between 1 and 2 && deck in (1, 2) and h>3", &one, r#"w between 1 and 2 and deck = "a" and h>3"#),
+        ("deck = 1 or w = 2", &two, r#"(deck = 1 or w = 2) and deck in ("", "b \"c\"")"#),
+        ("(deck = 1 or w = 2)", &[], "(deck = 1 or w = 2)"),
+        ("not deck = 1 and label = ' and '", &one, r#"not deck = 1 and label = ' and ' and deck = "a""#),
+    ] {
+        assert_eq!(choosing(query, "deck", values), expected);
+        let mut picked = chosen(expected, "deck");
+        picked.sort();
+        assert_eq!(picked, values);
+    }
+}
+
 const NAMES: [&str; 12] = ["id", "kind", "x", "y2", "w", "bore", "cy", "label", "a", "b", "b~text", "z"];
 const TEXTS: [&str; 8] = ["", "2", "10", "ab", "Ab c", "pipe", "S1", "\"\\n'"];
 
 /// Two authors edit apart and then merge, which gives namesakes, numbers and texts of one name, errors and free slots.
 fn random_layout(random: &mut ChaCha8Rng) -> Layout {
     let (mut copies, mut edits) = ([Layout::new(), Layout::new()], [Vec::new(), Vec::new()]);
+    // Shapes with no attributes put the others at both sides of the end of a block.
+    let fillers = Request::Batch((0..50).map(|it| create(&format!("F{it}"), "box", &[])).collect());
+    edits[0].push(copies[0].author(Writer::from_random(1), 1, &fillers).unwrap().edit);
     for step in 0..160 {
         let (who, id) = (random.random_range(0..2), format!("S{}", random.random_range(0..24)));
         let name =
@@ -295,6 +318,12 @@ fn a_matcher_agrees_with_a_naive_reading() {
         }
         for _ in 0..200 {
             let (query, naive) = random_query(&mut random, 4);
+            let (read, shape) = (query.parse().expect(&query), layout.shapes().choose(&mut random).unwrap());
+            assert_eq!(
+                Matcher::new(&read, &layout).matches(shape.slot()),
+                naive(shape),
+                "seed {seed}: {query}"
+            );
             let expected = Vec::from_iter(layout.shapes().filter(|&it| naive(it)).map(|it| it.name()));
             assert_eq!(
                 found(&layout, &query.parse().expect(&query)),

@@ -177,6 +177,16 @@ export type Route = { corners: Point[]; ports: Point[]; closed: boolean };
 export type Preview = { equations: string[]; moving: number; refused: string | null };
 export type Completion = { text: string; label: string; detail: string };
 
+/** What becomes of the shapes that a filter does not pick. */
+export type Rest = "dim" | "hide";
+/** With an empty query there is no filter. */
+export type Filter = { query: string; rest: Rest; matches: number; note: string | null };
+export type Facet = {
+  attribute: string;
+  values: [value: string, shapes: number, picked: boolean][];
+  more: number;
+};
+
 type None = Record<string, never>;
 
 /** Each call's arguments and answer. A command answers whether it was done. */
@@ -185,7 +195,14 @@ export type Calls = {
   panel: [None, Panel];
   extent: [None, Rect | null];
   shapes: [{ names: string[] }, Found[]];
-  search: [{ query: string }, { found: Found[]; total: number }];
+  /** A page of the matches, and what was typed as a query. */
+  search: [
+    { query: string; skip: number },
+    { found: Found[]; total: number; query: string; note: string | null },
+  ];
+  filter: [None, Filter];
+  filterBounds: [None, Rect | null];
+  facets: [None, Facet[]];
   complete: [{ typed: string }, Completion[]];
   readNumber: [{ typed: string }, { Ok: string } | { Err: string }];
   why: [{ attribute: string }, Why | null];
@@ -201,10 +218,14 @@ export type Calls = {
   previewEquation: [{ eq: string }, Preview];
   /** The first puts only a refusal away. The second dismisses a rejection too, if that is what shows. */
   dismiss: [None, boolean];
+  /** These two answer why the query cannot be read, if it cannot. */
+  setFilter: [{ query: string; rest: Rest }, string | null];
+  tick: [{ attribute: string; value: string; on: boolean }, string | null];
   closeProblem: [None, boolean];
 
-  select: [{ names: string[]; mode: Mode }, boolean];
-  selectArea: [{ from: Point; to: Point; mode: Mode }, boolean];
+  select: [{ names: string[]; mode: Mode }, null];
+  selectMatches: [{ query: string }, null];
+  selectArea: [{ from: Point; to: Point; mode: Mode }, null];
 
   beginDrag: [{ handle: Handle | null }, boolean];
   dragTo: [{ delta: Point; snap: boolean }, Progress];
@@ -222,6 +243,7 @@ export type Calls = {
   beginImport: [None, null];
   setValue: [{ shape: string; field: string; typed: string }, boolean];
   addAttribute: [{ shape: string; field: string; typed: string }, boolean];
+  setAll: [{ field: string; typed: string }, boolean];
   setSystem: [{ system: string }, boolean];
   delete: [None, boolean];
   copy: [None, string | null];

@@ -1,6 +1,6 @@
 /** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
 
-import type { Answer, Args, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
+import type { Answer, Args, Filter, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
 import type { Camera, Insets } from "./camera";
 import type { Arrival, Inbox } from "./inbox";
 
@@ -84,6 +84,7 @@ export type News = {
   tally: { count: number; complete: boolean };
   /** The first of them, while the list is open. */
   problems: Wrong[];
+  filter: Filter;
   /** What encloses the selection. */
   bounds: Rect | null;
   camera: Camera;
@@ -150,6 +151,8 @@ export type Requests = {
   /** Selects the first of a problem's shapes, and shows them all. */
   goToProblem(shapes: string[]): void;
   listProblems(open: boolean): void;
+  /** Says whether the filter's panel covers part of the view. */
+  showFilter(open: boolean): void;
   /** Centres the view on a pixel of the minimap. */
   jump(at: Point): void;
   /** Answers once the next frame has been drawn. */

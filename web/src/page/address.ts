@@ -1,9 +1,10 @@
 /**
- * The page's address. Its fragment, which browsers never send, can hold `secret`, `invitation`, `shape` and `view`.
+ * The page's address. Its fragment, which browsers never send, can hold `secret`, `invitation`, `shape`, `view`,
+ * and a filter as `where` and `rest`.
  * The first two are taken out of it at once, so that a link copied from the page does not give them away.
  */
 
-import type { Rect } from "../model/calls";
+import type { Rect, Rest } from "../model/calls";
 import { type Camera, viewOf } from "../model/camera";
 import type { Node } from "../model/messages";
 
@@ -35,10 +36,28 @@ export function destination(): { shape: string | null; view: Rect | null } {
   return { shape: fragment().get("shape"), view: valid ? { min: [left, top], max: [right, bottom] } : null };
 }
 
+export function filterInAddress(): { query: string; rest: Rest } {
+  return { query: fragment().get("where") ?? "", rest: fragment().get("rest") === "hide" ? "hide" : "dim" };
+}
+
+/** What follows the place in a fragment, for a filter. */
+const filterPart = (query: string, rest: Rest) => query && `&${new URLSearchParams({ where: query, rest })}`;
+
+export function putFilterInAddress(query: string, rest: Rest): void {
+  const [was, place] = [filterInAddress(), fragment()];
+  if (filterPart(was.query, was.rest) === filterPart(query, rest)) return;
+  for (const name of ["where", "rest"]) place.delete(name);
+  history.replaceState(null, "", `#${place}${filterPart(query, rest)}`);
+}
+
 export function viewLink(camera: Camera): string {
   const { min, max } = viewOf(camera);
   const digits = camera.scale > 1 ? 3 : 0;
-  return new URL(`#view=${[...min, ...max].map((mm) => Number(mm.toFixed(digits)))}`, location.href).href;
+  const [corners, { query, rest }] = [
+    [...min, ...max].map((mm) => Number(mm.toFixed(digits))),
+    filterInAddress(),
+  ];
+  return new URL(`#view=${corners}${filterPart(query, rest)}`, location.href).href;
 }
 
 export function shapeLink(shape: string): string {

@@ -4,6 +4,7 @@ import type { Point } from "../model/calls";
 import { copySelection } from "./clipboard";
 import { IS_MAC, isCovered, isTyping } from "./dom";
 import { focusEquation } from "./panels/equation";
+import { toggleFilter } from "./panels/filter";
 import { showHelp } from "./panels/help";
 import { toggleProblems } from "./panels/problem-list";
 import { openSearch } from "./panels/search";
@@ -52,6 +53,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Select all", keys: ["Mod+A"], run: () => send("selectAll") },
       { label: "Cancel or deselect", keys: ["Escape"], run: () => send("cancel") },
       { label: "Search", keys: ["Mod+F", "Mod+K", "/"], run: openSearch },
+      { label: "Filter", keys: ["Shift+F"], run: toggleFilter },
       { label: "Problems", keys: ["Shift+P"], run: toggleProblems },
       { label: "Pan", keys: ["Space+drag"] },
       { label: "Zoom", keys: ["Mod+scroll"] },

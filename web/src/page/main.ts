@@ -6,17 +6,19 @@ import type { Node } from "../model/messages";
 import { secret as ownSecret } from "./access/secret";
 import { canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
-import { destination, layout, releaseName, viewLink } from "./address";
+import { destination, filterInAddress, layout, releaseName, viewLink } from "./address";
 import { canvas, listenToCanvas, sendSize } from "./canvas";
 import { listenToPaste } from "./clipboard";
 import { listenToKeys } from "./commands";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
+import { keepFilterInAddress, setFilter } from "./filter";
 import { mentionLeftBehind } from "./left-behind";
 import { shareMemos } from "./memos";
 import { Offline } from "./offline";
 import { cover, hideCover, showFailure } from "./panels/cover";
 import { emptyState } from "./panels/empty";
+import { filterBar, filterPanel } from "./panels/filter";
 import { header } from "./panels/header";
 import { listenToDrops } from "./panels/import";
 import { inbox } from "./panels/inbox";
@@ -38,7 +40,9 @@ const ADDRESS_DELAY_MS = 300;
 
 /** Shows what the address asks for, or else everything. */
 async function followAddress(animate: boolean): Promise<void> {
-  const { shape, view } = destination();
+  const [{ shape, view }, { query, rest }] = [destination(), filterInAddress()];
+  const error = query || latest.filter?.query ? await setFilter(query, rest) : null;
+  if (error) toast({ key: "link", tone: "warning", text: `The link’s query cannot be read ${error}` });
   if (shape && (await ask("goTo", shape, animate))) return;
   if (shape)
     toast({ key: "link", tone: "warning", text: `There is no shape ${shape}. It may have been deleted.` });
@@ -90,12 +94,19 @@ async function open(): Promise<void> {
   if (!release) shareMemos(prefix);
   if (!release) watchUnconfirmed(prefix);
   if (!release) void mentionLeftBehind(prefix);
-  const bottom = h("div", { class: "bottom" }, toasts, release ? releaseBar(release.record) : toolbar());
+  const bottom = h(
+    "div",
+    { class: "bottom" },
+    toasts,
+    filterBar(),
+    release ? releaseBar(release.record) : toolbar(),
+  );
   cover.before(
     canvas,
     emptyState(),
     ...header(...status(here, nodes, offline), problemCount(), inboxCount),
     navigator(),
+    filterPanel(prefix),
     inspector(),
     h("div", { class: "left-column" }, problemCard(), inboxList, problemList()),
     bottom,
@@ -108,6 +119,7 @@ async function open(): Promise<void> {
   await ready;
   await followAddress(false);
 
+  keepFilterInAddress();
   listenToCanvas();
   listenToKeys();
   listenToPaste();

@@ -1,4 +1,4 @@
-/** Keeps the problem list up, in what is left of each frame, and tells the page of it. */
+/** Keeps the filter and the problem list up, in what is left of each frame, and tells the page of them. */
 
 import { publish } from "./page";
 import type { Stage } from "./stage";
@@ -19,6 +19,7 @@ export class Problems {
 
   publish(): void {
     const { count, complete, version } = this.stage.call("tally", {});
+    publish("filter", this.stage.call("filter", {}));
     publish("tally", { count, complete });
     if (this.isOpen && version !== this.told) publish("problems", this.stage.call("problems", {}));
     this.told = this.isOpen ? version : null;

@@ -26,10 +26,12 @@ const PROBLEM_SURROUNDINGS = 3;
 /** How much of the view's width these panels cover while they are shown. */
 const INSPECTOR_PX = 300;
 const PROBLEM_PX = 372;
+const FILTER_PX = 280;
 const EVERYWHERE = 1e9;
 
 export function requests({ stage, frames, connection, minimap, memory }: Parts): Omit<Requests, "start"> {
   const middle = (): Point => [stage.camera.width / 2, stage.camera.height / 2];
+  let filterPx = 0;
 
   /** Wraps what may edit or select, so that the result is shown and sent at once. */
   function acting<Args extends unknown[], Result>(action: (...args: Args) => Result) {
@@ -56,7 +58,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     const clear = {
       ...insets,
       right: insets.right + (selected > 0 ? INSPECTOR_PX : 0),
-      left: insets.left + (problem || stage.problems.isOpen ? PROBLEM_PX : 0),
+      left: insets.left + filterPx + (problem || stage.problems.isOpen ? PROBLEM_PX : 0),
     };
     stage.look(fitted(stage.camera, area, clear, closest), animate);
   }
@@ -149,7 +151,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       follow();
     },
     show(what, animate) {
-      if (what === "all") show(stage.call("extent", {}), animate);
+      if (what === "all") show(stage.call("filterBounds", {}) ?? stage.call("extent", {}), animate);
       else show(what === "selection" ? stage.call("overlay", {}).bounds : what, animate, 1.5);
     },
     setView: (area, animate) =>
@@ -173,6 +175,9 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     listProblems: acting((open) => {
       stage.problems.isOpen = open;
     }),
+    showFilter(open) {
+      filterPx = open ? FILTER_PX : 0;
+    },
     jump: (at) => stage.look(pinned(stage.camera, minimap.world(at), middle())),
     drawn: () => frames.drawn(),
     dragReach: () => (stage.gesture.busy ? null : stage.call("dragReach", {})),

@@ -55,4 +55,7 @@ scenario("the hull", { layout }, async ({ ann }) => {
   await ann.press("Escape");
   await ann.press("+", "+", "+", "ControlOrMeta+a");
   await shot(ann, "hull-selected");
+  await ann.press("Escape", "Shift+F");
+  await ann.the("tick-system-ballast").check();
+  await shot(ann, "hull-filtered");
 });

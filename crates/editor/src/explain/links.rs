@@ -188,7 +188,7 @@ impl Editor {
             Handle::all(figure).into_iter().map(|handle| PlacedHandle { handle, at: handle.on(figure) })
         });
         Overlay {
-            bounds: self.selection.bounds(layout),
+            bounds: self.scene.bounds_of(self.selection.slots()),
             selected: self.selection.len(),
             handles: handles.collect(),
             links: self.focus.links.iter().flatten().filter_map(|link| link.place(layout)).collect(),

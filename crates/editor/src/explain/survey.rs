@@ -6,8 +6,8 @@
 use std::cell::OnceCell;
 
 use loft_layout::Layout;
-use loft_piping::Problem;
-use loft_piping::{LayoutPiping, problem_part_of};
+use loft_piping::{LayoutPiping, Problem, problem_part_of};
+use loft_query::Query;
 use serde::Serialize;
 
 use super::wrong::{Place, Wrong};
@@ -94,8 +94,11 @@ impl Survey {
     }
 
     /// Reads one part, and says whether its problems have changed.
-    fn read(&mut self, layout: &Layout, index: usize) -> bool {
-        let (part, problems) = (&mut self.parts[index], layout.problems_in(index));
+    fn read(&mut self, layout: &Layout, index: usize, query: Option<&Query>) -> bool {
+        let (part, mut problems) = (&mut self.parts[index], layout.problems_in(index));
+        if let Some(query) = query.filter(|_| !problems.is_empty()) {
+            query.narrow(layout, &mut problems);
+        }
         let changed = !problems.iter().eq(part.entries.iter().map(|entry| &entry.problem));
         if changed {
             let entry = |problem| Entry { problem, bounds: None, place: OnceCell::new() };
@@ -149,20 +152,21 @@ impl Survey {
 }
 
 impl Editor {
-    /// Brings one slice of the problem list up to date. Returns whether there is more to do.
+    /// Brings one slice of the filter and of the problem list up to date. Returns whether there is more to do.
     pub fn survey(&mut self, layout: &Layout) -> bool {
         self.history.survey(layout);
         let survey = &mut self.survey;
+        survey.found |= self.filter.renew_slice(layout);
         survey.parts.resize_with(layout.problem_parts(), Part::default);
         survey.is_near_turn ^= true;
         let near = survey.is_near_turn.then(|| survey.stale(true)).flatten();
-        let Some(part) = near.or_else(|| survey.stale(false)) else { return false };
+        let Some(part) = near.or_else(|| survey.stale(false)) else { return self.filter.is_stale() };
         survey.next[usize::from(near.is_some())] = part + 1;
-        survey.found |= survey.read(layout, part);
-        survey.stale(false).is_some()
+        survey.found |= survey.read(layout, part, self.filter.query.as_ref());
+        survey.stale(false).is_some() || self.filter.is_stale()
     }
 
-    /// Whether that has changed the list, and so perhaps the marks in view, since this was last asked.
+    /// Whether that has changed either, and so perhaps what is in view, since this was last asked.
     pub fn take_found(&mut self) -> bool {
         std::mem::take(&mut self.survey.found)
     }

@@ -61,8 +61,7 @@ impl Editor {
             let is_passing = figure.symbol == Symbol::Pipe && ![figure.from, figure.to].contains(&at);
             (shape.name() != mount, figure.symbol == Symbol::Pipe, is_passing, shape.id())
         };
-        let (shape, _) =
-            self.shapes_near(layout, at, ROUNDING).into_iter().filter(is_host).min_by_key(rank)?;
+        let (shape, _) = self.all_near(layout, at, ROUNDING).into_iter().filter(is_host).min_by_key(rank)?;
         let ties = port_at(layout, shape, at)?.hold(layout, own, last);
         ties.iter().any(|tie| !tie.is_check).then(|| (shape.name().into(), ties))
     }

@@ -84,7 +84,7 @@ impl Editor {
     /// Starts to move the selection, or to drag one of its handles.
     pub(crate) fn begin_drag(&mut self, host: &mut impl Host, handle: Option<Handle>) -> bool {
         self.end_drag();
-        if !self.make_room(2 * self.selection.len(), None) {
+        if !self.can_be("moved") || !self.make_room(2 * self.selection.len(), None) {
             return false;
         }
         let layout = host.layout();

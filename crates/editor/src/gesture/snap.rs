@@ -28,7 +28,9 @@ pub struct Snapper {
 
 impl Snapper {
     pub fn new(editor: &Editor, layout: &Layout) -> Self {
-        let still = |slot: &u32| !editor.focus.follows(*slot) && !editor.selection.contains(*slot);
+        let still = |slot: &u32| {
+            !editor.focus.follows(*slot) && !editor.selection.contains(*slot) && !editor.is_hidden(*slot)
+        };
         let near = editor.scene.near(editor.camera.view(), 0).filter(still).take(MOST_TARGETS + 1);
         let minor = [Symbol::Text, Symbol::Flange, Symbol::Tee];
         let near: Vec<u32> = near.collect();

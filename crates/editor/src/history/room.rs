@@ -3,6 +3,7 @@
 use loft_layout::Request;
 
 use super::{MOST_RECORDS, MOST_STEPS, Step, Way};
+use crate::bulk::MAX_HANDLED;
 use crate::explain::Problem;
 use crate::{Editor, Host, count, items};
 
@@ -21,7 +22,9 @@ impl Editor {
             let lost = count(step.removed.len(), "constraint");
             format!("This removes {lost}, and cannot be undone until most servers are in reach again. By then colleagues have it.")
         });
-        self.make_room(step.records() + made, warning)
+        let deleted = count_of(|it| matches!(it, Request::Delete { .. }));
+        let is_large = (deleted > MAX_HANDLED).then(|| format!("This deletes {}.", count(deleted, "shape")));
+        self.make_room(step.records() + made, warning.or(is_large))
     }
 
     /// The same for a step of about so many records.

@@ -16,6 +16,8 @@ struct Drawn {
     showing: Option<u64>,
     /// The places of the shapes that would move.
     halos: u64,
+    /// The places that the filter picks.
+    matches: u64,
 }
 
 #[derive(Default)]
@@ -76,16 +78,22 @@ impl Editor {
 
         let mut strokes = Vec::new();
         for (index, (chunk, drawn)) in self.scene.chunks.iter().zip(&mut *drawn).enumerate() {
-            let halos = self.focus.following(index);
-            if std::mem::replace(&mut drawn.halos, halos) == halos && chunk.changed <= since && !has_moved {
+            let (halos, matches) = (self.focus.following(index), self.filter.block(index));
+            let is_alike = (drawn.halos, drawn.matches) == (halos, matches);
+            (drawn.halos, drawn.matches) = (halos, matches);
+            if is_alike && chunk.changed <= since && !has_moved {
                 continue;
             }
             drawn.showing.take_if(|_| has_zoomed || chunk.read > since);
-            let mut showing = 0;
-            if chunk.reach().meets(grid.view) {
+            let (mut showing, is_in_view) = (0, chunk.reach().meets(grid.view));
+            if is_in_view {
                 showing = *drawn.showing.get_or_insert_with(|| grid.showing(&chunk.cells, positions));
             }
-            if showing != 0 || drawn.area.is_some() {
+            if is_in_view && self.filter.query.is_some() {
+                let showing = showing & self.filter.visible(index);
+                grid.list_filtered(&chunk.cells, positions, [showing, halos, matches], &mut strokes);
+                drawn.replace(&strokes, raster);
+            } else if showing != 0 || drawn.area.is_some() {
                 grid.list(&chunk.cells, positions, [showing, halos], &mut strokes);
                 drawn.replace(&strokes, raster);
             }

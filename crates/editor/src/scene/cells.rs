@@ -2,6 +2,8 @@
 
 use loft_layout::MAX_LENGTH;
 
+pub use loft_layout::places;
+
 use super::tracks::{Positions, Track};
 use crate::figure::{Figure, Symbol};
 use crate::geometry::{MM, Point, Rect};
@@ -12,16 +14,6 @@ pub const CHUNK_SLOTS: usize = u64::BITS as usize;
 /// Bounds that meet nothing, and add nothing to a union.
 pub const NOWHERE: Rect = Rect { min: Point([i64::MAX / 2; 2]), max: Point([i64::MIN / 2; 2]) };
 const IN_RANGE: Rect = Rect { min: Point([-MAX_LENGTH; 2]), max: Point([MAX_LENGTH; 2]) };
-
-/// The places in a set of them.
-#[inline]
-pub fn places(mut set: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let place = (set != 0).then(|| set.trailing_zeros() as usize % CHUNK_SLOTS)?;
-        set &= set - 1;
-        Some(place)
-    })
-}
 
 #[derive(Clone, Copy)]
 pub struct Look {
@@ -78,7 +70,12 @@ impl Cells {
 
     #[inline]
     pub fn all(&self, positions: &Positions) -> impl Iterator<Item = (usize, Cell)> {
-        places(self.occupied).map(
+        self.among(u64::MAX, positions)
+    }
+
+    #[inline]
+    pub fn among(&self, set: u64, positions: &Positions) -> impl Iterator<Item = (usize, Cell)> {
+        places(self.occupied & set).map(
             #[inline(always)]
             |place| (place, self.get(place, positions)),
         )

@@ -12,8 +12,20 @@ const HIT_PX: f64 = 4.0;
 const WIDEST_BORE: i64 = 1_000_000;
 
 impl Editor {
-    /// The shapes within `margin` of a point.
+    /// The shapes within `margin` of a point that are not hidden.
     pub(crate) fn shapes_near<'a>(
+        &self,
+        layout: &'a Layout,
+        point: Point,
+        margin: i64,
+    ) -> Vec<(ShapeView<'a>, Figure)> {
+        let mut near = self.all_near(layout, point, margin);
+        near.retain(|(shape, _)| !self.is_hidden(shape.slot()));
+        near
+    }
+
+    /// The same with the hidden ones.
+    pub(crate) fn all_near<'a>(
         &self,
         layout: &'a Layout,
         point: Point,
@@ -41,6 +53,7 @@ impl Editor {
             let passed_over = self.scene.crowded && !self.selection.contains(shape.slot());
             (
                 passed_over,
+                !self.filter.matches(shape.slot()),
                 size(figure) << u8::from(outside),
                 figure.distance(point),
                 std::cmp::Reverse(shape.id()),

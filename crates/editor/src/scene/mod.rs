@@ -36,17 +36,41 @@ pub(crate) struct Scene {
 impl Scene {
     /// The slots of the shapes that are in an area, and at least so thick.
     pub fn near(&self, area: Rect, girth: i64) -> impl Iterator<Item = u32> + '_ {
+        self.near_among(area, girth, |_| u64::MAX)
+    }
+
+    /// The same for only some places of each chunk.
+    pub fn near_among(
+        &self,
+        area: Rect,
+        girth: i64,
+        among: impl Fn(usize) -> u64,
+    ) -> impl Iterator<Item = u32> {
         let (chunks, positions) = (self.chunks.iter().enumerate(), &self.tracks.positions[..]);
         let is_near = move |chunk: &Chunk| chunk.reach().meets(area) && chunk.bounds(positions).meets(area);
         chunks.filter(move |(_, chunk)| chunk.greatest_girth >= girth && is_near(chunk)).flat_map(
             move |(index, chunk)| {
                 let cells = chunk
                     .cells
-                    .all(positions)
+                    .among(among(index), positions)
                     .filter(move |(_, it)| it.girth() >= girth && it.bounds.meets(area));
                 cells.map(move |(place, _)| (index * CHUNK_SLOTS + place) as u32)
             },
         )
+    }
+
+    /// The bounds of the shapes in some slots.
+    pub fn bounds_of(&self, slots: impl Iterator<Item = u32>) -> Option<Rect> {
+        let bounds = |slot: usize| {
+            let cells = &self.chunks.get(slot / CHUNK_SLOTS)?.cells;
+            Some(cells.among(1 << (slot % CHUNK_SLOTS), &self.tracks.positions).next()?.1.bounds)
+        };
+        slots.filter_map(|slot| bounds(slot as usize)).reduce(Rect::union)
+    }
+
+    /// Says that shapes may look different, though none has changed.
+    pub fn restyle(&mut self) {
+        self.backdrop.forget();
     }
 
     /// The bounds of everything.

@@ -43,6 +43,8 @@ impl Picture {
     pub const FOLLOWS: u8 = 4;
     /// The mark of a shape that a problem involves, or that has an error value.
     pub const TROUBLED: u8 = 8;
+    /// The mark of a shape that the filter dims. Those come first, and have no labels.
+    pub const DIMMED: u8 = 16;
 }
 
 impl Editor {
@@ -55,12 +57,18 @@ impl Editor {
 
         // The limit is lower on the way back, so that a view at the limit does not flicker.
         let limit = if self.scene.crowded { MOST_SYMBOLS * 9 / 10 } else { MOST_SYMBOLS };
-        let mut slots: Vec<u32> = self.scene.near(area, 0).take(limit + 1).collect();
+        let visible = |chunk| self.filter.visible(chunk);
+        let mut slots: Vec<u32> = self.scene.near_among(area, 0, visible).take(limit + 1).collect();
         self.scene.crowded = slots.len() > limit;
         if self.scene.crowded {
             slots.clear();
-            slots.extend(self.scene.near(area, camera.length(LARGE_PX)).take(MOST_SYMBOLS * 4));
-            slots.extend(self.selection.slots().take(MOST_MARKED).chain(hovered));
+            slots
+                .extend(self.scene.near_among(area, camera.length(LARGE_PX), visible).take(MOST_SYMBOLS * 4));
+        }
+        if self.scene.crowded || self.filter.query.is_some() {
+            // Of a large selection, some from every part are marked.
+            let marked = self.selection.slots().step_by(self.selection.len().div_ceil(MOST_MARKED).max(1));
+            slots.extend(marked.chain(hovered.filter(|&it| !self.is_hidden(it))));
             slots.extend(troubled.iter().take(MOST_MARKED));
             slots.sort_unstable();
             slots.dedup();
@@ -70,7 +78,8 @@ impl Editor {
             .filter_map(|slot| Some((slot, figure(slot).filter(|figure| figure.bounds().meets(area))?)))
             .collect();
         let print = |slot, figure| Print { shape: layout.shape_at(slot).expect("it has a figure"), figure };
-        shown.sort_by_cached_key(|&(slot, figure)| (print(slot, figure).depth(), slot));
+        let is_dimmed = |slot| !self.filter.matches(slot) && !self.selection.contains(slot);
+        shown.sort_by_cached_key(|&(slot, figure)| (!is_dimmed(slot), print(slot, figure).depth(), slot));
         let in_view = shown.iter().map(|(slot, _)| *slot).filter(|_| !self.scene.crowded);
         self.survey.attend(in_view.chain(self.selection.slots().take(MOST_MARKED)));
 
@@ -83,6 +92,7 @@ impl Editor {
                 (Picture::HOVERED, hovered == Some(slot)),
                 (Picture::FOLLOWS, self.focus.follows(slot)),
                 (Picture::TROUBLED, figure.broken || troubled.contains(&slot)),
+                (Picture::DIMMED, is_dimmed(slot)),
             ];
             let marks: u8 = marks.into_iter().filter(|&(_, on)| on).map(|(mark, _)| mark).sum();
             let ([x1, y1], [x2, y2]) = (camera.screen(figure.from), camera.screen(figure.to));
@@ -93,7 +103,7 @@ impl Editor {
             if figure.bounds().grown(figure.bore / 2).meets(seen) {
                 picture.shapes.extend([symbol, colour, marks, x1, y1, x2, y2, detail]);
             }
-            let label = print.shown_label().into_iter();
+            let label = (!is_dimmed(slot)).then(|| print.shown_label()).into_iter().flatten();
             lines.extend(label.filter(|line| line.font * camera.scale >= SMALLEST_FONT_PX));
         }
         let font_px = |font: f64| ((font * camera.scale * 2.0).round() / 2.0).min(LARGEST_FONT_PX);

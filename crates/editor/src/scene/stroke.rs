@@ -20,6 +20,8 @@ pub const STRONGEST: u8 = 15;
 pub const COLOUR_BITS: u32 = 4;
 /// The strength of a pipe that is a pixel long, and thinner than one.
 const PIPE_STRENGTH: i32 = 9;
+/// The least strength of a shape that a filter picks.
+const MATCH_STRENGTH: i32 = 12;
 
 /// The left, top, right and bottom pixel.
 pub type Area = [i16; 4];
@@ -102,6 +104,34 @@ impl Grid {
         strokes: &mut Vec<Stroke>,
     ) {
         strokes.clear();
+        self.add(cells, positions, [showing, halos], |strength| strength, strokes);
+    }
+
+    /// The same under a filter. Each shape that `matches` leaves a stroke, however small it is, and the others faint ones.
+    #[inline(never)]
+    pub fn list_filtered(
+        &self,
+        cells: &Cells,
+        positions: &Positions,
+        [showing, halos, matches]: [u64; 3],
+        strokes: &mut Vec<Stroke>,
+    ) {
+        strokes.clear();
+        let small = cells.among(matches & !showing, positions).filter(|(_, cell)| cell.girth() < self.large);
+        let strong = small.fold(showing & matches, |set, (place, _)| set | 1 << place);
+        self.add(cells, positions, [showing & !matches, halos], |strength| (strength + 2) / 5, strokes);
+        self.add(cells, positions, [strong, halos], |strength| strength.max(MATCH_STRENGTH), strokes);
+    }
+
+    #[inline(always)]
+    fn add(
+        &self,
+        cells: &Cells,
+        positions: &Positions,
+        [showing, halos]: [u64; 2],
+        weigh: impl Fn(i32) -> i32,
+        strokes: &mut Vec<Stroke>,
+    ) {
         for place in places(showing) {
             let cell = cells.get(place, positions);
             let Rect { min, max } = cell.bounds;
@@ -118,6 +148,7 @@ impl Grid {
                 let form = if halos >> place & 1 != 0 { Form::Haloed } else { Form::Solid };
                 (form, faded(bore.max(PIPE_STRENGTH), width.max(height)))
             };
+            let strength = weigh(strength);
             if strength > 0 && cell.bounds.meets(self.view) {
                 strokes.push(Stroke {
                     area: area(edges, form),

@@ -6,6 +6,7 @@ mod constraints;
 mod desk;
 mod dimensions;
 mod ends;
+mod filter;
 mod frames;
 mod gestures;
 mod history;

@@ -11,7 +11,7 @@ use crate::desk::{Desk, RUN};
 const OPS: &str = "overlay panel extent shapes search complete why dragReach hover pointAt previewDrag previewRecipe \
     previewEquation dismiss select select select selectArea beginDrag beginDrag dragTo dragTo drop cancelDrag nudge \
     placement place route drawPipe setValue setValue setSystem delete copy paste duplicate constrain constrain define \
-    define setGap remove fix watch removeCheck problems tally undo undo redo";
+    define setGap remove fix watch removeCheck problems tally setFilter tick facets filter filterBounds selectMatches setAll undo undo redo";
 const RECIPES: &str = "right-of above align-centre same-size distribute-across attach-pipe attach-label \
     label-matches-part lock unlock";
 const FIELDS: &str = "x y w h x1 y2 bore label part system dx dy right note";
@@ -51,7 +51,7 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
         "names": shapes.choose_multiple(random, count).collect::<Vec<_>>(), "shape": shapes.choose(random),
         "constraints": [constraints.choose(random)], "constraint": constraints.choose(random),
         "check": layout.checks().last().map_or("gone".into(), |it| it.name()), "attribute": a, "field": word(random, FIELDS), "eq": eq, "text": clip.to_string(),
-        "typed": word(random, "5 -40 0 1e9 -1e9 é'. T.r '"), "query": word(random, "t é '"), "gap": word(random, "as-now 0 1e9"),
+        "typed": word(random, "5 -40 0 1e9 -1e9 é'. T.r '"), "query": word(random, "t é ' x>0 kind=pipe inside(T)"), "rest": word(random, "dim hide"), "value": "é", "on": true, "gap": word(random, "as-now 0 1e9"),
         "at": at, "from": from, "to": to, "delta": at, "points": [from, at, to], "axis": "x", "system": "fuel",
         "mode": word(random, "replace replace add toggle"), "kind": word(random, "valve text frame tank pipe"),
         "handle": random.random_bool(0.5).then(|| [(); 2].map(|()| word(random, "low middle high"))),

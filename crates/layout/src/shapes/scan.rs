@@ -1,12 +1,18 @@
 //! Reading a few attributes of very many shapes. Names are looked up once, and texts come as keys.
+//!
+//! It reads a **block** of 64 slots at a time. A `u64` is a set of places in the block.
 
 use std::borrow::Cow;
 
 use loft_solver::{Attr, ERROR, NONE, in_range};
 use rustc_hash::FxHashSet;
 
+use super::{Further, Shapes};
 use crate::field::shorthand;
 use crate::{Field, Layout};
+
+/// How many slots a block has.
+pub const BLOCK_SLOTS: usize = u64::BITS as usize;
 
 /// An attribute's solved value, as a [`Scan`] reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,42 +31,63 @@ pub enum Cell {
 #[derive(Clone, Copy, Debug)]
 pub struct Column(u32);
 
+#[derive(Clone, Copy)]
 enum Source {
-    /// Its place among the standard attributes of a box, and of a pipe. Any other is in the shape's list.
+    /// Its index among the standard attributes of a box, and of a pipe. Any other is in the shape's list.
     Plain([Option<usize>; 2]),
     /// A box's position along an axis, plus so many halves of its size.
     Shorthand { axis: usize, halves: i64 },
     /// A name that is derived from another, so that its meaning depends on the shape.
-    Derived(String),
+    Derived,
+}
+
+struct Reading {
+    name: String,
+    source: Source,
+    /// Whether any shape has it in its list.
+    is_listed: bool,
+    /// The places whose lists have been found to have it, and their attributes.
+    found: u64,
+    attrs: [Option<Attr>; BLOCK_SLOTS],
 }
 
 /// A cursor over the shapes of a solved layout. It walks a shape's further attributes once, however many are read.
 pub struct Scan<'a> {
     layout: &'a Layout,
-    sources: Vec<(String, Source)>,
-    /// By the slot of a further field, its column or `NONE`.
+    readings: Vec<Reading>,
+    /// By the slot of a further field: its column or `NONE`, and whether it is a text that users see.
     columns: Vec<u32>,
-    /// By column: the last shape that was found to have it in its list, and its attribute there.
-    listed: Vec<Option<(u32, Attr)>>,
+    is_shown_text: Vec<bool>,
     /// The shapes that were given the same id as another.
     namesakes: FxHashSet<u32>,
-    slot: u32,
-    /// How far the walk of this shape's list has come.
-    unwalked: u32,
+    first_slot: u32,
+    pipes: u64,
+    /// By place, how far the walk of its list has come, and the places where it has further to go.
+    unwalked: [u32; BLOCK_SLOTS],
+    unfinished: u64,
 }
 
 impl Layout {
-    /// A scan, which must [go to](Scan::go_to) a shape before it reads.
+    /// A scan, which must [go to](Scan::go_to) a block before it reads.
     pub fn scan(&self) -> Scan<'_> {
+        let fields = &self.shapes.fields.slab;
+        let is_shown_text = |slot| fields[slot].0.is_text() && !fields[slot].0.is_hidden();
         Scan {
             layout: self,
-            sources: Vec::new(),
-            columns: vec![NONE; self.shapes.fields.slab.slots() as usize],
-            listed: Vec::new(),
+            readings: Vec::new(),
+            columns: vec![NONE; fields.slots() as usize],
+            is_shown_text: (0..fields.slots()).map(is_shown_text).collect(),
             namesakes: self.shapes.registry.namesakes().collect(),
-            slot: NONE,
-            unwalked: NONE,
+            first_slot: 0,
+            pipes: 0,
+            unwalked: [NONE; BLOCK_SLOTS],
+            unfinished: 0,
         }
+    }
+
+    /// How many blocks of slots a scan can go to.
+    pub fn shape_blocks(&self) -> u32 {
+        self.shape_slots().div_ceil(u64::BITS)
     }
 
     /// The names of the further attributes that some shape has, in no set order. One may come twice.
@@ -69,83 +96,153 @@ impl Layout {
     }
 }
 
+impl Shapes {
+    /// Goes along a list from `next` until an entry is the last that is wanted. Returns the slot after that, or `NONE`.
+    #[inline(always)]
+    fn walk(&self, mut next: u32, mut is_last: impl FnMut(&Further) -> bool) -> u32 {
+        while next != NONE {
+            // A list mostly lies in a row. Counting along it, a step need not wait for the load of the one before.
+            for slot in next..NONE {
+                let entry = &self.further[slot];
+                if is_last(entry) {
+                    return entry.next;
+                }
+                if entry.next.wrapping_sub(slot) != 1 {
+                    next = entry.next;
+                    break;
+                }
+            }
+        }
+        NONE
+    }
+}
+
+/// The places in a set, in order.
+#[inline]
+pub fn places(mut set: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (set != 0).then(|| set.trailing_zeros() as usize % BLOCK_SLOTS)?;
+        set &= set - 1;
+        Some(place)
+    })
+}
+
+/// Only places that [`go_to`](Self::go_to) has returned may be read.
 impl<'a> Scan<'a> {
-    /// The column of an attribute, or of a shorthand such as `right`. It can be read from the next shape on.
+    /// The column of an attribute, or of a shorthand such as `right`. It can be read from the next block on.
     pub fn column(&mut self, name: &str) -> Column {
-        let column = self.sources.iter().position(|(known, _)| known == name).unwrap_or_else(|| {
+        let column = self.readings.iter().position(|known| known.name == name).unwrap_or_else(|| {
             let source = match shorthand(name) {
                 Some((position, halves, _)) => {
                     Source::Shorthand { axis: (position == Field::Y).into(), halves }
                 }
-                None if name.ends_with("~text") => Source::Derived(name.into()),
+                None if name.ends_with("~text") => Source::Derived,
                 None => Source::Plain([false, true].map(|it| Field::named(name, false).standard_index(it))),
             };
+            let mut is_listed = false;
             for field in [false, true].map(|text| Field::named(name, text)) {
                 if let Some(slot) = self.layout.shapes.fields.find(&field).filter(|_| !field.is_hidden()) {
-                    self.columns[slot as usize] = self.sources.len() as u32;
+                    (self.columns[slot as usize], is_listed) = (self.readings.len() as u32, true);
                 }
             }
-            self.sources.push((name.into(), source));
-            self.listed.push(None);
-            self.sources.len() - 1
+            self.readings.push(Reading {
+                name: name.into(),
+                source,
+                is_listed,
+                found: 0,
+                attrs: [None; BLOCK_SLOTS],
+            });
+            self.readings.len() - 1
         });
         Column(column as u32)
     }
 
-    /// Goes to a slot, and says whether a shape is in it. If none is, nothing may be read.
-    #[inline]
-    pub fn go_to(&mut self, slot: u32) -> bool {
-        let is_occupied = self.layout.is_occupied(slot);
-        if is_occupied {
-            (self.slot, self.unwalked) = (slot, self.layout.shapes.slab[slot].further);
+    /// Goes to a block, and returns those of some places that hold a shape.
+    pub fn go_to(&mut self, block: u32, among: u64) -> u64 {
+        let (first_slot, mut occupied, mut pipes, mut unfinished) = (block * u64::BITS, 0, 0, 0);
+        for place in places(among).filter(|&place| self.layout.is_occupied(first_slot + place as u32)) {
+            let shape = &self.layout.shapes.slab[first_slot + place as u32];
+            occupied |= 1 << place;
+            pipes |= u64::from(shape.is_pipe()) << place;
+            unfinished |= u64::from(shape.further != NONE) << place;
+            self.unwalked[place] = shape.further;
         }
-        is_occupied
+        (self.first_slot, self.pipes, self.unfinished) = (first_slot, pipes, unfinished);
+        self.readings.iter_mut().for_each(|reading| reading.found = 0);
+        occupied
     }
 
-    /// The shape's value in a column.
     #[inline]
-    pub fn cell(&mut self, Column(column): Column) -> Cell {
-        let shape = &self.layout.shapes.slab[self.slot];
-        let attr = match &self.sources[column as usize].1 {
-            Source::Plain(places) => match places[usize::from(shape.is_pipe())] {
-                Some(place) => Some(shape.first.nth(place)),
-                None => self.walk_to(column),
-            },
-            Source::Shorthand { .. } if shape.is_pipe() => None,
-            &Source::Shorthand { axis, halves } => {
-                return match [axis, axis + 2].map(|place| self.value(shape.first.nth(place))) {
-                    [position, _] if halves == 0 => position,
-                    [Cell::Number(position), Cell::Number(size)] => {
-                        number(position + ((size * halves + 1) >> 1))
+    fn slot(&self, place: usize) -> u32 {
+        self.first_slot + place as u32
+    }
+
+    #[inline]
+    fn standard(&self, place: usize, index: usize) -> Attr {
+        self.layout.shapes.slab[self.slot(place)].first.nth(index)
+    }
+
+    /// Reads a column at some places. The other cells are left as they are.
+    pub fn read(&mut self, Column(column): Column, among: u64, cells: &mut [Cell; BLOCK_SLOTS]) {
+        places(among).for_each(|place| cells[place] = Cell::Missing);
+        match self.readings[column as usize].source {
+            Source::Plain(indexes) => {
+                let mut listed = 0;
+                for (index, among) in indexes.into_iter().zip([among & !self.pipes, among & self.pipes]) {
+                    match index {
+                        Some(index) => {
+                            places(among).for_each(|it| cells[it] = self.value(self.standard(it, index)))
+                        }
+                        None => listed |= among,
                     }
-                    _ => Cell::Error,
-                };
+                }
+                self.walk_to(column, listed);
+                let Reading { found, attrs, .. } = &self.readings[column as usize];
+                for place in places(listed & found) {
+                    cells[place] = attrs[place].map_or(Cell::Missing, |attr| self.value(attr));
+                }
             }
-            Source::Derived(name) => self.layout.shapes.attr_named(self.slot, name).map(|(_, attr)| attr),
-        };
-        attr.map_or(Cell::Missing, |attr| self.value(attr))
-    }
-
-    /// Goes on along the shape's list until it has a column. Of a number and a text with one name, the number is first.
-    #[inline]
-    fn walk_to(&mut self, wanted: u32) -> Option<Attr> {
-        let (slot, further) = (self.slot, &self.layout.shapes.further);
-        let found = |entry: Option<(u32, Attr)>| entry.filter(|it| it.0 == slot).map(|it| it.1);
-        let (mut attr, mut next) = (found(self.listed[wanted as usize]), self.unwalked);
-        while attr.is_none() && next != NONE {
-            let entry = &further[next];
-            let column = self.columns[entry.field as usize];
-            if let Some(listed) = self.listed.get_mut(column as usize).filter(|it| found(**it).is_none()) {
-                *listed = Some((slot, entry.attr));
-                attr = (column == wanted).then_some(entry.attr);
+            Source::Shorthand { axis, halves } => {
+                for place in places(among & !self.pipes) {
+                    cells[place] = match [axis, axis + 2].map(|index| self.value(self.standard(place, index)))
+                    {
+                        [position, _] if halves == 0 => position,
+                        [Cell::Number(position), Cell::Number(size)] => {
+                            number(position + ((size * halves + 1) >> 1))
+                        }
+                        _ => Cell::Error,
+                    };
+                }
             }
-            next = entry.next;
+            Source::Derived => {
+                for place in places(among) {
+                    let found =
+                        self.layout.shapes.attr_named(self.slot(place), &self.readings[column as usize].name);
+                    cells[place] = found.map_or(Cell::Missing, |(_, attr)| self.value(attr));
+                }
+            }
         }
-        self.unwalked = next;
-        attr
     }
 
-    #[inline]
+    /// Goes on along some lists until each has a column, or ends. Of a number and a text with one name, the number is first.
+    fn walk_to(&mut self, wanted: u32, among: u64) {
+        let Self { layout, readings, columns, unwalked, unfinished, .. } = self;
+        let Reading { is_listed: true, found, .. } = readings[wanted as usize] else { return };
+        for place in places(among & *unfinished & !found) {
+            unwalked[place] = layout.shapes.walk(unwalked[place], |entry| {
+                let column = columns[entry.field as usize];
+                let reading = readings.get_mut(column as usize).filter(|it| it.found >> place & 1 == 0);
+                reading.is_some_and(|reading| {
+                    reading.found |= 1 << place;
+                    reading.attrs[place] = Some(entry.attr);
+                    column == wanted
+                })
+            });
+            *unfinished &= !(u64::from(unwalked[place] == NONE) << place);
+        }
+    }
+
+    #[inline(always)]
     fn value(&self, attr: Attr) -> Cell {
         match self.layout.solver.value(attr) {
             ERROR => Cell::Error,
@@ -160,41 +257,51 @@ impl<'a> Scan<'a> {
         self.layout.solver.texts.get(key.into()).expect("only the error value has no text")
     }
 
-    /// The keys of all the shape's texts.
-    #[inline]
-    pub fn texts(&self) -> impl Iterator<Item = u32> + '_ {
-        let attrs = self.layout.shapes.shown_attrs(self.slot).filter(|(field, _)| field.is_text());
-        attrs.filter_map(|(_, attr)| self.layout.solver.value(attr).try_into().ok())
+    /// Those of some places whose shape has a text that passes a test, which is given its key.
+    pub fn with_text(&self, among: u64, mut passes: impl FnMut(u32) -> bool) -> u64 {
+        let Layout { shapes, solver, .. } = self.layout;
+        let mut passes = |attr| solver.value(attr).try_into().is_ok_and(&mut passes);
+        let mut passed = 0;
+        for place in places(among) {
+            let mut has_passed = false;
+            shapes.walk(shapes.slab[self.slot(place)].further, |entry| {
+                has_passed = self.is_shown_text[entry.field as usize] && passes(entry.attr);
+                has_passed
+            });
+            passed |= u64::from(has_passed) << place;
+        }
+        for field in [Field::Part, Field::Label] {
+            for place in places(among & !passed) {
+                let index = field.standard_index(self.pipes >> place & 1 != 0).expect("every kind has it");
+                passed |= u64::from(passes(self.standard(place, index))) << place;
+            }
+        }
+        passed
     }
 
     /// A small number that is the same for shapes of one kind.
     #[inline]
-    pub fn kind_key(&self) -> u32 {
-        self.layout.shapes.slab[self.slot].kind()
+    pub fn kind_key(&self, place: usize) -> u32 {
+        self.layout.shapes.slab[self.slot(place)].kind()
     }
 
-    /// The shape's kind.
-    pub fn kind(&self) -> &'a str {
-        self.layout.shapes.kind(self.slot)
+    /// A shape's kind.
+    pub fn kind(&self, place: usize) -> &'a str {
+        self.layout.shapes.kind(self.slot(place))
     }
 
-    /// The id that the shape shows.
+    /// The id that a shape shows.
     #[inline]
-    pub fn id(&self) -> Cow<'a, str> {
-        let shapes = &self.layout.shapes;
-        if self.namesakes.contains(&self.slot) {
-            shapes.name(self.slot)
-        } else {
-            shapes.given_name(self.slot).into()
-        }
+    pub fn id(&self, place: usize) -> Cow<'a, str> {
+        let (shapes, slot) = (&self.layout.shapes, self.slot(place));
+        if self.namesakes.contains(&slot) { shapes.name(slot) } else { shapes.given_name(slot).into() }
     }
 
-    /// Whether it is a pipe, and its `x1`, `y1`, `x2` and `y2`, or else its `x`, `y`, `w` and `h`.
+    /// Whether a shape is a pipe, and its `x1`, `y1`, `x2` and `y2`, or else its `x`, `y`, `w` and `h`.
     #[inline]
-    pub fn place(&self) -> (bool, [Cell; 4]) {
-        let shape = &self.layout.shapes.slab[self.slot];
-        let cell = |place| number(self.layout.solver.value(shape.first.nth(place)));
-        (shape.is_pipe(), [cell(0), cell(1), cell(2), cell(3)])
+    pub fn geometry(&self, place: usize) -> (bool, [Cell; 4]) {
+        let cell = |index| number(self.layout.solver.value(self.standard(place, index)));
+        (self.pipes >> place & 1 != 0, [cell(0), cell(1), cell(2), cell(3)])
     }
 }
 

@@ -16,14 +16,20 @@ export class Choices<Item> {
   }
 
   show(items: Item[]): void {
-    this.items = items;
+    this.items = [];
+    fill(this.element);
+    this.add(items);
+    this.mark(0);
+  }
+
+  add(items: Item[]): void {
+    this.items.push(...items);
     const row = (item: Item) => {
       // The text box keeps the focus.
       const on = { mousedown: (event: Event) => event.preventDefault(), click: () => this.choose(item) };
       return h("li", { role: "option", testid: this.testid, on }, ...this.render(item));
     };
-    fill(this.element, ...items.map(row));
-    this.mark(0);
+    this.element.append(...items.map(row));
   }
 
   /** Acts on a key if it is an arrow or one of `accept`. Returns whether it did. */

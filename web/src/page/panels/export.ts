@@ -6,6 +6,7 @@ import { count } from "../../model/words";
 import { layout } from "../address";
 import { h } from "../dom";
 import { download } from "../download";
+import { filterQuery } from "../filter";
 import { request, sentence } from "../server";
 import { ask, latest } from "../worker";
 import { openSheet } from "./dialog";
@@ -57,6 +58,8 @@ export function showExport(path = "export", name = layout): void {
     const options = { type: "radio", name: "scope", value, checked: value === "all", on: { change } };
     return h("label", {}, h("input", { ...options, testid: `export-${value}` }), label);
   };
+  const where = filterQuery();
+  const filtered = h("input", { type: "checkbox", checked: true, testid: "export-filtered" });
   const state = h("p", { class: "note", testid: "export-state", role: "status", hidden: true });
   const say = (text: string, tone = "note") =>
     Object.assign(state, { textContent: text, className: tone, hidden: false });
@@ -67,6 +70,7 @@ export function showExport(path = "export", name = layout): void {
     const query = new URLSearchParams({ format: format.value, timeout_ms: LONGEST_WAIT_MS });
     if (new FormData(form).get("scope") !== "all")
       query.set("region", (await Promise.all(corners.map(numberIn))).join());
+    if (where && filtered.checked) query.set("where", where);
     say("Writing the file…", "note busy");
     if (waits && latest.status?.state !== "refused" && !(await isSynced())) {
       [waits, go.textContent] = [false, "Export anyway"];
@@ -99,6 +103,7 @@ export function showExport(path = "export", name = layout): void {
       latest.bounds ?? view,
     ),
     region,
+    where && h("label", {}, filtered, "Only the shapes that the filter picks"),
     state,
     h("footer", {}, go),
   );

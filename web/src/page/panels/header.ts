@@ -9,6 +9,7 @@ import { type Child, fill, h } from "../dom";
 import { icon, iconButton } from "../icons";
 import { isDark, toggleTheme, watchTheme } from "../theme";
 import { latest, on } from "../worker";
+import { toggleFilter } from "./filter";
 import { showHelp } from "./help";
 import { mainMenu } from "./menu";
 import { openSearch } from "./search";
@@ -44,6 +45,7 @@ export function header(...states: Child[]): HTMLElement[] {
       peopleSlot,
       userBadge(),
       iconButton("search", "Search", openSearch, { testid: "search-open" }),
+      iconButton("filter", "Filter", toggleFilter, { testid: "filter-open" }),
       iconButton("link", "Copy a link to this view", () => copyLink(viewLink(latest.camera as Camera)), {
         testid: "link-view",
       }),

@@ -15,6 +15,7 @@ import { equationBox } from "./equation";
 import { historySection } from "./history";
 import { reachSection } from "./reach";
 import { recipesSection } from "./recipes";
+import { setAllSection } from "./set-all";
 import { swatches } from "./swatches";
 import { TOOLS } from "./toolbar";
 
@@ -48,6 +49,7 @@ export function inspector(): HTMLElement {
   const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
   const sections = [
     attributesSection(),
+    canEdit() && setAllSection(),
     wrongsSection(),
     system,
     reachSection(),

@@ -4,6 +4,7 @@ import type { Wrong } from "../../model/calls";
 import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { fill, h, whenChanged } from "../dom";
+import { filterQuery } from "../filter";
 import { icon, iconButton } from "../icons";
 import { call, latest, on, send } from "../worker";
 import { remedies } from "./remedies";
@@ -67,6 +68,12 @@ function showRest(): void {
   const unlisted = total - (latest.problems?.length ?? total);
   rest.classList.toggle("busy", !complete);
   if (!complete) fill(rest, "Looking through the layout…");
+  else if (filterQuery())
+    fill(
+      rest,
+      unlisted > 0 && `And ${count(unlisted, "more problem")}. `,
+      "Only those of the filter’s shapes are listed.",
+    );
   else if (total === 0)
     fill(rest, "Every check holds, and nothing is loose, flat, negative, waiting or in error.");
   else
@@ -79,7 +86,8 @@ function showRest(): void {
 
 export function problemCount(): HTMLElement {
   const show = ({ count: total, complete }: { count: number; complete: boolean }) => {
-    const words = total > 0 ? count(total, "problem") : complete ? "No problems" : "Checking…";
+    const found = total > 0 ? count(total, "problem") : complete && "No problems";
+    const words = found ? found + (filterQuery() && " in the filter") : "Checking…";
     badge.dataset.count = total > 0 || complete ? String(total) : "";
     badge.ariaLabel = words;
     const short = total > 0 && h("b", {}, total.toLocaleString("en"));
@@ -88,6 +96,7 @@ export function problemCount(): HTMLElement {
   };
   show({ count: 0, complete: false });
   on("tally", show);
+  on("filter", () => latest.tally && show(latest.tally));
   return badge;
 }
 

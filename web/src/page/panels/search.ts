@@ -1,12 +1,17 @@
-/** Finding a shape by its id, label or part number. */
+/** Finding shapes by words or by a query, and going to one, selecting all, or filtering by it. */
 
-import type { Found } from "../../model/calls";
+import type { Answer, Found, Rest } from "../../model/calls";
 import { count } from "../../model/words";
 import { fill, h } from "../dom";
+import { setFilter } from "../filter";
 import { icon } from "../icons";
 import { call, send } from "../worker";
 import { Choices } from "./choices";
-import { openDialog } from "./dialog";
+import { button, openDialog } from "./dialog";
+import { selectMatches } from "./filter";
+
+/** The next page is fetched when the list is scrolled to this near its end. */
+const AHEAD_PX = 400;
 
 export function openSearch(): void {
   const choices = new Choices<Found>(
@@ -22,35 +27,56 @@ export function openSearch(): void {
       send("goTo", name, true);
     },
   );
-  const summary = h("footer", { testid: "search-summary" });
+  const list = choices.element;
+  const summary = h("span", { testid: "search-summary" });
+  let [typed, answer]: [string, Answer<"search">] = ["", { found: [], total: 0, query: "", note: null }];
 
   /** A search of a large layout takes a while, so only one runs at a time, for the latest text. */
   let searching: Promise<void> | null = null;
   async function search(): Promise<void> {
-    for (let query: string | null = null; query !== input.value; ) {
-      query = input.value;
-      const { found, total } = await call("search", { query });
-      choices.show(found);
-      const some = total > found.length ? `The best ${found.length} of ` : "";
-      fill(summary, query.trim() && (total > 0 ? some + count(total, "shape") : "No shape matches"));
-    }
+    do {
+      const skip = typed === input.value ? list.childElementCount : 0;
+      typed = input.value;
+      answer = await call("search", { query: typed, skip });
+      if (skip > 0) choices.add(answer.found);
+      else choices.show(answer.found);
+      const { total, note } = answer;
+      fill(summary, total > 0 ? count(total, "shape") : "No shape matches", note && `: ${note}`);
+      footer.hidden = !typed.trim();
+      for (const action of actions) action.hidden = total === 0;
+    } while (typed !== input.value);
     searching = null;
   }
+  list.onscroll = () => {
+    const isNearEnd = list.scrollTop + list.clientHeight > list.scrollHeight - AHEAD_PX;
+    if (isNearEnd && list.childElementCount < answer.total) searching ??= search();
+  };
+
+  const withAll = (act: (query: string) => unknown) => async () => {
+    await searching;
+    if (answer.total === 0) return;
+    dialog.close();
+    await act(answer.query);
+  };
+  const filter = (rest: Rest) => withAll((query) => setFilter(query, rest));
+  const actions = [
+    button("Select all", withAll(selectMatches), { testid: "search-select", title: "Shift+Enter" }),
+    button("Dim the rest", filter("dim"), { testid: "search-dim" }),
+    button("Hide the rest", filter("hide"), { testid: "search-hide" }),
+  ];
+  const footer = h("footer", { hidden: true }, summary, ...actions);
+
   async function keydown(event: KeyboardEvent): Promise<void> {
     if (event.key === "Enter") await searching;
-    choices.press(event, ["Enter"]);
+    if (event.key === "Enter" && event.shiftKey) actions[0].click();
+    else choices.press(event, ["Enter"]);
   }
 
   const input = h("input", {
     testid: "search",
-    placeholder: "Search by id, label or part number",
+    placeholder: "Words, or a query: system = ballast and bore >= 100",
     spellcheck: "false",
     on: { input: () => (searching ??= search()), keydown },
   });
-  const dialog = openDialog(
-    { class: "card search" },
-    h("header", {}, icon("search"), input),
-    choices.element,
-    summary,
-  );
+  const dialog = openDialog({ class: "card search" }, h("header", {}, icon("search"), input), list, footer);
 }

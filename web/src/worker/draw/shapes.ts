@@ -8,7 +8,8 @@ import { type Look, pipeWidth, prepare, Span, SYMBOLS } from "./symbols";
 
 const SHAPE_STRIDE = 8;
 const LABEL_STRIDE = 4;
-const [SELECTED, HOVERED, FOLLOWS, TROUBLED] = [1, 2, 4, 8];
+const [SELECTED, HOVERED, FOLLOWS, TROUBLED, DIMMED] = [1, 2, 4, 8, 16];
+const DIMMED_ALPHA = 0.16;
 const [PIPE, FRAME] = [KINDS.indexOf("pipe"), KINDS.indexOf("frame")];
 const LINES = [PIPE, FRAME];
 /** With more marked shapes than this, their halos have square corners, which take one call and not three. */
@@ -53,7 +54,12 @@ export function drawPicture(context: Context, stage: Stage, picture: Picture): v
   halos(context, shapes, TROUBLED, `${theme.danger}40`, 6);
 
   let [look, colour, symbol]: [Look | null, number, number] = [null, -1, -1];
+  let dimmed = 0;
   for (let at = 0; at < shapes.length; at += SHAPE_STRIDE) {
+    if ((shapes[at + 2] & DIMMED) !== dimmed) {
+      dimmed ^= DIMMED;
+      context.globalAlpha = dimmed ? DIMMED_ALPHA : 1;
+    }
     if (!look || shapes[at] !== symbol || shapes[at + 1] !== colour) {
       symbol = shapes[at] | 0;
       colour = shapes[at + 1] | 0;

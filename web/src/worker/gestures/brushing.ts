@@ -2,14 +2,11 @@
 
 import type { Point } from "../../model/calls";
 import type { Pointer } from "../../model/messages";
-import { tell } from "../page";
 import type { Context, Gesture, Stage } from "../stage";
 
-/** Selects all that lies wholly in an area, and says so if that is too much. */
+/** Selects all that lies wholly in an area, and that the filter picks. */
 export function selectArea(stage: Stage, from: Point, to: Point, add: boolean): void {
-  if (!stage.call("selectArea", { from, to, mode: add ? "add" : "replace" })) {
-    tell("notice", { key: "selection", text: "That is too many shapes: the first 20,000 are selected." });
-  }
+  stage.call("selectArea", { from, to, mode: add ? "add" : "replace" });
 }
 
 export class Brushing implements Gesture {

@@ -1,0 +1,38 @@
+/** Setting one attribute of every selected shape. */
+
+import { canvas } from "../canvas";
+import { h } from "../dom";
+import { call, on } from "../worker";
+
+export function setAllSection(): HTMLElement {
+  const name = h("input", {
+    placeholder: "Name",
+    testid: "set-all-name",
+    required: true,
+    "aria-label": "Name",
+  });
+  const value = h("input", { placeholder: "Text, or 50 mm", testid: "set-all-value", "aria-label": "Value" });
+  const submit = async (event: Event) => {
+    event.preventDefault();
+    if (!(await call("setAll", { field: name.value.trim(), typed: value.value }))) return;
+    form.reset();
+    canvas.focus();
+  };
+  const form = h(
+    "form",
+    { class: "adder", on: { submit } },
+    name,
+    value,
+    h("button", { class: "button" }, "Set"),
+  );
+  const section = h(
+    "section",
+    { hidden: true },
+    h("h3", {}, "Set an attribute of all"),
+    h("div", { class: "fields" }, form),
+  );
+  on("panel", ({ selected }) => {
+    section.hidden = selected < 2;
+  });
+  return section;
+}
