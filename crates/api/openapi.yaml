@@ -499,7 +499,7 @@ paths:
       description: |
         Needs the editor role, and a majority of the servers at every site. It takes a few seconds. It is refused with 409
         `problems` while a problem is not in `accept`, or `error_value` if one of those is an error value. It is refused
-        with 409 `exists` if the name is taken, as it is after a lost answer.
+        with 409 `exists` if the name is taken, as it is after a lost answer, and with 409 `empty` if no shape matches `where`.
       parameters:
         - $ref: "#/components/parameters/timeout"
       requestBody:
@@ -513,6 +513,7 @@ paths:
               properties:
                 name: { $ref: "#/components/schemas/ReleaseName" }
                 note: { type: string, maxLength: 500 }
+                where: { type: string, maxLength: 2000, description: "A query. Only its shapes are released, and only their problems count." }
                 accept: { type: array, items: { type: string }, description: The names of problems to release with. }
       responses:
         "200":
@@ -1003,6 +1004,7 @@ components:
         user: { type: string }
         time: { type: string, format: date-time }
         sites: { type: array, items: { type: string }, description: The sites that each computed both hashes. }
+        where: { type: string, description: "The query for its shapes, unless it has all." }
         digest: { type: string, description: The BLAKE3 hash of its layout file. }
         state: { type: string, description: "The hash of its whole state, priorities included." }
         shapes: { type: integer }

@@ -86,7 +86,7 @@ scenario("a view is shared by its link, and saved across a reload", { layout }, 
   await picks(ann, 1);
   await ann.the("link-view").click();
   const visitor = await openTab(0, await ann.page.evaluate(() => navigator.clipboard.readText()));
-  await visitor.says("filter-summary", /^1 shapesystem = "fuel" && deck = 2/);
+  await visitor.says("filter-summary", /^1 shape\s+system = "fuel" && deck = 2/);
   await visitor.page.close();
 
   await ann.the("filter-open").click();
@@ -101,3 +101,16 @@ scenario("a view is shared by its link, and saved across a reload", { layout }, 
   await picks(ann, 1);
   assert.equal(await ann.the("filter-hide").getAttribute("aria-pressed"), "true");
 });
+
+scenario(
+  "releases only what the filter picks, though there is a problem elsewhere",
+  { layout },
+  async ({ ann }) => {
+    await ann.the("filter-open").click();
+    await ann.the("tick-system-ballast").check();
+    await picks(ann, 2);
+    await ann.choose("releases");
+    await ann.enter("release-name", "ballast-A");
+    await ann.says("release", /Only where system = "ballast".*2 shapes/s);
+  },
+);

@@ -58,12 +58,15 @@ pub struct Part {
     /// Only the shapes that reach into this rectangle: two opposite corners, in millimetres.
     #[arg(long, value_name = "X1,Y1,X2,Y2", allow_hyphen_values = true)]
     region: Option<Area>,
+    /// The part that a release has, to which all else is confined.
+    #[arg(skip)]
+    pub released: Option<Query>,
 }
 
 impl Part {
     /// All that it asks for, unless that is everything.
     pub fn query(&self) -> Option<Query> {
-        Query::within(self.query.clone(), self.region)
+        Query::of_part(self.released.clone(), Query::within(self.query.clone(), self.region))
     }
 }
 

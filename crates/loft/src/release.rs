@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use loft_exchange::Format;
 use loft_formats::ObjectWriter;
 use loft_layout::Layout;
-use loft_release::{Deletion, Digest, Release, check_name};
+use loft_query::{Matcher, Query};
+use loft_release::{Contents, Deletion, Digest, Release, check_name};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -37,6 +38,9 @@ enum Action {
         /// A line about it
         #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
         note: String,
+        /// Release only the shapes that match this query, such as 'block = 12'. Only their problems count
+        #[arg(long = "where", value_name = "QUERY")]
+        part: Option<Query>,
         /// Release in spite of this problem, named as `loft problems` names it. Repeat it for more
         #[arg(long, value_name = "PROBLEM")]
         accept: Vec<String>,
@@ -102,12 +106,12 @@ pub fn parse_name(name: &str) -> Result<String> {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     match args.action {
-        Action::Create { target, name, note, mut accept, accept_listed, json } => {
+        Action::Create { target, name, note, part, mut accept, accept_listed, json } => {
             accept.extend(
                 accept_listed.as_deref().map(crate::problems::names_in).transpose()?.into_iter().flatten(),
             );
             let (remote, wanted) =
-                (target.open().await?, json!({"name": name, "note": note, "accept": accept}));
+                (target.open().await?, json!({"name": name, "note": note, "where": part, "accept": accept}));
             let release = remote.call(|node| node.post("releases").json(&wanted)).await?.json().await?;
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
@@ -118,14 +122,23 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
         Action::Show { target, name, attributes, .. } => {
-            let (layout, _) = open(&target.open().await?, &name).await?;
-            let value =
-                |it: &String| layout.get(it).with_context(|| format!("release {name} has no attribute {it}"));
+            let (layout, _, part) = open(&target.open().await?, &name).await?;
+            let is_released = |it: &String| {
+                let slot = layout.attribute(it).map(|it| it.shape().slot());
+                part.as_ref().zip(slot).is_none_or(|(part, slot)| Matcher::new(part, &layout).matches(slot))
+            };
+            let value = |it: &String| {
+                layout
+                    .get(it)
+                    .filter(|_| is_released(it))
+                    .with_context(|| format!("release {name} has no attribute {it}"))
+            };
             let values = attributes.iter().map(|it| Ok((it, value(it)?))).collect::<Result<Vec<_>>>()?;
             print(ObjectWriter::default().values(&values).finish())
         }
         Action::Export { target, name, mut output } => {
-            let (layout, own_format) = open(&target.open().await?, &name).await?;
+            let (layout, own_format, part) = open(&target.open().await?, &name).await?;
+            output.part.released = part;
             if output.format()? == Format::Jsonl {
                 output.format = Some(own_format);
             }
@@ -145,22 +158,23 @@ async fn record(remote: &Remote, name: &str) -> Result<Release> {
     Ok(remote.call(|node| node.get(&format!("releases/{name}"))).await?.json().await?)
 }
 
-/// Fetches and solves a release, and checks that it comes to its digest here too. Returns it with the format of its layout file.
-async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format)> {
-    let recorded = record(remote, name).await?.contents.digest;
+/// Fetches and solves a release, and checks that it comes to its digest here too.
+/// Returns its whole layout, the format of its layout file, and the part that was released.
+async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Option<Query>)> {
+    let Release { contents: Contents { digest: recorded, .. }, part, .. } = record(remote, name).await?;
     let snapshot = remote.call(|node| node.get(&format!("releases/{name}/snapshot"))).await?.bytes().await?;
     let layout = Layout::load(&snapshot).with_context(|| format!("cannot load release {name}"))?;
     if recorded.is_of_shown_only(&layout) {
-        return Ok((layout, Format::ShownJsonl));
+        return Ok((layout, Format::ShownJsonl, part));
     }
-    let found = Digest::of_export(&layout);
+    let found = part.as_ref().map_or_else(|| Digest::of_export(&layout), |it| Digest::of_part(&layout, it));
     ensure!(found == recorded, "release {name} comes to the digest {found} here, and not to {recorded}");
-    Ok((layout, Format::Jsonl))
+    Ok((layout, Format::Jsonl, part))
 }
 
 fn describe(
     remote: &Remote,
-    Release { name, note, user, time, sites, contents, accepted }: &Release,
+    Release { name, note, user, time, sites, part, contents, accepted }: &Release,
 ) -> String {
     let cluster = remote.cluster();
     let mut lines = vec![
@@ -177,6 +191,7 @@ fn describe(
         format!("agreed   at {}", sites.join(", ")),
         format!("open     {}?release={name}", cluster.page_at(&cluster.nodes[0].address)),
     ];
+    lines.extend(part.iter().map(|part| format!("where    {}", printable(&part.to_string()))));
     lines.extend((!note.is_empty()).then(|| format!("note     {}", printable(note))));
     lines.extend(accepted.iter().map(|it| printable(&format!("accepted {} ({})", it.name, it.message))));
     if let more @ 1.. = contents.problems.saturating_sub(accepted.len()) {

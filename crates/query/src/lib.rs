@@ -32,6 +32,7 @@ use std::str::FromStr;
 
 use loft_layout::{Field, Layout, ShapeView};
 use loft_piping::Problem;
+use serde::{Deserialize, Serialize};
 
 pub use area::Area;
 pub use census::{Share, census};
@@ -50,7 +51,8 @@ pub const MAX_NESTING: usize = 32;
 const QUICK_BYTES: usize = 200;
 
 /// A condition that each shape meets or does not. It prints as text that reads as the same query.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct Query {
     text: String,
     condition: Condition,
@@ -79,6 +81,28 @@ impl FromStr for Query {
         Ok(Self { condition: parser::parse(text)?, text: text.trim().into() })
     }
 }
+
+impl TryFrom<String> for Query {
+    type Error = QueryError;
+
+    fn try_from(text: String) -> Result<Self, QueryError> {
+        text.parse()
+    }
+}
+
+impl From<Query> for String {
+    fn from(query: Query) -> Self {
+        query.text
+    }
+}
+
+impl PartialEq for Query {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
+}
+
+impl Eq for Query {}
 
 impl fmt::Display for Query {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -113,6 +137,13 @@ impl Query {
     /// What a query and a region ask for together, where either may be left out.
     pub fn within(query: Option<Self>, region: Option<Area>) -> Option<Self> {
         region.map(Self::touching).into_iter().chain(query).reduce(Self::and)
+    }
+
+    /// What is `asked` of a part of a layout, where either may be everything. The part gives it no [region](Self::region).
+    pub fn of_part(part: Option<Self>, asked: Option<Self>) -> Option<Self> {
+        let part =
+            part.map(|Self { text, condition }| Self { text, condition: Condition::Any(vec![condition]) });
+        part.into_iter().chain(asked).reduce(Self::and)
     }
 
     /// The first rectangle that it asks every shape to touch. A picture is cut to that.

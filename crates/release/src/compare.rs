@@ -2,10 +2,11 @@
 //! shape that took over the id of a deleted one is taken for it only if it is of the same kind and has the same texts.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_formats::ObjectWriter;
 use loft_layout::{CheckView, ConstraintView, Field, Layout, ShapeView, Value, format_mm};
+use loft_query::Query;
 
 /// A kind of difference, in the order listed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,12 +38,24 @@ type Checks<'a> = (How, Option<CheckView<'a>>, Option<CheckView<'a>>);
 
 /// The differences as one JSON object: counts of all, and the first `limit` shapes and constraints of each kind.
 pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
+    compare_parts(from, to, &[], limit)
+}
+
+/// The same for the shapes that any of some queries matches on either side, and the constraints and checks among them.
+/// With no query it is for all.
+pub fn compare_parts(from: &Layout, to: &Layout, parts: &[Query], limit: usize) -> String {
+    let matches = parts.iter().flat_map(|part| [from, to].map(|layout| part.shapes(layout))).flatten();
+    let ids: BTreeSet<_> = matches.map(|shape| shape.name()).collect();
+    let is_in = |shape: ShapeView| parts.is_empty() || ids.contains(&*shape.name());
     let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
     let pairs = from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added);
     let mut shapes: Vec<Shapes> = pairs.filter_map(|(from, to)| Shapes::between(from, to)).collect();
     shapes.sort_by_key(|it| (it.how, Reverse(it.distance_um)));
-    let constraints = changed_constraints(from, to);
-    let checks = changed_checks(from, to);
+    let mut constraints = changed_constraints(from, to);
+    let mut checks = changed_checks(from, to);
+    shapes.retain(|it| it.from.or(it.to).is_some_and(is_in));
+    constraints.retain(|(_, from, to)| from.iter().chain(to).any(|it| it.shapes().all(is_in)));
+    checks.retain(|(_, from, to)| from.iter().chain(to).any(|it| it.shapes().all(is_in)));
 
     let counts = |kinds: &[How], all: Vec<How>| {
         let count = |how| all.iter().filter(|&&it| it == how).count();

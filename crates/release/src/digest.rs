@@ -7,8 +7,10 @@ use std::io::{self, BufRead, BufWriter};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use loft_exchange::{Format, export};
 use loft_formats::Lines;
 use loft_layout::Layout;
+use loft_query::Query;
 use serde::{Deserialize, Serialize};
 
 /// A hash, written as 64 hexadecimal digits.
@@ -20,6 +22,11 @@ impl Digest {
     /// The digest of the layout file that a layout gives.
     pub fn of_export(layout: &Layout) -> Self {
         Self::of_written(|output| loft_formats::write_layout(layout, output))
+    }
+
+    /// The digest of the layout file of the shapes that match a query.
+    pub fn of_part(layout: &Layout, part: &Query) -> Self {
+        Self::of_written(|output| export(layout, Format::Jsonl, Some(part), output).map(drop))
     }
 
     /// Whether it was taken before 0.3.0, of a layout whose file has since gained its numbers that are out of range.

@@ -21,7 +21,9 @@ mod record;
 mod vault;
 
 pub use acceptance::{Accepted, accept};
-pub use compare::compare;
+pub use compare::{compare, compare_parts};
 pub use digest::{Digest, digest_of_file};
-pub use record::{AREA, Contents, Deletion, Release, check_name, check_note, key_of, utc};
+pub use record::{
+    AREA, Contents, Deletion, Release, check_name, check_note, check_part, key_of, problems_of, utc,
+};
 pub use vault::Vault;

@@ -4,8 +4,9 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use loft_layout::Layout;
-use loft_piping::LayoutPiping;
+use loft_layout::{Layout, ShapeView};
+use loft_piping::{LayoutPiping, Problem};
+use loft_query::Query;
 use serde::{Deserialize, Serialize};
 
 use crate::{Accepted, Digest};
@@ -15,6 +16,7 @@ pub const AREA: &str = "releases/";
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_NOTE_CHARS: usize = 500;
+const MAX_PART_BYTES: usize = 2000;
 
 /// A named, settled state of the layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,9 @@ pub struct Release {
     pub time: String,
     /// The sites that each computed its digests.
     pub sites: Vec<String>,
+    /// Which shapes it has, unless it has all. Its snapshot is of the whole layout even so.
+    #[serde(rename = "where", default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Query>,
     /// What is in it.
     #[serde(flatten)]
     pub contents: Contents,
@@ -81,6 +86,40 @@ impl Contents {
             problems: layout.problems().len(),
         }
     }
+
+    /// Those of a part of the same layout, which has so many problems.
+    pub fn of_part(self, layout: &Layout, part: &Query, problems: usize) -> Self {
+        let mut is_in = vec![false; layout.shape_slots() as usize];
+        part.shapes(layout).for_each(|shape| is_in[shape.slot() as usize] = true);
+        let holds = |shape: ShapeView| is_in[shape.slot() as usize];
+        Self {
+            digest: Digest::of_part(layout, part),
+            state: self.state,
+            shapes: is_in.iter().filter(|&&it| it).count(),
+            constraints: layout
+                .constraints()
+                .filter(|it| it.output().is_some() && it.shapes().all(holds))
+                .count(),
+            checks: layout.checks().filter(|it| it.shapes().all(holds)).count(),
+            problems,
+        }
+    }
+}
+
+/// The problems that stand in the way of releasing a part of a layout, or else all of it.
+pub fn problems_of(layout: &Layout, part: Option<&Query>) -> Vec<Problem> {
+    let mut problems = layout.problems();
+    part.inspect(|part| part.narrow(layout, &mut problems));
+    problems
+}
+
+/// Checks that a query is short enough for a record.
+pub fn check_part(part: &Query) -> Result<()> {
+    ensure!(
+        part.to_string().len() <= MAX_PART_BYTES,
+        "a release's query is at most {MAX_PART_BYTES} bytes; give its shapes an attribute, such as block, and name that"
+    );
+    Ok(())
 }
 
 /// A release's key in the register. Names that differ only in case share one, as files' names may.

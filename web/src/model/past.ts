@@ -12,6 +12,8 @@ export type Release = {
   user: string;
   time: string;
   sites: string[];
+  /** The query for its shapes, unless it has all. */
+  where?: string;
   digest: string;
   shapes: number;
   constraints: number;

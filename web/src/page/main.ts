@@ -6,7 +6,7 @@ import type { Node } from "../model/messages";
 import { secret as ownSecret } from "./access/secret";
 import { canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
-import { destination, filterInAddress, layout, releaseName, viewLink } from "./address";
+import { destination, filterInAddress, layout, putFilterInAddress, releaseName, viewLink } from "./address";
 import { canvas, listenToCanvas, sendSize } from "./canvas";
 import { listenToPaste } from "./clipboard";
 import { listenToKeys } from "./commands";
@@ -117,6 +117,7 @@ async function open(): Promise<void> {
   watchTheme(() => send("setTheme", canvasTheme()));
   sendSize();
   await ready;
+  if (release?.record.where) putFilterInAddress(release.record.where, "hide");
   await followAddress(false);
 
   keepFilterInAddress();

@@ -25,6 +25,7 @@ fn parts() -> Input {
         user,
         time: time.clone(),
         sites: vec!["a".into()],
+        part: None,
         contents,
         accepted: Vec::new(),
     };

@@ -70,3 +70,43 @@ fn a_query_finds_exports_and_narrows_alike_everywhere() {
     assert_eq!(api.expect(400, "problems?where=w%3E+", None)["position"], 3);
     assert!(failure_of(loft().args(["export", "--where", "w >"])).contains("at character 4"));
 }
+
+#[test]
+fn a_part_is_released_whatever_is_wrong_elsewhere() {
+    let cluster = yard();
+    let (mut copy, api) = (cluster.copy("a"), Api::at(&cluster, "a-1"));
+    let refusal = api.expect(409, "releases", Some(&json!({"name": "r1", "where": BALLAST})));
+    assert_eq!((&refusal["count"], &refusal["problems"][0]["name"]), (&json!(1), &json!("negative:B.w")));
+    assert_eq!(
+        api.expect(409, "releases", Some(&json!({"name": "r1", "where": "id = Z"})))["reason"],
+        "empty"
+    );
+
+    let made =
+        run(&cluster, &["release", "create", "r1", "--where", BALLAST, "--accept", "negative:B.w", "--json"]);
+    let made: Value = serde_json::from_str(&made).unwrap();
+    assert_eq!([&made["shapes"], &made["constraints"], &made["problems"]], [2, 1, 1]);
+    assert_eq!((&made["where"], &api.get("releases/r1/problems")["count"]), (&json!(BALLAST), &json!(1)));
+
+    let file = run(&cluster, &["release", "export", "r1"]);
+    assert_eq!(ids_in(&file), ["A", "B", "ab"]);
+    assert_eq!(api.text("releases/r1/export", None), (200, file.clone()));
+    assert_eq!(ids_in(&run(&cluster, &["release", "export", "r1", "--where", "w < 0"])), ["B"]);
+    let [whole, drawing] = ["r1.jsonl", "r1.dxf"].map(|name| cluster.dir().join(name));
+    std::fs::write(&whole, file).unwrap();
+    std::fs::write(&drawing, run(&cluster, &["release", "export", "r1", "--format", "dxf"])).unwrap();
+    let mut verify = loft();
+    verify.args(["release", "verify", "--digest", made["digest"].as_str().unwrap(), "--layout"]);
+    assert!(verify.args([whole, drawing]).output().unwrap().status.success());
+    assert_eq!(
+        ["B.w", "C.w"].map(|it| run(&cluster, &["release", "show", "r1", it])),
+        ["{\"B.w\":-5}\n", ""]
+    );
+
+    copy.sync().save(json!({"op": "set", "values": {"B.w": 200, "C.w": 200}}));
+    let differences = api.get("releases/r1/compare?sync=true");
+    assert_eq!(
+        (&differences["shape_counts"]["changed"], &differences["shapes"][0]["shape"]),
+        (&json!(1), &json!("B"))
+    );
+}

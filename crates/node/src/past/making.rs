@@ -20,7 +20,8 @@ use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_formats::with_problems;
 use loft_layout::Layout;
-use loft_piping::{LayoutPiping, ProblemKind};
+use loft_piping::ProblemKind;
+use loft_query::Query;
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Register, RegisterError, Server, Write};
@@ -44,6 +45,7 @@ pub(super) async fn make(
     node: &Arc<Node>,
     name: String,
     note: String,
+    part: Option<Query>,
     accept: &BTreeSet<String>,
     user: &User,
 ) -> Result<Release, Problem> {
@@ -57,7 +59,9 @@ pub(super) async fn make(
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
     settle(node).await?;
     // Every server stores a point, so a refusal that can be foreseen makes none. Only unsettled constraints wait.
-    let mut foreseen = crate::live::of(node).with_copy(|layout| layout.problems()).await?;
+    let asked = part.clone();
+    let mut foreseen =
+        crate::live::of(node).with_copy(move |layout| survey(layout, asked.as_ref())).await??;
     foreseen.retain(|problem| problem.kind != ProblemKind::Waiting);
     loft_release::accept(foreseen, accept).map_err(unaccepted)?;
     let mut listings = node.listing.subscribe();
@@ -68,10 +72,17 @@ pub(super) async fn make(
             found = find(node, &servers) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
-        let problems = if contents.problems > 0 {
-            with_stored(node, contents.state, Layout::problems).await?
-        } else {
-            Vec::new()
+        let (contents, problems) = match part.clone() {
+            None if contents.problems == 0 => (contents, Vec::new()),
+            part => {
+                with_stored(node, contents.state, move |layout| {
+                    let problems = survey(layout, part.as_ref())?;
+                    let contents =
+                        part.iter().fold(contents, |all, part| all.of_part(layout, part, problems.len()));
+                    Ok::<_, Problem>((contents, problems))
+                })
+                .await??
+            }
         };
         let accepted = loft_release::accept(problems, accept).map_err(unaccepted)?;
         let sites = by_site(&servers).into_keys().map(String::from).collect();
@@ -81,6 +92,7 @@ pub(super) async fn make(
             user: user.name.clone(),
             time,
             sites,
+            part: part.clone(),
             contents,
             accepted,
         };
@@ -101,6 +113,15 @@ pub(super) async fn make(
         }
     }
     Err(late("the cluster's servers kept changing".into()))
+}
+
+/// The problems of what is to be released, unless that is a part with no shapes.
+fn survey(layout: &Layout, part: Option<&Query>) -> Result<Vec<loft_piping::Problem>, Problem> {
+    if let Some(part) = part.filter(|part| part.shapes(layout).next().is_none()) {
+        let doubt = part.doubt(layout).map(|doubt| format!(", and {doubt}")).unwrap_or_default();
+        return Err(refused("empty", format!("nothing was released: no shape matches the query{doubt}")));
+    }
+    Ok(loft_release::problems_of(layout, part))
 }
 
 fn unaccepted(problems: Vec<loft_piping::Problem>) -> Problem {

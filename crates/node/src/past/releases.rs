@@ -15,8 +15,8 @@ use loft_access::Role;
 use loft_api::{Call, Download, Problem, ProblemListing};
 use loft_exchange::Format;
 use loft_layout::Layout;
-use loft_piping::LayoutPiping;
-use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, key_of, utc};
+use loft_query::Query;
+use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, check_part, key_of, utc};
 use loft_server::{Register, RegisterError, Write};
 use serde::Deserialize;
 use serde_json::json;
@@ -62,7 +62,7 @@ pub(super) async fn freshest(node: &Node) -> Result<(Arc<Register>, bool), Probl
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Entry {
-    Kept(Release),
+    Kept(Box<Release>),
     Deleted(Deletion),
 }
 
@@ -87,7 +87,7 @@ async fn entry(node: &Node, name: &str) -> Result<(Entry, u64), Problem> {
 
 async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
     match entry(node, name).await?.0 {
-        Entry::Kept(release) => Ok(release),
+        Entry::Kept(release) => Ok(*release),
         Entry::Deleted(Deletion { name, digest, deleted_by, deleted_at }) => Err(Problem::new(
             StatusCode::GONE,
             "deleted",
@@ -135,9 +135,9 @@ pub(super) async fn with_stored<T: Send + 'static>(
 async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&node, &mut call).await?;
-    let contents = find(&node, &name).await?.contents;
+    let Release { contents, part, .. } = find(&node, &name).await?;
     with_stored(&node, contents.state, move |layout| {
-        let mut problems = layout.problems();
+        let mut problems = loft_release::problems_of(layout, part.as_ref());
         // If it was released with fewer, that was before 0.4.0.
         if contents.problems < problems.len() {
             problems.retain(|problem| problem.was_listed(layout));
@@ -162,15 +162,19 @@ async fn create(call: Call, State(node): Asked, body: Body) -> Result<Json<Relea
         note: String,
         #[serde(default)]
         accept: BTreeSet<String>,
+        #[serde(rename = "where")]
+        part: Option<String>,
     }
     call.user.require(Role::Editor)?;
     call.finish_query()?;
-    let Wanted { name, note, accept } = serde_json::from_str(&call.text(body, MAX_BODY_BYTES).await?)
+    let Wanted { name, note, accept, part } = serde_json::from_str(&call.text(body, MAX_BODY_BYTES).await?)
         .map_err(|error| {
-            Problem::malformed(format!("the body must be {{\"name\", \"note\", \"accept\"}}: {error}"))
-        })?;
+        Problem::malformed(format!("the body must be {{\"name\", \"note\", \"where\", \"accept\"}}: {error}"))
+    })?;
     check_name(&name).and(check_note(&note)).map_err(|error| Problem::malformed(error.to_string()))?;
-    make(&node, name, note, &accept, &call.user).await.map(Json)
+    let part = part.map(Query::try_from).transpose()?;
+    part.iter().try_for_each(check_part).map_err(|error| Problem::malformed(error.to_string()))?;
+    make(&node, name, note, part, &accept, &call.user).await.map(Json)
 }
 
 async fn record(
@@ -188,7 +192,7 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
     call.finish_query()?;
     loop {
         let (Release { name, contents, .. }, version) = match entry(&node, &name).await? {
-            (Entry::Kept(release), version) => (release, version),
+            (Entry::Kept(release), version) => (*release, version),
             (Entry::Deleted(deletion), _) => return Ok(Json(deletion)),
         };
         let deleted_at = utc(super::inspect(&node, loft_server::Server::date_us).await?);
@@ -219,7 +223,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
-    let digest = release.contents.digest;
+    let (digest, query) = (release.contents.digest, Query::of_part(release.part, query));
     let written = aside::light(move || {
         let _turn = turn;
         let layout = snapshot.load()?;
@@ -233,17 +237,22 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
     let to = call.take_text("to")?;
     let limit = call.take_number("limit", 0..=MAX_DIFFERENCES)?.unwrap_or(DEFAULT_DIFFERENCES) as usize;
     catch_up(&node, &mut call).await?;
-    let from = find(&node, &name).await?.contents.state;
+    let from = find(&node, &name).await?;
+    let mut parts = Vec::from_iter(from.part);
     let turn = layout_turn(&node).await;
-    let from = Snapshot::of(&node, from).await?;
+    let from = Snapshot::of(&node, from.contents.state).await?;
     let to = match to {
-        Some(name) => Ok(Snapshot::of(&node, find(&node, &name).await?.contents.state).await?),
+        Some(name) => {
+            let to = find(&node, &name).await?;
+            parts.extend(to.part);
+            Ok(Snapshot::of(&node, to.contents.state).await?)
+        }
         None => Err(crate::live::of(&node).with_copy(std::mem::take).await?),
     };
     let differences = aside::light(move || {
         let _turn = turn;
         let to = to.map_or_else(Ok, |release| release.load())?;
-        Ok::<_, Problem>(loft_release::compare(&from.load()?, &to, limit))
+        Ok::<_, Problem>(loft_release::compare_parts(&from.load()?, &to, &parts, limit))
     });
     Ok(([(CONTENT_TYPE, "application/json")], differences.await? + "\n").into_response())
 }

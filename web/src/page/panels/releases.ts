@@ -5,6 +5,7 @@ import { count, when } from "../../model/words";
 import { canEdit, me } from "../access/session";
 import { releaseLink } from "../address";
 import { fill, h } from "../dom";
+import { filterQuery } from "../filter";
 import { icon } from "../icons";
 import { postJson, Refused, request, requestJson, sentence } from "../server";
 import { Accepting } from "./accepting";
@@ -21,7 +22,17 @@ export function exportRelease(name: string): void {
 }
 
 function row(release: Release, close: () => void): HTMLElement {
-  const { name, note, user, time, digest, shapes, accepted = [], problems = accepted.length } = release;
+  const {
+    name,
+    note,
+    user,
+    time,
+    where,
+    digest,
+    shapes,
+    accepted = [],
+    problems = accepted.length,
+  } = release;
   const listed = accepted.slice(0, MOST_ACCEPTED);
   const then = (show: () => void) => () => {
     close();
@@ -36,6 +47,7 @@ function row(release: Release, close: () => void): HTMLElement {
       {},
       h("b", {}, name),
       note && h("p", {}, note),
+      where && h("p", { class: "note" }, `Only where ${where}`),
       h("p", { class: "note" }, `${count(shapes, "shape")}, released by ${user} ${when(Date.parse(time))}`),
       problems > 0 &&
         h(
@@ -65,7 +77,12 @@ function row(release: Release, close: () => void): HTMLElement {
 const listReleases = () => requestJson<{ releases: Release[]; complete: boolean }>("releases");
 
 /** Makes a release, and says so. A browser sends a request again if its connection is reset, so the name may be taken by this very one. */
-async function makeRelease(asked: { name: string; note: string; accept: string[] }): Promise<string> {
+async function makeRelease(asked: {
+  name: string;
+  note: string;
+  where?: string;
+  accept: string[];
+}): Promise<string> {
   const named = (releases: Release[]) => releases.find(({ name }) => name === asked.name);
   const before = await listReleases();
   try {
@@ -89,6 +106,9 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
     placeholder: "block-12.rev-B",
   });
   const note = h("input", { testid: "release-note", maxlength: 500, placeholder: "Optional" });
+  const query = filterQuery();
+  const only = h("input", { type: "checkbox", checked: true, testid: "release-filtered" });
+  const part = query && h("label", {}, only, `Only the shapes that the filter picks: ${query}`);
   const make = h("button", { class: "button primary", testid: "release-make" }, "Release");
   const progress = h("p", { class: "note", role: "status", testid: "release-progress" });
   const accepting = new Accepting(close);
@@ -103,7 +123,12 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
   const submit = async (event: Event) => {
     event.preventDefault();
     make.disabled = true;
-    const asked = { name: name.value.trim(), note: note.value.trim(), accept: accepting.accepted() };
+    const asked = {
+      name: name.value.trim(),
+      note: note.value.trim(),
+      where: query && only.checked ? query : undefined,
+      accept: accepting.accepted(),
+    };
     try {
       say("Waiting for every site to compute the same digest…", "note busy");
       // The release must have this tab's own edits, and the server can only know of those that are saved.
@@ -127,7 +152,7 @@ function form(made: () => Promise<void>, close: () => void): HTMLElement {
     make.disabled = false;
   };
   const fields = h("div", {}, h("label", {}, "Name", name), h("label", {}, "Note", note), make);
-  const element = h("form", { class: "making", on: { submit } }, fields, accepting.element, progress);
+  const element = h("form", { class: "making", on: { submit } }, fields, part, accepting.element, progress);
   say("A release is the layout with every edit saved so far, under a name that never changes.");
   return element;
 }
@@ -160,7 +185,7 @@ export function showReleases(): void {
 }
 
 /** Stands in the toolbar's place while a release is shown. */
-export function releaseBar({ name, note, user, time, digest }: Release): HTMLElement {
+export function releaseBar({ name, note, user, time, where, digest }: Release): HTMLElement {
   const leave = () => location.assign(releaseLink(null));
   return h(
     "div",
@@ -175,6 +200,7 @@ export function releaseBar({ name, note, user, time, digest }: Release): HTMLEle
       {},
       h("b", {}, name),
       h("p", { class: "note" }, `Read-only. Released by ${user} ${when(Date.parse(time))}`),
+      where && h("p", { class: "note" }, `Only where ${where}`),
     ),
     button("Compare", () => showComparison(name), { testid: "release-bar-compare" }),
     button("Back to the layout", leave, { class: "primary", testid: "release-leave" }),
