@@ -60,7 +60,8 @@ pub(crate) fn distance(from: Point, to: Point) -> i64 {
 impl<'a> Plant<'a> {
     /// Two of a shape's numbers, unless one is an error.
     pub(crate) fn pair(self, shape: u32, fields: &[Field; 2]) -> Option<Point> {
-        let number = |field| Some(self.solver.value(self.raw.attr(shape, field)?)).filter(|&it| in_range(it));
+        let number =
+            |field| Some(self.solver().value(self.raw().attr(shape, field)?)).filter(|&it| in_range(it));
         Some([number(&fields[0])?, number(&fields[1])?])
     }
 
@@ -78,24 +79,24 @@ impl<'a> Plant<'a> {
         let line = self.line(branch)?;
         let (axis, at) = (line.heading()?, line.0[end]);
         let (held, sliding) =
-            (self.raw.attr(branch, &ENDS[end][axis])?, self.raw.attr(branch, &ENDS[end][1 - axis])?);
-        if self.solver.constraints_at(sliding).any(|con| self.ties_to_another(con, sliding)) {
+            (self.raw().attr(branch, &ENDS[end][axis])?, self.raw().attr(branch, &ENDS[end][1 - axis])?);
+        if self.solver().constraints_at(sliding).any(|con| self.ties_to_another(con, sliding)) {
             return None;
         }
         let across = |con: Con| {
-            let mut others = self.solver.terms(con).filter(|&term| term != held);
+            let mut others = self.solver().terms(con).filter(|&term| term != held);
             let (Some(side), None) = (others.next(), others.next()) else { return None };
-            let (pipe, field) = self.raw.place(side);
+            let (pipe, field) = self.raw().place(side);
             let line = self.line(pipe).filter(|line| pipe != branch && line.heading() == Some(1 - axis))?;
             let (nearest, _) = line.nearest(at);
             (ENDS.iter().any(|end| end[axis] == *field) && nearest[axis] == at[axis])
                 .then_some((pipe, nearest))
         };
-        let (pipe, nearest) = self.closest(at, self.solver.constraints_at(held).filter_map(across))?;
+        let (pipe, nearest) = self.closest(at, self.solver().constraints_at(held).filter_map(across))?;
         let (kind, shapes) = (ProblemKind::Branch, [branch, pipe]);
         (nearest != at).then(|| Astray {
             kind,
-            subject: self.raw.attr_name(held),
+            subject: self.raw().attr_name(held),
             shapes,
             gap: [at, nearest],
         })
@@ -103,7 +104,7 @@ impl<'a> Plant<'a> {
 
     /// Whether a constraint may move an attribute because of another shape.
     pub(crate) fn ties_to_another(self, con: Con, attr: Attr) -> bool {
-        let solver = self.solver;
+        let solver = self.solver();
         solver.terms(con).take(solver.adjustable(con)).any(|term| term == attr)
             && solver.terms(con).any(|term| solver.owner(term) != solver.owner(attr))
     }
@@ -116,14 +117,14 @@ impl<'a> Plant<'a> {
         let middle = [0, 1].map(|axis| corner[axis] + size[axis] / 2);
         let mut pipes = Vec::new();
         for (axis, field) in [Field::X, Field::Y].iter().enumerate() {
-            let (solver, own) = (self.solver, self.raw.attr(fitting, field)?);
+            let (solver, own) = (self.solver(), self.raw().attr(fitting, field)?);
             let follows = |&con: &Con| solver.adjustable(con) == 1 && solver.term(con, 0) == own;
             for con in solver.constraints_at(own).filter(follows) {
                 for pipe in solver.terms(con).map(|term| solver.owner(term)) {
                     let reads = |end: &[Field; 2]| {
-                        solver.terms(con).any(|term| self.raw.attr(pipe, &end[axis]) == Some(term))
+                        solver.terms(con).any(|term| self.raw().attr(pipe, &end[axis]) == Some(term))
                     };
-                    if self.raw.kind(pipe) == PIPE_KIND && ENDS.iter().any(reads) {
+                    if self.raw().kind(pipe) == PIPE_KIND && ENDS.iter().any(reads) {
                         pipes.push((pipe, self.line(pipe)?.nearest(middle), ENDS.iter().all(reads)));
                     }
                 }
@@ -140,13 +141,13 @@ impl<'a> Plant<'a> {
         }
         let (pipe, nearest) =
             self.closest(middle, pipes.iter().map(|&(pipe, (nearest, _), _)| (pipe, nearest)))?;
-        let (kind, subject) = (ProblemKind::Fitting, self.raw.shape_name(fitting).into());
+        let (kind, subject) = (ProblemKind::Fitting, self.raw().shape_name(fitting).into());
         Some(Astray { kind, subject, shapes: [fitting, pipe], gap: [middle, nearest] })
     }
 
     /// Of some pipes, each with its nearest place to a point, the nearest and then the oldest.
     fn closest(self, at: Point, pipes: impl Iterator<Item = (u32, Point)>) -> Option<(u32, Point)> {
-        pipes.min_by_key(|&(pipe, nearest)| (distance(at, nearest), self.raw.shape_id(pipe)))
+        pipes.min_by_key(|&(pipe, nearest)| (distance(at, nearest), self.raw().shape_id(pipe)))
     }
 
     pub(crate) fn checks_between(self, shape: u32, other: u32) -> impl Iterator<Item = CheckView<'a>> {
@@ -164,10 +165,10 @@ impl<'a> Plant<'a> {
         if self.has_broken_check(shapes[0], shapes[1]) {
             return None;
         }
-        let (id, by) = (self.raw.shape_id(shapes[0]), distance(gap[0], gap[1]));
-        let [own, pipe] = shapes.map(|shape| self.raw.shape_name(shape).into_owned());
-        let what = if self.raw.kind(shapes[0]) == PIPE_KIND { "ends" } else { "is" };
-        let its = if self.raw.kind(shapes[1]) == PIPE_KIND { "its pipe " } else { "" };
+        let (id, by) = (self.raw().shape_id(shapes[0]), distance(gap[0], gap[1]));
+        let [own, pipe] = shapes.map(|shape| self.raw().shape_name(shape).into_owned());
+        let what = if self.raw().kind(shapes[0]) == PIPE_KIND { "ends" } else { "is" };
+        let its = if self.raw().kind(shapes[1]) == PIPE_KIND { "its pipe " } else { "" };
         let message = format!("{own} {what} {} mm off {its}{pipe}", format_mm(by));
         Some(Problem {
             kind,

@@ -71,8 +71,8 @@ impl<'a> EndView<'a> {
 
 impl<'a> Plant<'a> {
     pub(crate) fn text_named(self, shape: u32, name: &str) -> Option<&'a str> {
-        let (_, attr) = self.raw.attr_named(shape, name).filter(|(field, _)| field.is_text())?;
-        self.solver.texts.get(self.solver.value(attr))
+        let (_, attr) = self.raw().attr_named(shape, name).filter(|(field, _)| field.is_text())?;
+        self.solver().texts.get(self.solver().value(attr))
     }
 
     fn mount_of(self, part: Part) -> Option<&'a str> {
@@ -83,7 +83,7 @@ impl<'a> Plant<'a> {
     pub(crate) fn problem_at(self, part: Part) -> Option<Problem> {
         let host = self.hosts(part).next();
         let is_declared = EndView { plant: self, part }.is_declared();
-        let attr = |names: [&str; 3]| attribute_name(&self.raw.shape_name(part.shape), names[part.index]);
+        let attr = |names: [&str; 3]| attribute_name(&self.raw().shape_name(part.shape), names[part.index]);
         let (at, astray) = match (host, is_declared) {
             (None, true) => return None,
             (Some(_), true) => (self.spot(part)?, None),
@@ -94,27 +94,27 @@ impl<'a> Plant<'a> {
         if let Some(astray) = astray {
             return self.report(astray, Some(remedy));
         }
-        let own = self.raw.shape_name(part.shape).into_owned();
+        let own = self.raw().shape_name(part.shape).into_owned();
         let place = || at.map(format_mm).join(", ");
         let free = if part.is_end() { "has an open end" } else { "is on no pipe" };
-        let message = match (host.map(|host| self.raw.shape_name(host)), self.mount_of(part)) {
+        let message = match (host.map(|host| self.raw().shape_name(host)), self.mount_of(part)) {
             (Some(host), _) => format!("{own} is declared open at {}, and is joined to {host}", place()),
-            (None, Some(name)) => match self.raw.shape_named(name) {
+            (None, Some(name)) => match self.raw().shape_named(name) {
                 None => format!("{own} {free}, since {name:.80} is gone"),
                 Some(_) => format!("{own} is not tied to {name}"),
             },
             (None, None) if part.is_end() => format!("{own} {free} at {}", place()),
             (None, None) => format!("{own} {free}"),
         };
-        let (kind, id, subject) = (ProblemKind::Loose, self.raw.shape_id(part.shape), attr(MOUNTS));
+        let (kind, id, subject) = (ProblemKind::Loose, self.raw().shape_id(part.shape), attr(MOUNTS));
         let (gap, remedy) = (Some([at, at]), Some(remedy));
         Some(Problem { kind, subject, id, by: None, shapes: vec![own], gap, remedy, message })
     }
 
     /// If its mount names a shape that it does not touch.
     pub(crate) fn off_its_mount(self, part: Part) -> Option<Astray> {
-        let host = self.raw.shape_named(self.mount_of(part)?).filter(|&host| !self.is_on(part, host))?;
-        let (at, own) = (self.spot(part)?, self.raw.shape_name(part.shape));
+        let host = self.raw().shape_named(self.mount_of(part)?).filter(|&host| !self.is_on(part, host))?;
+        let (at, own) = (self.spot(part)?, self.raw().shape_name(part.shape));
         Some(Astray {
             kind: ProblemKind::Loose,
             subject: attribute_name(&own, MOUNTS[part.index]),

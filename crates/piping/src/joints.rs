@@ -34,7 +34,7 @@ impl Part {
 
 impl Plant<'_> {
     pub(crate) fn parts_of(self, shape: u32) -> impl Iterator<Item = Part> + use<> {
-        let indices = match self.raw.kind(shape) {
+        let indices = match self.raw().kind(shape) {
             PIPE_KIND => 0..2,
             kind if is_fitting(kind) => 2..3,
             _ => 0..0,
@@ -44,18 +44,18 @@ impl Plant<'_> {
 
     /// The parts of a shape whose mounts name something, each with the mount and that name.
     fn mounted(self, shape: u32) -> impl Iterator<Item = (Part, Attr, String)> {
-        self.raw.further_attrs(shape).filter_map(move |(field, attr)| {
+        self.raw().further_attrs(shape).filter_map(move |(field, attr)| {
             let Field::Text(name) = field else { return None };
             let index = MOUNTS.iter().position(|mount| *mount == &**name)?;
             let part = self.parts_of(shape).find(|part| part.index == index)?;
-            let Value::Text(host) = self.raw.shown(attr) else { return None };
+            let Value::Text(host) = self.raw().shown(attr) else { return None };
             (!host.is_empty()).then_some((part, attr, host))
         })
     }
 
     /// The other shapes in the constraints on one coordinate of a part, each with whether it may move that.
     fn tied_on(self, part: Part, axis: usize) -> impl Iterator<Item = (u32, bool)> {
-        let (solver, own) = (self.solver, self.raw.attr(part.shape, &part.position()[axis]));
+        let (solver, own) = (self.solver(), self.raw().attr(part.shape, &part.position()[axis]));
         let ties = own.into_iter().flat_map(|own| solver.constraints_at(own).map(move |con| (own, con)));
         ties.flat_map(move |(own, con)| {
             let moves = self.ties_to_another(con, own) && (part.is_end() || solver.adjustable(con) == 1);
@@ -70,7 +70,7 @@ impl Plant<'_> {
 
     /// A valve that rides up to the end of its pipe does not hold that end. All else that it is tied to and on does.
     fn is_held_by(self, part: Part, host: u32) -> bool {
-        self.raw.kind(host) == PIPE_KIND
+        self.raw().kind(host) == PIPE_KIND
             || (0..2).any(|axis| self.holds_on(part, host, axis))
             || !self.rides(host, part.shape)
     }
@@ -78,10 +78,10 @@ impl Plant<'_> {
     /// Whether a shape is placed by both ends of a pipe.
     pub(crate) fn rides(self, rider: u32, pipe: u32) -> bool {
         (0..2).any(|axis| {
-            let ends = ENDS.each_ref().map(|end| self.raw.attr(pipe, &end[axis]));
-            let own = self.raw.attr(rider, &CORNER[axis]);
-            let mut ties = own.into_iter().flat_map(|own| self.solver.constraints_at(own));
-            ties.any(|con| ends.iter().all(|&end| self.solver.terms(con).any(|term| Some(term) == end)))
+            let ends = ENDS.each_ref().map(|end| self.raw().attr(pipe, &end[axis]));
+            let own = self.raw().attr(rider, &CORNER[axis]);
+            let mut ties = own.into_iter().flat_map(|own| self.solver().constraints_at(own));
+            ties.any(|con| ends.iter().all(|&end| self.solver().terms(con).any(|term| Some(term) == end)))
         })
     }
 
@@ -96,7 +96,7 @@ impl Plant<'_> {
         if part.is_end() {
             return self.is_on(part, host);
         }
-        if self.raw.kind(host) == PIPE_KIND {
+        if self.raw().kind(host) == PIPE_KIND {
             return self.is_on(part, host) || self.parts_of(host).any(|end| self.is_on(end, part.shape));
         }
         let meets = || {
@@ -123,7 +123,7 @@ impl Plant<'_> {
     }
 
     pub(crate) fn nearest_on(self, shape: u32, to: Point) -> Option<Point> {
-        match self.raw.kind(shape) {
+        match self.raw().kind(shape) {
             PIPE_KIND => Some(self.line(shape)?.nearest(to).0),
             "text" | "frame" => None,
             _ => self.body(shape).map(|[low, high]| [0, 1].map(|axis| to[axis].clamp(low[axis], high[axis]))),
@@ -132,7 +132,7 @@ impl Plant<'_> {
 
     pub(crate) fn is_on(self, part: Part, host: u32) -> bool {
         let judge = || {
-            let at = self.spot(part).filter(|_| part.is_end() || self.raw.kind(host) == PIPE_KIND)?;
+            let at = self.spot(part).filter(|_| part.is_end() || self.raw().kind(host) == PIPE_KIND)?;
             let nearest = self.nearest_on(host, at).filter(|_| host != part.shape)?;
             if !part.is_end() {
                 // It is on the pipe's centre line, or else is held across the pipe, or stands at an end of it.
@@ -142,9 +142,9 @@ impl Plant<'_> {
                 return Some(distance(at, nearest) <= ROUNDING || (is_inside && is_placed));
             }
             // An imported line may stop a little short of its shape, and is held there.
-            let (gap, bore) = (distance(at, nearest), self.raw.attr(part.shape, &Field::Bore)?);
+            let (gap, bore) = (distance(at, nearest), self.raw().attr(part.shape, &Field::Bore)?);
             let is_held_short =
-                || gap / 2 <= self.solver.value(bore) && (0..2).all(|axis| self.holds_on(part, host, axis));
+                || gap / 2 <= self.solver().value(bore) && (0..2).all(|axis| self.holds_on(part, host, axis));
             Some(gap <= ROUNDING || is_held_short())
         };
         judge().unwrap_or(false)
@@ -152,14 +152,14 @@ impl Plant<'_> {
 
     /// The parts with mounts that are tied to a shape and are on it. Each can follow the shape's position.
     pub(crate) fn guests(self, host: u32) -> Vec<(Part, Attr)> {
-        let solver = self.solver;
-        let positions = self.raw.attrs(host).take(if self.raw.kind(host) == PIPE_KIND { 4 } else { 2 });
+        let solver = self.solver();
+        let positions = self.raw().attrs(host).take(if self.raw().kind(host) == PIPE_KIND { 4 } else { 2 });
         let ties = positions.flat_map(|(_, attr)| solver.constraints_at(attr));
         // Which of these comes first is only how the constraint was written.
         let terms = ties.flat_map(|con| solver.terms(con).take(solver.adjustable(con)));
         let followers = terms.map(|term| solver.owner(term)).filter(|&other| other != host);
         let mut guests: Vec<_> = followers.filter(|&other| self.mounted(other).next().is_some()).collect();
-        guests.sort_unstable_by_key(|&guest| self.raw.shape_id(guest));
+        guests.sort_unstable_by_key(|&guest| self.raw().shape_id(guest));
         guests.dedup();
         let parts = guests.into_iter().flat_map(|guest| self.mounted(guest));
         parts.map(|(part, mount, _)| (part, mount)).filter(|&(part, _)| self.is_on(part, host)).collect()
@@ -169,8 +169,10 @@ impl Plant<'_> {
     fn is_at_far_end_of_point(self, part: Part, host: u32) -> bool {
         let is_tied = || {
             let (own, far) =
-                (self.raw.attr(part.shape, &part.position()[0])?, self.raw.attr(host, &ENDS[1][0])?);
-            Some(self.solver.constraints_at(own).any(|con| self.solver.terms(con).any(|term| term == far)))
+                (self.raw().attr(part.shape, &part.position()[0])?, self.raw().attr(host, &ENDS[1][0])?);
+            Some(
+                self.solver().constraints_at(own).any(|con| self.solver().terms(con).any(|term| term == far)),
+            )
         };
         self.pair(host, &ENDS[0]) == self.pair(host, &ENDS[1]) && is_tied() == Some(true)
     }
@@ -199,14 +201,14 @@ impl Plant<'_> {
             let under = reached.filter(|&(same, end, _)| same == line && from < end);
             if let Some((.., other)) = under.filter(|&(.., other)| !self.has_broken_check(part.shape, other))
             {
-                let shapes = [host, part.shape, other].map(|shape| self.raw.shape_name(shape).into_owned());
+                let shapes = [host, part.shape, other].map(|shape| self.raw().shape_name(shape).into_owned());
                 let [on, own, other] = &shapes;
                 let at = if part.is_end() { "where they join" } else { "on" };
                 found.push(Problem {
                     kind: ProblemKind::Overlap,
                     message: format!("{own} lies over {other} {at} {on}"),
-                    subject: self.raw.attr_name(mount),
-                    id: self.raw.shape_id(host),
+                    subject: self.raw().attr_name(mount),
+                    id: self.raw().shape_id(host),
                     by: None,
                     shapes: shapes.into(),
                     gap: self.spot(part).map(|at| [at, at]),

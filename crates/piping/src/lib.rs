@@ -28,13 +28,19 @@ pub const MOUNTS: [&str; 3] = ["start_on", "end_on", "sits_on"];
 #[derive(Clone, Copy)]
 struct Plant<'a> {
     layout: &'a Layout,
-    raw: Raw<'a>,
-    solver: &'a Solver,
 }
 
 impl<'a> Plant<'a> {
     fn of(layout: &'a Layout) -> Self {
-        Self { layout, raw: layout.raw(), solver: layout.raw().solver() }
+        Self { layout }
+    }
+
+    fn raw(self) -> Raw<'a> {
+        self.layout.raw()
+    }
+
+    fn solver(self) -> &'a Solver {
+        self.raw().solver()
     }
 }
 

@@ -19,9 +19,9 @@ impl Plant<'_> {
         if slots.is_empty() {
             return Vec::new();
         }
-        let checks = self.raw.checks_first_in(slots.clone());
+        let checks = self.raw().checks_first_in(slots.clone());
         let mut found: Vec<_> = checks.filter_map(|check| check.problem()).collect();
-        found.extend(self.raw.waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
+        found.extend(self.raw().waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
         slots
             .filter(|&slot| self.layout.shape_at(slot).is_some())
             .for_each(|shape| self.find_problems_of(shape, &mut found));
@@ -29,16 +29,16 @@ impl Plant<'_> {
     }
 
     fn waiting_problem(self, con: Con) -> Problem {
-        let subject = self.raw.constraint_name(con).into_owned();
+        let subject = self.raw().constraint_name(con).into_owned();
         Problem {
             kind: ProblemKind::Waiting,
             message: format!(
                 "the constraint {subject} is not enforced, since it does not fit with the others"
             ),
             subject,
-            id: self.solver.priority(con),
+            id: self.solver().priority(con),
             by: None,
-            shapes: self.raw.shapes_of(con).map(|shape| self.raw.shape_name(shape).into()).collect(),
+            shapes: self.raw().shapes_of(con).map(|shape| self.raw().shape_name(shape).into()).collect(),
             gap: None,
             remedy: None,
         }
@@ -61,46 +61,46 @@ impl Plant<'_> {
 
     /// A frame is a line, and a shape that has never been given a size is a point.
     fn flatness(self, shape: u32) -> Option<Problem> {
-        let sizes = [self.raw.attr(shape, &Field::W)?, self.raw.attr(shape, &Field::H)?];
+        let sizes = [self.raw().attr(shape, &Field::W)?, self.raw().attr(shape, &Field::H)?];
         let (zero, what) =
-            sizes.into_iter().zip(["width", "height"]).find(|it| self.solver.value(it.0) == 0)?;
-        let id = self.raw.shape_id(shape);
+            sizes.into_iter().zip(["width", "height"]).find(|it| self.solver().value(it.0) == 0)?;
+        let id = self.raw().shape_id(shape);
         let is_given = |size| {
-            self.solver.value(size) != 0
-                || !self.solver.is_source(size)
-                || self.solver.written(size).1.with_part(0) != id.with_part(0)
+            self.solver().value(size) != 0
+                || !self.solver().is_source(size)
+                || self.solver().written(size).1.with_part(0) != id.with_part(0)
         };
-        (self.raw.kind(shape) != "frame" && sizes.into_iter().any(is_given)).then(|| Problem {
+        (self.raw().kind(shape) != "frame" && sizes.into_iter().any(is_given)).then(|| Problem {
             kind: ProblemKind::Flat,
-            subject: self.raw.attr_name(zero),
+            subject: self.raw().attr_name(zero),
             id,
             by: None,
-            shapes: vec![self.raw.shape_name(shape).into()],
+            shapes: vec![self.raw().shape_name(shape).into()],
             gap: None,
             remedy: None,
-            message: format!("{} has no {what}", self.raw.shape_name(shape)),
+            message: format!("{} has no {what}", self.raw().shape_name(shape)),
         })
     }
 
     pub(crate) fn find_problems_of(self, shape: u32, found: &mut Vec<Problem>) {
         found.extend(self.double_problem(shape));
-        for (field, attr) in self.raw.attrs(shape) {
-            let raw = self.solver.value(attr);
+        for (field, attr) in self.raw().attrs(shape) {
+            let raw = self.solver().value(attr);
             let is_error = raw == ERROR || !(field.is_text() || in_range(raw));
             if !(is_error || raw < 0 && matches!(field, Field::W | Field::H | Field::Bore)) {
                 continue;
             }
-            let subject = self.raw.attr_name(attr);
+            let subject = self.raw().attr_name(attr);
             let (kind, by, message) = if is_error {
                 (ProblemKind::Error, None, format!("the value of {subject} is an error"))
             } else {
                 (ProblemKind::Negative, Some(-raw), format!("{subject} is {} mm, below zero", format_mm(raw)))
             };
-            let shapes = vec![self.raw.shape_name(shape).into()];
+            let shapes = vec![self.raw().shape_name(shape).into()];
             found.push(Problem {
                 kind,
                 subject,
-                id: self.raw.shape_id(shape),
+                id: self.raw().shape_id(shape),
                 by,
                 shapes,
                 gap: None,

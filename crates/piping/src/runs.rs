@@ -36,7 +36,7 @@ impl Plant<'_> {
     /// The one pipe that an end is on, if it is on nothing else.
     fn only_pipe_at(self, end: Part) -> Option<u32> {
         let mut hosts = self.hosts(end);
-        hosts.next().filter(|&first| self.raw.kind(first) == PIPE_KIND && hosts.all(|it| it == first))
+        hosts.next().filter(|&first| self.raw().kind(first) == PIPE_KIND && hosts.all(|it| it == first))
     }
 
     /// The near end of the next pipe of a run. Where a third pipe joins, nothing says which way the run goes.
@@ -55,7 +55,7 @@ impl Plant<'_> {
 
     /// The ends of other pipes that are at an end, and that hold it as it holds them.
     fn ends_joined_to(self, end: Part) -> impl Iterator<Item = Part> {
-        let pipes = self.hosts(end).filter(move |&it| self.raw.kind(it) == PIPE_KIND);
+        let pipes = self.hosts(end).filter(move |&it| self.raw().kind(it) == PIPE_KIND);
         let ends = pipes.flat_map(|shape| [0, 1].map(|index| Part { shape, index }));
         ends.filter(move |&it| self.spot(it) == self.spot(end) && self.hosts(it).any(|it| it == end.shape))
     }
@@ -74,14 +74,14 @@ impl Plant<'_> {
             }
             (passed.len() <= MOST_PIPES).then_some(())?;
         }
-        let older = along.into_iter().filter(|&it| self.raw.shape_id(it) < self.raw.shape_id(pipe));
-        let other = older.min_by_key(|&it| self.raw.shape_id(it))?;
-        let shapes = [pipe, other].map(|shape| self.raw.shape_name(shape).into_owned());
+        let older = along.into_iter().filter(|&it| self.raw().shape_id(it) < self.raw().shape_id(pipe));
+        let other = older.min_by_key(|&it| self.raw().shape_id(it))?;
+        let shapes = [pipe, other].map(|shape| self.raw().shape_name(shape).into_owned());
         Some(Problem {
             kind: ProblemKind::Overlap,
             message: format!("{} doubles back over {}", shapes[0], shapes[1]),
             subject: attribute_name(&shapes[0], ENDS[index][0].name()),
-            id: self.raw.shape_id(pipe),
+            id: self.raw().shape_id(pipe),
             by: None,
             shapes: shapes.into(),
             gap: self.spot(end).map(|at| [at, at]),
@@ -91,27 +91,27 @@ impl Plant<'_> {
 
     /// The first pipe that passes through `host`, of the run that leaves it outwards by a mounted end.
     pub(crate) fn passage(self, host: u32, (end, mount): (Part, Attr)) -> Option<Problem> {
-        let body = self.body(host).filter(|_| end.is_end() && self.raw.kind(host) != PIPE_KIND)?;
+        let body = self.body(host).filter(|_| end.is_end() && self.raw().kind(host) != PIPE_KIND)?;
         let first = self.ends_of(end.shape)?;
         let far = first[1 - end.index];
         let is_outside = (0..2).any(|axis| !(body[0][axis]..=body[1][axis]).contains(&far[axis]));
         (is_outside && !cuts(first, body)).then_some(())?;
         let is_unwatched = |pipe: u32| {
-            let mut ties = self.raw.attrs(pipe).flat_map(|(_, attr)| self.solver.constraints_at(attr));
+            let mut ties = self.raw().attrs(pipe).flat_map(|(_, attr)| self.solver().constraints_at(attr));
             self.checks_between(pipe, host).next().is_none()
-                && ties.all(|con| self.raw.shapes_of(con).all(|it| it != host))
+                && ties.all(|con| self.raw().shapes_of(con).all(|it| it != host))
         };
         // The two pipes nearest to a port stay outside for as long as the first keeps its direction.
         let run = std::iter::successors(Some(end), |&near| self.next_in_run(near)).take(MOST_PIPES).skip(2);
         let mut pipes = run.map(|it| it.shape);
         let pipe =
             pipes.find(|&it| self.ends_of(it).is_some_and(|ends| cuts(ends, body)) && is_unwatched(it))?;
-        let shapes = [host, pipe].map(|shape| self.raw.shape_name(shape).into_owned());
+        let shapes = [host, pipe].map(|shape| self.raw().shape_name(shape).into_owned());
         Some(Problem {
             kind: ProblemKind::Through,
             message: format!("{} passes through {}", shapes[1], shapes[0]),
-            subject: self.raw.attr_name(mount),
-            id: self.raw.shape_id(host),
+            subject: self.raw().attr_name(mount),
+            id: self.raw().shape_id(host),
             by: None,
             shapes: shapes.into(),
             gap: None,

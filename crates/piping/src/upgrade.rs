@@ -24,7 +24,7 @@ impl EndView<'_> {
         let Self { plant, part } = *self;
         let has_lost_its_shape = || match plant.text_named(part.shape, MOUNTS[part.index]) {
             None | Some("") => self.has_lost_anchor(),
-            Some(name) => plant.raw.shape_named(name).is_none_or(|host| !plant.is_on(part, host)),
+            Some(name) => plant.raw().shape_named(name).is_none_or(|host| !plant.is_on(part, host)),
         };
         self.is_free() && plant.astray(part).is_none() && !has_lost_its_shape()
     }
@@ -34,14 +34,14 @@ impl EndView<'_> {
         let Self { plant, part } = *self;
         let written = |name| text_and_priority(plant, part.shape, name);
         written(HIDDEN[part.index]).is_some_and(|(anchor, priority)| {
-            identity_in(anchor).is_some_and(|host| plant.raw.find_shape(host).is_none())
+            identity_in(anchor).is_some_and(|host| plant.raw().find_shape(host).is_none())
                 && written(MOUNTS[part.index]).is_none_or(|mount| mount.1 < priority)
         })
     }
 }
 
 fn text_and_priority<'a>(plant: Plant<'a>, shape: u32, name: &str) -> Option<(&'a str, Priority)> {
-    let mut further = plant.raw.further_attrs(shape);
+    let mut further = plant.raw().further_attrs(shape);
     let (_, attr) = further.find(|(field, _)| field.is_text() && field.name() == name)?;
-    Some((plant.solver.texts.get(plant.solver.value(attr))?, plant.solver.written(attr).1))
+    Some((plant.solver().texts.get(plant.solver().value(attr))?, plant.solver().written(attr).1))
 }

@@ -114,7 +114,7 @@ impl Authoring for Layout {
     }
 }
 
-/// The same, from a [start](Op::Start) if one is given.
+/// Makes an edit and keeps it, from a [start](Op::Start) if one is given.
 fn commit(
     layout: &mut Layout,
     stamp: (Writer, u64, Option<u32>),
