@@ -4,8 +4,8 @@
 //! of both are *touched*. At the end of a cut each touched slot becomes a correction, versioned just above the
 //! cut's bound: so it supersedes the keep of every removal settled so far, and of none that is still to come.
 //!
-//! An overdue edit is taken in as any copy would take it. At the end of its cut, one [replay](replay) of the
-//! [annals](annals) finds the keeps that all such edits change, and those become corrections too.
+//! An overdue edit is taken in as any copy would take it. At the end of its cut, one replay of the
+//! annals finds the keeps that all such edits change, and those become corrections too.
 
 mod annals;
 mod claims;
