@@ -47,6 +47,8 @@ pub struct Desk {
     pub handed_back: Vec<(usize, usize)>,
     /// Its own edits that it has taken out of its layout, since they were from the future.
     pub withdrawn: Edits,
+    /// The earliest time for which a node has held an edit of its own for as long as it waits.
+    held_from_us: Option<u64>,
     /// Those that it has made, and reported as saved.
     told_saved: Edits,
     /// The edits from its folder, while they are set aside.
@@ -120,6 +122,7 @@ impl World<'_> {
             verdicts: Vec::new(),
             handed_back: Vec::new(),
             withdrawn: Edits::new(),
+            held_from_us: None,
             told_saved: Edits::new(),
             aside: Vec::new(),
             is_twin: false,
@@ -162,7 +165,13 @@ impl World<'_> {
             Some(frame) => {
                 note!(self, Messages, "c{copy} < {:?}", Decoder::default().push::<ToCopy>(&frame));
                 self.fingerprint.write(&frame);
-                self.desks[copy].copy().handle_frame(now_us, link, &frame);
+                let desk = &mut self.desks[copy];
+                if let Ok(Some(ToCopy::Early { time_us, waited_us: EARLY_WAIT_US.., .. })) =
+                    Decoder::default().push(&frame)
+                {
+                    desk.held_from_us = desk.held_from_us.into_iter().chain([time_us]).min();
+                }
+                desk.copy().handle_frame(now_us, link, &frame);
             }
             None => self.desks[copy].copy().handle_closed(link, "the connection was closed"),
         }
@@ -223,7 +232,7 @@ impl World<'_> {
             // Which of its unsaved edits a clone shows depends on what it has found out.
             let is_plain = !has_met_twin || loaded && self.desks[copy].copy().unsaved() == 0;
             let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
-            if is_due && self.is_twin(copy) {
+            if self.is_twin(copy) {
                 self.tally.check("a clone showed its own saved edits");
                 let desk = &mut self.desks[copy];
                 let saved = desk.told_saved.clone();
@@ -253,8 +262,12 @@ impl World<'_> {
                 self.desks[copy].connections.insert(link, connection);
             }
             Action::Send { link, frame } => {
-                if let Ok(Some(ToServer::After(_))) = Decoder::default().push(&frame) {
-                    self.tally.path("an edit rested on what its server had not fed");
+                match Decoder::default().push(&frame) {
+                    Ok(Some(ToServer::After(_))) => {
+                        self.tally.path("an edit rested on what its server had not fed")
+                    }
+                    Ok(Some(ToServer::Sync { .. })) => self.history.syncs_sent += 1,
+                    _ => {}
                 }
                 self.transmit(self.desks[copy].connections[&link], Direction::ToServer, Some(frame))
             }
@@ -279,12 +292,13 @@ impl World<'_> {
         relays.chain(self.scenario.servers_at(site).into_iter().map(Callee::Server)).collect()
     }
 
-    /// Finds the own edits that a freshly loaded layout lacks, and that some server's time has yet to come to.
+    /// Finds the own edits that a freshly loaded layout lacks, that a node has held, and that some server's time has yet to come to.
     fn note_withdrawn(&mut self, copy: usize) {
+        let Some(held_from_us) = self.desks[copy].held_from_us else { return };
         let running = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         let due_us = running.map(|it| it.server.status().time_us + MAX_AHEAD_US - EARLY_WAIT_US).min();
         let desk = &mut self.desks[copy];
-        let shown_us = desk.copy().layout().latest_time().max(due_us.unwrap_or(0));
+        let shown_us = desk.copy().layout().latest_time().max(due_us.unwrap_or(0)).max(held_from_us - 1);
         for &edit in desk.own.iter().filter(|&&edit| self.history.edits[edit].edit.time > shown_us) {
             desk.withdrawn.grow_and_insert(edit);
             self.history.withdrawn.grow_and_insert(edit);

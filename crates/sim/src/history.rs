@@ -90,6 +90,8 @@ pub struct History {
     pub syncs_after_forks: Vec<(usize, Vec<String>)>,
     /// The bounds of the cuts that a `sync` asked for, ahead of the marks.
     pub hurried_us: BTreeSet<u64>,
+    /// How many requests for a `sync` copies have sent.
+    pub syncs_sent: usize,
     /// What each copy's inbox was when a `sync` ended.
     pub synced_inboxes: Vec<crate::checks::inbox::Shown>,
     /// All that each site's servers have been seen to have on disk.

@@ -78,7 +78,7 @@ impl Shown {
         );
         for open @ OpenEntry { side, entry, .. } in at_rest {
             let is_caused = match (&entry.work, entry.winner.and_then(op)) {
-                (Work::Rejected { .. }, _) => !history.has_forked(),
+                (Work::Rejected { .. }, _) => true,
                 (_, Some((_, Op::Delete { .. }))) => true,
                 (
                     Work::Write { shape, field, .. },
@@ -139,9 +139,15 @@ pub fn follow_the_rule(
         !placed.fixed.contains(&edit.priority())
             && placed.edits.iter().chain(&placed.moved).all(|other| other == *edit || !meets(other))
     };
-    let sole = Vec::from_iter(placed.edits.iter().filter(is_sole).map(Edit::span));
-    let is_one_edits =
-        |key: &Key| !history.has_forked() || sole.iter().any(|span| span.contains(&key.priority()));
+    let (sole, shared): (Vec<_>, Vec<_>) = placed.edits.iter().partition(is_sole);
+    let shared = BTreeSet::from_iter(shared.into_iter().chain(&placed.moved).map(Edit::priority));
+    let is_one_edits = |key: &Key| {
+        !shared.contains(&key.priority().with_part(0))
+            || sole.iter().any(|it| it.span().contains(&key.priority()))
+    };
+    if entries.iter().any(|it| !is_one_edits(&it.entry.key())) {
+        tally.path("an entry's key was that of two edits");
+    }
     let shown =
         Vec::from_iter(entries.iter().filter(|it| it.shows(at_rest) && is_one_edits(&it.entry.key())));
     let keys = |side| BTreeSet::from_iter(shown.iter().filter(|it| it.side == side).map(|it| it.entry.key()));
@@ -164,8 +170,11 @@ pub fn follow_the_rule(
 
     for OpenEntry { side, entry, grave } in shown {
         let (key, winner) = (entry.key(), entry.winner.filter(|it| it.writer() != entry.loser()));
-        let is_right = (lost.contains(&key) || came_after_its_successor(history, entry))
-            && (*side == Side::Winner || is_open(&key));
+        let is_late = !lost.contains(&key) && came_after_its_successor(history, at_rest, entry);
+        if is_late {
+            tally.path("a write that came after its user's later one was called lost");
+        }
+        let is_right = (lost.contains(&key) || is_late) && (*side == Side::Winner || is_open(&key));
         ensure!(is_right, Check::Inbox, "the {side:?} has {entry:?}, which is not lost or was dismissed");
         let is_for_winner =
             winner.is_some_and(|it| !is_dismissed(key, Closing::DismissedByWinner, user_of(it.writer())));
@@ -190,8 +199,9 @@ pub fn follow_the_rule(
 }
 
 /// Whether a write could be settled only after its user's later ones of that attribute, all from other copies: in a later cut,
-/// or from a later batch. Servers keep no list of who once wrote what, so they may take it for the user's last.
-fn came_after_its_successor(history: &History, entry: &Entry) -> bool {
+/// or from a later batch. Servers keep no list of who once wrote what, so they may take it for the user's last,
+/// unless one of those is still the attribute's latest write.
+fn came_after_its_successor(history: &History, at_rest: &Layout, entry: &Entry) -> bool {
     let Work::Write { shape, field: lost, .. } = &entry.work else { return false };
     let saved = Vec::from_iter(history.saved.ones().map(|index| (index, history.placed(index))));
     let saved = || saved.iter().map(|(index, edit)| (*index, edit));
@@ -210,7 +220,10 @@ fn came_after_its_successor(history: &History, entry: &Entry) -> bool {
             && (cut_of(index) < cut_of(late) || edit.time <= history.batched_us[&late])
     };
     let is_named = saved().flat_map(|(_, edit)| edit.named()).any(|run| run.contains(&entry.id));
-    !is_named && !later.is_empty() && later.iter().all(came_first)
+    let latest = at_rest.shape_with(shape.identity()).and_then(|it| it.attribute(lost.name()));
+    let is_in_sight =
+        latest.is_some_and(|it| later.iter().any(|(_, own)| own.span().contains(&it.written())));
+    !is_named && !is_in_sight && !later.is_empty() && later.iter().all(came_first)
 }
 
 /// The keys of all that is lost, dismissed or not.
