@@ -122,7 +122,7 @@ pub enum Op {
     /// Says which gesture the edit belongs to.
     Gesture(Gesture),
     /// Names the writes that the edit has made cease to be sources in its author's sight, its own too, and the checks that
-    /// go with the shapes that it deletes. It leaves out a write that its own writer has replaced. See [`crate::lost`].
+    /// go with the shapes that it deletes. It leaves out a write that its own writer has replaced. See `loft_settlement::lost`.
     Names(#[serde(deserialize_with = "clipped")] Box<[Run]>),
     /// Closes an entry of lost work.
     Close { key: Key, closing: Closing },
