@@ -45,6 +45,7 @@ impl Shape {
 
 #[derive(Clone)]
 struct Further {
+    /// `NONE` in a free slot.
     field: u32,
     attr: Attr,
     next: u32,
@@ -292,6 +293,7 @@ impl Layout {
         let Further { field, attr, next } = self.shapes.further[slot];
         self.shapes.relink(shape, previous, next);
         self.shapes.fields.release(field);
+        self.shapes.further[slot].field = NONE;
         self.shapes.further.remove(slot);
         self.drop_attributes(attr, 1);
     }

@@ -63,16 +63,23 @@ fn main() {
     }
     let bytes = vec![1usize; SHAPES * SHAPE_BYTES / size_of::<usize>()];
     println!("{}  reading {SHAPE_BYTES} bytes a shape", time(|| black_box(&bytes).iter().sum()));
+    println!("as made by edits:");
+    measure(&layout);
+    println!("as a copy opens it:");
+    measure(&Layout::load(&layout.snapshot()).expect("it is a snapshot"));
+}
+
+fn measure(layout: &Layout) {
     let is_wanted = |shape: &loft_layout::ShapeView| {
         shape.value("system") == Some(Value::Text("ballast".into()))
             && shape.value("bore").is_some_and(|bore| bore >= Value::Number(100_000))
     };
     println!("{}  the third query, by name", time(|| layout.shapes().filter(is_wanted).count()));
     println!("{}  putting all in order", time(|| layout.shapes().count()));
-    println!("{}  the systems", time(|| census(&layout, "system").len()));
+    println!("{}  the systems", time(|| census(layout, "system").len()));
     for text in QUERIES {
         let query: Query = text.parse().expect("it is a query");
-        let count = || Matcher::new(&query, &layout).slots().count();
+        let count = || Matcher::new(&query, layout).slots().count();
         println!("{}  {text}", time(count));
     }
 }

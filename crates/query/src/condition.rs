@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use wildmatch::WildMatch;
 
 use crate::Area;
-use crate::text::{fold, folded};
+use crate::text::{contains, fold, folded};
 
 #[derive(Clone, Debug)]
 pub enum Condition {
@@ -134,10 +134,7 @@ impl Test {
             Self::Beyond(side, or_equal, constant) => {
                 text.cmp(&constant.text) == *side || *or_equal && text == constant.text
             }
-            Self::Contains(words) => {
-                fold(text, room);
-                room.contains(words.as_str())
-            }
+            Self::Contains(words) => contains(text, words, room),
             Self::Like(pattern) => {
                 fold(text, room);
                 pattern.matches(room)

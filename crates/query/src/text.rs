@@ -27,6 +27,22 @@ pub fn fold(text: &str, folded: &mut String) {
     }
 }
 
+/// Whether a text, once it is folded, has some folded words in it.
+pub(crate) fn contains(text: &str, words: &str, room: &mut String) -> bool {
+    // Most texts can be passed over without folding, since they lack the first two letters.
+    if let &[first, second, ..] = words.as_bytes()
+        && second != b' '
+    {
+        let pairs = text.as_bytes().windows(2);
+        let starts = |pair: &[u8]| (pair[0] | 0x20 == first | 0x20) & (pair[1] | 0x20 == second | 0x20);
+        if !pairs.fold(false, |any, pair| any | starts(pair)) && text.is_ascii() {
+            return false;
+        }
+    }
+    fold(text, room);
+    room.contains(words)
+}
+
 pub(crate) fn folded(text: &str) -> String {
     let mut folded = String::new();
     fold(text, &mut folded);

@@ -6,6 +6,7 @@ use std::borrow::Cow;
 
 use loft_solver::{Attr, ERROR, NONE, in_range};
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use super::{Further, Shapes};
 use crate::field::shorthand;
@@ -13,6 +14,9 @@ use crate::{Field, Layout};
 
 /// How many slots a block has.
 pub const BLOCK_SLOTS: usize = u64::BITS as usize;
+
+/// Each guess costs a few cache misses, so for more further attributes than this one walk is quicker.
+const MOST_GUESSED: usize = 2;
 
 /// An attribute's solved value, as a [`Scan`] reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,8 +48,10 @@ enum Source {
 struct Reading {
     name: String,
     source: Source,
-    /// Whether any shape has it in its list.
-    is_listed: bool,
+    /// The slots of the further fields that have its name: a number, a text, both or neither.
+    fields: SmallVec<[u32; 2]>,
+    /// How far from the start of its list it was last found. Shapes that were made alike have it equally far.
+    offset: u32,
     /// The places whose lists have been found to have it, and their attributes.
     found: u64,
     attrs: [Option<Attr>; BLOCK_SLOTS],
@@ -62,9 +68,8 @@ pub struct Scan<'a> {
     namesakes: FxHashSet<u32>,
     first_slot: u32,
     pipes: u64,
-    /// By place, how far the walk of its list has come, and the places where it has further to go.
-    unwalked: [u32; BLOCK_SLOTS],
-    unfinished: u64,
+    /// The places that have a list which has not been walked.
+    unwalked: u64,
 }
 
 impl Layout {
@@ -80,8 +85,7 @@ impl Layout {
             namesakes: self.shapes.registry.namesakes().collect(),
             first_slot: 0,
             pipes: 0,
-            unwalked: [NONE; BLOCK_SLOTS],
-            unfinished: 0,
+            unwalked: 0,
         }
     }
 
@@ -97,15 +101,15 @@ impl Layout {
 }
 
 impl Shapes {
-    /// Goes along a list from `next` until an entry is the last that is wanted. Returns the slot after that, or `NONE`.
+    /// Whether any entry of the list that starts at `next` passes a test, which is given its slot too.
     #[inline(always)]
-    fn walk(&self, mut next: u32, mut is_last: impl FnMut(&Further) -> bool) -> u32 {
+    fn any_listed(&self, mut next: u32, mut passes: impl FnMut(u32, &Further) -> bool) -> bool {
         while next != NONE {
             // A list mostly lies in a row. Counting along it, a step need not wait for the load of the one before.
             for slot in next..NONE {
                 let entry = &self.further[slot];
-                if is_last(entry) {
-                    return entry.next;
+                if passes(slot, entry) {
+                    return true;
                 }
                 if entry.next.wrapping_sub(slot) != 1 {
                     next = entry.next;
@@ -113,7 +117,7 @@ impl Shapes {
                 }
             }
         }
-        NONE
+        false
     }
 }
 
@@ -139,16 +143,18 @@ impl<'a> Scan<'a> {
                 None if name.ends_with("~text") => Source::Derived,
                 None => Source::Plain([false, true].map(|it| Field::named(name, false).standard_index(it))),
             };
-            let mut is_listed = false;
+            let mut fields = SmallVec::new();
             for field in [false, true].map(|text| Field::named(name, text)) {
                 if let Some(slot) = self.layout.shapes.fields.find(&field).filter(|_| !field.is_hidden()) {
-                    (self.columns[slot as usize], is_listed) = (self.readings.len() as u32, true);
+                    self.columns[slot as usize] = self.readings.len() as u32;
+                    fields.push(slot);
                 }
             }
             self.readings.push(Reading {
                 name: name.into(),
                 source,
-                is_listed,
+                fields,
+                offset: 0,
                 found: 0,
                 attrs: [None; BLOCK_SLOTS],
             });
@@ -159,15 +165,14 @@ impl<'a> Scan<'a> {
 
     /// Goes to a block, and returns those of some places that hold a shape.
     pub fn go_to(&mut self, block: u32, among: u64) -> u64 {
-        let (first_slot, mut occupied, mut pipes, mut unfinished) = (block * u64::BITS, 0, 0, 0);
+        let (first_slot, mut occupied, mut pipes, mut unwalked) = (block * u64::BITS, 0, 0, 0);
         for place in places(among).filter(|&place| self.layout.is_occupied(first_slot + place as u32)) {
             let shape = &self.layout.shapes.slab[first_slot + place as u32];
             occupied |= 1 << place;
             pipes |= u64::from(shape.is_pipe()) << place;
-            unfinished |= u64::from(shape.further != NONE) << place;
-            self.unwalked[place] = shape.further;
+            unwalked |= u64::from(shape.further != NONE) << place;
         }
-        (self.first_slot, self.pipes, self.unfinished) = (first_slot, pipes, unfinished);
+        (self.first_slot, self.pipes, self.unwalked) = (first_slot, pipes, unwalked);
         self.readings.iter_mut().for_each(|reading| reading.found = 0);
         occupied
     }
@@ -196,7 +201,10 @@ impl<'a> Scan<'a> {
                         None => listed |= among,
                     }
                 }
-                self.walk_to(column, listed);
+                if self.readings.iter().filter(|it| !it.fields.is_empty()).count() <= MOST_GUESSED {
+                    self.guess(column, listed);
+                }
+                self.walk(column, listed);
                 let Reading { found, attrs, .. } = &self.readings[column as usize];
                 for place in places(listed & found) {
                     cells[place] = attrs[place].map_or(Cell::Missing, |attr| self.value(attr));
@@ -224,21 +232,38 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Goes on along some lists until each has a column, or ends. Of a number and a text with one name, the number is first.
-    fn walk_to(&mut self, wanted: u32, among: u64) {
-        let Self { layout, readings, columns, unwalked, unfinished, .. } = self;
-        let Reading { is_listed: true, found, .. } = readings[wanted as usize] else { return };
-        for place in places(among & *unfinished & !found) {
-            unwalked[place] = layout.shapes.walk(unwalked[place], |entry| {
-                let column = columns[entry.field as usize];
-                let reading = readings.get_mut(column as usize).filter(|it| it.found >> place & 1 == 0);
-                reading.is_some_and(|reading| {
+    /// Looks for a column where it last was, which saves most walks.
+    fn guess(&mut self, column: u32, among: u64) {
+        let (Layout { shapes, solver, .. }, reading) = (self.layout, &mut self.readings[column as usize]);
+        let [field] = reading.fields[..] else { return };
+        for place in places(among & self.unwalked & !reading.found) {
+            let shape = self.first_slot + place as u32;
+            let slot = shapes.slab[shape].further.wrapping_add(reading.offset);
+            let entry = (slot < shapes.further.slots()).then(|| &shapes.further[slot]);
+            if let Some(entry) = entry.filter(|it| it.field == field && solver.owner(it.attr) == shape) {
+                reading.found |= 1 << place;
+                reading.attrs[place] = Some(entry.attr);
+            }
+        }
+    }
+
+    /// Walks those of some lists that may have a column, and notes every column. Of a number and a text with one name, the number is first.
+    fn walk(&mut self, wanted: u32, among: u64) {
+        let Reading { fields, found, .. } = &self.readings[wanted as usize];
+        let walked = if fields.is_empty() { 0 } else { among & self.unwalked & !found };
+        self.unwalked &= !walked;
+        let (shapes, readings, columns) = (&self.layout.shapes, &mut self.readings[..], &self.columns[..]);
+        for place in places(walked) {
+            let first = shapes.slab[self.first_slot + place as u32].further;
+            shapes.any_listed(first, |slot, entry| {
+                let reading = readings.get_mut(columns[entry.field as usize] as usize);
+                if let Some(reading) = reading.filter(|it| it.found >> place & 1 == 0) {
                     reading.found |= 1 << place;
                     reading.attrs[place] = Some(entry.attr);
-                    column == wanted
-                })
+                    reading.offset = slot.wrapping_sub(first);
+                }
+                false
             });
-            *unfinished &= !(u64::from(unwalked[place] == NONE) << place);
         }
     }
 
@@ -263,10 +288,8 @@ impl<'a> Scan<'a> {
         let mut passes = |attr| solver.value(attr).try_into().is_ok_and(&mut passes);
         let mut passed = 0;
         for place in places(among) {
-            let mut has_passed = false;
-            shapes.walk(shapes.slab[self.slot(place)].further, |entry| {
-                has_passed = self.is_shown_text[entry.field as usize] && passes(entry.attr);
-                has_passed
+            let has_passed = shapes.any_listed(shapes.slab[self.slot(place)].further, |_, entry| {
+                self.is_shown_text[entry.field as usize] && passes(entry.attr)
             });
             passed |= u64::from(has_passed) << place;
         }
