@@ -29,6 +29,13 @@ scenario(
       await ann.press("Escape");
     });
     await bob.has({ "A.x": 450, "A.y": 150 });
+    for (const key of ["Alt", "Shift"]) {
+      await ann.drag("A", [60, 0], async () => {
+        await bob.has({ "A.x": 510 });
+        await ann.holding(key, () => ann.press("Escape"));
+      });
+      await bob.has({ "A.x": 450 });
+    }
   },
 );
 

@@ -77,7 +77,7 @@ const ARROWS: Record<string, Point> = {
 function namesOf(event: KeyboardEvent): string[] {
   const mod = (IS_MAC ? event.metaKey : event.ctrlKey) ? "Mod+" : "";
   const key = event.key.length === 1 ? event.key.toUpperCase() : event.key;
-  const shift = event.shiftKey && /^\w/.test(key) ? "Shift+" : "";
+  const shift = event.shiftKey && /^\w/.test(key) && key !== "Escape" ? "Shift+" : "";
   const digit =
     event.shiftKey && event.code.startsWith("Digit") ? [`${mod}Shift+${event.code.slice(5)}`] : [];
   // On a keyboard with another script, a key stands for the Latin letter in its place.
@@ -96,7 +96,9 @@ export function listenToKeys(): void {
     .filter((command) => command.run);
   addEventListener("keydown", (event) => {
     const onButton = event.target instanceof HTMLButtonElement && event.key === "Enter";
-    if (isTyping(event.target) || onButton || event.altKey || isCovered()) return;
+    // A drag is cancelled with Alt or Shift still held.
+    const isCancel = event.key === "Escape";
+    if (isTyping(event.target) || onButton || (event.altKey && !isCancel) || isCovered()) return;
     const command = namesOf(event).flatMap((name) => runnable.filter(({ keys }) => keys.includes(name)))[0];
     if (event.key in ARROWS) send("nudge", ARROWS[event.key], event.shiftKey, event.repeat);
     else if (command) command.run?.();
