@@ -20,3 +20,11 @@ Steadying every such ratio failed the seeded undo test on `F.right = E.cx / 3`: 
 Outside slopes it now starts at a ratio of ten, below which the error is under 0.005 mm. Above it, an undo can still miss by that rounding.
 
 What remains: with both heights set or locked, the length must be computed from them, by the definition of when a constraint holds. Two people's concurrent edits can bring that about too.
+
+## Two people, one at each end
+
+That last case turned out to be ordinary. In a browser, one person lowered the tank by 10 mm while another, apart, lowered the pump by 30. The two heights were then the newest wishes, and the tank went 20 m sideways.
+With the pump locked, a drag of the tank 10 mm down made the pipe 10 m longer. No author can steady an edit against one that it has not seen, short of always writing the `x`s.
+
+So the editor now defines a slope with an `adjust` list of its heights. The public default is unchanged, and the `x`s are only read: the later height wins, the other person is told, and a lock at one end holds the other.
+A pipe of a fixed length can now have a slope too, which was a cycle. A slope that a script or a file defines without the list keeps the fault, and has a test that is expected to fail.

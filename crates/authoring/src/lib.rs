@@ -18,10 +18,12 @@
 //! assert_eq!(theirs.digest(), mine.digest());
 //! ```
 
+mod blanks;
 mod draft;
 mod obstacles;
 mod restore;
 
+pub use blanks::rise_of;
 pub use draft::{Author, Authored, Authoring};
 pub use obstacles::obstacles;
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id};

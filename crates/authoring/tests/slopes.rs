@@ -129,3 +129,29 @@ fn setting_a_scaled_size_to_what_it_is_leaves_the_other() {
     edit(&mut layout, 1, &set(&[("Pump.w", 12_346)]));
     assert_eq!(numbers(&layout, ["Tank.w"]), [12_346_000]);
 }
+
+/// The run of a drain after two people, apart, have each set the height of one end.
+fn run_after_two_heights(adjust: Option<Vec<String>>) -> [i64; 4] {
+    let mut requests = drain();
+    let Request::Define { adjust: listed, .. } = &mut requests[4] else { unreachable!() };
+    *listed = adjust;
+    requests.push(set(&[("P.y2", 22_345)]));
+    let (mut mine, mut theirs) = (made(&requests), made(&requests));
+    edit(&mut mine, 1, &set(&[("P.y2", 32_345)]));
+    assert!(mine.apply(&edit(&mut theirs, 2, &set(&[("P.y1", 40_000)]))));
+    mine.solve();
+    numbers(&mine, ACROSS)
+}
+
+#[test]
+fn two_peoples_heights_leave_the_length_of_a_slope_that_adjusts_only_those() {
+    let heights = ["P.y2", "P.y1"].map(String::from).into();
+    assert_eq!(run_after_two_heights(Some(heights)), [0, 0, 12_345_440, 12_345_440]);
+}
+
+/// A known issue. Both heights are the newest wishes, and so a position along the run gives way.
+#[test]
+#[should_panic(expected = "the length has changed")]
+fn two_peoples_heights_leave_the_length_of_any_slope() {
+    assert_eq!(run_after_two_heights(None), [0, 0, 12_345_440, 12_345_440], "the length has changed");
+}

@@ -244,8 +244,8 @@ impl Editor {
                 json!(self.preview_recipe(host, recipe, parse_length(&gap).ok()))
             }
             Op::PreviewEquation { eq } => {
-                let eq = parse_equation(&eq).unwrap_or_default();
-                json!(self.preview(host, vec![Tie { eq, ..Tie::default() }]))
+                let tie = Tie::typed(layout, parse_equation(&eq).unwrap_or_default());
+                json!(self.preview(host, vec![tie]))
             }
             Op::Dismiss => {
                 self.focus.invalidate();

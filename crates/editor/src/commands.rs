@@ -162,7 +162,7 @@ impl Editor {
     }
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
-        let ties = parse_equation(eq).map(|eq| vec![Tie { eq, ..Tie::default() }]);
+        let ties = parse_equation(eq).map(|eq| vec![Tie::typed(host.layout(), eq)]);
         let request = ties.map(|ties| self.define_all(host.layout(), ties));
         self.focus.show_moving(&[]);
         self.commit_parsed(host, "Add constraint", request)

@@ -166,12 +166,14 @@ fn distribute(shapes: &[Placed], axis: Axis) -> Vec<Tie> {
     let ties = |(placed @ (shape, figure), rank): (&Placed, usize)| {
         let centre = format!("{first} + ({last} - {first}) * {rank} / {}", inner.len() + 1);
         let Some([start, end]) = ends(placed, axis) else {
-            let adjust = shape.attribute(figure.field(axis, Side::Middle)).map(|position| position.name());
+            let adjust = shape.attribute(figure.field(axis, Side::Middle)).map(|it| vec![it.name()]);
             return vec![Tie { adjust, ..Tie::equal(side_term(placed, axis, Side::Middle), &centre, 0) }];
         };
         let length = figure.to[axis] - figure.from[axis];
-        let tie =
-            |(own, gap): (String, i64)| Tie { adjust: Some(own.clone()), ..Tie::equal(own, &centre, gap) };
+        let tie = |(own, gap): (String, i64)| Tie {
+            adjust: Some(vec![own.clone()]),
+            ..Tie::equal(own, &centre, gap)
+        };
         [(start, -length / 2), (end, length - length / 2)].map(tie).into()
     };
     inner.iter().zip(1..).flat_map(ties).collect()

@@ -1,5 +1,6 @@
 //! Constraints and checks that the editor writes for the user.
 
+use loft_authoring::rise_of;
 use loft_layout::{Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
 use loft_piping::MOUNTS;
 use rustc_hash::FxHashSet;
@@ -14,8 +15,8 @@ use crate::{Editor, Host, items};
 #[derive(Clone, Debug, Default)]
 pub struct Tie {
     pub eq: String,
-    /// The one attribute that it may adjust, if it is one-way.
-    pub adjust: Option<String>,
+    /// The attributes that it may adjust, if not all of its follower's class.
+    pub adjust: Option<Vec<String>>,
     /// An offset that it reads, and must be given first.
     pub offset: Option<(String, i64)>,
     /// What is written with it, such as the mounts that say what it puts an end or a fitting on.
@@ -40,6 +41,11 @@ impl Tie {
         Self { eq, ..Self::default() }
     }
 
+    /// An equation from the box. A slope only reads the positions along its run.
+    pub fn typed(layout: &Layout, eq: String) -> Self {
+        Self { adjust: rise_of(layout, &eq), eq, ..Self::default() }
+    }
+
     pub fn check(rule: String) -> Self {
         Self { eq: rule, is_check: true, ..Self::default() }
     }
@@ -62,7 +68,7 @@ impl Tie {
     }
 
     pub fn one_way(self, adjust: String) -> Self {
-        Self { adjust: Some(adjust), ..self }
+        Self { adjust: Some(vec![adjust]), ..self }
     }
 }
 
@@ -81,7 +87,7 @@ pub fn ride(rider: &str, figure: &Figure, owner: ShapeView, owner_figure: &Figur
             .map(|field| attribute_name(rider, field));
     let distance = (figure.bounds().centre() - owner_figure.bounds().centre())[axis];
     let eq = format!("{middle} = {anchor} + {offset}");
-    Tie { eq, adjust: Some(position), offset: Some((offset, distance)), ..Tie::default() }
+    Tie { eq, adjust: Some(vec![position]), offset: Some((offset, distance)), ..Tie::default() }
 }
 
 /// The check that a pipe's ends agree on an axis, unless a constraint sees to that.
@@ -111,7 +117,6 @@ fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Reque
         let rule = if is_check {
             Some(eq)
         } else {
-            let adjust = adjust.map(|only| vec![only]);
             requests.push(Request::Define { constraint: name("c"), eq, adjust, computes: None });
             watch
         };

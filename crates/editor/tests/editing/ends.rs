@@ -309,3 +309,48 @@ fn a_sloped_pipe_keeps_its_length_when_it_is_dragged_locked_or_put_back() {
     (0..3).for_each(|_| assert_eq!(desk.run("undo"), Json::Null));
     assert_eq!(ends(&desk), [0.0, 0.0, 12345.44, 12.345]);
 }
+
+/// A drain that falls 1 in 1,000 from the pump `U` to the tank `T`.
+fn drain(slope: &str) -> Desk {
+    let mut desk = Desk::new(&[
+        r#"{"shape":"P","kind":"pipe","x2":12345.44}"#,
+        r#"{"shape":"U","kind":"pump","w":100,"h":100}"#,
+        r#"{"shape":"T","kind":"tank","w":100,"h":100}"#,
+    ]);
+    for eq in [slope, "U.right = P.x1", "U.cy = P.y1", "T.left = P.x2", "T.cy = P.y2"] {
+        assert!(desk.define(eq));
+    }
+    desk.judge();
+    desk
+}
+
+#[test]
+fn a_typed_slope_keeps_its_length_when_two_people_each_move_an_end() {
+    for slope in ["P.y2 = P.y1 + (P.x2 - P.x1) / 1000", "1000 * (P.y1 - P.y2) = P.x1 - P.x2"] {
+        let mut ana = drain(slope);
+        ana.drag(&["T"], [0.0, 10.0]);
+        let mut ben = ana.colleague();
+        ana.drag(&["T"], [0.0, 10.0]);
+        ben.drag(&["U"], [0.0, 30.0]);
+        ana.exchange(&mut ben);
+        assert_eq!(ana.mm(["P.x1", "P.x2"]), [0.0, 12345.44], "{slope}");
+        assert_eq!(ana.told().len() + ben.told().len(), 1);
+    }
+}
+
+#[test]
+fn a_typed_slope_with_one_end_locked_holds_the_height_of_the_other() {
+    let mut desk = drain("P.y2 = P.y1 + (P.x2 - P.x1) / 1000");
+    assert!(desk.constrain(&["U"], "lock"));
+    desk.drag(&["T"], [0.0, 10.0]);
+    assert_eq!(desk.of("P", ["x2", "y2"]), [12345.44, 12.345]);
+    desk.drag(&["T"], [1000.0, 0.0]);
+    assert_eq!(desk.of("P", ["x2", "y2"]), [13345.44, 13.345]);
+}
+
+#[test]
+fn a_pipe_of_a_fixed_length_can_be_given_a_slope() {
+    let mut desk = Desk::new(&[r#"{"shape":"P","kind":"pipe"}"#]);
+    assert!(desk.define("P.x2 = P.x1 + 3000") && desk.define("P.y2 = P.y1 + (P.x2 - P.x1) / 100"));
+    assert_eq!(desk.of("P", ["x2", "y2"]), [3000.0, 30.0]);
+}

@@ -145,6 +145,14 @@ impl<'a> ConstraintView<'a> {
         self.layout.solver.adjustable(self.con)
     }
 
+    /// If it is a slope that may adjust positions along its run, the others that it may adjust.
+    pub fn rise(&self) -> Option<Vec<AttributeView<'a>>> {
+        let form = self.layout.forms.form(self.layout.solver.equation(self.con).0);
+        let adjustable = self.terms().take(self.adjustable()).enumerate();
+        let rise = adjustable.filter(|&(at, _)| !form.is_fine(at)).map(|(_, term)| term);
+        (form.is_gear() && form.is_slope()).then(|| rise.collect())
+    }
+
     /// The attribute that it computes now.
     pub fn output(&self) -> Option<AttributeView<'a>> {
         self.output.map(|attr| AttributeView { layout: self.layout, attr })
