@@ -84,4 +84,5 @@ drags and the clipboard, and a larger deletion asks first.
 | **store the whole state, and the query** | Servers agree on the state as before. The digest, counts, exports, problems and comparisons go through the query |
 
 The price is a whole snapshot for each part, and that a fitting may be turned by a pipe which the part's own file lacks.
-Beside the load above, with a problem elsewhere, every release of a part of 73 shapes was made at the first try.
+On the full ship, with a problem elsewhere, four releases of a part of 73 shapes were each made at the first try. The load above ran
+beside three, and ended about when the fourth began. They took 18 to 44 s with the listing of problems, on a debug build and an overloaded machine.

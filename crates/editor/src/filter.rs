@@ -148,10 +148,12 @@ impl Editor {
     /// Filters by a query, or by none if the text is empty. One that cannot be read changes nothing.
     pub(crate) fn set_filter(&mut self, layout: &Layout, typed: &str, rest: Rest) -> Result<(), QueryError> {
         let query = Some(typed).filter(|it| !it.trim().is_empty()).map(str::parse).transpose()?;
+        if query != self.filter.query {
+            self.survey.reload();
+        }
         self.filter = Filter { query, rest, ..Filter::default() };
         self.filter.renew_all(layout);
         self.scene.restyle();
-        self.survey.reload();
         Ok(())
     }
 
