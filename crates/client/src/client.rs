@@ -145,10 +145,11 @@ impl Client {
     /// until an edit has used the new id, or a sync has ended after the [notice](Event::Notice).
     pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
         let meant = self.given.meant(&self.copy, request);
-        self.make(meant.as_ref().unwrap_or(request))
+        self.edit_as_shown(meant.as_ref().unwrap_or(request))
     }
 
-    fn make(&mut self, request: &Request) -> Result<Applied, Refusal> {
+    /// The same, with every id meaning whatever shows it now.
+    pub fn edit_as_shown(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
         self.copy.handle_witness(uptime());
         let applied = self.copy.edit(self.now_us(), request)?;
@@ -181,7 +182,9 @@ impl Client {
     /// Makes the edit that takes some entries out of the inbox. Those that are not open are passed over.
     pub fn dismiss(&mut self, entries: &[Key]) -> Result<Applied, Refusal> {
         let reports = self.copy.reports(entries);
-        self.make(&Request::Batch(reports.iter().flat_map(|it| LocalCopy::closing(it, false)).collect()))
+        self.edit_as_shown(&Request::Batch(
+            reports.iter().flat_map(|it| LocalCopy::closing(it, false)).collect(),
+        ))
     }
 
     /// Makes the edit that brings back what it can of some entries' work, and says why each other part is left out. If none
@@ -200,7 +203,7 @@ impl Client {
         if left_out.is_empty() {
             requests.extend(reports.iter().flat_map(|it| LocalCopy::closing(it, true)));
         }
-        Ok((self.make(&Request::Batch(requests))?, left_out))
+        Ok((self.edit_as_shown(&Request::Batch(requests))?, left_out))
     }
 
     /// Runs the copy until something happens. It is cancel-safe, and fails only if the client folder does.

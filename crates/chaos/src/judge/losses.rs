@@ -16,22 +16,23 @@ impl Judge {
     }
 
     /// The `y` of a chain's first shape names the drag that was lost. Its loser made it, and another run dragged that
-    /// chain without being known to have seen it.
+    /// chain without being known to have seen it. The winner is whoever holds the chain once that is settled, who may be a
+    /// third run that dragged it later.
     pub(super) fn loss(&mut self, run: Run, line: &Value) {
         for chain in 0..CHAINS {
             let Some(token) = line["lost"][self.names.chain(chain, 0) + ".y"].as_f64() else { continue };
             self.report.count("losses");
             let (ledger, is_loser) = (&self.ledger, line["event"] == "overridden");
             let is_right = ledger.tokens.get(&(token as i64)).is_some_and(|&lost| {
-                let may_have_won =
-                    |&(&rival, _): &(&Run, _)| rival != lost.0 && (is_loser || ledger.is_own(run, rival));
-                let mut drags = (ledger.authors.iter().filter(may_have_won)).flat_map(|(&rival, author)| {
-                    author.drags[chain].iter().map(move |&number| (rival, number))
-                });
+                let drags = || {
+                    let rivals = ledger.authors.iter().filter(|&(&rival, _)| rival != lost.0);
+                    rivals.flat_map(|(&rival, it)| it.drags[chain].iter().map(move |&number| (rival, number)))
+                };
+                let is_unseen = |drag| !ledger.follows(drag, lost) && !ledger.follows(lost, drag);
+                let may_hold = |drag: (Run, _)| ledger.is_own(run, drag.0) && !ledger.follows(lost, drag);
                 ledger.is_own(run, lost.0) == is_loser
-                    && drags.any(|drag| {
-                        line["sure"] == false || !ledger.follows(drag, lost) && !ledger.follows(lost, drag)
-                    })
+                    && (line["sure"] == false || drags().any(is_unseen))
+                    && (is_loser || drags().any(may_hold))
             });
             if !is_right {
                 self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line} without cause"));

@@ -139,7 +139,7 @@ impl Meeting {
     fn edit(&mut self, request: Request) -> Result<u64> {
         let applied = self
             .client
-            .edit(&request)
+            .edit_as_shown(&request)
             .map_err(|it| anyhow!("cannot signal the other parts: {}", it.message))?;
         Ok(Edit::decode(&applied.edit)?.time)
     }

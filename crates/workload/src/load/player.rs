@@ -146,7 +146,7 @@ impl Player {
                 return Ok(());
             }
         };
-        match self.client.edit(&request) {
+        match self.client.edit_as_shown(&request) {
             Err(refusal) => {
                 self.notes.push(Note::Refused { reason: refusal.reason.as_str() });
                 self.log(|| event::refused(&refusal, None).field("line", &line));
