@@ -31,6 +31,9 @@ A new cluster starts with nothing to declare and only records that. The first dr
 its author, and `loft problems` would have shown hundreds. So a server holds callers back until the edit is in. After 10 s without the other sites, and 10 s more without an arbiter, it serves anyway, with the list
 of ends fixed. What remains: a server that first starts, or starts again, after such a site has been edited and before there is an arbiter, lists the ends afresh, and may declare one that was freed meanwhile.
 
+A tester upgraded a cluster while a laptop held the deletion of a free pipe. The laptop's user was told that they had overwritten the administrator's work, and the administrator was offered the pipe back.
+So the edit carries no list of names, like those of the release that it speaks for, and is nobody's work. An end that such a laptop has joined is listed as declared and joined, which one click mends.
+
 ## No size
 
 Listing every zero was tried on paper and dropped: scripts create boxes with no size at all, as points, and then release. Such a shape is not listed until a size is written or computed.

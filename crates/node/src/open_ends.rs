@@ -130,7 +130,8 @@ async fn step(node: &Node, live: &Live, ends: &[End]) -> Result<bool, Problem> {
         Ok((draft, (count @ 1.., before))) => {
             let _sending = live.note_sending(draft.writer());
             advance(Progress::Claimed(draft.writer())).await?;
-            live.save(&draft).await?;
+            // A client that was offline may have deleted such a pipe, and so replaced no colleague's work.
+            live.save(&draft.unwatched()).await?;
             tracing::info!(
                 "declared {count} free ends and fittings open. Until then the digest was {before}"
             );

@@ -4,9 +4,14 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use loft_authoring::Authoring;
+use loft_layout::{Request, Writer};
+use loft_release::backup::Backup;
+use loft_wire::{Author, ToServer, encode};
 use serde_json::{Value, json};
 
 use super::{beside, command, offline, output_of, run, run_incomplete};
+use crate::access::{add, connect};
 use crate::harness::{Api, Cluster, Copy, assert_converged, eventually, free_address};
 
 const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf778ce7";
@@ -213,6 +218,23 @@ fn the_upgrade_declares_once_the_free_ends_that_were_not_listed() {
         let backup = beside(&cluster, "new.loftbackup");
         assert_eq!(problems(&Cluster::start(&["--sites", "1", "--restore", backup.to_str().unwrap()])), now);
     }
+}
+
+#[test]
+fn a_deletion_that_had_not_seen_the_upgrades_declaration_is_in_no_inbox() {
+    let (sample, deletion) = (&SAMPLES[2], Request::Delete { shape: "Free1".into() });
+    let cluster = sample.cluster();
+    let mut copy = cluster.copy("a");
+    assert_eq!(copy.sync().get("Free1.end_open"), "open before the upgrade");
+    let mut before = Backup::open(&sample.path("main.loftbackup")).unwrap().layout().unwrap();
+    let (_, token) = add(&cluster, "ann", "editor");
+    let writer = Author::of_secret(&token).writer(1);
+    let edit = before.author(Writer::from_random(writer), 0, &deletion).unwrap().edit.encode().into();
+    let mut socket = connect(&cluster.node("a-1").address, &token, writer).unwrap();
+    socket.send(encode(&ToServer::Edits(vec![edit])).remove(0).into()).unwrap();
+    eventually("the pipe is deleted", || copy.sync().get("Free1.x1").is_null());
+    let inbox = run(&cluster, "inbox --json");
+    assert!(!inbox.contains("Free1"), "{inbox}");
 }
 
 #[test]
