@@ -43,3 +43,20 @@ with the same stamps, and can be made to receive them at the same moment, by hea
 
 The manual states one limit in their place. I first wrote it as "if most clocks in reach were wrong", which the third and fourth rows make false: one of two at a site is enough.
 Their tests, which were expected to fail, now demand that the error is bounded or ends.
+
+## Checked by a second model
+
+The conclusion holds, but the argument as written has a gap. After the heal its two runs no longer look alike, since in one the party's clock is an hour out, and a rule could correct the stamp then.
+To close it, let the clock go wrong in both runs: before the edit in one, and after it in the other. For a suspension it covers only a machine whose every clock stood still, and the third row is a choice, as said above.
+
+The limit understated the harm. When a site's time is behind, a copy that has counted on rightly is now in that site's future, and its edits are handed back. The manual now says so.
+
+**One such case needed no wrong clock at the time.** A cluster whose time had once been pushed a day ahead was stopped for 80 s. It went on from its newest edit, so an edit that a copy had made meanwhile was
+80 s early, and came back `unconfirmed`. After a night, that would be a laptop's whole evening.
+
+| option | verdict |
+|---|---|
+| Take edits up to the date plus the calendar's lead | Relays would need that bound too, beside the time |
+| **A starting server counts the date's progress since the newest edit** | Chosen. It stops 20 s short, since the calendar's lead is only that exact, so a restart never gains on running peers |
+
+Clocks that were behind and are put right during an outage look the same, and so push the time by their error. That costs only fairness. Over 90 days it is not counted, as with a copy's sleep, so clocks that were reset to 1970 push nothing.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::register::{Register, Write};
 
 /// The lead is noted again once it is wrong by more than this.
-const TOLERANCE_US: u64 = 3 * loft_wire::MAX_AHEAD_US;
+pub(crate) const TOLERANCE_US: u64 = 3 * loft_wire::MAX_AHEAD_US;
 const MAX_LEADS: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

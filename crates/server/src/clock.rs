@@ -16,11 +16,15 @@
 
 use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 
+use crate::calendar::TOLERANCE_US;
 use crate::context::Context;
 use crate::{Calendar, Now};
 
 /// A server whose clocks disagree waits this many times as long as usual to hear more.
 const DISAGREEING_WAITS: u64 = 5;
+
+/// A longer time without an edit is taken for a date that has been set, when the time is resumed.
+const LONGEST_REST_US: i128 = 90 * 24 * 3_600_000_000;
 
 /// A shorter step of the monotonic clock than this is believed.
 const WATCHED_STEP_US: u64 = 1_000_000;
@@ -76,6 +80,19 @@ impl Clock {
         let mut clock = Self { least_us: i128::MIN, ..Self::default() };
         clock.adjust(cx);
         clock
+    }
+
+    /// Call it when the server begins to serve. A time that leads the date has run on since the newest edit, and offline
+    /// copies have counted on from it. So it resumes a little short of that, and their edits are not from the future.
+    pub fn resume(&mut self, cx: &Context) {
+        self.adjust(cx);
+        let (ledger, now_us) = (cx.replica.ledger(), i128::from(cx.now_us()));
+        let edited_us = Calendar::of(&ledger.rulings.register).noted_date_us(ledger.latest_us);
+        let rest_us = now_us + self.median_us - i128::from(edited_us + TOLERANCE_US + MAX_AHEAD_US);
+        if (0..LONGEST_REST_US).contains(&rest_us) {
+            self.least_us = self.least_us.max(i128::from(ledger.latest_us) + rest_us - now_us);
+            self.adjust(cx);
+        }
     }
 
     /// Moves the server on to `now`.

@@ -97,7 +97,7 @@ impl Server {
         self.log.condition = Some(Condition::CaughtUp);
         self.cx.arbiter_known_us = self.cx.now_us();
         self.next_report_us = 0;
-        self.clock.adjust(&self.cx);
+        self.clock.resume(&self.cx);
         self.cx.notice(Notice::Serving);
         Ok(())
     }

@@ -562,6 +562,46 @@ fn a_site_that_is_paused_as_it_is_cut_off_counts_the_pause_even_in_a_time_that_w
 }
 
 #[test]
+fn a_time_that_was_pushed_runs_on_through_an_outage_so_that_offline_edits_are_not_early() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.push_time(&[6, 7, 8], cluster.time_us() + YEAR);
+    let copy = cluster.open(0);
+    cluster.save(copy, create("A", 1));
+    cluster.sync(copy);
+    let lead_us = cluster.status(0).time_us - cluster.time_us();
+    for _ in 0..2 {
+        cluster.servers().for_each(|server| cluster.crash(server));
+        cluster.now_us += 8 * 3600 * SECOND;
+        cluster.servers().for_each(|server| cluster.start(server));
+        cluster.until("all serve", |it| it.servers().all(|server| it.status(server).serving));
+        for server in cluster.servers() {
+            let lost_us = (cluster.time_us() + lead_us).checked_sub(cluster.status(server).time_us);
+            assert!(lost_us.is_some_and(|us| us < loft_wire::EARLY_WAIT_US / 2), "{server}: {lost_us:?}");
+        }
+    }
+}
+
+#[test]
+fn clocks_that_were_reset_and_are_put_right_during_an_outage_push_no_time() {
+    let mut cluster = Cluster::new(1, 3);
+    let mut restart_and_edit = |clock_error_us, shape| {
+        cluster.servers().for_each(|server| cluster.crash(server));
+        cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = clock_error_us);
+        cluster.servers().for_each(|server| cluster.start(server));
+        cluster.until("it serves", |it| it.status(0).serving);
+        let copy = cluster.open(0);
+        let told_us = cluster.copies[copy].time_us;
+        cluster.copies[copy].author(told_us, &create(shape, 0));
+        cluster.sync(copy);
+        cluster.run(SECOND);
+        cluster.status(0).time_us - cluster.time_us()
+    };
+    restart_and_edit(YEAR, "A");
+    restart_and_edit(0, "B");
+    assert!(restart_and_edit(YEAR + 60 * SECOND, "C").abs_diff(YEAR + 60 * SECOND) < SECOND);
+}
+
+#[test]
 fn clocks_that_are_set_back_are_followed() {
     let mut cluster = Cluster::new(3, 3);
     for error_us in [YEAR, 0] {
