@@ -14,4 +14,6 @@ which only names a new user.
 
 **A case found while writing it.** An administrator who opens an invitation to see whether it works would move their own `sub` to the newcomer, and lose their own user. That is refused, and the invitation stays unused.
 
+**A case found by a tester.** The hash was backed up with its account, so a restore made an invitation work again that had been used since, and an old mail gave a stranger an administrator. Backups now leave invitations out, as they do tokens.
+
 **Left.** A link that is mailed to a stale address is used by whoever reads it, within the week. Users who were added and have never signed in need an invitation after the upgrade.

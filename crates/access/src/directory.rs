@@ -116,8 +116,6 @@ impl Directory {
     pub const PREFIX: &str = "access/";
     /// The start of each user's key.
     pub const USERS: &str = USERS;
-    /// The start of each token's key.
-    pub const TOKENS: &str = TOKENS;
 
     /// Reads the register's entries under [`Self::PREFIX`].
     pub fn read<'a>(entries: impl Iterator<Item = (&'a str, &'a [u8])>) -> anyhow::Result<Self> {
@@ -153,6 +151,13 @@ impl Directory {
                     .then(|| (PROVIDER.into(), self.provider.as_ref().map(encode))),
             )
             .collect()
+    }
+
+    /// The entries that a backup holds. Tokens are signed for one cluster, and an invitation may have been used since.
+    pub fn into_backup(mut self) -> impl Iterator<Item = (String, Vec<u8>)> {
+        self.tokens.clear();
+        self.accounts.values_mut().for_each(|account| account.invited = None);
+        self.changes_since(&Self::default()).into_iter().filter_map(|(key, value)| Some((key, value?)))
     }
 
     /// The users, and the tokens that work at this time.

@@ -46,7 +46,7 @@ pub fn guard(node: &Arc<Node>, router: Router) -> Router {
         .layer(from_fn_with_state(node.clone(), origin::check))
 }
 
-fn directory_in(register: &Register) -> anyhow::Result<Directory> {
+pub(crate) fn directory_in(register: &Register) -> anyhow::Result<Directory> {
     Directory::read(register.under(Directory::PREFIX).map(|(key, stored)| (key, &stored.value[..])))
 }
 

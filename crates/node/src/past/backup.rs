@@ -15,7 +15,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
-use loft_access::{Directory, Role};
+use loft_access::Role;
 use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
 use loft_history::{History, Limits};
@@ -78,12 +78,12 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             Err(_) => tracing::warn!("a backup goes without a release: {}", mending::not_found(state)),
         }
     }
-    let areas =
-        [Directory::PREFIX, AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];
+    let areas = [AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];
     let records = areas.into_iter().flat_map(|it| register.under(it));
-    // Tokens are signed for one cluster, and would only look valid in another.
-    let records = records.filter(|(key, _)| !key.starts_with(Directory::TOKENS));
-    let register = records.map(|(key, stored)| (key.into(), stored.value.clone())).collect();
+    let records = records.map(|(key, stored)| (key.into(), stored.value.clone()));
+    let users = crate::access::directory_in(&register)
+        .map_err(|error| Problem::unavailable(format!("the server cannot read the users: {error}")))?;
+    let register = users.into_backup().map(|(key, value)| (key, value.into())).chain(records).collect();
     let (cluster, name, server) =
         (node.cluster.cluster.clone(), node.cluster.layout.clone(), node.name().into());
     Ok(aside::download(&format!("{name}.loftbackup"), "application/octet-stream", move |output| {
