@@ -14,6 +14,7 @@ mod pages;
 mod record;
 mod report;
 mod series;
+mod staged;
 
 pub use entries::{OpenEntry, Side};
 pub use inbox::{Change, Finding, Inbox};

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::entries::{InboxRow, Lot};
 use crate::open::{Closed, Open, people_of};
 use crate::series::Series;
+use crate::staged::Staged;
 use crate::{Error, Inboxes, encode};
 
 /// What the arbiter states with each cut, so that all servers keep the same.
@@ -113,6 +114,8 @@ impl Record {
         library: &mut dyn Library,
     ) -> Result<BTreeSet<Writer>, Error> {
         let (bound_us, mut rejections) = (times_us.end, Vec::new());
+        let mut staged = Staged::over(library);
+        let library = &mut staged;
         self.whole_after_us.get_or_insert(if times_us.start == 0 { 0 } else { bound_us });
         let (mut entries, mut graves, mut closings) = (Vec::new(), BTreeMap::new(), Vec::new());
         let mut changes = Vec::new();
@@ -152,6 +155,7 @@ impl Record {
         let rows = rows.map(|(writer, row)| (writer.get().into(), encode(&row)));
         self.append(Topic::Inboxes, rows, bound_us, terms, library)?;
         self.keep_to(terms);
+        staged.store(self.volumes())?;
         Ok(writers)
     }
 
@@ -271,5 +275,22 @@ mod tests {
         let rows = record.replaced_since(firsts[3].time(), &mut library).unwrap();
         assert_eq!(Vec::from_iter(rows.iter().map(|it| it.change)), firsts[3..]);
         assert!(record.volumes().count() > 0);
+    }
+
+    #[test]
+    fn a_long_cut_writes_only_the_volumes_that_are_kept() {
+        let (mut live, mut trailing, mut record) = (Layout::new(), Trailing::new(), Record::default());
+        let terms = Terms { forgotten_us: 0, budget_bytes: 1 << 20, changes_bytes: 5_000, run_bytes: 2_000 };
+        let retention = Some(Retention { total_bytes: 1 << 20, volume_bytes: 1 << 20 });
+        let create = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        let set = |x| Request::Set { values: vec![("A.x".into(), Value::Number(x))] };
+        for (time_us, request) in (1..).zip([create].into_iter().chain((0..2_000).map(set))) {
+            trailing.add(live.author(Writer::from_random(1), time_us, &request).unwrap().edit);
+        }
+        let rows = trailing.cut(10_000, retention, &mut BTreeMap::new()).unwrap().rows;
+        let mut library = BTreeMap::new();
+        record.write(rows, trailing.layout(), 0..10_000, terms, &mut library).unwrap();
+        assert_eq!(BTreeSet::from_iter(library.keys()), record.volumes().collect());
+        assert!((1..1_000).contains(&record.replaced_since(0, &mut library).unwrap().len()));
     }
 }
