@@ -16,3 +16,6 @@ stolen certificate has. Checking as of the end of the node's own certificate, if
 then take the old certificates for ever, and a client has none to go by. `a_clock_that_is_years_ahead_takes_a_new_certificate` is expected to fail.
 
 **Tests.** `a_clock_that_is_behind_refuses_only_what_a_right_one_would`, and the unit test of `days_left`.
+
+**Checked by a second model.** The argument holds for a client. A clock that is years ahead, shown a good certificate, sees what a right one sees years later from a thief. A server could instead believe
+the date that most of its peers tell under their own certificates. So for servers it holds only if expiry must also end a majority of stolen keys, which a copied `certificates` folder makes likely.

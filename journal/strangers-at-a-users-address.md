@@ -27,3 +27,6 @@ shared in the same way.
 **Cost.** When thousands of copies reconnect at once, their handshakes have one thread, where they had four.
 
 **Tests.** In `crates/link`: `strangers_keep_out_no_user_who_shares_their_address`, `strangers_together_keep_one_thread_busy` and `handshakes_are_paced`.
+
+**Checked by a second model.** The argument holds for a browser, which can prove nothing before it has a connection, and whose every earlier byte a stranger can copy. It shows that some flood succeeds,
+and not that 512 connections must. A native client could carry its proof in its first packet, so for those it is a cost.

@@ -24,6 +24,9 @@ reason, such as a logout there or a rotation whose answer was lost, signs its us
 expected to fail. So is `a_sign_in_outlasts_a_new_refresh_token_that_never_arrives`: a provider says `invalid_grant` both of a token that it has replaced and of a disabled
 person's. After a lost answer one of the two must be misjudged, and signing in again is the lesser harm.
 
+**Checked by a second model.** The lost answer holds: any answer can be lost after the provider has acted, and the next refusal is then the same for both people. The missing refresh token is no proof.
+Loft could ask for the user's details with the access token while that lasts, or send a tab to the provider with `prompt=none`, or sign such people in for less time. Each has a cost, so the 12 hours are a choice.
+
 **What a model tester found in my first version.** A server that restarted while it was cut off forgot the token that it had yet to record, so it now keeps that in its folder.
 Removing the provider for a moment dropped every token, and they now wait. A refusal with `access_denied` ended nothing. An answer after 10 s was lost with its new token, so a
 renewal now waits 60 s. It also saw that a user whose sign-ins have been ended gets a new one that lasts at least as long, even if `--expires` has been lowered.

@@ -32,3 +32,11 @@ That is not so under every protocol. One that needed six disks for each verdict 
 So the step from seven to eight is a trade, and only the step from six to seven is a proof.
 
 The wait has an end that needs no lost machine: start a missing server on an empty folder. It is then the lost disk of its site, so by the same promise its neighbours are whole.
+
+## Checked by a second model
+
+- **Memory** holds: some window remains. That it is an hour long is a cost, and no part of the proof.
+- **The grown cluster** holds. It is one case of old copies of a majority of any earlier roster, and the only one that takes a single folder.
+- **Six servers** holds for two at each site. It does not cover two whole sites, or seven servers, which wait only because any five may commit. The trade is also cheaper than said above.
+  A protocol that took five disks within two sites, or else six, would leave a witness among any seven, and would still rule with a site cut off and one more server down.
+  It would give up only verdicts with four servers down across all three sites. So the wait of seven is a choice, and the manual now calls it one.

@@ -339,6 +339,17 @@ fn a_cancelled_change_ends_after_a_power_cut_at_any_moment() {
     }
 }
 
+#[test]
+fn once_the_new_servers_are_retired_a_power_cut_does_not_bring_back_the_need_for_them() {
+    let mut cluster = with_new_voters_out_of_reach();
+    (6..8).for_each(|server| cluster.crash(server));
+    ask_to_cancel(&mut cluster);
+    cluster.until("they are retired", |it| (0..6).any(|at| it.server(at).roster().is_retired(6)));
+    (0..6).for_each(|server| cluster.crash(server));
+    (0..6).for_each(|server| cluster.start(server));
+    assert_cancelled(&mut cluster);
+}
+
 /// The new voters are back just in time to commit the cancellation with two others, which spread the roster and then lose their disks.
 #[test]
 fn a_cancelled_change_ends_though_only_its_new_servers_and_two_lost_disks_held_the_ruling() {

@@ -284,6 +284,32 @@ fn but_another_site_still_shows_that_it_has_been_rolled_back_since() {
     }
 }
 
+/// The limit: these six cannot tell that they have forgotten a verdict.
+#[test]
+fn two_servers_at_each_site_do_not_rule_after_a_power_cut_until_others_are_back() {
+    let mut cluster = Cluster::new(3, 3);
+    let [first, second, third] = [0, 1, 2].map(|place| [place, place + 3, place + 6]);
+    third.into_iter().for_each(|server| cluster.crash(server));
+    cluster.run(5 * SECOND);
+    let snapshots = second.map(|server| copy_of(cluster.nodes[server].dir.path()));
+    let author = cluster.open(0);
+    cluster.save(author, create("A", 1));
+    cluster.save(author, define("c", "A.y = A.x"));
+    cluster.sync(author);
+    first.into_iter().chain(second).for_each(|server| cluster.crash(server));
+    second.into_iter().zip(&snapshots).for_each(|(server, snapshot)| roll_back(&cluster, server, snapshot));
+    second.into_iter().chain(third).for_each(|server| cluster.start(server));
+    for _ in 0..30 {
+        cluster.run(SECOND);
+        assert_eq!(cluster.arbiter(), None);
+    }
+    first.into_iter().for_each(|server| cluster.start(server));
+    cluster.until("all serve", |it| it.arbiter().is_some() && it.servers().all(|at| it.status(at).serving));
+    let reader = cluster.open(8);
+    cluster.assert_agreed(&[reader]);
+    assert_eq!(cluster.copies[reader].get("A.y"), Some(1));
+}
+
 #[test]
 fn eight_servers_rule_though_the_best_log_is_beside_an_empty_folder() {
     let mut cluster = Cluster::new(3, 3);
