@@ -122,6 +122,9 @@ impl Record {
         for row in rows {
             match row {
                 Row::Replaced(row) => changes.push((key_of(row.change), encode(&row))),
+                Row::ReplacedTooMuch => {
+                    Arc::make_mut(self.topics.entry(Topic::Changes).or_default()).forget(times_us.start)
+                }
                 Row::Lost(entry) => entries.push(*entry),
                 Row::Buried(grave) => _ = graves.insert(grave.shape.identity(), Arc::<Grave>::from(grave)),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
@@ -292,5 +295,26 @@ mod tests {
         record.write(rows, trailing.layout(), 0..10_000, terms, &mut library).unwrap();
         assert_eq!(BTreeSet::from_iter(library.keys()), record.volumes().collect());
         assert!((1..1_000).contains(&record.replaced_since(0, &mut library).unwrap().len()));
+    }
+
+    #[test]
+    fn a_cut_that_replaces_too_much_for_memory_leaves_the_newest_rows_without_a_gap() {
+        let (mut live, mut trailing, mut record) = (Layout::new(), Trailing::new(), Record::default());
+        let terms =
+            Terms { forgotten_us: 0, budget_bytes: 1 << 30, changes_bytes: 1 << 30, run_bytes: 1 << 20 };
+        let create = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        let label = |n| Request::Set { values: vec![("A.label".into(), Value::Text(format!("{n:16000}")))] };
+        let (mut library, mut requests) = (BTreeMap::new(), [create].into_iter().chain((0..).map(label)));
+        for times_us in [0..10, 10..4_500] {
+            for (time_us, request) in times_us.clone().zip(&mut requests) {
+                trailing.add(live.author(Writer::from_random(1), time_us + 1, &request).unwrap().edit);
+            }
+            let rows = trailing.cut(times_us.end, None, &mut library).unwrap().rows;
+            assert!(rows.len() < 1_000);
+            record.write(rows, trailing.layout(), times_us, terms, &mut library).unwrap();
+        }
+        let rows = record.replaced_since(0, &mut library).unwrap();
+        let times_us = Vec::from_iter(rows.iter().map(|it| it.change.time()));
+        assert_eq!(times_us, Vec::from_iter(times_us[0]..=4_500));
     }
 }

@@ -126,7 +126,7 @@ impl Office {
                 self.graves.iter().for_each(|grave| entry.recognise(grave));
                 assert_eq!(self.open.insert(entry.key(), entry), None);
             }
-            Row::Replaced(_) => {}
+            Row::Replaced(_) | Row::ReplacedTooMuch => {}
             Row::Buried(grave) => self.graves.push((**grave).clone()),
             Row::Named { first, last } => self.open.retain(|key, _| !(Key::Work(*first)..=Key::Work(*last)).contains(key)),
             Row::Wrote { shape, field, write } => self.open.retain(|_, it| {

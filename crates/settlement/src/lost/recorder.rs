@@ -59,6 +59,8 @@ struct Cut {
     wrote: BTreeMap<(Place, Writer), Priority>,
     /// These come last, since one may be for a provisional entry whose row is in this same cut.
     closed: Vec<Row>,
+    /// The size of the rows for what gestures have replaced.
+    replaced_bytes: usize,
 }
 
 /// What is needed of an edit while its ops are settled.
@@ -102,7 +104,14 @@ impl Recorder {
         edit: &Edit,
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
-        self.rows.extend(self.gestures.row(layout, edit, written).map(|row| Row::Replaced(row.into())));
+        let Some(row) = self.gestures.row(layout, edit, written) else { return };
+        if self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
+            self.rows.retain(|row| !matches!(row, Row::Replaced(_) | Row::ReplacedTooMuch));
+            self.rows.push(Row::ReplacedTooMuch);
+            self.cut.replaced_bytes = 0;
+        }
+        self.cut.replaced_bytes += row.size_bytes();
+        self.rows.push(Row::Replaced(row.into()));
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
 const MOST_WRITERS: usize = 8_192;
+/// A cut's rows are in memory until it ends, and it may settle a partition of any length. So past this size, they are dropped.
+pub(super) const MOST_BYTES_IN_A_CUT: usize = 128 << 20;
 
 type Write = (Priority, Value);
 
@@ -133,6 +135,12 @@ impl Gestures {
 }
 
 impl Replaced {
+    /// Roughly what it takes in memory. It is the same on every machine.
+    pub(super) fn size_bytes(&self) -> usize {
+        let size = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        512 + 2 * size.expect("a row is plain data")
+    }
+
     /// Notes the keep slots that a constraint may set which the edit both defines and takes away.
     fn note_passing_ties(&mut self, layout: &Layout, edit: &Edit) {
         let (removed, deleted) =

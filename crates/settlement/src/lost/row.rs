@@ -41,6 +41,8 @@ pub enum Row {
     Replaced(Box<super::Replaced>),
     /// A definition's verdict, for an author who has missed it. That holds whether or not it opens an entry, or that is closed.
     Rejected(Box<Rejection>),
+    /// The cut has dropped its first [`Replaced`](Self::Replaced) rows. Without those, no earlier one can be taken back.
+    ReplacedTooMuch,
 }
 
 /// One piece of lost work. The loser and the winner read the same entry.

@@ -113,7 +113,7 @@ fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> 
                 !(is_there && entry.id < *write && user(entry.loser()) == user(write.writer()))
             }),
             Row::Rejected(_) => {}
-            Row::Replaced(_) => {}
+            Row::Replaced(_) | Row::ReplacedTooMuch => {}
             Row::Closed { .. } => unreachable!("nobody closes an entry here"),
         }
     }
