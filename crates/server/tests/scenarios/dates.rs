@@ -248,6 +248,8 @@ fn if_they_are_suspended_together_the_time_is_right_after_the_heal() {
         (1..3).for_each(|server| cluster.nodes[server].jumped_us -= STEP_US as i64);
         cluster.run(STEP_US);
     }
+    let allowed_us = cluster.time_us() - 20 * SECOND - SECOND / 5..cluster.time_us() + SECOND / 5;
+    assert!((0..3).all(|server| allowed_us.contains(&cluster.status(server).time_us)));
     cluster.cut.clear();
     cluster.run(SECOND);
     assert_times_are_right(&mut cluster);
@@ -528,6 +530,24 @@ fn and_has_the_right_time_once_it_hears_the_others() {
     cluster.cut.clear();
     cluster.run(3 * SECOND);
     assert!(cluster.status(0).time_us.abs_diff(cluster.time_us()) < SECOND);
+}
+
+#[test]
+fn or_if_it_has_saved_an_edit_all_follow_its_time_and_keep_the_date() {
+    let mut cluster = alone_and_jumped();
+    let [wrong, right] = [0, 1].map(|server| cluster.open(server));
+    let told_us = cluster.copies[wrong].time_us;
+    cluster.copies[wrong].author(told_us, &set("A.x", 2));
+    cluster.until("it is saved", |it| it.copies[wrong].unsaved.is_empty());
+    cluster.cut.clear();
+    cluster.run(10 * SECOND);
+    for status in cluster.servers().map(|server| cluster.status(server)) {
+        assert!(status.time_us > told_us && status.time_us.abs_diff(cluster.status(0).time_us) < SECOND);
+        assert!(status.date_us.abs_diff(cluster.time_us()) < SECOND);
+    }
+    cluster.save(right, set("A.x", 3));
+    cluster.assert_agreed(&[wrong, right]);
+    assert_eq!(cluster.copies[wrong].get("A.x"), Some(3));
 }
 
 #[test]
