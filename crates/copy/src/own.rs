@@ -33,7 +33,7 @@ pub(crate) struct Own {
     definitions: BTreeMap<Id, Awaited>,
     /// Own writers that a twin has used.
     twinned: BTreeSet<Writer>,
-    /// Their definitions that have been reported as rejected, which a reload could bring again.
+    /// Their definitions, and this run's, that have been reported as rejected. The mending of a fork can bring those again.
     told: BTreeSet<Id>,
     /// The number and time of the last edit of each of this run's writers.
     lasts: BTreeMap<Writer, (u64, u64)>,
@@ -100,7 +100,7 @@ impl Own {
     pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &Standings) -> Vec<Verdict> {
         let mut verdicts = layout.verdicts_since(earlier);
         // The mending of a fork can bring back an own constraint that was accepted long ago.
-        let is_told = |it: &Verdict| it.rejection.is_none() && self.lasts.contains_key(&it.id.writer());
+        let is_told = |it: &Verdict| it.rejection.is_none() && self.delivers(it.id);
         verdicts.retain(|it| !self.definitions.contains_key(&it.id) && !is_told(it));
         verdicts
     }
@@ -115,8 +115,8 @@ impl Own {
 
     /// Passes on a verdict from the feed.
     pub(crate) fn report(&mut self, verdict: Verdict, events: &mut VecDeque<Event>) {
-        let may_repeat = verdict.rejection.is_some() && self.twinned.contains(&verdict.id.writer());
-        if may_repeat && !self.told.insert(verdict.id) {
+        let may_be_own = self.delivers(verdict.id) || self.twinned.contains(&verdict.id.writer());
+        if may_be_own && verdict.rejection.is_some() && !self.told.insert(verdict.id) {
             return;
         }
         let own = self.forget(verdict.id) || self.earlier.contains(&verdict.id.writer());
@@ -177,7 +177,7 @@ impl Own {
                     Finding::Unknown => Some(Rejection::forgotten(id, name.clone())),
                 },
             };
-            self.told.extend((has_twin && rejection.is_some()).then_some(id));
+            self.told.extend(rejection.is_some().then_some(id));
             let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });
             events.push_back(Event::Verdict { verdict, own: true });
             false

@@ -354,13 +354,22 @@ fn a_colleagues_fork_does_not_make_an_accepted_definition_unknown() {
     assert!(told.contains(&"saved #3".into()) && told.contains(&"own c: accepted".into()), "{told:?}");
 }
 
-#[test]
-fn an_own_constraint_that_comes_back_with_a_mended_layout_is_not_accepted_again() {
-    let mut script = Script::open(|_| {});
+/// A definition is judged, goes out of sight at a server that has yet to mend, and comes back. Returns its verdicts as told.
+fn verdicts_through_a_mending(is_from_the_folder: bool, is_rejected: bool) -> Vec<String> {
+    let mut script = Script::open(|config| config.journal = true);
     let mut unmended = script.saved.clone();
     script.edit(&define("c", "A.x = B.x"));
+    script.stored();
+    if is_from_the_folder {
+        script.sent.clear();
+        script.reopen(2);
+    }
     script.save_and_feed();
-    let ruling = script.judge();
+    let id = script.saved.constraint("c").unwrap().id();
+    let rejection = Rejection { reason: Reason::Cycle, ..Rejection::forgotten(id, "c".into()) };
+    let rejected = Vec::from_iter(is_rejected.then_some(rejection));
+    let verdicts = Verdicts { rejected, ..script.saved.judge(&[]).unwrap() };
+    let ruling = script.rule(Ruling { verdicts, ..Ruling::default() });
     script.receive([ruling]);
     for _ in 0..2 {
         std::mem::swap(&mut script.saved, &mut unmended);
@@ -368,8 +377,14 @@ fn an_own_constraint_that_comes_back_with_a_mended_layout_is_not_accepted_again(
         script.hang_up();
         script.serve();
     }
-    let told = script.take_transcript();
-    assert_eq!(told.iter().filter(|it| it.ends_with("c: accepted")).count(), 1, "{told:?}");
+    script.take_transcript().into_iter().filter(|it| it.contains("c: ")).collect()
+}
+
+#[test]
+fn an_own_verdict_that_comes_back_with_a_mended_layout_is_not_told_again() {
+    let told = [(false, false), (true, false), (false, true), (true, true)]
+        .map(|(is_from_the_folder, is_rejected)| verdicts_through_a_mending(is_from_the_folder, is_rejected));
+    assert_eq!(told, [["own c: accepted"], ["own c: accepted"], ["own c: cycle"], ["own c: cycle"]]);
 }
 
 #[test]
