@@ -25,11 +25,11 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 
 | | allowance | why |
 |--:|---|---|
-| 1 | A definition may be misjudged if an identity was claimed again after its first edit had left the past | [Any other shared identity is now judged exactly](an-identity-for-neither.md). The past must have filled its budget between the two |
-| 2 | A clone may report `unknown` for its own definition that is gone | Promise 4 says so. It had been allowed of any copy |
+| 1 | A definition may be misjudged if an identity was claimed again after its first edit had left the past | [Any other shared identity is now judged exactly](an-identity-for-neither.md). The past must have filled its budget between the two. None of 1,920 forking seeds needed it, and 228 had a shared identity |
+| 2 | Gone since 0.4.0: a clone could report `unknown` for its own definition that was gone | The record has every rejection |
 | 3 | After a fork, a copy may repeat a colleague's verdict, unchanged | The constraint goes out of sight and comes back, as promise 3 allows. Repeats had not been looked for at all |
 | 4 | A layout with both sides' batches is not compared with a rebuild until it is at rest | Promise 2: the second side arrives with the mending |
-| 5 | A clone that has met its twin may not show its unsaved edits | They are about to be handed back. It must now show all that it has made and called saved |
+| 5 | A clone that has met its twin may not show its unsaved edits | They are about to be handed back. At every change it must show all that it has made and called saved. That leaves out edits from its folder, since a new run starts from what its server has |
 | 6 | It may take a loaded edit for unsaved, if its server lacks part of another of its edits, and this one comes after that or changes nothing | It waits for a `sync`, and the marks check the outcome. [The check was wrong without it](two-checks-that-misread-forks.md) |
 | 7 | An edit that was handed back need not be saved or judged. One that writes to a shape which was never saved leaves no mark, and must not be called saved | That is what `unconfirmed` says. Without the second, 2 of 3,000 seeds fail |
 | 8 | A belated edit takes the last resort, and each edit counts for 1,000 bytes more in its cause | Promise 2. The bytes bound what servers note beside an edit, which the checker cannot see. So a reach that is somewhat too short would pass |
@@ -43,6 +43,21 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 | 16 | False notices are looked for only while the two take turns | A notice about a value that the test does not follow can be true. Scripted tests cover the rest |
 | 17 | In the piping test, a pipe that has turned round may be listed, and so may one that it has led through a shape | Both are true. Any problem anywhere had passed |
 
+## Allowances that came with 0.4.0
+
+A model that had written none of them read each, and narrowed what it could.
+
+| | allowance | judgement |
+|--:|---|---|
+| 18 | In a calm run, an edit may be overdue if a cut that a `sync` asked for passed it | Right, but the server alone said which cuts those were, so one that hurried every cut would have passed. **Narrowed:** each needs a `sync` that a copy sent, and may go no further than a saved edit's time |
+| 19 | A write may be called lost although its user's later one, from another copy, was settled first | **It hides a fault,** which is a known issue: the rule says that no order of arrival matters. It was needed in 21 of 1,800 seeds without forks, and 99 of 1,920 with them. **Narrowed:** not while the later write is the attribute's latest. A fix needs each user's last write of each attribute, kept after it is replaced |
+| 20 | Inboxes are not checked for the ops of two edits whose priorities overlap | Right: settlement moves one, and the checker does not know which. 5 of 1,920 forking seeds. But it had also skipped any key that was of no saved edit at all, and rejections at a `sync` after any fork. **Narrowed** to those priorities. My first try, those edits' spans, failed at once, on an entry for the edit that had been moved |
+| 21 | After a fork, a constraint on a shape that was never saved has no grave | Right. There was nothing to bury |
+| 22 | A load is not searched for edits that the copy is about to hand back | Right. `unconfirmed` says that they may be there, and the handing back must have a cause |
+| 23 | An edit from the future may vanish from its copy, and from its folder | Right, but one slow server anywhere was enough of a cause. **Narrowed:** a node must have told that copy that it had held the edit for the whole wait |
+
+The allowance for a forker's definition without a verdict is gone, with its test that was expected to fail. At rest no constraint may be pending.
+
 ## Changed tests that were read a second time
 
 | test | judgement |
@@ -52,3 +67,12 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 | The round trip of exports, at `98f44472` | As strict. It skips a drawing only if the export says that it left a shape out, and a shape has no place. Equal differences in both directions can only be empty |
 | Bringing shapes back, at `5ed75bb8` and `90deacb0` | Stricter: four tests that were expected to fail now demand exact results |
 | A stored history, at `f8060147` | Stricter. It no longer waits for the recall, and demands that it comes before the server opens |
+| Five tests of wrong clocks, which had been expected to fail | Weaker than the wish that they stated, and right, since [no rule can meet that](no-edit-from-the-future.md#what-no-rule-can-fix). One bounded nothing during the cut, and now does. The lone server's time came right only because nobody had edited there, so a new test has an edit: all follow its time, the date stays right, and a later edit wins |
+| Edits from ahead, in the tests of saving | Stricter. The push that was expected to succeed must now fail, at once or by steps, and through a relay |
+| Copies that agree as soon as they have both sides' batches | Dropped, for 4 above. Its successors demand that a clone shows its own saved edit at every step, which is less: other copies still differ until the mending |
+
+## A verdict that was told twice
+
+A forking seed was reported to have told a copy its own verdict twice. It passed on all four commits that I built, so I read the code for ways to do that. A copy guarded against a repeat in
+two special cases: an acceptance of this run's own writer, and a rejection once the writer was known to have forked. The one scripted test, made into four (an edit of this run or from the folder,
+accepted or rejected), failed in the three other forms. Now a copy tells once any verdict on a definition that it delivers. Whether that was the seed's cause is not known.
