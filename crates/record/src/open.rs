@@ -52,14 +52,14 @@ impl Opening {
     }
 }
 
-/// The writers who are told of an entry. One who has displaced their own work is told once.
+/// The writers who are told of an entry. One who has displaced their own work is told once, and one who keeps an id not at all.
 pub(crate) fn people_of(entry: &Entry) -> impl Iterator<Item = (Writer, Side)> + use<> {
     Opening::of(entry, 0).people()
 }
 
 impl Opening {
     fn of(entry: &Entry, time_us: u64) -> Self {
-        let winner = entry.winner.map(|it| it.writer()).filter(|&winner| winner != entry.loser());
+        let winner = entry.shape().and(entry.winner).map(|it| it.writer()).filter(|&it| it != entry.loser());
         let attribute = match &entry.work {
             Work::Write { shape, field, .. } => Some((shape.identity(), field.clone())),
             _ => None,

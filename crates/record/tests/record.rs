@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{Field, Handle, Id, Layout, Priority, Value, Writer};
 use loft_record::{Change, Inbox, MAX_OPEN_ENTRIES, Record, Side, Terms};
-use loft_settlement::lost::{Closing, Entry, Grave, Key, Row, Shape, Work};
+use loft_settlement::lost::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
 use loft_wire::{Author, Bookmark, InboxRequest, Reading, ToServer, Whose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -95,6 +95,16 @@ fn a_later_write_closes_an_entry_for_both_if_it_is_the_same_users_or_with_the_se
     assert_eq!([ANN, secret, BOB].map(|user| server.count(user)), [1, 1, 2]);
     server.cut([wrote(1, op(ANN, 2, 40)), wrote(1, op(secret, 1, 40))]);
     assert_eq!([ANN, secret, BOB].map(|user| server.count(user)), [0; 3]);
+}
+
+#[test]
+fn one_who_keeps_an_id_has_no_side_of_the_renaming_and_cannot_close_it() {
+    let (mut server, id) = (Server::new(1 << 20), op(ANN, 1, 20));
+    let work = Work::Renamed { thing: Thing::Shape, from: "V".into(), to: "V~1".into() };
+    server.cut([Row::Lost(Entry { id, work, winner: Some(op(BOB, 1, 10)), sure: true }.into())]);
+    let by = Writer::from_random(BOB.writer(1));
+    server.cut(Closing::ALL.map(|closing| Row::Closed { key: Key::Name(id), closing, by }));
+    assert_eq!([ANN, BOB].map(|user| server.count(user)), [1, 0]);
 }
 
 #[test]

@@ -169,7 +169,8 @@ pub fn follow_the_rule(
     ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
 
     for OpenEntry { side, entry, grave } in shown {
-        let (key, winner) = (entry.key(), entry.winner.filter(|it| it.writer() != entry.loser()));
+        let (key, winner) =
+            (entry.key(), entry.shape().and(entry.winner).filter(|it| it.writer() != entry.loser()));
         let is_late = !lost.contains(&key) && came_after_its_successor(history, at_rest, entry);
         if is_late {
             tally.path("a write that came after its user's later one was called lost");
