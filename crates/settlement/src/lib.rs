@@ -230,13 +230,15 @@ impl Trailing {
         let mut amendment = Draft::default();
         amendment.notes.tracks = replayed.tracks;
         self.annals.append(amendment, bound_us);
+        let mut severed = std::mem::take(&mut self.changes.severed);
+        severed.extend(replayed.severed);
         self.end_step(bound_us, replayed.keeps, retention, library)?;
         if has_waited {
             self.forked.end_cut();
         }
         if let Some(recorder) = self.watch.recorder() {
             self.settlement.rows =
-                recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
+                recorder.end_cut(&mut self.layout, &severed, |id| self.progress.rejected.contains(&id));
         }
         let belated = std::mem::take(&mut self.belated).into_values();
         self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
@@ -250,6 +252,7 @@ impl Trailing {
         retention: Option<Retention>,
         library: &mut dyn Library,
     ) -> Result<(), AnnalsError> {
+        self.changes.severed.clear();
         if bound_us > self.progress.bound_us {
             (self.progress.bound_us, self.progress.overdue_removals) = (bound_us, 0);
             for place in std::mem::take(&mut self.changes.touched) {

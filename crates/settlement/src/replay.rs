@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::annals::{Annals, AnnalsError, Chapter, Edits, Library};
 use crate::deferred::Deferred;
 use crate::notes::{self, Kept, Place, Track};
-use crate::stepper::{Changes, RemovalOrder, Rule, Stepper};
+use crate::stepper::{Changes, RemovalOrder, Rule, Severed, Stepper};
 use crate::upstream::reaches;
 
 /// The overdue edits that one replay will answer for.
@@ -51,6 +51,7 @@ pub(crate) struct Replayed {
     pub keeps: BTreeMap<Place, Kept>,
     /// The tracks that came out differently, by chapter.
     pub tracks: Vec<(u64, Track)>,
+    pub severed: Severed,
 }
 
 /// What the chapters since the starting point say of it.
@@ -92,7 +93,8 @@ pub(crate) fn replay(
     let (earlier, later) = overdue.split_at(overdue.partition_point(|it| it.0.time() <= start_us));
     let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
 
-    let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past, order };
+    let mut stage =
+        Stage { layout: layout.clone(), deferred: Deferred::default(), past, order, severed: Severed::new() };
     stage.take_back_structure();
     stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
     let mut places = stage.take_back_keeps();
@@ -127,7 +129,7 @@ pub(crate) fn replay(
     let keeps = places.into_iter().map(|place| (notes::kept(&stage.layout, &place), place));
     let keeps =
         keeps.filter(|(kept, place)| *kept != notes::kept(layout, place)).map(|(kept, place)| (place, kept));
-    Ok(Replayed { keeps: keeps.collect(), tracks })
+    Ok(Replayed { keeps: keeps.collect(), tracks, severed: stage.severed })
 }
 
 fn decode(bytes: &[u8]) -> Result<Edit, DecodeError> {
@@ -174,6 +176,7 @@ struct Stage {
     deferred: Deferred,
     past: Past,
     order: RemovalOrder,
+    severed: Severed,
 }
 
 impl Stage {
@@ -237,6 +240,7 @@ impl Stage {
             });
         }
         self.deferred.shorten(&mut self.layout);
+        self.severed.extend(changes.severed);
         Ok(changes.track)
     }
 }

@@ -1,6 +1,6 @@
 //! Applying one edit to a settled layout, under one of several rules for its removals' keeps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::{Context, Slot};
 use loft_layout::{CarriedKeep, Edit, Id, Layout, Op, Priority};
@@ -50,6 +50,19 @@ pub(crate) struct Changes {
     pub track: Track,
     /// The slots where a copy that takes authors' keeps may have something else.
     pub touched: BTreeSet<Place>,
+    pub severed: Severed,
+}
+
+/// The constraint that last computed each attribute that a removal has freed.
+pub(crate) type Severed = BTreeMap<Place, Ended>;
+
+/// A constraint as it was removed.
+#[derive(Clone)]
+pub(crate) struct Ended {
+    pub constraint: Id,
+    /// Its other adjustable attributes.
+    pub inputs: Vec<Place>,
+    pub removal: Priority,
 }
 
 pub(crate) struct Stepper<'a, 'b> {
@@ -134,6 +147,12 @@ impl Stepper<'_, '_> {
         let place = |keep: &CarriedKeep| (keep.shape.resolve(edit), keep.field.clone());
         if shifted || own.as_ref() != carried {
             self.changes.touched.extend(own.iter().chain(carried).map(place));
+        }
+        if let Some((con, freed)) = con.zip(own.as_ref().map(place)) {
+            let solver = self.layout.raw().solver();
+            let terms = solver.terms(con).take(solver.adjustable(con)).map(|it| place_of(self.layout, it));
+            let inputs = terms.filter(|it| *it != freed).collect();
+            self.changes.severed.insert(freed, Ended { constraint: id, inputs, removal: priority });
         }
         let keep = own.and_then(|own| {
             self.track(place(&own));

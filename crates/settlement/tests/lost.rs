@@ -255,6 +255,46 @@ fn a_definition_or_a_lock_wins_whether_it_is_earlier_or_later() {
 }
 
 #[test]
+fn a_colleagues_constraint_wins_although_the_way_to_it_is_gone_or_the_loser_has_a_newer_one() {
+    let start = [(BEN, "A.x 100"), (ANA, "d: B.x = C.x + 9")];
+    for rest in [
+        &[(BEN, "C.x 900"), (BEN, "remove c")][..],
+        &[(BEN, "C.x 900"), (CY, "remove c")],
+        &[(BEN, "C.x 900"), (BEN, "remove c"), (ANA, "remove d")],
+        &[(BEN, "C.x 900"), (ANA, "delete B")],
+        &[(BEN, "make D; e: C.x = D.x + 1"), (BEN, "D.x 900")],
+    ] {
+        for away in [None, Some(ANA), Some(BEN)] {
+            let mut office = Office::with(&[LINK]);
+            start.iter().chain(rest).for_each(|&(who, words)| drop(office.edit(who, words)));
+            if let Some(away) = away {
+                office.people[away].is_away = true;
+                office.settle();
+                office.people[away].is_away = false;
+            }
+            assert_eq!(office.recorded(), ["Ben's A.x 100 to Ana"], "{rest:?}, {away:?} is overdue");
+        }
+    }
+}
+
+#[test]
+fn a_sum_that_gives_way_to_both_its_authors_part_and_a_colleagues_is_lost_to_the_colleague() {
+    let edits = [(ANA, "C.w 100"), (ANA, "A.w 30"), (BEN, "B.w 5")];
+    assert_eq!(apart(&["c: C.w = A.w + B.w"], &edits), ["Ana's C.w 100 to Ben"]);
+}
+
+/// A known issue. Only the write that is the source gets named.
+#[test]
+#[should_panic(expected = "a value that was seen is called lost")]
+fn a_value_that_two_wrote_at_once_is_not_lost_when_somebody_later_changes_it() {
+    let mut office = Office::with(&[]);
+    [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
+    office.settle();
+    office.edit(CY, "A.x 2");
+    assert_eq!(office.told(), NONE, "a value that was seen is called lost");
+}
+
+#[test]
 fn a_value_that_its_own_author_moves_by_an_unseen_constraint_is_lost_to_that() {
     assert_eq!(apart(&[], &[(BEN, LINK), (ANA, "A.x 100"), (ANA, "B.x 900")]), ["Ana's A.x 100 to Ben"]);
 }

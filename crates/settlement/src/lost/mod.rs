@@ -15,6 +15,7 @@ mod recorder;
 mod replaced;
 mod row;
 mod stirred;
+mod tracing;
 
 pub use loft_layout::{Closing, Key, NotAKey};
 

@@ -3,8 +3,7 @@
 use std::borrow::Cow;
 
 use loft_layout::{Field, Id, Layout, Op, Piece, Priority, Template, Value, WrittenBy};
-use loft_solver::{Attr, Con, Flow, Mover};
-use rustc_hash::FxHashMap;
+use loft_solver::{Flow, Mover};
 use smallvec::SmallVec;
 
 use super::open::{Place, Write};
@@ -118,52 +117,4 @@ pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
     let wish = layout.raw().attr_of(identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
     let winner = wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer());
     Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
-}
-
-/// Gives each lost write that has no winner the newest of the constraints that bring its attribute a value, or else the
-/// loser's own wish that has taken its place. That can take a step for each constraint in a group.
-pub(super) fn trace_winners(layout: &Layout, entries: &mut [Entry]) {
-    let mut newest = Newest { layout, flow: layout.raw().solver().flow(), known: FxHashMap::default() };
-    for entry in entries.iter_mut().filter(|entry| entry.winner.is_none()) {
-        if let Work::Write { shape, field, .. } = &entry.work
-            && let Some(attr) = layout.raw().attr_of(shape.identity(), field)
-        {
-            let view = layout.raw().attribute_view(attr);
-            // A keep that the last resort has made is nobody's.
-            let kept = view.kept().filter(|it| !it.writer().is_reserved());
-            entry.winner = newest.behind(attr).or(kept).or(Some(view.written()));
-        }
-    }
-}
-
-/// Finds the newest constraint behind attributes, and follows no constraint twice.
-struct Newest<'a> {
-    layout: &'a Layout,
-    flow: Flow<'a>,
-    known: FxHashMap<Attr, Option<Priority>>,
-}
-
-impl Newest<'_> {
-    fn driver(&mut self, attr: Attr) -> Option<Con> {
-        self.layout.raw().solver().constraints_at(attr).find(|&con| self.flow.output(con) == attr)
-    }
-
-    fn behind(&mut self, start: Attr) -> Option<Priority> {
-        let (solver, mut stack) = (self.layout.raw().solver(), vec![start]);
-        while let Some(&attr) = stack.last() {
-            let driver = self.driver(attr);
-            let inputs = || {
-                let terms = driver.into_iter().flat_map(|con| solver.terms(con).take(solver.adjustable(con)));
-                terms.filter(|&term| term != attr)
-            };
-            let depth = stack.len();
-            stack.extend(inputs().filter(|input| !self.known.contains_key(input)));
-            if stack.len() == depth {
-                let behind = inputs().filter_map(|input| self.known[&input]).max();
-                self.known.insert(attr, behind.max(driver.map(|con| solver.priority(con))));
-                stack.pop();
-            }
-        }
-        self.known[&start]
-    }
 }

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::open::{Open, Place, writes_in};
 use super::reading::{self, Ties};
 use super::stirred::Stirred;
+use super::tracing::trace_winners;
 use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
+use crate::stepper::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
 const MOST_EARLY_NAMES: usize = 1 << 16;
@@ -244,13 +246,18 @@ impl Recorder {
     }
 
     /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come.
-    pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
+    pub fn end_cut(
+        &mut self,
+        layout: &mut Layout,
+        severed: &Severed,
+        is_awaited: impl Fn(Id) -> bool,
+    ) -> Vec<Row> {
         self.rejections.retain(|&id, _| is_awaited(id));
         let mut cut = std::mem::take(&mut self.cut);
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let mut entries = Vec::from_iter(lost.iter().map(|(at, write)| reading::entry(layout, *at, write)));
-        reading::trace_winners(layout, &mut entries);
+        trace_winners(layout, severed, &mut entries);
         for (priority, write) in lost {
             let (shape, field) = &write.place;
             let latest =
