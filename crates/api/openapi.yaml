@@ -327,7 +327,7 @@ paths:
   /inbox/restore:
     post:
       operationId: restoreEntries
-      summary: Draft the edit that brings their work back, and closes them if it leaves nothing out. For editors
+      summary: Draft the edit that brings their work back, and closes those whose work it brings. For editors
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"

@@ -11,7 +11,7 @@ use loft_authoring::{Restoration, Restoring};
 use loft_formats::{Object, ObjectWriter};
 use loft_layout::{Id, Layout, Reason, Request};
 use loft_record::{OpenEntry, Report, Side};
-use loft_settlement::lost::{Closing, Key};
+use loft_settlement::lost::Key;
 use loft_wire::Author;
 
 use crate::call::{Answer, Call};
@@ -135,7 +135,7 @@ pub async fn restore(
     ))
 }
 
-/// The edit that brings some entries' work back. It closes them unless it leaves something out.
+/// The edit that brings some entries' work back.
 fn restoring(
     layout: &mut Layout,
     user: Author,
@@ -152,12 +152,8 @@ fn restoring(
     let own = entries.iter().filter_map(|it| it.entry.piece());
     let pieces = Vec::from_iter(graves.flat_map(|grave| grave.pieces.clone()).chain(own));
     let mut back = layout.restore(new_writer(user, layout), &pieces);
-    let mut requests = std::mem::take(&mut back.requests);
-    if back.later.is_empty() && back.left_out.is_empty() {
-        requests.extend(
-            entries.iter().map(|it| Request::Close { key: it.entry.key(), closing: Closing::Restored }),
-        );
-    } else if requests.is_empty() {
+    let requests = std::mem::take(&mut back.requests);
+    if requests.is_empty() {
         let cause = back.left_out.first().map_or("it names a shape that is deleted", String::as_str);
         let message = format!("none of it can be brought back: {cause}");
         return Err(Problem::new(StatusCode::CONFLICT, Reason::Conflict.as_str(), message));

@@ -182,13 +182,11 @@ impl Client {
     /// Makes the edit that takes some entries out of the inbox. Those that are not open are passed over.
     pub fn dismiss(&mut self, entries: &[Key]) -> Result<Applied, Refusal> {
         let reports = self.copy.reports(entries);
-        self.edit_as_shown(&Request::Batch(
-            reports.iter().flat_map(|it| LocalCopy::closing(it, false)).collect(),
-        ))
+        self.edit_as_shown(&Request::Batch(reports.iter().flat_map(LocalCopy::dismissal).collect()))
     }
 
-    /// Makes the edit that brings back what it can of some entries' work, and says why each other part is left out. If none
-    /// is, the entries are closed for both people.
+    /// Makes the edit that brings back what it can of some entries' work, and says why each other part is left out. An entry
+    /// whose work is back is closed for both people.
     pub fn restore(&mut self, entries: &[Key]) -> Result<(Applied, Vec<String>), Refusal> {
         let reports = self.copy.reports(entries);
         let open =
@@ -197,12 +195,9 @@ impl Client {
             return Err(Refusal::new(Reason::Unknown, format!("the inbox has no work to restore as {key}")));
         }
         let pieces = Vec::from_iter(reports.iter().flat_map(|it| it.pieces.iter().cloned()));
-        let Restoration { mut requests, later, mut left_out, .. } = self.copy.restore(&pieces);
+        let Restoration { requests, later, mut left_out, .. } = self.copy.restore(&pieces);
         let waiting = later.iter().filter_map(Request::stated);
         left_out.extend(waiting.map(|(id, _)| format!("{id} names a shape that is still deleted")));
-        if left_out.is_empty() {
-            requests.extend(reports.iter().flat_map(|it| LocalCopy::closing(it, true)));
-        }
         Ok((self.edit_as_shown(&Request::Batch(requests))?, left_out))
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use loft_layout::{Edit, Id, Priority, Rejection, Request, Writer, WrittenBy};
 use loft_record::{Matter, Report, Side};
-use loft_settlement::lost::{Closing, Key};
+use loft_settlement::lost::Key;
 use serde::{Deserialize, Serialize};
 
 use crate::{Event, LocalCopy};
@@ -57,9 +57,9 @@ impl LocalCopy {
         Report::gather(halves.into_iter().filter_map(|it| self.inbox.get(&self.layout, it)), &self.layout)
     }
 
-    /// The requests that dismiss a report's entries, or that close them for both people since their work is back.
-    pub fn closing(report: &Report, is_restored: bool) -> impl Iterator<Item = Request> {
-        let closing = if is_restored { Closing::Restored } else { report.side.dismissal() };
+    /// The requests that dismiss a report's entries.
+    pub fn dismissal(report: &Report) -> impl Iterator<Item = Request> {
+        let closing = report.side.dismissal();
         report.keys.iter().map(move |&key| Request::Close { key, closing })
     }
 

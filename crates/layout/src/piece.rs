@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeView, CheckView, ConstraintView, Handle, Request, ShapeView, Value, attribute_name,
+    AttributeView, CheckView, ConstraintView, Handle, Key, Request, ShapeView, Value, attribute_name,
     attributes_in, rename_shapes, split_attribute,
 };
 
@@ -14,6 +14,8 @@ pub struct Piece {
     /// In order of id.
     shapes: Vec<(String, Handle)>,
     was_in_force: bool,
+    #[serde(skip)]
+    entry: Option<Key>,
 }
 
 impl Piece {
@@ -45,7 +47,17 @@ impl Piece {
     fn of(request: Request, mut shapes: Vec<(String, Handle)>) -> Self {
         shapes.sort_unstable();
         shapes.dedup();
-        Self { request, shapes, was_in_force: false }
+        Self { request, shapes, was_in_force: false, entry: None }
+    }
+
+    /// The same, as the work of an entry in an inbox.
+    pub fn for_entry(self, key: Key) -> Self {
+        Self { entry: Some(key), ..self }
+    }
+
+    /// The entry that its return closes.
+    pub fn entry(&self) -> Option<Key> {
+        self.entry
     }
 
     /// What it does, with the ids of its own time.

@@ -54,7 +54,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             each(&drafted["later"]).iter().map(|it| format!("{it} names a shape that is still deleted"));
         let lacks = Vec::from_iter(each(&drafted["left_out"]).iter().map(text).chain(waiting));
         lacks.iter().for_each(|cause| eprintln!("loft: left out: {}", printable(cause)));
-        print(if lacks.is_empty() { "restored" } else { "restored in part, so the entries stay open" })?;
+        print(if lacks.is_empty() { "restored" } else { "restored in part" })?;
         return Ok(exit_status(lacks.is_empty()));
     }
     if args.dismiss_all || !args.dismiss.is_empty() {

@@ -73,16 +73,13 @@ impl Matter {
 }
 
 impl Report {
-    /// Reports of some notices, oldest first. Each comes with whether it is provisional. Whoever keeps an id gets none.
+    /// Reports of some notices, oldest first. Each comes with whether it is provisional.
     pub fn gather<'a>(
         notices: impl IntoIterator<Item = (&'a OpenEntry, bool)>,
         layout: &Layout,
     ) -> Vec<Self> {
         let (mut reports, mut places) = (Vec::<Self>::new(), BTreeMap::new());
         for (notice, is_provisional) in notices {
-            if notice.side == Side::Winner && notice.entry.shape().is_none() {
-                continue;
-            }
             let report = Self::of(notice, is_provisional, layout);
             let deleted = matches!(report.matter, Matter::Lost { deleted: true, .. });
             let kin = notice.entry.shape().map(|it| (it.identity(), deleted, notice.side, report.colleague));
@@ -147,11 +144,7 @@ impl Report {
 
     /// Has it bring back a notice's work too.
     pub fn add_piece(&mut self, notice: &OpenEntry) {
-        let Some(piece) = notice.entry.piece() else { return };
-        let stated = piece.request().stated();
-        if stated.is_none() || self.pieces.iter().all(|it| it.request().stated() != stated) {
-            self.pieces.push(piece);
-        }
+        self.pieces.extend(notice.entry.piece());
     }
 
     /// The report of one notice, without its pieces.

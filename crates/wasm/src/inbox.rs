@@ -105,7 +105,7 @@ impl Session {
     pub fn dismiss(&mut self, now: f64, entries: Option<Vec<String>>) -> Result<(), JsError> {
         let entries = entries.as_deref().map_or_else(|| self.listing.entries.clone(), keys);
         let reports = self.copy.at(now).0.reports(&entries);
-        let closings = Vec::from_iter(reports.iter().flat_map(|report| LocalCopy::closing(report, false)));
+        let closings = Vec::from_iter(reports.iter().flat_map(LocalCopy::dismissal));
         for some in closings.chunks(DISMISSALS_AN_EDIT) {
             self.copy
                 .edit(&Request::Batch(some.to_vec()))
@@ -119,9 +119,8 @@ impl Session {
     pub fn restore(&mut self, now: f64, entries: Vec<String>) -> Vec<String> {
         let reports = self.copy.at(now).0.reports(&keys(&entries));
         let pieces = Vec::from_iter(reports.iter().flat_map(|report| report.pieces.iter().cloned()));
-        let closings = reports.iter().flat_map(|report| LocalCopy::closing(report, true)).collect();
         self.listing.hurry();
-        self.editor.bring_back(&mut self.copy, &pieces, closings)
+        self.editor.bring_back(&mut self.copy, &pieces)
     }
 
     /// The same for an entry that an earlier release has stored.
@@ -138,7 +137,7 @@ impl Session {
             return Err(JsError::new("that is not the edit of a loss"));
         };
         let pieces = Vec::from_iter(items.into_iter().filter_map(|item| Piece::new(item, meant)));
-        Ok(self.editor.bring_back(&mut self.copy, &pieces, Vec::new()))
+        Ok(self.editor.bring_back(&mut self.copy, &pieces))
     }
 
     /// Has the editor show why a definition was rejected, in place of the newest one.
@@ -197,7 +196,7 @@ impl Session {
         if std::mem::replace(&mut listing.explained, shown.map(|it| it.keys[0])) != listing.explained {
             let rejected = shown.and_then(|report| {
                 let Matter::Rejected { rejection, .. } = &report.matter else { return None };
-                Some((rejection, report.pieces.first()?, LocalCopy::closing(report, false).next()?))
+                Some((rejection, report.pieces.first()?, LocalCopy::dismissal(report).next()?))
             });
             self.editor.show_rejection(copy.layout(), rejected);
             events.push(json!({"type": "explained"}));

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::{PIPE_KIND, derived};
 use loft_layout::{
-    Field, Handle, Id, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name, attributes_in,
-    split_attribute,
+    Closing, Field, Handle, Id, Key, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name,
+    attributes_in, split_attribute,
 };
 
 pub use self::refit::{Fit, Refitter, free_id};
@@ -17,7 +17,8 @@ use crate::draft::{Authoring, refused_ties};
 /// What can be made now of some pieces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Restoration {
-    /// The shapes, the ties and then the values that can come back, without those that are there already.
+    /// The shapes, the ties and then the values that can come back, without those that are there already. Last come
+    /// the closings of the entries whose work is then back.
     pub requests: Vec<Request>,
     /// The definitions and checks that wait for another shape to come back. They name it by its origin.
     pub later: Vec<Request>,
@@ -85,11 +86,19 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
             back.requests.extend(fitter.remake(piece));
         }
     }
+    // Several pieces may state one tie, of which only the first is fitted.
+    let (mut fitted, mut tie_entries) = (BTreeMap::new(), Vec::new());
     for piece in pieces.iter().filter(|it| it.request().stated().is_some()) {
+        let statement = statement_of(&fitter.restate(piece));
+        tie_entries.extend(piece.entry().map(|key| (key, statement.clone())));
         match fitter.tie(piece) {
             Fit::There => {}
-            Fit::Later(tie) => back.later.push(tie),
+            Fit::Later(tie) => {
+                fitted.insert(statement, statement_of(&tie));
+                back.later.push(tie);
+            }
             Fit::Now(tie) => {
+                fitted.insert(statement, statement_of(&tie));
                 in_force.extend(tie.stated().filter(|_| piece.was_in_force()).map(|it| it.0.to_owned()));
                 ties.push(tie);
             }
@@ -98,20 +107,30 @@ fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[P
     for piece in pieces.iter().filter(|it| matches!(it.request(), Request::Set { .. })) {
         match (piece.shapes().iter().find(|it| fitter.name(it.1).is_none()), fitter.restate(piece)) {
             (Some((name, _)), _) => back.left_out.push(format!("{name} has been deleted")),
-            (None, Request::Set { values: more }) => values.extend(more),
+            (None, Request::Set { values: more }) => {
+                values.extend(more.into_iter().map(|(name, value)| (name, value, piece.entry())))
+            }
             (None, _) => {}
         }
     }
     back.renamed = fitter.renamed().to_vec();
     back.left_out.extend(sift(layout, writer, &back.requests, &mut ties, |_| true));
     back.left_out.extend(sift_pulling(layout, writer, &back.requests, &mut ties, &in_force));
+    let made = BTreeSet::from_iter(ties.iter().map(statement_of));
+    tie_entries.retain(|(_, statement)| fitted.get(statement).is_none_or(|it| made.contains(it)));
     back.requests.extend(ties);
     let before = [back.requests.clone(), stand_ins(layout, &back)].concat();
     // Any other refusal may be a stand-in's fault.
     let is_clash = |it: &Refusal| matches!(it.reason, Reason::Cycle | Reason::Conflict);
     back.left_out.extend(sift(layout, writer, &before, &mut back.later, is_clash));
-    add_values(layout, writer, &mut back, values);
+    let mut entries = add_values(layout, writer, &mut back, values);
+    entries.extend(tie_entries.into_iter().map(|it| it.0));
+    back.requests.extend(entries.into_iter().map(|key| Request::Close { key, closing: Closing::Restored }));
     back
+}
+
+fn statement_of(tie: &Request) -> Option<(String, String)> {
+    tie.stated().map(|(id, text)| (id.into(), text.into()))
 }
 
 /// Takes out the definitions and checks that would be refused after some other requests, and says why.
@@ -177,29 +196,39 @@ fn terms_in(layout: &Layout, tie: &Request) -> Vec<(String, Value)> {
     names.filter_map(|name| layout.get(&name).map(|value| (name, value))).collect()
 }
 
-/// Adds the write of those values that would not show without it, and says which cannot.
-fn add_values(layout: &mut Layout, writer: Writer, back: &mut Restoration, values: Vec<(String, Value)>) {
+/// Adds the write of those values that would not show without it, and says which cannot. Returns the others' entries.
+fn add_values(
+    layout: &mut Layout,
+    writer: Writer,
+    back: &mut Restoration,
+    values: Vec<(String, Value, Option<Key>)>,
+) -> BTreeSet<Key> {
+    let mut entries = BTreeSet::new();
     if values.is_empty() {
-        return;
+        return entries;
     }
     // On a shape that comes back they are written in any case, so that a merge can tell them from its first values.
     let (mut wanted, mut is_astray) =
         (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
     _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
-        for (name, value) in &values {
+        for (name, value, entry) in &values {
             let Ok((shape, field)) = split_attribute(name) else { continue };
             let is_text = after.attribute(name).map(|it| it.field().is_text());
             let name = attribute_name(&shape, &beside(&field, value, is_text));
             let shows = after.get(&name).as_ref() == Some(value);
             if !shows && after.attribute(&name).is_some_and(|it| it.is_locked()) {
                 back.left_out.push(format!("{name} is held by a constraint"));
-            } else if !after.attribute(&name).is_some_and(|it| it.is_locked()) {
+                continue;
+            }
+            entries.extend(*entry);
+            if !after.attribute(&name).is_some_and(|it| it.is_locked()) {
                 is_astray |= !shows;
                 wanted.push((name, value.clone()));
             }
         }
     });
     back.requests.extend((is_astray && !wanted.is_empty()).then_some(Request::Set { values: wanted }));
+    entries
 }
 
 /// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.

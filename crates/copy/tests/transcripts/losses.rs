@@ -158,8 +158,7 @@ fn a_shape_can_be_brought_back_while_its_notice_is_provisional() {
     script.receive([feed]);
     assert_eq!(notices(&mut script), ["overridden #1 A.y, deleted?"]);
     let report = script.report.take().unwrap();
-    let mut requests = script.copy.restore(&report.pieces).requests;
-    requests.extend(LocalCopy::closing(&report, true));
+    let requests = script.copy.restore(&report.pieces).requests;
     make(&mut script, requests);
     assert_eq!((script.mm("A.y"), script.copy.layout().constraint_count()), (7, 1));
     assert_eq!((losses(&mut script), script.copy.inbox()), (Vec::new(), Vec::new()));
@@ -171,7 +170,7 @@ fn a_dismissed_entry_leaves_at_once_and_stays_away() {
         let mut script = overridden(with_journal());
         assert_eq!(if is_final { losses(&mut script) } else { notices(&mut script) }.len(), 1);
         let report = script.report.take().unwrap();
-        make(&mut script, LocalCopy::closing(&report, false).collect());
+        make(&mut script, LocalCopy::dismissal(&report).collect());
         assert_eq!(script.copy.inbox(), []);
         assert_eq!((losses(&mut script), script.copy.inbox()), (Vec::new(), Vec::new()));
         script.journal.clear();

@@ -9,16 +9,9 @@ use crate::{Editor, Host};
 
 impl Editor {
     /// Makes what it can of some lost work as one step, and returns why each other part could not be made.
-    ///
-    /// `closings` go in the same edit if nothing is left out.
-    pub fn bring_back(
-        &mut self,
-        host: &mut impl Host,
-        pieces: &[Piece],
-        closings: Vec<Request>,
-    ) -> Vec<String> {
+    pub fn bring_back(&mut self, host: &mut impl Host, pieces: &[Piece]) -> Vec<String> {
         self.end_drag();
-        let Restoration { mut requests, later, mut left_out, renamed } = host.restore(pieces);
+        let Restoration { requests, later, mut left_out, renamed } = host.restore(pieces);
         // A trial may leave a shape in another slot.
         self.layout_changed(host.layout());
         let waiting = later.iter().filter_map(Request::stated);
@@ -26,7 +19,6 @@ impl Editor {
         let made =
             |it: &Request| if let Request::Create { shape, .. } = it { Some(shape.clone()) } else { None };
         let shapes = Vec::from_iter(requests.iter().filter_map(made));
-        requests.extend(closings.into_iter().filter(|_| left_out.is_empty()));
         if !requests.is_empty() {
             match self.edit(host, &Request::Batch(requests)) {
                 Ok(()) => self.trouble.remark = renaming(&renamed),

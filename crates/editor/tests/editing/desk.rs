@@ -107,7 +107,7 @@ impl Desk {
     /// Returns why parts of them could not be brought back.
     pub fn bring_back(&mut self, losses: &[Entry]) -> Vec<String> {
         let pieces = self.pieces(losses);
-        self.editor.bring_back(&mut self.host, &pieces, Vec::new())
+        self.editor.bring_back(&mut self.host, &pieces)
     }
 
     /// Makes an edit as a script does, outside the history.

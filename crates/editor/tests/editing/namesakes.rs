@@ -237,7 +237,7 @@ fn a_fix_still_applies_once_a_third_person_has_brought_its_shape_back() {
     delete(&mut ben, &["B"]);
     meet(&mut ana, &mut ben);
     let mut cat = third(&ben);
-    assert!(cat.editor.bring_back(&mut cat.host, &pieces[..1], Vec::new()).is_empty());
+    assert!(cat.editor.bring_back(&mut cat.host, &pieces[..1]).is_empty());
     hear(&mut ana, &cat);
     assert_eq!(ana.call("fix", json!({"index": 0})), true);
     assert_eq!(ana.equations(), ["A.y = 150", "B.y = A.y"]);

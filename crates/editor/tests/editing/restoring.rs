@@ -172,7 +172,7 @@ fn a_lost_value_comes_back_where_a_colleague_had_one_of_the_other_kind() {
         delete(&mut ben, "B");
         ana.exchange(&mut ben);
         let pieces = [grave, vec![ana.losses()[0].piece().unwrap()]].concat();
-        assert!(ana.editor.bring_back(&mut ana.host, &pieces, Vec::new()).is_empty());
+        assert!(ana.editor.bring_back(&mut ana.host, &pieces).is_empty());
         assert_eq!([name, "B.foo"].map(|it| ana.host.layout.get(it)), both);
     }
 }

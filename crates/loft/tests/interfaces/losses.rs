@@ -313,9 +313,7 @@ fn a_value_that_shows_after_two_removals_is_not_called_lost() {
     );
 }
 
-/// A known issue. Once the constraint is removed, nothing leads from the value to her tie.
 #[test]
-#[should_panic(expected = "she is not told")]
 fn one_whose_tie_lets_a_colleague_move_his_own_value_is_told_too() {
     let yard = Yard::small();
     let (mut ana, mut ben) = apart(&yard);
@@ -326,6 +324,25 @@ fn one_whose_tie_lets_a_colleague_move_his_own_value_is_told_too() {
     meet(&mut ana, &mut ben);
     assert_eq!(loss(&mut ben, "overridden", "A")["lost"], json!({"A.x": 100}));
     assert!(told(&ana, "overwrote").iter().any(|it| it["lost"] == json!({"A.x": 100})), "she is not told");
+}
+
+#[test]
+fn an_events_own_restore_closes_each_entry_whose_work_it_brings_back_whoever_sends_it() {
+    let yard = Yard::small();
+    let (mut ana, mut ben) = apart(&yard);
+    ana.set(json!({"A.label": "Inlet"}));
+    ana.define("d", "A.y = C.y + 5");
+    ana.define("e", "A.w = B.w");
+    ["A", "B"].iter().for_each(|shape| ben.delete(shape));
+    meet(&mut ana, &mut ben);
+    let restore = loss(&mut ben, "overwrote", "A")["restore"].take();
+    ben.edit(restore);
+    ben.set(json!({"A.label": "Outlet"}));
+    converge(&mut [&mut ana, &mut ben]);
+    for user in [&mut ana, &mut ben] {
+        let left = Vec::from_iter(inbox(user).iter().map(|it| json!([it["lost"], it["constraints"]])));
+        assert_eq!(left, [json!([{}, ["A.w = B.w"]])]);
+    }
 }
 
 #[test]

@@ -115,13 +115,14 @@ impl Entry {
 
     /// What would bring the work back, after the pieces in its shape's grave if that is gone.
     pub fn piece(&self) -> Option<Piece> {
-        match &self.work {
+        let piece = match &self.work {
             Work::Write { shape, field, value } => {
-                Some(Piece::write(&shape.name, shape.handle, field.name(), value.clone()))
+                Piece::write(&shape.name, shape.handle, field.name(), value.clone())
             }
-            Work::Tie { piece, .. } | Work::Rejected { piece, .. } => Some(piece.clone()),
-            Work::Renamed { .. } => None,
-        }
+            Work::Tie { piece, .. } | Work::Rejected { piece, .. } => piece.clone(),
+            Work::Renamed { .. } => return None,
+        };
+        Some(piece.for_entry(self.key()))
     }
 
     /// Fills in the id, origin and deletion of one of its [shapes](Self::shapes) that was gone when the work arrived.
