@@ -149,6 +149,8 @@ fn a_reader_that_takes_small_pages_at_odd_times_only_ever_shows_the_inbox_as_of_
                 assert!(has_more || shown == open, "seed {seed}");
             }
         }
+        while server.turn(&mut inbox, seed as usize % 2 * 300).1 {}
+        assert_eq!(BTreeSet::from_iter(inbox.entries().map(|it| it.entry.id)), open, "seed {seed}");
         assert!(inbox.is_read() && server.record.volumes().count() > 10);
         assert_eq!(Record::decode(&server.record.encode()).unwrap(), server.record);
     }
