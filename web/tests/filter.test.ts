@@ -32,6 +32,20 @@ scenario(
   },
 );
 
+scenario("a value for all has not seen what a colleague set meanwhile", { layout }, async ({ ann, bob }) => {
+  await ann.select("A", "B");
+  await ann.the("set-all-name").fill("label");
+  await ann.the("set-all-value").fill("Ann’s");
+  await ann.selection();
+  await bob.select("B");
+  await bob.enter("attr-label", "Bob’s");
+  await ann.has({ "B.label": "Bob’s" });
+  await ann.press("Enter");
+  await bob.the("losses-open").click();
+  await bob.says("loss", /label\s+“Bob’s”\s+“Ann’s”/);
+  await ann.wasTold(/You changed B without having seen/);
+});
+
 const many = Array.from({ length: 230 }, (_, at) => box(`S${at}`, at * 100, 0, { system: "bilge" }));
 
 scenario("lists every match as it is scrolled to", { layout: many }, async ({ ann }) => {

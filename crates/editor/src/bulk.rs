@@ -4,7 +4,7 @@ use loft_layout::{Field, Request, ShapeView, Value};
 use loft_piping::DECLARATIONS;
 
 use crate::explain::{Problem, noun};
-use crate::figure::term;
+use crate::figure::{SYSTEM, term};
 use crate::filter::FACETS;
 use crate::length::{is_plainly_a_length, parse_length};
 use crate::{Editor, Host, count};
@@ -30,6 +30,8 @@ impl Editor {
         let writes = writes(&shapes, field, typed);
         let (selected, written) = (shapes.len(), writes.as_ref().map_or(0, Vec::len));
         let request = writes.map(|values| Request::Set { values });
+        let sight = self.history.end_typing();
+        self.history.enter(sight.filter(|_| request.is_ok()));
         let is_done = self.commit_parsed(host, &format!("Change {field}"), request);
         self.trouble.remark = is_done.then(|| match selected - written {
             0 => format!("Set {field} on {}.", count(written, "shape")),
@@ -45,9 +47,9 @@ impl Editor {
 
 fn writes(shapes: &[ShapeView], field: &str, typed: &str) -> Result<Vec<(String, Value)>, String> {
     let is_standard = |name: &str| !matches!(Field::named(name, true), Field::Text(_));
-    // The inspector shows `x` as X and `label` as Label.
+    // The inspector shows `x` as X, `label` as Label and `system` as System.
     let lower = field.to_lowercase();
-    let field = if is_standard(&lower) { &lower } else { field };
+    let field = if is_standard(&lower) || lower == SYSTEM { &lower } else { field };
     if !is_standard(field) && !Field::named(field, true).can_be_added() {
         return Err(format!("“{field:.40}” cannot be set"));
     }

@@ -120,6 +120,8 @@ fn an_attribute_is_set_on_all_that_can_take_it_as_one_step() {
     assert_eq!(desk.host.layout.get("P.h"), None);
     desk.run("undo");
     assert_eq!(desk.mm(["A.h", "C.h"]), [50.0, 50.0]);
+    desk.call("setAll", json!({"field": "System", "typed": "bilge"}));
+    assert_eq!((desk.text("A.system"), desk.host.layout.get("A.System")), ("bilge".into(), None));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 import { canvas } from "../canvas";
 import { h } from "../dom";
 import { call, on } from "../worker";
+import { beginTyping } from "./field";
 
 export function setAllSection(): HTMLElement {
   const name = h("input", {
@@ -12,15 +13,26 @@ export function setAllSection(): HTMLElement {
     "aria-label": "Name",
   });
   const value = h("input", { placeholder: "Text, or 50 mm", testid: "set-all-value", "aria-label": "Value" });
+  let isTyping = false;
+  const input = () => {
+    if (!isTyping) void beginTyping();
+    isTyping = true;
+  };
+  // Another box, or another selection, starts afresh.
+  const focusout = ({ relatedTarget }: FocusEvent) => {
+    isTyping &&= form.contains(relatedTarget as Node | null);
+  };
   const submit = async (event: Event) => {
     event.preventDefault();
+    input();
+    isTyping = false;
     if (!(await call("setAll", { field: name.value.trim(), typed: value.value }))) return;
     form.reset();
     canvas.focus();
   };
-  const form = h(
+  const form: HTMLFormElement = h(
     "form",
-    { class: "adder", on: { submit } },
+    { class: "adder", on: { submit, input, focusout } },
     name,
     value,
     h("button", { class: "button" }, "Set"),
