@@ -15,7 +15,8 @@ write was another term of a sum, or a constraint on the way had been removed. No
 | **note each removed constraint's inputs, and walk only for a loss** | a few words for each removal, dropped at the end of the cut |
 
 Only the last was built. A replay hands its notes over, so an overdue edit gets the same answer. The walk reads the flow as it is at the end of the cut: if a later write in that cut has turned the
-flow round behind the removal, the colleague's constraint is not found. What is newer than the removal is left out, so that case is silent and blames nobody.
+flow round behind the removal, the colleague's constraint is not found. The first version then blamed the removed constraint's author, who had done nothing. Now that constraint counts
+only if nothing behind it is newer than its removal, and the remover is named.
 
 ## Closing
 

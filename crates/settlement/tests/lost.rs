@@ -260,6 +260,7 @@ fn a_colleagues_constraint_wins_although_the_way_to_it_is_gone_or_the_loser_has_
     for rest in [
         &[(BEN, "C.x 900"), (BEN, "remove c")][..],
         &[(BEN, "C.x 900"), (CY, "remove c")],
+        &[(BEN, "C.x 900"), (BEN, "remove c"), (BEN, "C.x 901")],
         &[(BEN, "C.x 900"), (BEN, "remove c"), (ANA, "remove d")],
         &[(BEN, "C.x 900"), (ANA, "delete B")],
         &[(BEN, "make D; e: C.x = D.x + 1"), (BEN, "D.x 900")],
@@ -275,6 +276,25 @@ fn a_colleagues_constraint_wins_although_the_way_to_it_is_gone_or_the_loser_has_
             assert_eq!(office.recorded(), ["Ben's A.x 100 to Ana"], "{rest:?}, {away:?} is overdue");
         }
     }
+}
+
+/// What is told if Ana's constraint moves Ben's value, and he then cuts the way between and drags the rest from there.
+fn turned_round() -> String {
+    let ben = ["C.x 900", "remove c", "B.x 5"].map(|words| (BEN, words));
+    apart(&[LINK], &[&[(BEN, "A.x 100"), (ANA, "d: B.x = C.x + 9")], &ben[..]].concat()).remove(0)
+}
+
+#[test]
+fn a_removed_constraints_author_is_not_blamed_for_what_came_by_it() {
+    let told = turned_round();
+    assert!(told == "Ben's A.x 100 to Ben" || told == "Ben's A.x 100 to Ana", "{told}");
+}
+
+/// A known issue. The winner is traced by the flow at the end of the cut.
+#[test]
+#[should_panic(expected = "she is not told")]
+fn a_winner_is_found_although_the_flow_has_turned_round_since_a_removal() {
+    assert_eq!(turned_round(), "Ben's A.x 100 to Ana", "she is not told");
 }
 
 #[test]

@@ -84,11 +84,14 @@ impl<'a> Tracer<'a> {
         while let Some((stop, link)) = stack.pop() {
             if let Some(Link { constraint, inputs, removal }) = link {
                 let behind = inputs.iter().flat_map(|input| &self.known[input]).copied();
-                // What was done after a removal has brought nothing across it.
-                let all = behind.filter(|&it| removal.is_none_or(|removal| it < removal)).chain([constraint]);
-                let first = all.clone().fold(constraint, Priority::max);
-                let second = all.filter(|it| it.writer() != first.writer()).max();
-                self.known.insert(stop, [first].into_iter().chain(second).collect());
+                // What was done after a removal has brought nothing across it. It may hide what did, and the removed
+                // constraint is not blamed in place of that.
+                let is_in_time = |op: &Priority| removal.is_none_or(|removal| *op < removal);
+                let is_whole = behind.clone().all(|op| is_in_time(&op));
+                let all = behind.filter(is_in_time).chain(is_whole.then_some(constraint));
+                let first = all.clone().max();
+                let second = all.filter(|it| first.is_some_and(|first| it.writer() != first.writer())).max();
+                self.known.insert(stop, first.into_iter().chain(second).collect());
             } else if !self.known.contains_key(&stop) {
                 // Removed constraints can close a loop with those that stand.
                 self.known.insert(stop, Newest::from_iter(self.wish(stop)));
