@@ -76,3 +76,9 @@ The allowance for a forker's definition without a verdict is gone, with its test
 A forking seed was reported to have told a copy its own verdict twice. It passed on all four commits that I built, so I read the code for ways to do that. A copy guarded against a repeat in
 two special cases: an acceptance of this run's own writer, and a rejection once the writer was known to have forked. The one scripted test, made into four (an edit of this run or from the folder,
 accepted or rejected), failed in the three other forms. Now a copy tells once any verdict on a definition that it delivers. Whether that was the seed's cause is not known.
+
+## An edit that was called saved while out of sight
+
+Checking clones at every change, in place of one in twenty, failed one forking seed of the next 3,000. A clone had met its twin and reloaded, which took its own unsaved edit out of sight.
+The feed then brought that very edit, which its layout skipped as a duplicate and it called saved. It stayed invisible until the mending. Now a copy that is parting from its twin
+notes such evidence, and reports it after the reload that ends the parting. Ignoring the evidence would have been simpler, but an edit whose values had been replaced would then be handed back though it is known to be saved.

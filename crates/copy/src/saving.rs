@@ -66,7 +66,10 @@ impl LocalCopy {
 
     pub(crate) fn save(&mut self, now_us: u64, tickets: impl IntoIterator<Item = u64>) {
         tickets.into_iter().for_each(|ticket| self.outbox.set_fate(ticket, Fate::Saved));
-        self.report_finished(now_us);
+        // They may be out of sight until the reload that ends the parting.
+        if self.parting == Parting::No {
+            self.report_finished(now_us);
+        }
     }
 
     /// Reports the edits whose turn has come. An unconfirmed one waits for the layout to be open.

@@ -50,6 +50,28 @@ fn an_edit_whose_number_the_clone_took_is_handed_back_once_a_sync_shows_it_lost(
 }
 
 #[test]
+fn an_edit_that_is_out_of_sight_is_called_saved_only_once_it_shows_again() {
+    let mut script = Script::open(|_| {});
+    script.edit(&create("Own"));
+    let (own, mut mended) = (std::mem::take(&mut script.sent), script.saved.clone());
+    let twins = script.saved_by(script.copy.writer(), &create("Twins"));
+    script.receive([twins]);
+    script.serve();
+    script.serve();
+    assert_eq!(script.take_transcript().last().unwrap(), "send sync 0");
+    mended.apply(&Edit::decode(&own[0]).unwrap());
+    let second_side = script.batch(own);
+    script.receive([second_side]);
+    let is_told = script.take_transcript().contains(&"saved #1".into());
+    assert_eq!((script.copy.layout().shape("Own").is_some(), is_told), (false, false));
+    mended.solve();
+    script.saved = mended;
+    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    assert_eq!(serve_until_saved(&mut script), ["saved #1"]);
+    assert!(script.copy.layout().shape("Own").is_some());
+}
+
+#[test]
 fn an_acknowledgement_of_the_clones_edit_is_not_taken_for_ones_own() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 5);
