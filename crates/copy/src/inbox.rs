@@ -114,9 +114,13 @@ impl Inbox {
         true
     }
 
-    fn is_for_own(&self, notice: &OpenEntry) -> bool {
-        let op = if notice.side == Side::Loser { Some(notice.entry.id) } else { notice.entry.winner };
-        op.is_some_and(|op| self.is_own(op.writer()))
+    /// Work that fell to another own writer is told once, as lost.
+    fn is_for_own(&self, OpenEntry { side, entry, .. }: &OpenEntry) -> bool {
+        let has_lost = self.is_own(entry.loser());
+        match side {
+            Side::Loser => has_lost,
+            Side::Winner => !has_lost && entry.winner.is_some_and(|op| self.is_own(op.writer())),
+        }
     }
 
     /// Whether there is anything to follow. A copy that only watches costs the servers nothing.

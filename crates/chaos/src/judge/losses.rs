@@ -17,7 +17,7 @@ impl Judge {
 
     /// The `y` of a chain's first shape names the drag that was lost. Its loser made it, and another run dragged that
     /// chain without being known to have seen it. The winner is whoever holds the chain once that is settled, who may be a
-    /// third run that dragged it later.
+    /// third run that dragged it later. One whose own folder has lost the drag is told only that.
     pub(super) fn loss(&mut self, run: Run, line: &Value) {
         for chain in 0..CHAINS {
             let Some(token) = line["lost"][self.names.chain(chain, 0) + ".y"].as_f64() else { continue };
@@ -29,10 +29,11 @@ impl Judge {
                     rivals.flat_map(|(&rival, it)| it.drags[chain].iter().map(move |&number| (rival, number)))
                 };
                 let is_unseen = |drag| !ledger.follows(drag, lost) && !ledger.follows(lost, drag);
-                let may_hold = |drag: (Run, _)| ledger.is_own(run, drag.0) && !ledger.follows(lost, drag);
+                let may_hold =
+                    |drag: (Run, _)| (is_loser || ledger.is_own(run, drag.0)) && !ledger.follows(lost, drag);
                 ledger.is_own(run, lost.0) == is_loser
                     && (line["sure"] == false || drags().any(is_unseen))
-                    && (is_loser || drags().any(may_hold))
+                    && drags().any(may_hold)
             });
             if !is_right {
                 self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line} without cause"));

@@ -208,6 +208,40 @@ fn a_notice_without_cause() {
 }
 
 #[test]
+fn a_winner_may_have_come_later_but_not_earlier_and_is_not_the_losers_heir() {
+    let loss = |event, token, sure| json!({"event": event, "lost": {"zk0_0.y": token}, "sure": sure});
+    for (run, line, is_right) in [
+        (3, loss("overwrote", 100, true), true),
+        (4, loss("overridden", 100, true), true),
+        (4, loss("overwrote", 100, true), false),
+        (0, loss("overwrote", 100, true), false),
+        (0, loss("overwrote", 100, false), false),
+        (4, loss("overwrote", 300, true), false),
+        (4, loss("overwrote", 300, false), true),
+        (4, loss("overridden", 400, false), false),
+    ] {
+        // Run 0 drags, then 1 and 2 at once, then 3, and then 4, which has the folder of 1.
+        let mut story = Story { names: Names { prefix: "z".into() }, ..Story::default() };
+        let drag = |token| Action::Drag { chain: 0, member: 1, token };
+        story.push("", Event::Began { prefix: "z".into() });
+        (0..4).for_each(|run| story.open(run, "a", None, None));
+        story.save("", 0, Action::SetUp { duels: 0 });
+        story.save("", 0, drag(50));
+        (1..3).for_each(|run| story.read("", run, [2, 0, 0, 0, 0], 50));
+        story.save("", 1, drag(100));
+        story.save("", 2, drag(200));
+        story.read("", 3, [2, 1, 1, 0, 0], 200);
+        story.save("", 3, drag(300));
+        story.open(4, "a", Some((1, 1)), None);
+        story.read("", 4, [2, 1, 1, 1, 0], 300);
+        story.save("", 4, drag(400));
+        story.push("", Event::Got { run, line: line.clone() });
+        let wrong = Vec::from_iter(story.broken().into_iter().filter(|&rule| rule != Rule::Stuck));
+        assert_eq!(wrong, Vec::from_iter((!is_right).then_some(Rule::WrongAnswer)), "{run} {line}");
+    }
+}
+
+#[test]
 fn a_sync_before_an_acknowledgement() {
     assert_breaks(Rule::WrongAnswer, |story| story.forget("acknowledgement"));
 }

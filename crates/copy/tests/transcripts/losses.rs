@@ -117,6 +117,17 @@ fn a_provisional_notice_is_not_told_again_by_the_next_run() {
 }
 
 #[test]
+fn a_run_is_not_told_that_it_overwrote_an_earlier_run_of_its_folder() {
+    let mut script = overridden(with_journal());
+    script.journal.clear();
+    script.reopen(7);
+    script.idle_ms(10);
+    script.set("A.x", 3);
+    script.stored();
+    assert_eq!(losses(&mut script), ["overridden A.x"]);
+}
+
+#[test]
 fn a_provisional_notice_is_withdrawn_when_its_value_shows_again() {
     let mut script = overridden(Script::open(|_| {}));
     assert_eq!(notices(&mut script), ["overridden #1 A.x?"]);
