@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, encode};
 
-const VOLUMES_IN_A_RUN: usize = 4;
+const MOST_VOLUMES_IN_A_RUN: u64 = 4;
+/// However small a volume is, it costs every server four syncs, and a new one a round trip. So a run is split into no less than this.
+const LEAST_SPLIT_BYTES: u64 = 64 << 10;
 /// What a row takes in memory besides its body.
 const ROW_BYTES: usize = size_of::<Filed>();
 
@@ -106,7 +108,8 @@ impl Series {
         let mut rows = Vec::from_iter(self.unbound.iter().flat_map(|rows| rows.iter()));
         rows.sort_by_key(|row| row.key);
         let mut volumes = Vec::new();
-        for rows in rows.chunks(rows.len().div_ceil(VOLUMES_IN_A_RUN)) {
+        let count = (self.unbound_bytes / LEAST_SPLIT_BYTES).clamp(1, MOST_VOLUMES_IN_A_RUN);
+        for rows in rows.chunks(rows.len().div_ceil(count as usize)) {
             let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(2));
             encoder.write_all(&encode(&rows))?;
             let contents = encoder.finish()?;
@@ -191,5 +194,37 @@ impl Bound {
         let mut plain = Vec::new();
         DeflateDecoder::new(&library.read(&self.name)?[..]).read_to_end(&mut plain)?;
         Ok(postcard::from_bytes(&plain)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn only_a_large_run_is_split_and_either_kind_is_read_back_by_number_and_by_key() {
+        let row = |number: u64| (u128::from(number * 7 % 101), Bytes::from(format!("{number:200}")));
+        for (run_bytes, volumes_in_a_run) in [(8 << 10, 1), (128 << 10, 2), (512 << 10, 4)] {
+            let (mut series, mut library) = (Series::default(), BTreeMap::new());
+            series.append((1..=5_000).map(row), 1, run_bytes, &mut library).unwrap();
+            assert!(series.runs.len() > 1);
+            assert_eq!(library.len(), series.runs.len() * volumes_in_a_run);
+            for key in 0..101 {
+                let mut read = Vec::new();
+                let visit = |row: &Filed| {
+                    read.push((row.key, row.body.clone()));
+                    Ok(ControlFlow::Continue(()))
+                };
+                _ = series.read_after(300, |keys| keys.contains(&key), &mut library, visit).unwrap();
+                assert_eq!(read, Vec::from_iter((301..=5_000).map(row).filter(|row| row.0 == key)));
+            }
+            let once = |number: u64| (u128::from(1_000 + number * 7 % 5_003), row(number).1);
+            series.append((1..=5_000).map(once), 2, run_bytes, &mut library).unwrap();
+            for (key, body) in (1..=5_000).step_by(97).map(once) {
+                assert_eq!(series.find([key].into(), &mut library).unwrap(), [body]);
+            }
+        }
     }
 }
