@@ -67,3 +67,20 @@ simulator's volumes, a new server fetched 315 volumes of a row each, one for eac
 
 A rejection could not be read from the inbox alone: its entry may have been dismissed elsewhere, and the definition would then have been called accepted. Rejections
 are rows of their own, which nothing closes. They are sent only for the writers in a connection's hello, so a rejected import is not downloaded by every later tab.
+
+## A heal that took 16 to 40 s
+
+With a disk budget of 1 MiB, a partition of 18 s at 1,000 edits a second healed so slowly on a busy machine that a `sync` timed out. Release 0.3.0 took 1 s. The guesses were the watch's cost for each
+edit, routing, and starved threads. Tracing the trailing lane's system calls showed files instead: one cut bound about 1,000 volumes of 1 KB, with four syncs each, and then removed nearly all.
+
+| at a load of 55 to 130 | files that the lane replaced from the partition on | from the mend to the cut's end |
+|---|--:|--:|
+| 0.3.0, a release build | 13 to 15 | 0.9 to 1.1 s |
+| every volume written | 2,518 | 10 s |
+| only those that are kept | 192 to 205 | 1.5 to 3.7 s |
+| and a run under 128 KiB as one volume | 65 to 77 | 1.1 to 1.8 s |
+
+Splitting a run saves a reader three quarters of it, which is nothing at 8 KiB. Larger runs would have saved more files, but the simulator's short runs would then bind none.
+
+The watch and the record do make the trailing copy dearer. Without the disk, with assertions on, an edit that moves one free box takes 4.8 to 5.2 µs and not 1.0 to 1.2, and a frame of a drag 2.4 to 2.8 and not 0.6 to 0.7.
+At 3,000 edits a second that is 1% of a core.
