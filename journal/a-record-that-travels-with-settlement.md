@@ -71,7 +71,7 @@ are rows of their own, which nothing closes. They are sent only for the writers 
 ## A heal that took 16 to 40 s
 
 With a disk budget of 1 MiB, a partition of 18 s at 1,000 edits a second healed so slowly on a busy machine that a `sync` timed out. Release 0.3.0 took 1 s. The guesses were the watch's cost for each
-edit, routing, and starved threads. Tracing the trailing lane's system calls showed files instead: one cut bound about 1,000 volumes of 1 KB, with four syncs each, and then removed nearly all.
+edit, routing, and starved threads. Tracing the trailing lane's system calls showed files instead: one heal wrote about 850 volumes of 1 KB, with four syncs each, and then removed nearly all.
 
 | at a load of 55 to 130 | files that the lane replaced from the partition on | from the mend to the cut's end |
 |---|--:|--:|
