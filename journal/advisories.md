@@ -53,3 +53,8 @@ encoding, since those would end the argument above.
 would check nothing. A maintainer therefore runs [the command](../docs/fuzzing.md#advisories) before a release.
 
 **That command has not been run on this tree.** The other dependencies have not been compared with the database, so there may be more than these two.
+
+## Versions at 0.4.0
+
+reqwest went to 0.13 and tower-http to 0.7. The OpenID library's own HTTP client is tied to reqwest 0.12, so it now calls ours through a small adapter, and only one version is built.
+tokio-tungstenite stays at 0.29, which axum uses: 0.30 would put two WebSocket implementations in every node. `cargo audit` has still not been run, since its database could not be fetched where this was built.

@@ -3,6 +3,7 @@
 //! A node remembers nothing between the two steps, so any node can take either. The caller keeps the state and
 //! the verifier, and the nonce is a hash of the verifier, which ties the ID token to whoever began.
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,9 +14,9 @@ use openidconnect::core::{
     CoreProviderMetadata, CoreTokenResponse, CoreUserInfoClaims,
 };
 use openidconnect::{
-    AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
-    EndpointSet, IssuerUrl, Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl,
-    RefreshToken, RequestTokenError, Scope, TokenResponse,
+    AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet,
+    EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse,
+    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RefreshToken, RequestTokenError, Scope, TokenResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -174,9 +175,9 @@ impl Provider {
 
     /// Asks afresh each time, so new signing keys need no cache to expire. Also gives the scope for a refresh token, if
     /// the provider has one.
-    async fn discover(&self, timeout: Duration) -> Result<(Client, reqwest::Client, Option<Scope>)> {
+    async fn discover(&self, timeout: Duration) -> Result<(Client, Http, Option<Scope>)> {
         let issuer = IssuerUrl::new(self.issuer.clone()).context("the issuer is not a URL")?;
-        let http = loft_link::outside_client(is_local(issuer.url()), timeout)?;
+        let http = Http(loft_link::outside_client(is_local(issuer.url()), timeout)?);
         ensure!(
             issuer.url().scheme() == "https" || is_local(issuer.url()),
             "the issuer must be an https:// URL"
@@ -189,6 +190,24 @@ impl Provider {
         let mut scopes = metadata.scopes_supported().into_iter().flatten();
         let offline = scopes.find(|scope| scope.as_str() == "offline_access").cloned();
         Ok((CoreClient::from_provider_metadata(metadata, id, secret).set_auth_type(auth_type), http, offline))
+    }
+}
+
+/// How the library calls the provider.
+struct Http(reqwest::Client);
+
+impl<'a> AsyncHttpClient<'a> for Http {
+    type Error = reqwest::Error;
+    type Future = Pin<Box<dyn Future<Output = reqwest::Result<HttpResponse>> + Send + 'a>>;
+
+    fn call(&'a self, request: HttpRequest) -> Self::Future {
+        Box::pin(async move {
+            let answer = self.0.execute(request.try_into()?).await?;
+            let mut whole = HttpResponse::default();
+            (*whole.status_mut(), *whole.headers_mut()) = (answer.status(), answer.headers().clone());
+            *whole.body_mut() = answer.bytes().await?.into();
+            Ok(whole)
+        })
     }
 }
 

@@ -59,7 +59,7 @@ impl Connector {
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(HANDSHAKE_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
-            .use_preconfigured_tls(config.clone());
+            .tls_backend_preconfigured(config.clone());
         let tls = cluster.authority().map(|_| Arc::new(config).into());
         Ok(Self { cluster: Arc::new(cluster.clone()), tls, http: http.build()?, is_for_bulk: false })
     }

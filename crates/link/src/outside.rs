@@ -19,7 +19,7 @@ static ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
 pub fn outside_client(is_local: bool, timeout: Duration) -> Result<reqwest::Client> {
     let config = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
     let builder = reqwest::Client::builder()
-        .use_preconfigured_tls(config.with_root_certificates(ROOTS.clone()).with_no_client_auth())
+        .tls_backend_preconfigured(config.with_root_certificates(ROOTS.clone()).with_no_client_auth())
         .redirect(reqwest::redirect::Policy::none())
         .timeout(timeout);
     Ok(if is_local { builder.no_proxy() } else { builder.https_only(true) }.build()?)
