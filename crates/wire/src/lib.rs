@@ -37,7 +37,7 @@ pub use vector::{Position, Seals, StreamId, Vector, bounded_count};
 pub use writers::{Forked, Last, Suspects, Suspicion, Writers, print};
 
 /// The version of this protocol. It leads the first frame of every connection.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// The longest first frame that a server reads.
 pub const MAX_HELLO_BYTES: usize = 64 << 10;
 /// The longest frame (one binary WebSocket message). Longer messages span several frames.
