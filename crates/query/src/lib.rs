@@ -4,6 +4,7 @@
 //! that many shapes share is judged once. There is no index, so queries cost edits nothing.
 //!
 //! ```
+//! use loft_authoring::Authoring;
 //! use loft_layout::{Layout, Request, Value, Writer};
 //! use loft_query::Query;
 //!

@@ -1,6 +1,7 @@
 //! Releases and backups, apart from any network: their records, digests, files and comparisons.
 //!
 //! ```
+//! use loft_authoring::Authoring;
 //! use loft_layout::{Layout, Request, Writer};
 //!
 //! let mut layout = Layout::new();
