@@ -18,7 +18,7 @@ fn sample() -> Layout {
     edited(
         Layout::new(),
         r#"{"op":"create","shape":"V1","kind":"valve","x":10,"w":120,"h":80,"label":"Sjøkiste"}
-        {"op":"create","shape":"P1","kind":"pipe","x2":900}
+        {"op":"create","shape":"P1","kind":"pipe","x2":900,"end_open":"a vent"}
         {"op":"create","shape":"T1","kind":"tank"}
         {"op":"define","constraint":"c1","eq":"P1.x1 = V1.right"}
         {"op":"define","constraint":"c2","eq":"T1.y = V1.y"}"#,
@@ -40,10 +40,12 @@ fn a_file_keeps_its_digest_when_saved_on_windows_and_loses_it_for_a_micrometre()
 #[test]
 fn a_layout_with_an_error_value_is_refused_by_name() {
     let layout = edited(sample(), r#"{"op":"define","constraint":"c3","eq":"T1.w := V1.w / T1.h"}"#);
-    let unaccepted = accept(layout.problems(), &["T1.w".into(), "error:T1.h".into()].into()).unwrap_err();
+    let unaccepted =
+        accept(layout.problems(), &["T1.w", "error:T1.h", "flat:T1.h"].map(Into::into).into()).unwrap_err();
     assert_eq!(Vec::from_iter(unaccepted.iter().map(|it| &it.message)), ["the value of T1.w is an error"]);
-    let accepted = accept(layout.problems(), &["error:T1.w".into(), "check:gone".into()].into()).unwrap();
-    assert_eq!((accepted.len(), &*accepted[0].name, Contents::of(&layout).problems), (1, "error:T1.w", 1));
+    let names = ["error:T1.w", "check:gone", "flat:T1.h"].map(Into::into).into();
+    let accepted = accept(layout.problems(), &names).unwrap();
+    assert_eq!((accepted.len(), &*accepted[0].name, Contents::of(&layout).problems), (2, "error:T1.w", 2));
 }
 
 #[test]

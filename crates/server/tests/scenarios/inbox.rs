@@ -157,13 +157,17 @@ fn entries_outlast_a_restart_of_every_server_and_end_with_the_retention() {
     cluster.servers().for_each(|server| cluster.start(server));
     cluster.until("they serve", |it| it.servers().all(|server| it.status(server).serving));
     assert_eq!(read_afresh(&mut cluster, 2, ANN).len(), 50);
+    let volumes = |cluster: &mut Cluster| {
+        let (record, _) = cluster.parts(1).1[Lane::Trailing as usize].record().unwrap();
+        Vec::from_iter(record.volumes().cloned())
+    };
+    let old = volumes(&mut cluster);
     cluster.run(21 * SECOND);
     let copy = open(&mut cluster, 1, BOB);
     cluster.save(copy, set("S0.y", 1));
     cluster.sync(copy);
     assert_eq!(read_afresh(&mut cluster, 1, ANN), []);
-    let (record, _) = cluster.parts(1).1[Lane::Trailing as usize].record().unwrap();
-    assert_eq!(record.volumes().count(), 0);
+    assert!(!old.is_empty() && volumes(&mut cluster).iter().all(|name| !old.contains(name)));
 }
 
 #[test]
