@@ -7,3 +7,5 @@
 **Fix.** The list ends the frame, and is left out when it is empty, as it nearly always is. An empty list that is written out is refused, so a hello has one encoding.
 
 **Test.** `makers_end_a_hello_and_take_no_room_if_there_are_none`.
+
+**Again in 0.4.0.** A second flag, for a copy that shows a layout already, turned the same scripts away. Only three of the two flags' four states can occur, so they became one enum, `Dialled`, whose first two values are the old flag's bytes.

@@ -57,8 +57,7 @@ async fn open(connector: &Connector, address: &str) -> Result<Socket> {
         makers: Vec::new(),
         have: None,
         needs: Default::default(),
-        is_second: false,
-        is_open: false,
+        purpose: loft_wire::Dialled::Opening,
     };
     socket.send(hello.encode().into()).await?;
     let caught_up = loft_wire::encode(&ToCopy::CaughtUp).remove(0);

@@ -3,7 +3,7 @@
 //! Nothing but the hello is sent until the copy has caught up. All that is unsaved is then sent again.
 
 use loft_layout::Writer;
-use loft_wire::{Hello, LACKS_EDITS, MAX_HELLO_WRITERS, ToServer, Vector};
+use loft_wire::{Dialled, Hello, LACKS_EDITS, MAX_HELLO_WRITERS, ToServer, Vector};
 
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
@@ -47,8 +47,11 @@ impl LocalCopy {
             makers: makers.map(Writer::get).take(MAX_HELLO_WRITERS).collect(),
             have: (!self.wants_snapshot).then(|| self.vector.clone()),
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
-            is_second,
-            is_open: self.ready,
+            purpose: match (is_second, self.ready) {
+                (true, _) => Dialled::Second,
+                (false, true) => Dialled::Returning,
+                (false, false) => Dialled::Opening,
+            },
         };
         self.links += 1;
         let link = Link(self.links);

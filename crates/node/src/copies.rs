@@ -54,7 +54,7 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
     let (outbox, drain) = outbox(OUTBOX_BYTES);
     let (abort, aborted) = oneshot::channel();
     let bar = Bar::new(node, hello.writers.clone());
-    let is_second = AtomicBool::new(hello.is_second);
+    let is_second = AtomicBool::new(hello.purpose == loft_wire::Dialled::Second);
     let (hello, link) = (Box::new(hello), CopyLink { outbox, abort });
     let bundles = matches!(guest, Guest::Copy { bundles: true, .. });
     let (input, pass, who) = match guest {

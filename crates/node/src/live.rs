@@ -105,8 +105,7 @@ impl Host for Server {
                 makers: Vec::new(),
                 have: Some(moment(status)?.visible),
                 needs,
-                is_second: false,
-                is_open: false,
+                purpose: loft_wire::Dialled::Opening,
             };
             let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
             let (outbox, drain) = outbox(OUTBOX_BYTES);

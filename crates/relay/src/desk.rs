@@ -63,8 +63,7 @@ impl Desk {
             makers: Vec::new(),
             have,
             needs,
-            is_second,
-            is_open: false,
+            purpose: if is_second { loft_wire::Dialled::Second } else { loft_wire::Dialled::Opening },
         }
         .encode();
         self.links += 1;

@@ -135,8 +135,7 @@ impl Bench {
                 makers: Vec::new(),
                 have,
                 needs,
-                is_second: false,
-                is_open: false,
+                purpose: loft_wire::Dialled::Opening,
             },
         );
         self.poll();

@@ -90,8 +90,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             makers: Vec::new(),
             have,
             needs: Vector::default(),
-            is_second: false,
-            is_open: false,
+            purpose: loft_wire::Dialled::Opening,
         };
         node.server.handle_hello(now, 0, hello);
         node.server.poll(now);

@@ -99,8 +99,7 @@ impl World<'_> {
             makers: Vec::new(),
             have: None,
             needs,
-            is_second: false,
-            is_open: false,
+            purpose: loft_wire::Dialled::Opening,
         }
         .encode();
         let site = if self.dice.percent(50) {

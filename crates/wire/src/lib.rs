@@ -28,7 +28,7 @@ pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use frame::{Decoder, WireError, encode};
 pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
-pub use message::{ErrorKind, FeedItem, Hello, ToCopy, ToServer};
+pub use message::{Dialled, ErrorKind, FeedItem, Hello, ToCopy, ToServer};
 pub use nodes::{ListedNode, NodeList};
 pub use pack::{Packer, Unpacker};
 pub use proof::{Evidence, Proof, Sent};

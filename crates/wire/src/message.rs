@@ -39,10 +39,19 @@ pub struct Hello {
     /// What else the server must have first (compact): acknowledged edits that the feed has not
     /// brought yet, and whatever the unsaved edits depend on.
     pub needs: Vector,
-    /// Whether the connection starts as the copy's second.
-    pub is_second: bool,
-    /// Whether the copy shows a layout already. It is then given none that may lack what its writers and makers have saved.
-    pub is_open: bool,
+    /// What the connection starts as.
+    pub purpose: Dialled,
+}
+
+/// Why a copy has dialled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dialled {
+    /// For its first connection, while it shows no layout.
+    Opening,
+    /// For its second.
+    Second,
+    /// For its first, while it shows a layout. It is given none that may lack what its writers and makers have saved.
+    Returning,
 }
 
 impl Hello {

@@ -22,8 +22,7 @@ fn hello() -> Hello {
         makers: Vec::new(),
         have,
         needs: Vector::default(),
-        is_second: false,
-        is_open: false,
+        purpose: loft_wire::Dialled::Opening,
     }
 }
 

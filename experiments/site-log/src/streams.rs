@@ -92,8 +92,7 @@ impl Design for Streams {
                 makers: Vec::new(),
                 have,
                 needs: Vector::default(),
-                is_second: false,
-                is_open: false,
+                purpose: loft_wire::Dialled::Opening,
             };
             node.server.handle_hello(now(now_us), 0, hello);
         }

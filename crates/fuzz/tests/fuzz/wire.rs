@@ -100,8 +100,7 @@ fn hello() {
         makers: Vec::new(),
         have: Some(vector()),
         needs: vector(),
-        is_second: false,
-        is_open: false,
+        purpose: loft_wire::Dialled::Opening,
     };
     let run = |input: &Input| input.iter().all(|frame| Hello::decode(frame).is_ok());
     let examples = vec![vec![hello.encode().into()]];

@@ -51,8 +51,7 @@ pub fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::S
         makers: Vec::new(),
         have: None,
         needs: Vector::default(),
-        is_second: false,
-        is_open: false,
+        purpose: loft_wire::Dialled::Opening,
     };
     let mut socket = dial(address, &copy_path("main"), &[&hello.encode()]);
     let mut decoder = loft_wire::Decoder::default();

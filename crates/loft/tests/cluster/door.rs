@@ -79,8 +79,7 @@ fn hello(secret: &str, layout: &str) -> Vec<u8> {
         makers: Vec::new(),
         have: None,
         needs: Vector::default(),
-        is_second: false,
-        is_open: false,
+        purpose: loft_wire::Dialled::Opening,
     }
     .encode()
     .into()

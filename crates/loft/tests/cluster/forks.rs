@@ -30,8 +30,7 @@ impl Side {
             makers: Vec::new(),
             have: None,
             needs: Vector::default(),
-            is_second: false,
-            is_open: false,
+            purpose: loft_wire::Dialled::Opening,
         }
         .encode();
         let socket = dial(&cluster.node(node).address, &copy_path("main"), &[&hello]);

@@ -173,8 +173,7 @@ fn a_copy_that_stops_reading_is_dropped_by_its_relay_while_others_go_on() {
         makers: Vec::new(),
         have: None,
         needs: Vector::default(),
-        is_second: false,
-        is_open: false,
+        purpose: loft_wire::Dialled::Opening,
     };
     let _stuck = dial(&cluster.node("a-r1").address, &copy_path("main"), &[&hello.encode()]);
     eventually("both copies are connected", || copies_at(&cluster, "a-r1") == 2);

@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
-    Author, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, Position, ToCopy,
-    ToServer, Vector, Whose,
+    Author, Dialled, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, Position,
+    ToCopy, ToServer, Vector, Whose,
 };
 
 use super::host::{Host, News};
@@ -103,8 +103,8 @@ impl Session {
             id,
             user: Author::of_secret(&hello.secret),
             is_relay,
-            is_second: hello.is_second,
-            is_open: hello.is_open,
+            is_second: hello.purpose == Dialled::Second,
+            is_open: hello.purpose != Dialled::Opening,
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
             relayed: BTreeSet::new(),

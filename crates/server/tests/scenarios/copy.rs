@@ -117,8 +117,7 @@ impl Copy {
             makers: Vec::new(),
             have,
             needs: Vector::default(),
-            is_second: false,
-            is_open: self.is_open,
+            purpose: if self.is_open { loft_wire::Dialled::Returning } else { loft_wire::Dialled::Opening },
         }
     }
 
