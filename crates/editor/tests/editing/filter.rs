@@ -159,3 +159,15 @@ fn in_a_crowded_view_every_match_shows_however_small() {
     };
     assert_eq!([inked("system = ballast"), inked("")], [30, 0]);
 }
+
+/// A known issue. No edit takes an attribute away.
+#[test]
+#[should_panic(expected = "a number is left")]
+fn undoing_a_number_that_shapes_lacked_leaves_them_without_it() {
+    let mut desk = yard();
+    desk.call("selectMatches", json!({"query": "has system"}));
+    assert_eq!(desk.host.layout.get("P.weight"), None);
+    assert_eq!(desk.call("setAll", json!({"field": "weight", "typed": "7"})), true);
+    desk.run("undo");
+    assert_eq!(desk.host.layout.get("P.weight"), None, "a number is left");
+}

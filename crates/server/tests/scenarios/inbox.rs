@@ -240,3 +240,24 @@ fn a_rebase_keeps_the_entries_and_a_later_write_still_closes_one() {
     [ann, bob].into_iter().for_each(|copy| cluster.sync(copy));
     assert_eq!([ann, bob].map(|copy| lost(&cluster, copy).len()), [1, 1]);
 }
+
+/// A known issue. The record hears of a user's writes only to attributes that have had a loss.
+#[test]
+#[should_panic(expected = "a write that was not her last is called lost")]
+fn a_write_that_arrives_after_its_users_later_one_is_not_lost() {
+    let mut cluster = Cluster::tuned(1, 1, small);
+    let [laptop, desk, bob] = [ANN, ANN, BOB].map(|user| open(&mut cluster, 0, user));
+    cluster.save(bob, create("S0", 7));
+    [laptop, desk].into_iter().for_each(|copy| cluster.sync(copy));
+    cluster.copies[laptop].connection = None;
+    cluster.edit(laptop, set("S0.y", 5));
+    for (copy, value) in [(desk, 6), (bob, 7)] {
+        cluster.run(SECOND);
+        cluster.sync(copy);
+        cluster.save(copy, set("S0.y", value));
+        cluster.sync(copy);
+    }
+    cluster.connect(laptop, 0);
+    cluster.sync(laptop);
+    assert_eq!(lost(&cluster, laptop), [], "a write that was not her last is called lost");
+}
