@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { missingFrom } from "../faults/judge";
 import type { Step } from "../faults/work";
 import { Cluster, start } from "./harness/cluster";
+import { eventually } from "./harness/wait";
 
 type Line = Record<string, unknown> & { problems: string[] };
 
@@ -33,9 +34,15 @@ test("the script fails when one of its edits is undone", async (t) => {
   const cluster = await Cluster.start(["--sites", "1", "--servers", "1"]);
   t.after(() => cluster.stop());
   const native = await cluster.native(0);
-  const [status, report] = await run(cluster, ({ shape }) =>
-    native.ask({ op: "set", values: { [`${shape}.y`]: 0 } }, "saved"),
-  );
+  const [status, report] = await run(cluster, async ({ shape }) => {
+    const attribute = `${shape}.y`;
+    // A step is reported once it shows in the tab, which is before other copies have it.
+    await eventually(async () => {
+      const { values } = await native.ask({ op: "get", attrs: [attribute] }, "values");
+      assert.notDeepEqual(values, { [attribute]: null });
+    });
+    await native.ask({ op: "set", values: { [attribute]: 0 } }, "saved");
+  });
   assert.equal(status, 1);
   assert.match(report.problems.join(), /has moved|lost: /);
 });
