@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use loft_workload::hard::{self, Knot};
 use loft_workload::script::{Options, Script};
-use loft_workload::ship::{FULL_RIPPLE, FULL_SHAPES, Ship};
+use loft_workload::ship::{FULL_RIPPLE, FULL_SHAPES, REAL_ATTRIBUTES, REAL_SHAPES, Ship};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,9 +25,15 @@ enum What {
 
 #[derive(clap::Args)]
 struct LayoutArgs {
-    /// Shapes in the layout.
-    #[arg(long, default_value_t = FULL_SHAPES)]
-    shapes: usize,
+    /// A real ship: the defaults become 1,000,000 shapes, with 3 constraints and 15 further attributes each.
+    #[arg(long)]
+    real: bool,
+    /// Shapes in the layout [default: 250,000].
+    #[arg(long)]
+    shapes: Option<usize>,
+    /// Further attributes of each shape, such as its material, spool and weight [default: 0].
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=100))]
+    attributes: Option<u8>,
     /// Constraints in the layout, at most about 3 a shape [default: 2.8 a shape].
     #[arg(long)]
     constraints: Option<usize>,
@@ -79,16 +85,22 @@ struct ScriptArgs {
 }
 
 impl LayoutArgs {
+    fn shapes(&self) -> usize {
+        self.shapes.unwrap_or(if self.real { REAL_SHAPES } else { FULL_SHAPES })
+    }
+
     fn knots(&self) -> Vec<Knot> {
-        hard::draw(self.knots.into(), FULL_RIPPLE * self.shapes.min(FULL_SHAPES) / FULL_SHAPES, self.seed)
+        hard::draw(self.knots.into(), FULL_RIPPLE * self.shapes().min(FULL_SHAPES) / FULL_SHAPES, self.seed)
     }
 
     fn generate(&self) -> Result<Ship> {
-        Ship::generate(
-            self.shapes,
-            self.constraints.unwrap_or(Ship::usual_constraints(self.shapes)),
-            self.seed,
-        )
+        let shapes = self.shapes();
+        let (constraints, attributes) = match self.real {
+            true => (shapes.saturating_mul(3), REAL_ATTRIBUTES),
+            false => (Ship::usual_constraints(shapes), 0),
+        };
+        let ship = Ship::generate(shapes, self.constraints.unwrap_or(constraints), self.seed)?;
+        Ok(ship.with_attributes(self.attributes.map_or(attributes, usize::from)))
     }
 }
 

@@ -68,6 +68,27 @@ fn the_full_size_has_four_ripples_of_forty_thousand() {
 }
 
 #[test]
+fn further_attributes_are_skewed_and_change_nothing_else() {
+    let lean = Ship::generate(2000, 6000, 1).unwrap();
+    let real = Ship::generate(2000, 6000, 1).unwrap().with_attributes(18);
+    assert!(loft_check::check(file(&real).as_bytes()).unwrap().ok);
+    assert_eq!(problems(&real), [""; 0]);
+    for (lean, real) in lean.lines().zip(real.lines()) {
+        let (lean, real) = (lean.as_object().unwrap(), real.as_object().unwrap());
+        assert!(lean.iter().all(|(name, value)| real[name] == *value));
+        assert_eq!(real.len() - lean.len(), if lean.contains_key("shape") { 18 } else { 0 });
+    }
+    let counts = |name: &str| {
+        let mut counts = std::collections::BTreeMap::<String, usize>::new();
+        real.lines().take(2000).for_each(|line| *counts.entry(line[name].to_string()).or_default() += 1);
+        counts.into_values().collect::<Vec<_>>()
+    };
+    let materials = counts("material");
+    assert!(*materials.iter().max().unwrap() > 5 * materials.iter().min().unwrap(), "{materials:?}");
+    assert_eq!(counts("serial").len(), 2000);
+}
+
+#[test]
 fn the_seed_decides_the_bytes() {
     let [a, again, b] = [1, 1, 2].map(|seed| file(&Ship::generate(1000, 2800, seed).unwrap()));
     assert_eq!(a, again);

@@ -10,6 +10,7 @@
 
 pub(crate) mod blocks;
 pub(crate) mod catalogue;
+mod data;
 mod hull;
 mod open_ends;
 mod pen;
@@ -33,6 +34,10 @@ use unit::Unit;
 pub const FULL_SHAPES: usize = 250_000;
 /// The attributes that dragging a block changes, at full size and above.
 pub const FULL_RIPPLE: usize = 40_000;
+/// The shapes of a real ship, which has three constraints for each.
+pub const REAL_SHAPES: usize = 1_000_000;
+/// The further attributes of each shape of a real ship.
+pub const REAL_ATTRIBUTES: usize = 15;
 const MAX_SHAPES: usize = 10_000_000;
 const SHAPES_PER_DECK: usize = 31_250;
 
@@ -41,6 +46,10 @@ pub struct Ship {
     pub(crate) sheet: Sheet,
     pub(crate) units: Vec<Unit>,
     pub(crate) blocks: Vec<Block>,
+    /// How many shapes had been drawn as each deck was finished.
+    deck_ends: Vec<usize>,
+    seed: u64,
+    attributes: usize,
 }
 
 /// A group whose drag changes a large part of the layout.
@@ -63,7 +72,7 @@ impl Ship {
     /// Draws a ship. Fails if it has no room for so many constraints; it always has for 3 a shape from 300 shapes up.
     pub fn generate(shapes: usize, constraints: usize, seed: u64) -> Result<Ship> {
         ensure!((1..=MAX_SHAPES).contains(&shapes), "a layout has 1 to {MAX_SHAPES} shapes, not {shapes}");
-        let Draft { mut sheet, decks, rooms, mut units } = Draft::with_at_least(shapes, seed);
+        let Draft { mut sheet, decks, deck_ends, rooms, mut units } = Draft::with_at_least(shapes, seed);
         keep_shapes(&mut sheet, shapes);
         let ripple = FULL_RIPPLE * shapes.min(FULL_SHAPES) / FULL_SHAPES;
         let blocks = blocks::join(&mut sheet, &decks, &rooms, &mut units, ripple);
@@ -77,19 +86,36 @@ impl Ship {
         }
         units
             .retain(|unit| [unit.handle, unit.tag, unit.valve].iter().all(|&shape| sheet.shapes[shape].kept));
-        Ok(Ship { sheet, units, blocks })
+        Ok(Ship { sheet, units, blocks, deck_ends, seed, attributes: 0 })
+    }
+
+    /// Gives each shape so many further attributes: its material, spool, weight and so on. Nothing else changes.
+    pub fn with_attributes(self, attributes: usize) -> Ship {
+        Ship { attributes, ..self }
     }
 
     /// The lines of its layout file: the shapes, back to front, then the constraints.
     pub fn lines(&self) -> impl Iterator<Item = Value> {
         let sheet = &self.sheet;
-        let mut shapes: Vec<_> = sheet.shapes.iter().filter(|shape| shape.kept).collect();
-        shapes.sort_by_key(|shape| shape.kind.layer());
+        let mut shapes: Vec<_> = sheet.shapes.iter().enumerate().filter(|(_, shape)| shape.kept).collect();
+        shapes.sort_by_key(|(_, shape)| shape.kind.layer());
         let constraints = (0..sheet.constraints.len()).filter(|&index| sheet.constraints[index].kept);
         shapes
             .into_iter()
-            .map(|shape| shape.to_json())
+            .map(|(index, _)| self.shape_json(index))
             .chain(constraints.map(|index| sheet.constraint_json(index)))
+    }
+
+    fn shape_json(&self, index: usize) -> Value {
+        let shape = &self.sheet.shapes[index];
+        let mut line = shape.to_json();
+        if self.attributes > 0 {
+            let deck = self.deck_ends.partition_point(|&end| end <= index);
+            for (name, value) in data::attributes(shape, index, deck, self.seed, self.attributes) {
+                line[name] = value;
+            }
+        }
+        line
     }
 
     /// Its large groups.
@@ -108,6 +134,7 @@ impl Ship {
 struct Draft {
     sheet: Sheet,
     decks: Vec<Deck>,
+    deck_ends: Vec<usize>,
     rooms: Vec<Room>,
     units: Vec<Unit>,
 }
@@ -140,6 +167,7 @@ impl Draft {
             let fitter = Fitter::new(&mut draft.sheet, &mut random, hull, &deck, &mut draft.units);
             draft.rooms.extend(fitter.fit_out(index));
             draft.decks.push(deck);
+            draft.deck_ends.push(draft.sheet.shapes.len());
         }
         draft
     }

@@ -1,0 +1,71 @@
+//! What a yard knows of each shape: further attributes that no constraint names.
+//!
+//! They differ as real columns do. Some have a few values, of which one is usual. Some are the same for a whole
+//! spool or block. Some are nearly or wholly distinct.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::Value;
+
+use super::sheet::Shape;
+
+const MATERIALS: &[&str] =
+    &["P235GH", "316L", "CuNi 90/10", "GRE", "galvanised steel", "254 SMO", "PE100", "titanium grade 2"];
+const STATUSES: &[&str] = &["approved", "designed", "fabricated", "installed", "tested", "on hold"];
+const CLASSES: &[&str] = &["PN16", "PN10", "PN25", "PN40", "PN100"];
+const INSULATIONS: &[&str] = &["none", "mineral wool 30", "elastomer 19", "mineral wool 50", "A-60"];
+const COATINGS: &[&str] = &["epoxy primer", "hot-dip zinc", "pickled", "PE lining", "rubber lining"];
+const SHAPES_PER_SPOOL: usize = 9;
+const SPOOLS_PER_DRAWING: usize = 14;
+const BLOCK_LENGTH_MM: i64 = 16_000;
+
+/// The first `count` further attributes of the shape that was drawn at `index`.
+pub(super) fn attributes(
+    shape: &Shape,
+    index: usize,
+    deck: usize,
+    seed: u64,
+    count: usize,
+) -> impl Iterator<Item = (String, Value)> + use<> {
+    let spool = index / SHAPES_PER_SPOOL;
+    let [mut own, mut of_spool] = [2 * index, 2 * spool + 1].map(|stream| {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        random.set_stream(stream as u64 + 1);
+        random
+    });
+    let (code, block) = (shape.system.code(), shape.geometry[0].div_euclid(BLOCK_LENGTH_MM));
+    let day = skewed(&mut of_spool, 12 * 28);
+    let named: [(&str, Value); 15] = [
+        ("material", pick(&mut of_spool, MATERIALS)),
+        ("spool", format!("{code}-S{spool:06}").into()),
+        ("weight", ((200 + skewed(&mut own, 900_000)) as f64 / 1000.0).into()),
+        ("status", pick(&mut of_spool, STATUSES)),
+        ("deck", deck.into()),
+        ("block", format!("B{deck}-{block:02}").into()),
+        ("drawing", format!("ISO-{:05}", spool / SPOOLS_PER_DRAWING).into()),
+        ("supplier", format!("Supplier {}", 1 + skewed(&mut own, 400)).into()),
+        ("pressure_class", pick(&mut of_spool, CLASSES)),
+        ("insulation", pick(&mut of_spool, INSULATIONS)),
+        ("coating", pick(&mut own, COATINGS)),
+        ("revision", skewed(&mut own, 12).into()),
+        ("due", format!("2027-{:02}-{:02}", 1 + day / 28, 1 + day % 28).into()),
+        ("heat", format!("H{}", 400_000 + skewed(&mut own, 20_000) * 7).into()),
+        ("serial", format!("{:08X}", (index as u32).wrapping_mul(0x9E37_79B1)).into()),
+    ];
+    let numbered = (named.len()..).map(move |number| {
+        let value = skewed(&mut own, 4 << (number % 12));
+        let value = if number % 3 == 0 { value.into() } else { format!("code {value}").into() };
+        (format!("data{}", number + 1), value)
+    });
+    named.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(numbered).take(count)
+}
+
+/// A number below `bound`. Each doubling of its size is about as likely as the last, so 0 is the most common.
+fn skewed(random: &mut ChaCha8Rng, bound: u32) -> u32 {
+    let bits = random.random_range(0..=bound.next_power_of_two().ilog2());
+    random.random_range(0..bound.min(1 << bits))
+}
+
+fn pick(random: &mut ChaCha8Rng, texts: &[&str]) -> Value {
+    texts[skewed(random, texts.len() as u32) as usize].into()
+}
