@@ -71,8 +71,7 @@ impl Layout {
             return;
         }
         let shapes: Vec<_> = writes.iter().map(|&(shape, _)| self.shapes.find(shape)).collect();
-        let attrs =
-            shapes.into_iter().zip(writes).filter_map(|(shape, (_, field))| self.shapes.attr(shape?, field));
+        let attrs = shapes.into_iter().zip(writes).filter_map(|(shape, (_, field))| self.attr(shape?, field));
         self.solver.anticipate(&attrs.collect::<Vec<_>>());
     }
 

@@ -155,7 +155,7 @@ impl Layout {
             |shapes: &SmallVec<_>| shapes.len() == compiled.rule.shapes && self.checks.find(id).is_none();
         let Some(shapes) = shapes.filter(fits) else { return false };
         let may_have = |(slot, field): &(usize, crate::Field)| {
-            field.can_be_added() || self.shapes.attr(shapes[*slot], field).is_some()
+            field.can_be_added() || self.attr(shapes[*slot], field).is_some()
         };
         if !compiled.rule.terms.iter().all(may_have) {
             return false;
@@ -178,8 +178,7 @@ impl Layout {
     /// The attribute in each of a check's terms.
     pub(crate) fn attrs_in_check(&self, check: u32) -> impl Iterator<Item = Attr> {
         let Check { compiled, shapes, .. } = self.checks.get(check);
-        let attr =
-            |(slot, field): &(usize, _)| self.shapes.attr(shapes[*slot], field).expect("a check holds it");
+        let attr = |(slot, field): &(usize, _)| self.attr(shapes[*slot], field).expect("a check holds it");
         compiled.rule.terms.iter().map(attr)
     }
 

@@ -45,7 +45,7 @@ impl Layout {
 
     /// The constraints that name a shape, active or not, in order of identity.
     pub(crate) fn constraints_on(&self, shape: u32) -> Vec<Con> {
-        let active = self.shapes.attrs(shape).flat_map(|(_, attr)| self.solver.constraints_at(attr));
+        let active = self.cells(shape).flat_map(|attr| self.solver.constraints_at(attr));
         let mut found: Vec<Con> = active.chain(self.waiting_on(shape)).collect();
         found.sort_unstable_by_key(|&con| self.solver.priority(con));
         found.dedup();
@@ -54,7 +54,7 @@ impl Layout {
 
     /// The waiting ones among them, in no set order, and some perhaps twice.
     pub(crate) fn waiting_on(&self, shape: u32) -> impl Iterator<Item = Con> {
-        self.shapes.attrs(shape).flat_map(|(_, attr)| self.waiting.at(attr))
+        self.cells(shape).flat_map(|attr| self.waiting.at(attr))
     }
 
     /// All of them in the order that a deletion removes them: the waiting ones first, so that none is let in.
@@ -87,8 +87,7 @@ impl Layout {
     /// An equation that names a position which its shape lacks could not be read back from an export.
     pub(crate) fn has_cancelled_terms(&self, relation: RelationId, shapes: &[u32]) -> bool {
         let mut cancelled = self.forms.form(relation).cancelled.iter();
-        cancelled
-            .all(|(slot, field)| shapes.get(*slot).is_some_and(|&it| self.shapes.attr(it, field).is_some()))
+        cancelled.all(|(slot, field)| shapes.get(*slot).is_some_and(|&it| self.attr(it, field).is_some()))
     }
 
     /// Lists the attributes for a new constraint's terms, takes a use of its template, and returns its gap.
@@ -110,7 +109,7 @@ impl Layout {
         // A text has no gap.
         let gap = if form.terms[0].1.is_text() { 0 } else { gap };
         attrs.clear();
-        attrs.extend(form.terms.iter().map_while(|(slot, field)| self.shapes.attr(shapes[*slot], field)));
+        attrs.extend(form.terms.iter().map_while(|(slot, field)| self.attr(shapes[*slot], field)));
         if attrs.len() < form.terms.len() {
             *attrs = self.add_unwritten_terms(relation, shapes)?.into_vec();
         }

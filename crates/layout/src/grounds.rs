@@ -57,7 +57,7 @@ impl Layout {
             }
             let is_lacking = |input: &(Id, Field)| {
                 let is_absent = match self.shapes.find(input.0) {
-                    Some(shape) => self.shapes.attr(shape, &input.1).is_none(),
+                    Some(shape) => self.attr(shape, &input.1).is_none(),
                     None => made.shapes.contains(&input.0),
                 };
                 is_absent && !made.attributes.contains(input) && !own.attributes.contains(input)

@@ -20,8 +20,13 @@ pub struct Slot {
 
 impl Layout {
     #[inline]
+    pub(crate) fn slot_version(&self, attr: Attr) -> Option<Priority> {
+        self.slot_versions.get(&self.solver.cell(attr)?).copied()
+    }
+
+    #[inline]
     pub(crate) fn slot(&self, attr: Attr) -> Option<Slot> {
-        let version = *self.slot_versions.get(&attr)?;
+        let version = self.slot_version(attr)?;
         Some(Slot {
             version,
             keep: self.solver.keep(attr).map(|keep| (keep.rank, self.typed(attr, keep.value))),
@@ -30,6 +35,9 @@ impl Layout {
 
     /// Replaces a slot, whatever its version.
     pub(crate) fn set_slot(&mut self, attr: Attr, slot: Option<&Slot>) {
+        let Some(attr) = slot.map_or(self.solver.cell(attr), |_| Some(self.solver.give_cell(attr))) else {
+            return;
+        };
         match slot {
             Some(slot) => self.slot_versions.insert(attr, slot.version),
             None => self.slot_versions.remove(&attr),
@@ -48,7 +56,7 @@ impl Layout {
     }
 
     pub(crate) fn wins_slot(&self, attr: Attr, version: Priority) -> bool {
-        self.slot_versions.get(&attr).is_none_or(|&held| version > held)
+        self.slot_version(attr).is_none_or(|held| version > held)
     }
 
     /// An attribute's write, if that makes it a source. Solve first.
@@ -87,6 +95,7 @@ impl Layout {
         edit: Priority,
         version: Priority,
     ) -> (Attr, Keep) {
+        let attr = self.solver.give_cell(attr);
         self.slot_versions.insert(attr, version);
         (attr, self.raw_keep(attr, Rank { wish: keep.above.resolve(edit), lift: version }, &keep.value))
     }

@@ -68,7 +68,8 @@ pub use field::Field;
 pub use gesture::{Gesture, Role};
 pub use grounds::Made;
 pub use loft_solver::{
-    Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, recovers_from_panic,
+    BLOCK_SLOTS, Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, places,
+    recovers_from_panic,
 };
 pub use names::Run;
 pub use origins::Handle;
@@ -81,7 +82,7 @@ pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };
 pub use shapes::outline::Outline;
-pub use shapes::scan::{BLOCK_SLOTS, Cell, Column, Scan, places};
+pub use shapes::scan::{Cell, Column, Scan};
 pub use sight::Sight;
 pub use size::MAX_LAYOUT_BYTES;
 pub use slices::SLICES;

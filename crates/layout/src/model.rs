@@ -36,7 +36,7 @@ pub fn observe(layout: &Layout) -> Picture {
         let (shape, field) = layout.place(attr);
         (layout.shapes.id(shape), field.clone())
     };
-    let attrs = layout.shapes.in_order().into_iter().flat_map(|shape| layout.shapes.attrs(shape));
+    let attrs = layout.shapes.in_order().into_iter().flat_map(|shape| layout.attrs(shape));
     let active = layout.constraints_in_order().into_iter().filter(|&con| layout.solver.is_active(con));
     // The model lacks an attribute that only a check or an empty keep slot holds. Nothing depends on one.
     let is_held = |attr| {
@@ -77,7 +77,7 @@ impl Model {
         for shape in layout.shapes.slots() {
             let id = layout.shapes.id(shape);
             model.shapes.insert(id);
-            for (field, attr) in layout.shapes.attrs(shape) {
+            for (field, attr) in layout.attrs(shape) {
                 let held = layout.attr_record(field, attr);
                 if !layout.is_unwritten(attr) {
                     model.writes.insert((id, field.clone()), (held.priority.into(), held.written));

@@ -1,7 +1,8 @@
 //! The layout by slot and handle, for the crates that build on it. Any other program should use the views.
 //!
 //! A shape's or a check's *slot*, an [`Attr`] and a [`Con`] belong to one copy, and last until what they stand for is
-//! removed. One that has lapsed may cause a panic. Values are raw, and are up to date only after a solve.
+//! removed. One that has lapsed may cause a panic. A further attribute gets [another handle](loft_solver::Columns) when a
+//! constraint or a keep first names it. Values are raw, and are up to date only after a solve.
 //!
 //! [`Raw`] reads. [`RawMut`] changes a layout by less than a whole edit or ruling.
 
@@ -93,17 +94,19 @@ impl<'a> Raw<'a> {
     // Attributes.
     forward! {
         /// One of a shape's attributes.
-        fn attr(shape: u32, field: &Field) -> Option<Attr> = shapes.attr;
+        fn attr(shape: u32, field: &Field) -> Option<Attr> = attr;
         /// The same, of the shape with an identity.
         fn attr_of(shape: Id, field: &Field) -> Option<Attr> = attr_of;
         /// The one that shows a name.
-        fn attr_named(shape: u32, name: &str) -> Option<(&'a Field, Attr)> = shapes.attr_named;
+        fn attr_named(shape: u32, name: &str) -> Option<(&'a Field, Attr)> = attr_named;
         /// All of them, hidden or not: the standard ones in their order, and then the rest in order of field.
-        fn attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shapes.attrs;
+        fn attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = attrs;
         /// Those that users see.
-        fn shown_attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shapes.shown_attrs;
+        fn shown_attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shown_attrs;
         /// Those that are not standard.
-        fn further_attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = shapes.further_attrs;
+        fn further_attrs(shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> = further_attrs;
+        /// Those that have cells, in no set order. No constraint or keep names any other.
+        fn cells(shape: u32) -> impl Iterator<Item = Attr> = cells;
         /// An attribute's shape and field.
         fn place(attr: Attr) -> (u32, &'a Field) = place;
         /// Its full name.

@@ -64,7 +64,7 @@ impl Layout {
             id: self.shapes.id(shape),
             name: self.shapes.given_name(shape).to_owned(),
             kind: self.shapes.kind(shape).to_owned(),
-            attrs: self.shapes.attrs(shape).map(|(field, attr)| self.attr_record(field, attr)).collect(),
+            attrs: self.attrs(shape).map(|(field, attr)| self.attr_record(field, attr)).collect(),
         }
     }
 
@@ -87,7 +87,7 @@ impl Layout {
         for AttrRecord { field, written, priority, slot } in &record.attrs {
             self.merge_write(shape, field, written, *priority);
             if let Some(slot) = slot
-                && let Some(attr) = self.shapes.attr(shape, field)
+                && let Some(attr) = self.attr(shape, field)
             {
                 self.merge_slot(attr, slot);
             }

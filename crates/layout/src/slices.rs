@@ -37,7 +37,7 @@ impl Layout {
         let places = share(slice, count, self.shapes.len());
         for shape in self.shapes.registry.stretch(places, |slot| self.shapes.id(slot)) {
             out.put(&(self.shapes.id(shape), self.shapes.given_name(shape), self.shapes.kind(shape)));
-            for (field, attr) in self.shapes.attrs(shape) {
+            for (field, attr) in self.attrs(shape) {
                 let (raw, priority) = self.solver.written(attr);
                 let values = [raw, self.solver.value(attr)].map(|raw| self.typed(attr, raw));
                 out.put(&(field, priority, values, self.slot(attr)));

@@ -85,7 +85,7 @@ impl Layout {
     pub fn digest(&self) -> [u8; 32] {
         let shapes = self.shapes.in_order();
         let mut solved = Column::default();
-        for (field, attr) in shapes.iter().flat_map(|&shape| self.shapes.attrs(shape)) {
+        for (field, attr) in shapes.iter().flat_map(|&shape| self.attrs(shape)) {
             let raw = self.solver.value(attr);
             if field.is_text() { self.put_text(&mut solved, raw) } else { solved.put_near(raw) }
         }
@@ -131,8 +131,8 @@ impl Layout {
             out[Col::Names as usize].put_str(self.shapes.given_name(shape));
             kinds.put(&mut out[Col::Kinds as usize], kind, kind);
             let standard = Field::standard(kind).len();
-            out[Col::Fields as usize].put_unsigned((self.shapes.attrs(shape).count() - standard) as u64);
-            for (index, (field, attr)) in self.shapes.attrs(shape).enumerate() {
+            out[Col::Fields as usize].put_unsigned((self.attrs(shape).count() - standard) as u64);
+            for (index, (field, attr)) in self.attrs(shape).enumerate() {
                 if index >= standard {
                     fields.put(&mut out[Col::Fields as usize], field, field);
                 }

@@ -165,7 +165,7 @@ impl Layout {
             _ if constraint.is_some() => Trace::Displaced,
             Op::Write { shape, field, value } => {
                 let Some(shape) = self.shapes.find(shape.resolve(edit)) else { return Trace::Outranked };
-                let Some(attr) = self.shapes.attr(shape, field) else {
+                let Some(attr) = self.attr(shape, field) else {
                     return lacking_if(field.can_be_added());
                 };
                 match self.solver.written(attr) {
@@ -193,7 +193,7 @@ impl Layout {
             !is_first || is_stored_as(value, &self.typed(attr, raw))
         };
         (self.shapes.given_name(shape), self.shapes.kind(shape)) == (name, kind)
-            && self.shapes.attrs(shape).zip(values).all(may_be)
+            && self.attrs(shape).zip(values).all(may_be)
     }
 }
 

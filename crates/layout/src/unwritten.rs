@@ -29,9 +29,9 @@ impl Layout {
 
     /// The attribute, which is added unwritten if the shape lacks it and may have it. Name it or give it a slot next.
     pub(crate) fn attr_or_unwritten(&mut self, shape: u32, field: &Field) -> Option<Attr> {
-        self.shapes.attr(shape, field).or_else(|| {
+        self.attr(shape, field).or_else(|| {
             self.merge_write(shape, field, &Value::empty(field), UNWRITTEN);
-            self.shapes.attr(shape, field)
+            self.attr(shape, field)
         })
     }
 
@@ -48,10 +48,7 @@ impl Layout {
     ) -> Option<SmallVec<[Attr; 8]>> {
         let terms = self.forms.form(relation).terms.iter();
         let terms: Vec<_> = terms.map(|(slot, field)| (shapes[*slot], field.clone())).collect();
-        if terms
-            .iter()
-            .any(|(shape, field)| self.shapes.attr(*shape, field).is_none() && !field.can_be_added())
-        {
+        if terms.iter().any(|(shape, field)| self.attr(*shape, field).is_none() && !field.can_be_added()) {
             return None;
         }
         terms.iter().map(|(shape, field)| self.attr_or_unwritten(*shape, field)).collect()
@@ -78,6 +75,7 @@ impl Layout {
     /// Removes those of some attributes that are unwritten, and that nothing holds any more.
     pub(crate) fn drop_unheld(&mut self, attrs: &[Attr]) {
         for &attr in attrs {
+            let attr = self.solver.cell(attr).unwrap_or(attr);
             let is_named = self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some();
             let is_checked = || {
                 let checks = self.checks.on(self.solver.owner(attr));

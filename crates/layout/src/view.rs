@@ -47,27 +47,27 @@ impl<'a> ShapeView<'a> {
 
     /// Its attributes' names and solved values: the standard ones first.
     pub fn values(&self) -> Vec<(Cow<'a, str>, Value)> {
-        let shapes = &self.layout.shapes;
-        let value = |(field, attr)| (shapes.field_name(self.shape, field), self.layout.shown(attr));
-        shapes.shown_attrs(self.shape).map(value).collect()
+        let layout = self.layout;
+        let value = |(field, attr)| (layout.field_name(self.shape, field), self.layout.shown(attr));
+        layout.shown_attrs(self.shape).map(value).collect()
     }
 
     /// The further attributes that hold text and are in error, whose type their value does not show.
     pub fn failed_texts(&self) -> Vec<Cow<'a, str>> {
-        let Layout { shapes, solver, .. } = self.layout;
+        let layout @ Layout { solver, .. } = self.layout;
         let failed =
             |&(field, attr): &(&Field, Attr)| matches!(field, Field::Text(_)) && solver.value(attr) == ERROR;
-        shapes
+        layout
             .attrs(self.shape)
             .filter(failed)
-            .map(|(field, _)| shapes.field_name(self.shape, field))
+            .map(|(field, _)| layout.field_name(self.shape, field))
             .collect()
     }
 
     /// The solved value of one attribute, or of a shorthand such as `right`.
     pub fn value(&self, name: &str) -> Option<Value> {
         let Some((position, halves, size)) = shorthand(name) else {
-            return self.layout.shapes.attr_named(self.shape, name).map(|(_, attr)| self.layout.shown(attr));
+            return self.layout.attr_named(self.shape, name).map(|(_, attr)| self.layout.shown(attr));
         };
         Some(match (self.value(position.name())?, self.value(size.name())?) {
             (position, _) if halves == 0 => position,
@@ -154,7 +154,7 @@ impl Layout {
     ) -> impl Fn(usize, &str) -> (Cow<'a, str>, Option<String>) + use<'a> {
         move |slot, field| {
             let (_, typed) = template.term(slot, field);
-            let shown = self.shapes.field_name(shapes[slot], &typed);
+            let shown = self.field_name(shapes[slot], &typed);
             (self.shapes.name(shapes[slot]), (shown != field).then(|| shown.into_owned()))
         }
     }
@@ -165,7 +165,7 @@ impl Layout {
 
     pub(crate) fn attr_name(&self, attr: Attr) -> String {
         let (shape, field) = self.place(attr);
-        attribute_name(&self.shapes.name(shape), &self.shapes.field_name(shape, field))
+        attribute_name(&self.shapes.name(shape), &self.field_name(shape, field))
     }
 
     /// The solved value of an attribute named like `V1.x`, or `None` if there is no such attribute.

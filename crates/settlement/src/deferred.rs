@@ -20,7 +20,7 @@ pub(crate) struct Deferred {
 }
 
 impl Deferred {
-    /// Takes a write, unless it is of a text or adds an attribute. Returns whether it did.
+    /// Takes a write, unless it is of a text, adds an attribute, or is only data. Returns whether it did.
     pub fn take(
         &mut self,
         layout: &mut Layout,
@@ -29,7 +29,7 @@ impl Deferred {
         value: &Value,
         priority: Priority,
     ) -> bool {
-        let can_wait = |attr: &Attr| !field.is_text() && !layout.raw().is_unwritten(*attr);
+        let can_wait = |attr: &Attr| attr.is_cell() && !field.is_text() && !layout.raw().is_unwritten(*attr);
         let Some(attr) = layout.raw().attr_of(shape, field).filter(can_wait) else { return false };
         let write = (priority, layout.raw_mut().raw_value(field, value));
         self.writes.entry(attr).and_modify(|held| *held = write.max(*held)).or_insert(write);
@@ -44,7 +44,7 @@ impl Deferred {
 
     /// Forgets the writes to a shape that is about to be deleted.
     pub fn forget(&mut self, layout: &Layout, shape: u32) {
-        for (_, attr) in layout.raw().attrs(shape) {
+        for attr in layout.raw().cells(shape) {
             self.writes.remove(&attr);
             self.basins.forget(attr);
         }
@@ -65,7 +65,7 @@ impl Deferred {
     /// Makes every write that can decide one of a shape's values.
     pub fn make_for_shape(&mut self, layout: &mut Layout, shape: u32) {
         layout.raw().constraints_on(shape).into_iter().for_each(|con| self.make_for(layout, con));
-        for attr in Vec::from_iter(layout.raw().attrs(shape).map(|(_, attr)| attr)) {
+        for attr in Vec::from_iter(layout.raw().cells(shape)) {
             self.writes.remove(&attr).into_iter().for_each(|write| make(layout, attr, write));
         }
     }

@@ -1,22 +1,37 @@
 //! Attributes and their wishes: one write each, and rarely a keep.
 
 use crate::cells::Attributes;
-use crate::{Priority, Rank, Solver};
+use crate::{BLOCK_SLOTS, Column, Columns, NONE, Priority, Rank, Solver};
 
 const WRITE_BYTES: usize = 8;
 
-/// The handle of an attribute.
+/// The handle of an attribute: its cell and `NONE`, or else its owner and its [column](crate::Columns).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Attr(pub(crate) u32);
+pub struct Attr(pub(crate) u32, pub(crate) u32);
 
 impl Attr {
-    /// The attribute `index` places after this one, in a run that was added together.
-    pub fn nth(self, index: usize) -> Self {
-        Self(self.0 + index as u32)
+    /// The handle with an [index](Self::index).
+    #[inline]
+    pub fn of_cell(cell: u32) -> Self {
+        Self(cell, NONE)
     }
 
-    /// A small number, unique among the attributes that exist now.
+    /// Whether it is the handle of a cell. If not, no constraint or keep had named the attribute when it was taken.
+    #[inline]
+    pub fn is_cell(self) -> bool {
+        self.1 == NONE
+    }
+
+    /// The attribute `index` places after this one, in a run that was added together.
+    #[inline]
+    pub fn nth(self, index: usize) -> Self {
+        Self::of_cell(self.0 + index as u32)
+    }
+
+    /// For the handle of a [cell](Self::is_cell), a small number that is unique among those that exist now.
+    #[inline]
     pub fn index(self) -> usize {
+        assert!(self.is_cell(), "only a cell has an index");
         self.0 as usize
     }
 }
@@ -54,6 +69,47 @@ impl Solver {
         self.graph.attributes.remove(first, count);
     }
 
+    /// Gives an owner an attribute in a column that it lacks. `key` puts columns in order.
+    pub fn add_in_column<K: Ord>(
+        &mut self,
+        owner: u32,
+        column: Column,
+        write: (i64, Priority),
+        key: impl Fn(Column) -> K,
+    ) -> Attr {
+        self.changed += 1;
+        self.wish_bytes += WRITE_BYTES + self.text_bytes(column.is_text(), write.0);
+        self.bodies.log.owner(owner);
+        let place = (owner / BLOCK_SLOTS as u32, 1 << (owner % BLOCK_SLOTS as u32));
+        self.graph.attributes.columns.add(place, column, &[write], key);
+        Attr(owner, column.0)
+    }
+
+    /// Removes such an attribute, which no constraint names.
+    pub fn remove_from_column(&mut self, owner: u32, column: Column) {
+        let attr = self.columns().handle(owner, column);
+        if attr.is_cell() {
+            self.remove_attributes(attr, 1);
+        } else {
+            self.wish_bytes -=
+                WRITE_BYTES + self.text_bytes(column.is_text(), self.columns().value(owner, column));
+            self.bodies.log.owner(owner);
+        }
+        self.graph.attributes.columns.remove(owner, column);
+    }
+
+    /// The attributes that were added by column.
+    #[inline]
+    pub fn columns(&self) -> &Columns {
+        &self.graph.attributes.columns
+    }
+
+    /// The column that an attribute was added in, unless it was added in a run.
+    #[inline]
+    pub fn column(&self, attr: Attr) -> Option<Column> {
+        self.graph.attributes.column(attr)
+    }
+
     /// The owner given when the attribute was added.
     #[inline]
     pub fn owner(&self, attr: Attr) -> u32 {
@@ -79,11 +135,33 @@ impl Solver {
 
     /// Replaces the attribute's write, even with a weaker one.
     pub fn write(&mut self, attr: Attr, value: i64, priority: Priority) {
-        self.change_wish(attr, |attributes| attributes.store_write(attr, (value, priority)));
+        if let Some(attr) = self.graph.attributes.cell(attr) {
+            return self.change_wish(attr, |attributes| attributes.store_write(attr, (value, priority)));
+        }
+        let (owner, column) = (attr.0, Column(attr.1));
+        let before = self.graph.attributes.columns.write(owner, column, (value, priority));
+        if before != value {
+            self.changed += 1;
+            self.wish_bytes += self.text_bytes(column.is_text(), value);
+            self.wish_bytes -= self.text_bytes(column.is_text(), before);
+            self.bodies.log.owner(owner);
+        }
+    }
+
+    /// The handle of an attribute's cell, if it has one.
+    #[inline]
+    pub fn cell(&self, attr: Attr) -> Option<Attr> {
+        self.graph.attributes.cell(attr)
+    }
+
+    /// Moves an attribute to a cell, unless it has one, and returns the handle that it has from then on.
+    pub fn give_cell(&mut self, attr: Attr) -> Attr {
+        self.graph.attributes.give_cell(attr)
     }
 
     /// Replaces or clears the attribute's keep.
     pub fn set_keep(&mut self, attr: Attr, keep: Option<Keep>) {
+        let attr = self.give_cell(attr);
         self.change_wish(attr, |attributes| attributes.store_keep(attr, keep));
     }
 
@@ -110,11 +188,13 @@ impl Solver {
     /// Frees unused strings once enough have been added to pay for looking at every attribute.
     pub(crate) fn sweep_texts(&mut self) {
         let count = self.graph.attributes.slots() as usize;
-        if self.texts.added_since_sweep() > count / 32 + 16 {
+        if self.texts.added_since_sweep() > (count + self.columns().count()) / 32 + 16 {
             let mut texts = std::mem::take(&mut self.texts);
-            texts.sweep((0..count as u32).map(Attr).filter(|&attr| self.is_text(attr)).flat_map(|attr| {
-                [self.written(attr).0, self.value(attr), self.keep(attr).map_or(0, |keep| keep.value)]
-            }));
+            let in_cells =
+                (0..count as u32).map(Attr::of_cell).filter(|&attr| self.is_text(attr)).flat_map(|attr| {
+                    [self.written(attr).0, self.value(attr), self.keep(attr).map_or(0, |keep| keep.value)]
+                });
+            texts.sweep(in_cells.chain(self.columns().texts()));
             self.texts = texts;
         }
     }

@@ -3,13 +3,15 @@
 //! - Attributes that are added together are a run, which has their owner and the priority that they were made at.
 //! - An attribute's *cell* holds its value while that is still the first, and fits in 32 bits. Any other has a
 //!   *write* of its own, which the cell points to. So has one with a keep.
+//! - One that is added by [column](crate::columns) has no cell at first. Any handle can be read, but only that of a
+//!   cell can be changed here.
 
 use rustc_hash::FxHashMap;
 
 use crate::pile::{HANDLE, Pile};
 use crate::runs::Runs;
 use crate::slab::NONE;
-use crate::{Attr, Keep, Priority, Rank, Slab, Stamp, Stamps};
+use crate::{Attr, Column, Columns, Keep, Priority, Rank, Slab, Stamp, Stamps};
 
 const TEXT: u32 = 1 << 31;
 const HAS_WRITE: u32 = 1 << 30;
@@ -28,6 +30,8 @@ struct Cell {
 #[derive(Clone)]
 struct Origin {
     owner: u32,
+    /// The column that it has moved from, or `NONE`.
+    column: u32,
     made: Stamp,
 }
 
@@ -39,6 +43,7 @@ pub(crate) struct Attributes {
     stamps: Stamps,
     writes: Slab<(i64, Priority)>,
     keeps: FxHashMap<Attr, Keep>,
+    pub columns: Columns,
 }
 
 impl Attributes {
@@ -64,8 +69,39 @@ impl Attributes {
             }
         });
         let (run, first) = self.cells.insert(cells);
-        self.origins.put(run, Origin { owner, made: self.stamps.acquire(priority) });
-        Attr(first)
+        self.origins.put(run, Origin { owner, column: NONE, made: self.stamps.acquire(priority) });
+        Attr::of_cell(first)
+    }
+
+    /// The handle of an attribute's cell, if it has one.
+    #[inline(always)]
+    pub fn cell(&self, attr: Attr) -> Option<Attr> {
+        if attr.is_cell() { Some(attr.0) } else { self.moved_to(attr) }.map(Attr::of_cell)
+    }
+
+    #[inline(never)]
+    fn moved_to(&self, attr: Attr) -> Option<u32> {
+        self.columns.cell(attr.0, Column(attr.1))
+    }
+
+    /// The same, after moving it to one if need be.
+    #[inline]
+    pub fn give_cell(&mut self, attr: Attr) -> Attr {
+        self.cell(attr).unwrap_or_else(|| self.move_to_cell(attr.0, Column(attr.1)))
+    }
+
+    fn move_to_cell(&mut self, owner: u32, column: Column) -> Attr {
+        let (value, priority) = self.columns.written(owner, column);
+        let attr = self.add(owner, priority, &[(value, column.is_text())]);
+        self.origins[self.cells.run_of(attr.0)].column = column.0;
+        self.columns.note_move(owner, column, attr.0);
+        attr
+    }
+
+    #[inline]
+    pub fn column(&self, attr: Attr) -> Option<Column> {
+        let column = if attr.is_cell() { self.origins[self.cells.run_of(attr.0)].column } else { attr.1 };
+        (column != NONE).then_some(Column(column))
     }
 
     /// Frees a run. Its slots then read as zeros, of no particular priority.
@@ -83,16 +119,17 @@ impl Attributes {
 
     #[inline]
     pub fn owner(&self, attr: Attr) -> u32 {
-        self.origins[self.cells.run_of(attr.0)].owner
+        if attr.is_cell() { self.origins[self.cells.run_of(attr.0)].owner } else { attr.0 }
     }
 
     #[inline]
     pub fn is_text(&self, attr: Attr) -> bool {
-        self.cells[attr.0].link & TEXT != 0
+        if attr.is_cell() { self.cells[attr.0].link & TEXT != 0 } else { Column(attr.1).is_text() }
     }
 
     #[inline]
     pub fn written(&self, attr: Attr) -> (i64, Priority) {
+        let Some(attr) = self.cell(attr) else { return self.columns.written(attr.0, Column(attr.1)) };
         let cell = self.cells[attr.0];
         if cell.link & HAS_WRITE != 0 {
             return self.writes[cell.word & HANDLE];
@@ -113,6 +150,7 @@ impl Attributes {
 
     #[inline]
     pub fn keep(&self, attr: Attr) -> Option<Keep> {
+        let attr = self.cell(attr)?;
         let cell = self.cells[attr.0];
         (cell.link & HAS_WRITE != 0 && cell.word & KEPT != 0).then(|| self.keeps[&attr])
     }
@@ -139,6 +177,7 @@ impl Attributes {
     /// The value of that wish, which is quicker to find than its rank.
     #[inline]
     pub fn wished(&self, attr: Attr) -> i64 {
+        let Some(attr) = self.cell(attr) else { return self.columns.value(attr.0, Column(attr.1)) };
         let cell = self.cells[attr.0];
         if cell.link & HAS_WRITE == 0 { (cell.word as i32).into() } else { self.wished_by_write(attr) }
     }
@@ -150,7 +189,7 @@ impl Attributes {
 
     #[inline]
     pub fn node(&self, attr: Attr) -> Option<u32> {
-        let link = self.cells[attr.0].link;
+        let link = self.cells[self.cell(attr)?.0].link;
         (link & HAS_NODE != 0).then_some(link & HANDLE)
     }
 
@@ -164,7 +203,7 @@ impl Attributes {
     /// The first term in the list of an attribute without a node, or `NONE`.
     #[inline]
     pub fn first_term(&self, attr: Attr) -> u32 {
-        match self.cells[attr.0].link & HANDLE {
+        match self.cell(attr).map_or(HANDLE, |attr| self.cells[attr.0].link & HANDLE) {
             HANDLE => NONE,
             term => term,
         }

@@ -38,6 +38,7 @@ impl Solver {
     ) -> Con {
         let adjustable = self.relation(relation.0).adjustable();
         for &attr in &attrs[..adjustable] {
+            let attr = self.graph.attributes.give_cell(attr);
             if self.node_of(attr).is_none() {
                 self.enlist(attr, self.value(attr));
             }

@@ -48,7 +48,7 @@ impl Node {
 
     #[inline]
     pub fn attr(&self) -> Attr {
-        Attr(self.tag & HANDLE)
+        Attr::of_cell(self.tag & HANDLE)
     }
 }
 
@@ -67,7 +67,7 @@ impl Term {
     /// Its attribute, if it is only read.
     #[inline]
     pub fn read(&self) -> Option<Attr> {
-        (self.target & READ != 0).then_some(Attr(self.target & HANDLE))
+        (self.target & READ != 0).then_some(Attr::of_cell(self.target & HANDLE))
     }
 }
 
@@ -133,7 +133,7 @@ impl Default for Graph {
     fn default() -> Self {
         let (attributes, mut nodes, terms, constraints, previous, stamps, wide_gaps, later_locks) =
             Default::default();
-        Slab::insert(&mut nodes, Node::new(Attr(0), 0, NONE));
+        Slab::insert(&mut nodes, Node::new(Attr::of_cell(0), 0, NONE));
         let tuning = Tuning::current();
         Self { attributes, nodes, terms, constraints, previous, tuning, stamps, wide_gaps, later_locks }
     }
@@ -155,7 +155,7 @@ impl Graph {
             let constraint = &mut self.constraints[handle];
             (constraint.tag, constraint.attached, constraint.output) = (constraint.relation(), 0, 0);
         }
-        for attr in (0..self.attributes.slots()).map(Attr) {
+        for attr in (0..self.attributes.slots()).map(Attr::of_cell) {
             match self.attributes.node(attr) {
                 Some(node) => self.nodes[node] = Node::new(attr, self.attributes.wished(attr), NONE),
                 None => self.attributes.set_first_term(attr, NONE),
@@ -177,7 +177,7 @@ impl Graph {
             if index < adjustable {
                 self.attributes.node(attr).expect("it has a node")
             } else {
-                attr.0 | READ
+                self.attributes.give_cell(attr).0 | READ
             }
         };
         let terms = attrs.iter().enumerate().map(target).map(|target| Term { target, next: NONE });

@@ -33,7 +33,7 @@
 //! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
 //! | values | `propagate`, `evaluate`, `convoys`, `pages`, `loosen` | what is each attribute's value? |
 //!
-//! Under them, `pile`, `slab`, `runs`, `stamps`, `cells` and `lists` keep all this small. `together` builds all
+//! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
 //! three at once, and `recovery` builds them again after a panic.
 
 mod anticipate;
@@ -45,6 +45,7 @@ mod blame;
 mod bodies;
 mod cells;
 mod claim;
+mod columns;
 mod constraints;
 mod convoys;
 mod evaluate;
@@ -84,6 +85,7 @@ mod walk_tests;
 pub use attributes::{Attr, Keep};
 pub use batches::try_in_batches;
 pub use blame::{Bond, Clash, ClashKind, Naming};
+pub use columns::{BLOCK_SLOTS, Column, Columns, Entry, places};
 pub use constraints::{Con, Misfit, RelationId};
 pub use flow::Flow;
 pub use fraction::Fraction;

@@ -39,7 +39,7 @@ impl Solver {
         let active: Vec<Con> = (0..self.graph.constraints.len()).map(Con).filter(is_active).collect();
         (self.groups, self.bodies, self.agenda, self.strains) = Default::default();
         self.graph.detach_all();
-        for attr in (0..self.graph.attributes.slots()).map(Attr) {
+        for attr in (0..self.graph.attributes.slots()).map(Attr::of_cell) {
             self.node_of(attr).into_iter().for_each(|node| self.house(node));
         }
         for con in active {

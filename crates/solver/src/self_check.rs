@@ -30,7 +30,7 @@ impl Solver {
         let active: Vec<Con> =
             (0..self.graph.constraints.len()).map(Con).filter(|&con| self.is_active(con)).collect();
         let constraints: Vec<_> = active.iter().map(|&con| self.to_reference(con)).collect();
-        let attrs = || (0..self.attribute_slots() as u32).map(Attr);
+        let attrs = || (0..self.attribute_slots() as u32).map(Attr::of_cell);
         let wishes: Vec<_> = attrs().map(|attr| self.graph.attributes.wish(attr)).collect();
         reference::check(wishes.len(), &constraints)
             .map_err(|kind| format!("the active constraints have a {kind:?}"))?;

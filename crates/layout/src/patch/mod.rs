@@ -141,7 +141,7 @@ impl Maker<'_> {
         let (id, kind) = (layout.shapes.id(shape), layout.shapes.kind(shape));
         let (is_new, standard) = (self.is_new(id), Field::standard(kind).len());
         let mut news = Vec::new();
-        for (index, (field, attr)) in layout.shapes.attrs(shape).enumerate() {
+        for (index, (field, attr)) in layout.attrs(shape).enumerate() {
             let (raw, priority) = layout.solver.written(attr);
             let is_first = index < standard && priority == id.with_part(id.part() + index as u32);
             // After a fork, the base can seem to have a write to a shape that it lacks.
@@ -158,7 +158,7 @@ impl Maker<'_> {
         if is_new {
             self.column(Col::Names).put(layout.shapes.given_name(shape));
             self.kinds.put(&mut self.out[Col::Kinds as usize], kind, kind);
-            for (_, attr) in layout.shapes.attrs(shape).take(standard) {
+            for (_, attr) in layout.attrs(shape).take(standard) {
                 self.column(Col::Values).put(&layout.typed(attr, layout.solver.written(attr).0));
             }
         }

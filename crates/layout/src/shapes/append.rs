@@ -1,9 +1,8 @@
 //! Filling an empty layout with shapes, in order, without looking up a kind or a field for each.
 
-use loft_solver::{Attr, NONE};
+use loft_solver::{Attr, Column};
 
 use super::Shapes;
-use super::index::LONGEST_WALK;
 use crate::field::PIPE_KIND;
 use crate::{Field, Id, Layout, Priority};
 
@@ -49,22 +48,18 @@ impl Layout {
     /// Adds a shape whose id the registry has already. Returns its first attribute.
     #[inline]
     pub(crate) fn append_shape(&mut self, id: Id, kind: &HeldKind, values: &[(i64, bool)]) -> Attr {
-        self.shapes.kinds.share(kind.slot);
+        self.shapes.kinds.share(kind.slot, 1);
         let shape = self.insert_shape(id, kind, values);
         self.shapes.slab[shape].first
     }
 
-    /// Gives the last shape an attribute whose field is after all its other further ones.
+    /// Gives the last shape an attribute that it lacks.
     #[inline]
     pub(crate) fn append_further(&mut self, field: &HeldField, raw: i64, priority: Priority) -> Attr {
-        let shapes = &mut self.shapes;
-        let shape = shapes.slab.slots() - 1;
-        let previous = (shapes.slab[shape].further != NONE).then(|| shapes.further.slots() - 1);
-        shapes.fields.share(field.slot);
-        let slot = self.insert_further(shape, previous, field.slot, raw, priority);
-        if (slot - self.shapes.slab[shape].further) as usize >= LONGEST_WALK {
-            self.shapes.index(shape, slot);
-        }
-        self.shapes.further[slot].attr
+        let shape = self.shapes.slab.slots() - 1;
+        let column = Column::new(field.slot, field.field.is_text());
+        self.shapes.fields.share(field.slot, 1);
+        let write = self.first_write(shape, &field.field, raw, priority);
+        self.solver.add_in_column(shape, column, write, |column| self.shapes.field(column))
     }
 }

@@ -61,11 +61,10 @@ impl Layout {
         tag: &str,
     ) -> impl Fn(u32) -> Option<(Attr, Option<Attr>, Option<Attr>)> + use<'a> {
         let shapes = &self.shapes;
-        let tag = shapes.fields.find(&Field::named(tag, true));
+        let tag = shapes.column(&Field::named(tag, true));
         move |slot| {
             let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
-            let mut further = shapes.further_slots(slot).map(|slot| &shapes.further[slot]);
-            let tag = further.find(|further| Some(further.field) == tag).map(|tag| tag.attr);
+            let tag = tag.and_then(|tag| self.solver.columns().find(slot, tag));
             Some((shape.first, shape.is_pipe().then(|| shape.first.nth(4)), tag))
         }
     }

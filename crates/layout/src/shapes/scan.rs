@@ -4,19 +4,11 @@
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, ERROR, NONE, in_range};
+use loft_solver::{Attr, BLOCK_SLOTS, ERROR, Entry, in_range, places};
 use rustc_hash::FxHashSet;
-use smallvec::SmallVec;
 
-use super::{Further, Shapes};
 use crate::field::shorthand;
 use crate::{Field, Layout};
-
-/// How many slots a block has.
-pub const BLOCK_SLOTS: usize = u64::BITS as usize;
-
-/// Each guess costs a few cache misses, so for more further attributes than this one walk is quicker.
-const MOST_GUESSED: usize = 2;
 
 /// An attribute's solved value, as a [`Scan`] reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,7 +29,7 @@ pub struct Column(u32);
 
 #[derive(Clone, Copy)]
 enum Source {
-    /// Its index among the standard attributes of a box, and of a pipe. Any other is in the shape's list.
+    /// Its index among the standard attributes of a box, and of a pipe. Any other is a further one.
     Plain([Option<usize>; 2]),
     /// A box's position along an axis, plus so many halves of its size.
     Shorthand { axis: usize, halves: i64 },
@@ -48,28 +40,20 @@ enum Source {
 struct Reading {
     name: String,
     source: Source,
-    /// The slots of the further fields that have its name: a number, a text, both or neither.
-    fields: SmallVec<[u32; 2]>,
-    /// How far from the start of its list it was last found. Shapes that were made alike have it equally far.
-    offset: u32,
-    /// The places whose lists have been found to have it, and their attributes.
-    found: u64,
-    attrs: [Option<Attr>; BLOCK_SLOTS],
+    /// The further text and number that have its name.
+    columns: [Option<loft_solver::Column>; 2],
 }
 
-/// A cursor over the shapes of a solved layout. It walks a shape's further attributes once, however many are read.
+/// A cursor over the shapes of a solved layout.
 pub struct Scan<'a> {
     layout: &'a Layout,
     readings: Vec<Reading>,
-    /// By the slot of a further field: its column or `NONE`, and whether it is a text that users see.
-    columns: Vec<u32>,
+    /// By the slot of a further field, whether it is a text that users see.
     is_shown_text: Vec<bool>,
     /// The shapes that were given the same id as another.
     namesakes: FxHashSet<u32>,
     first_slot: u32,
     pipes: u64,
-    /// The places that have a list which has not been walked.
-    unwalked: u64,
 }
 
 impl Layout {
@@ -80,12 +64,10 @@ impl Layout {
         Scan {
             layout: self,
             readings: Vec::new(),
-            columns: vec![NONE; fields.slots() as usize],
             is_shown_text: (0..fields.slots()).map(is_shown_text).collect(),
             namesakes: self.shapes.registry.namesakes().collect(),
             first_slot: 0,
             pipes: 0,
-            unwalked: 0,
         }
     }
 
@@ -100,40 +82,9 @@ impl Layout {
     }
 }
 
-impl Shapes {
-    /// Whether any entry of the list that starts at `next` passes a test, which is given its slot too.
-    #[inline(always)]
-    fn any_listed(&self, mut next: u32, mut passes: impl FnMut(u32, &Further) -> bool) -> bool {
-        while next != NONE {
-            // A list mostly lies in a row. Counting along it, a step need not wait for the load of the one before.
-            for slot in next..NONE {
-                let entry = &self.further[slot];
-                if passes(slot, entry) {
-                    return true;
-                }
-                if entry.next.wrapping_sub(slot) != 1 {
-                    next = entry.next;
-                    break;
-                }
-            }
-        }
-        false
-    }
-}
-
-/// The places in a set, in order.
-#[inline]
-pub fn places(mut set: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let place = (set != 0).then(|| set.trailing_zeros() as usize % BLOCK_SLOTS)?;
-        set &= set - 1;
-        Some(place)
-    })
-}
-
 /// Only places that [`go_to`](Self::go_to) has returned may be read.
 impl<'a> Scan<'a> {
-    /// The column of an attribute, or of a shorthand such as `right`. It can be read from the next block on.
+    /// The column of an attribute, or of a shorthand such as `right`.
     pub fn column(&mut self, name: &str) -> Column {
         let column = self.readings.iter().position(|known| known.name == name).unwrap_or_else(|| {
             let source = match shorthand(name) {
@@ -143,21 +94,9 @@ impl<'a> Scan<'a> {
                 None if name.ends_with("~text") => Source::Derived,
                 None => Source::Plain([false, true].map(|it| Field::named(name, false).standard_index(it))),
             };
-            let mut fields = SmallVec::new();
-            for field in [false, true].map(|text| Field::named(name, text)) {
-                if let Some(slot) = self.layout.shapes.fields.find(&field).filter(|_| !field.is_hidden()) {
-                    self.columns[slot as usize] = self.readings.len() as u32;
-                    fields.push(slot);
-                }
-            }
-            self.readings.push(Reading {
-                name: name.into(),
-                source,
-                fields,
-                offset: 0,
-                found: 0,
-                attrs: [None; BLOCK_SLOTS],
-            });
+            let shown = |field: Field| self.layout.shapes.column(&field).filter(|_| !field.is_hidden());
+            let columns = [true, false].map(|text| shown(Field::named(name, text)));
+            self.readings.push(Reading { name: name.into(), source, columns });
             self.readings.len() - 1
         });
         Column(column as u32)
@@ -165,15 +104,13 @@ impl<'a> Scan<'a> {
 
     /// Goes to a block, and returns those of some places that hold a shape.
     pub fn go_to(&mut self, block: u32, among: u64) -> u64 {
-        let (first_slot, mut occupied, mut pipes, mut unwalked) = (block * u64::BITS, 0, 0, 0);
+        let (first_slot, mut occupied, mut pipes) = (block * u64::BITS, 0, 0);
         for place in places(among).filter(|&place| self.layout.is_occupied(first_slot + place as u32)) {
             let shape = &self.layout.shapes.slab[first_slot + place as u32];
             occupied |= 1 << place;
             pipes |= u64::from(shape.is_pipe()) << place;
-            unwalked |= u64::from(shape.further != NONE) << place;
         }
-        (self.first_slot, self.pipes, self.unwalked) = (first_slot, pipes, unwalked);
-        self.readings.iter_mut().for_each(|reading| reading.found = 0);
+        (self.first_slot, self.pipes) = (first_slot, pipes);
         occupied
     }
 
@@ -192,22 +129,19 @@ impl<'a> Scan<'a> {
         places(among).for_each(|place| cells[place] = Cell::Missing);
         match self.readings[column as usize].source {
             Source::Plain(indexes) => {
-                let mut listed = 0;
+                let mut further = 0;
                 for (index, among) in indexes.into_iter().zip([among & !self.pipes, among & self.pipes]) {
                     match index {
                         Some(index) => {
                             places(among).for_each(|it| cells[it] = self.value(self.standard(it, index)))
                         }
-                        None => listed |= among,
+                        None => further |= among,
                     }
                 }
-                if self.readings.iter().filter(|it| !it.fields.is_empty()).count() <= MOST_GUESSED {
-                    self.guess(column, listed);
-                }
-                self.walk(column, listed);
-                let Reading { found, attrs, .. } = &self.readings[column as usize];
-                for place in places(listed & found) {
-                    cells[place] = attrs[place].map_or(Cell::Missing, |attr| self.value(attr));
+                // Of a number and a text with one name, the number shows it.
+                for column in self.readings[column as usize].columns.into_iter().flatten() {
+                    let note = |place, raw| cells[place] = cell(raw, column.is_text());
+                    self.visit(further, |other| other == column, note);
                 }
             }
             Source::Shorthand { axis, halves } => {
@@ -225,55 +159,31 @@ impl<'a> Scan<'a> {
             Source::Derived => {
                 for place in places(among) {
                     let found =
-                        self.layout.shapes.attr_named(self.slot(place), &self.readings[column as usize].name);
+                        self.layout.attr_named(self.slot(place), &self.readings[column as usize].name);
                     cells[place] = found.map_or(Cell::Missing, |(_, attr)| self.value(attr));
                 }
             }
         }
     }
 
-    /// Looks for a column where it last was, which saves most walks.
-    fn guess(&mut self, column: u32, among: u64) {
-        let (Layout { shapes, solver, .. }, reading) = (self.layout, &mut self.readings[column as usize]);
-        let [field] = reading.fields[..] else { return };
-        for place in places(among & self.unwalked & !reading.found) {
-            let shape = self.first_slot + place as u32;
-            let slot = shapes.slab[shape].further.wrapping_add(reading.offset);
-            let entry = (slot < shapes.further.slots()).then(|| &shapes.further[slot]);
-            if let Some(entry) = entry.filter(|it| it.field == field && solver.owner(it.attr) == shape) {
-                reading.found |= 1 << place;
-                reading.attrs[place] = Some(entry.attr);
-            }
-        }
-    }
-
-    /// Walks those of some lists that may have a column, and notes every column. Of a number and a text with one name, the number is first.
-    fn walk(&mut self, wanted: u32, among: u64) {
-        let Reading { fields, found, .. } = &self.readings[wanted as usize];
-        let walked = if fields.is_empty() { 0 } else { among & self.unwalked & !found };
-        self.unwalked &= !walked;
-        let (shapes, readings, columns) = (&self.layout.shapes, &mut self.readings[..], &self.columns[..]);
-        for place in places(walked) {
-            let first = shapes.slab[self.first_slot + place as u32].further;
-            shapes.any_listed(first, |slot, entry| {
-                let reading = readings.get_mut(columns[entry.field as usize] as usize);
-                if let Some(reading) = reading.filter(|it| it.found >> place & 1 == 0) {
-                    reading.found |= 1 << place;
-                    reading.attrs[place] = Some(entry.attr);
-                    reading.offset = slot.wrapping_sub(first);
-                }
-                false
-            });
-        }
+    /// Gives the place and the raw solved value of further attributes.
+    #[inline(always)]
+    fn visit(
+        &self,
+        among: u64,
+        is_wanted: impl Fn(loft_solver::Column) -> bool,
+        mut visit: impl FnMut(usize, i64),
+    ) {
+        let solver = &self.layout.solver;
+        let solved = |entry: Entry| entry.moved.map_or_else(|| entry.value(), |attr| solver.value(attr));
+        solver
+            .columns()
+            .visit(self.first_slot / u64::BITS, among, is_wanted, |it| visit(it.place, solved(it)));
     }
 
     #[inline(always)]
     fn value(&self, attr: Attr) -> Cell {
-        match self.layout.solver.value(attr) {
-            ERROR => Cell::Error,
-            raw if self.layout.solver.is_text(attr) => Cell::Text(raw as u32),
-            raw => number(raw),
-        }
+        cell(self.layout.solver.value(attr), self.layout.solver.is_text(attr))
     }
 
     /// The text that a key stands for.
@@ -284,19 +194,16 @@ impl<'a> Scan<'a> {
 
     /// Those of some places whose shape has a text that passes a test, which is given its key.
     pub fn with_text(&self, among: u64, mut passes: impl FnMut(u32) -> bool) -> u64 {
-        let Layout { shapes, solver, .. } = self.layout;
-        let mut passes = |attr| solver.value(attr).try_into().is_ok_and(&mut passes);
-        let mut passed = 0;
-        for place in places(among) {
-            let has_passed = shapes.any_listed(shapes.slab[self.slot(place)].further, |_, entry| {
-                self.is_shown_text[entry.field as usize] && passes(entry.attr)
-            });
-            passed |= u64::from(has_passed) << place;
-        }
+        let (mut passes, mut passed) = (|raw: i64| raw.try_into().is_ok_and(&mut passes), 0);
+        self.visit(
+            among,
+            |column| self.is_shown_text[column.number() as usize],
+            |place, raw| passed |= u64::from(passed >> place & 1 == 0 && passes(raw)) << place,
+        );
         for field in [Field::Part, Field::Label] {
             for place in places(among & !passed) {
                 let index = field.standard_index(self.pipes >> place & 1 != 0).expect("every kind has it");
-                passed |= u64::from(passes(self.standard(place, index))) << place;
+                passed |= u64::from(passes(self.layout.solver.value(self.standard(place, index)))) << place;
             }
         }
         passed
@@ -326,6 +233,11 @@ impl<'a> Scan<'a> {
         let cell = |index| number(self.layout.solver.value(self.standard(place, index)));
         (self.pipes >> place & 1 != 0, [cell(0), cell(1), cell(2), cell(3)])
     }
+}
+
+#[inline(always)]
+fn cell(raw: i64, is_text: bool) -> Cell {
+    if is_text && raw != ERROR { Cell::Text(raw as u32) } else { number(raw) }
 }
 
 #[inline]

@@ -173,8 +173,8 @@ impl<'a> Loader<'a> {
         let runs = self.column(Col::Fields).rest.len().min(attributes);
         require(runs.max(constraints) < MAX_STAMPS && attributes < MAX_HANDLES, TOO_LARGE)?;
         let layout = &mut self.layout;
-        layout.solver.reserve_attributes(attributes, runs);
-        layout.shapes.reserve(shapes, runs.saturating_sub(shapes));
+        layout.solver.reserve_attributes(attributes.min(shapes * 7), shapes);
+        layout.shapes.reserve(shapes);
         layout.constraints.reserve(constraints, |slot| layout.solver.priority(Con(slot)));
         let names = &mut self.columns[Col::Names as usize];
         load_names(names, shapes, &mut layout.shapes.registry)?;

@@ -34,14 +34,14 @@ impl<'a> AttributeView<'a> {
     /// The name that its field shows.
     pub fn field_name(&self) -> std::borrow::Cow<'a, str> {
         let (shape, field) = self.layout.place(self.attr);
-        self.layout.shapes.field_name(shape, field)
+        self.layout.field_name(shape, field)
     }
 
     /// Whether it has not been written since its shape was made. What was written after the origin is no first value.
     pub fn has_first_value(&self) -> bool {
-        let Layout { shapes, solver, .. } = self.layout;
+        let solver = &self.layout.solver;
         let (shape, written) = (self.shape(), self.written());
-        let origin = || shapes.further_attrs(shape.slot()).find(|(field, _)| field.is_origin());
+        let origin = || self.layout.further_attrs(shape.slot()).find(|(field, _)| field.is_origin());
         written.with_part(0) == shape.id().with_part(0)
             && origin().is_none_or(|(_, origin)| written < solver.written(origin).1)
     }
@@ -115,14 +115,13 @@ impl<'a> ShapeView<'a> {
     /// Its attributes, the standard ones first.
     pub fn attributes(&self) -> impl Iterator<Item = AttributeView<'a>> + use<'a> {
         let layout = self.layout;
-        layout.shapes.shown_attrs(self.shape).map(move |(_, attr)| AttributeView { layout, attr })
+        layout.shown_attrs(self.shape).map(move |(_, attr)| AttributeView { layout, attr })
     }
 
     /// One attribute. A shorthand such as `right` gives its position.
     pub fn attribute(&self, name: &str) -> Option<AttributeView<'a>> {
         let position = shorthand(name).map(|(position, ..)| position);
-        let (_, attr) =
-            self.layout.shapes.attr_named(self.shape, position.as_ref().map_or(name, Field::name))?;
+        let (_, attr) = self.layout.attr_named(self.shape, position.as_ref().map_or(name, Field::name))?;
         Some(AttributeView { layout: self.layout, attr })
     }
 

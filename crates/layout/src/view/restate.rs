@@ -17,14 +17,14 @@ impl ShapeView<'_> {
 
     /// The values in such a request, given what each attribute holds.
     pub(crate) fn values_to_make(&self, raw: impl Fn(Attr) -> i64) -> Vec<(String, Value)> {
-        let (shapes, mut values) = (&self.layout.shapes, Vec::new());
-        for (field, attr) in shapes.shown_attrs(self.slot()) {
+        let mut values = Vec::new();
+        for (field, attr) in self.layout.shown_attrs(self.slot()) {
             let held = self.layout.typed(attr, raw(attr));
             let shown = held.clone().shown();
             // The error value shows neither its type nor the number that it may stand for, so those go beside it.
             let before = (shown == Value::Error && field.is_text()).then(|| Value::Text(String::new()));
             let after = (held != shown).then_some(held);
-            let name = shapes.field_name(self.slot(), field);
+            let name = self.layout.field_name(self.slot(), field);
             values.extend(before.into_iter().chain([shown]).chain(after).map(|it| (name.to_string(), it)));
         }
         values

@@ -1,6 +1,7 @@
 //! Following the plan: back from a value to its source, and onwards to all that a write would move.
 
 use loft_solver::{Attr, Con, Flow};
+use rustc_hash::FxHashSet;
 
 use super::{AttributeView, ConstraintView};
 use crate::{Id, Layout};
@@ -23,6 +24,22 @@ impl Bits {
     }
 }
 
+#[derive(Default)]
+struct AttrSet {
+    cells: Bits,
+    others: FxHashSet<Attr>,
+}
+
+impl AttrSet {
+    fn contains(&self, attr: Attr) -> bool {
+        if attr.is_cell() { self.cells.contains(attr.index()) } else { self.others.contains(&attr) }
+    }
+
+    fn insert(&mut self, attr: Attr) -> bool {
+        if attr.is_cell() { self.cells.insert(attr.index()) } else { self.others.insert(attr) }
+    }
+}
+
 /// All that would change if some attributes were written.
 ///
 /// It is exact but for two things. Of several attributes that could give way it estimates which is weakest, and
@@ -30,7 +47,7 @@ impl Bits {
 pub struct Reach<'a> {
     layout: &'a Layout,
     flow: Flow<'a>,
-    attributes: Bits,
+    attributes: AttrSet,
     constraints: Bits,
     shapes: Bits,
     slots: Vec<u32>,
@@ -76,7 +93,7 @@ impl<'a> Reach<'a> {
 
     /// Whether an attribute would change.
     pub fn contains(&self, attribute: AttributeView) -> bool {
-        self.attributes.contains(attribute.attr.index())
+        self.attributes.contains(attribute.attr)
     }
 
     /// The slots of the shapes that would change.
@@ -89,7 +106,7 @@ impl<'a> Reach<'a> {
         if self.shapes.insert(shape as usize) {
             self.slots.push(shape);
         }
-        self.attributes.insert(attr.index())
+        self.attributes.insert(attr)
     }
 
     /// The other one, if `attr` is one of just two attributes that a constraint may adjust.
@@ -149,13 +166,13 @@ impl Layout {
         from: impl Iterator<Item = AttributeView<'a>>,
         leads_to: impl Fn(Con, Attr) -> usize,
     ) -> Vec<AttributeView<'a>> {
-        let (mut attributes, mut constraints, mut done) = (Bits::default(), Bits::default(), 0);
-        let mut found = Vec::from_iter(from.filter(|it| attributes.insert(it.attr.index())));
+        let (mut attributes, mut constraints, mut done) = (AttrSet::default(), Bits::default(), 0);
+        let mut found = Vec::from_iter(from.filter(|it| attributes.insert(it.attr)));
         while let Some(&AttributeView { attr, .. }) = found.get(done) {
             for con in self.solver.constraints_at(attr) {
                 let count = leads_to(con, attr);
                 if count > 0 && constraints.insert(con.0 as usize) {
-                    let terms = self.solver.terms(con).take(count).filter(|it| attributes.insert(it.index()));
+                    let terms = self.solver.terms(con).take(count).filter(|&it| attributes.insert(it));
                     found.extend(terms.map(|attr| self.attribute_view(attr)));
                 }
             }

@@ -41,6 +41,7 @@ impl Solver {
     ) -> Con {
         let adjustable = self.relation(relation.0).adjustable();
         for &attr in &attrs[..adjustable] {
+            let attr = self.graph.attributes.give_cell(attr);
             if self.node_of(attr).is_none() {
                 self.graph.add_node(attr, self.graph.attributes.wished(attr));
             }

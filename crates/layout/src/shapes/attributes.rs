@@ -1,0 +1,193 @@
+//! Finding, adding and removing a shape's attributes.
+
+use std::borrow::Cow;
+
+use loft_solver::{Attr, Column};
+use smallvec::SmallVec;
+
+use super::Shapes;
+use crate::registry::{derived, parse_identity};
+use crate::unwritten::{UNWRITTEN, unwritten_priority};
+use crate::{Field, Handle, Id, Layout, MAX_NAME_BYTES, Priority, Value};
+
+impl Shapes {
+    /// The fields that a shape has by its kind.
+    #[inline]
+    pub fn standard(&self, shape: u32) -> &'static [Field] {
+        Field::of_pipe_or_box(self.slab[shape].is_pipe())
+    }
+
+    /// Those, with their attributes.
+    #[inline]
+    pub fn standard_attrs<'a>(&self, shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> + use<'a> {
+        let first = self.slab[shape].first;
+        self.standard(shape).iter().enumerate().map(move |(index, field)| (field, first.nth(index)))
+    }
+
+    /// The column of a further field, if any shape has that.
+    #[inline]
+    pub fn column(&self, field: &Field) -> Option<Column> {
+        self.fields.find(field).map(|slot| Column::new(slot, field.is_text()))
+    }
+
+    #[inline]
+    pub fn field(&self, column: Column) -> &Field {
+        &self.fields.slab[column.number()].0
+    }
+}
+
+impl Layout {
+    /// The columns of a shape's further attributes, in order of field.
+    #[inline]
+    pub(crate) fn columns_of(&self, shape: u32) -> SmallVec<[Column; 24]> {
+        self.solver.columns().of(shape, |column| self.shapes.field(column))
+    }
+
+    /// A shape's attributes: the standard ones in their order, and then the rest in order of field.
+    #[inline]
+    pub(crate) fn attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
+        let (mut standard, mut further) = (self.shapes.standard_attrs(shape), None);
+        std::iter::from_fn(move || {
+            standard.next().or_else(|| further.get_or_insert_with(|| self.further_attrs(shape)).next())
+        })
+    }
+
+    /// Those that users see.
+    pub(crate) fn shown_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
+        self.attrs(shape).filter(|(field, _)| !field.is_hidden())
+    }
+
+    #[inline]
+    pub(crate) fn further_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
+        let columns = self.columns_of(shape).into_iter();
+        columns.map(move |column| (self.shapes.field(column), self.solver.columns().handle(shape, column)))
+    }
+
+    /// Those that have cells, in no set order. No constraint or keep names any other.
+    #[inline]
+    pub(crate) fn cells(&self, shape: u32) -> impl Iterator<Item = Attr> {
+        self.shapes.standard_attrs(shape).map(|(_, attr)| attr).chain(self.solver.columns().moved(shape))
+    }
+
+    #[inline]
+    pub(crate) fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
+        match field.standard_index(self.shapes.slab[shape].is_pipe()) {
+            Some(index) => Some(self.shapes.slab[shape].first.nth(index)),
+            None => self.further_attr(shape, field).map(|(_, attr)| attr),
+        }
+    }
+
+    fn further_attr(&self, shape: u32, field: &Field) -> Option<(&Field, Attr)> {
+        let column = self.shapes.column(field)?;
+        Some((self.shapes.field(column), self.solver.columns().find(shape, column)?))
+    }
+
+    /// The attribute of the shape with a given identity.
+    pub(crate) fn attr_of(&self, shape: Id, field: &Field) -> Option<Attr> {
+        self.attr(self.shapes.find(shape)?, field)
+    }
+
+    /// The name that one of a shape's fields shows. Concurrent edits can give a shape both a number and a text of
+    /// one name, and the text then shows a derived one.
+    pub(crate) fn field_name<'a>(&self, shape: u32, field: &'a Field) -> Cow<'a, str> {
+        match field {
+            Field::Text(name) if self.further_named(shape, name, false).is_some() => {
+                derived(name, "text").into()
+            }
+            _ => field.name().into(),
+        }
+    }
+
+    /// The further text or number that was given a name.
+    fn further_named(&self, shape: u32, name: &str, is_text: bool) -> Option<(&Field, Attr)> {
+        let column = Column::new(self.shapes.fields.named(name, |it| it.is_text() == is_text)?, is_text);
+        Some((self.shapes.field(column), self.solver.columns().find(shape, column)?))
+    }
+
+    /// The attribute that shows a name.
+    pub(crate) fn attr_named(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
+        let shows = |(field, _): &(&Field, Attr)| !field.is_hidden() && self.field_name(shape, field) == name;
+        let standard = self.shapes.standard_attrs(shape).find(|(field, _)| field.name() == name);
+        let plain =
+            || [false, true].into_iter().find_map(|text| self.further_named(shape, name, text).filter(shows));
+        standard.or_else(plain).or_else(|| match name.strip_suffix("~text")? {
+            // A long name is cut short in a derived one, between two letters.
+            _ if name.len() + size_of::<char>() > MAX_NAME_BYTES => self.further_attrs(shape).find(shows),
+            stem => self.further_named(shape, stem, true).filter(shows),
+        })
+    }
+
+    /// The shape and field of an attribute.
+    #[inline]
+    pub(crate) fn place(&self, attr: Attr) -> (u32, &Field) {
+        let shape = self.solver.owner(attr);
+        match self.solver.column(attr) {
+            Some(column) => (shape, self.shapes.field(column)),
+            None => {
+                (shape, &self.shapes.standard(shape)[attr.index() - self.shapes.slab[shape].first.index()])
+            }
+        }
+    }
+
+    /// A raw value of the attribute's type.
+    pub(crate) fn typed(&self, attr: Attr, raw: i64) -> Value {
+        Value::from_raw(raw, self.solver.is_text(attr), &self.solver.texts)
+    }
+
+    /// Takes a write if it outranks the attribute's, adding the attribute if need be. An origin never changes.
+    pub(crate) fn merge_write(&mut self, shape: u32, field: &Field, value: &Value, priority: Priority) {
+        let attr = self.attr(shape, field);
+        if attr.map_or_else(
+            || self.shapes.column(field).is_some() || field.can_be_added(),
+            |attr| priority > self.solver.written(attr).1 && !field.is_origin(),
+        ) {
+            let raw = value.to_raw(field.is_text(), &mut self.solver.texts);
+            match attr {
+                Some(attr) => self.set_write(attr, raw, priority),
+                None => self.add_further(shape, field, raw, priority),
+            }
+        }
+    }
+
+    /// Gives a shape an attribute that it lacks.
+    pub(crate) fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) {
+        let column = Column::new(self.shapes.fields.acquire(field, || field.clone()), field.is_text());
+        let write = self.first_write(shape, field, raw, priority);
+        self.solver.add_in_column(shape, column, write, |column| self.shapes.field(column));
+    }
+
+    /// The write that a further attribute is about to be added with. If it is an origin, that is noted.
+    #[inline]
+    pub(super) fn first_write(
+        &mut self,
+        shape: u32,
+        field: &Field,
+        raw: i64,
+        priority: Priority,
+    ) -> (i64, Priority) {
+        if field.is_origin()
+            && let Some(origin) = self.solver.texts.get(raw).and_then(parse_identity)
+            && origin < self.shapes.id(shape)
+        {
+            self.shapes.lines.insert(Handle { origin, shape: self.shapes.id(shape) });
+        }
+        (raw, if priority == UNWRITTEN { unwritten_priority(self.shapes.id(shape), field) } else { priority })
+    }
+
+    /// Removes a further attribute that no constraint names.
+    pub(crate) fn drop_further(&mut self, shape: u32, field: &Field) {
+        self.drop_from_column(shape, self.shapes.column(field).expect("the shape has it"));
+    }
+
+    pub(super) fn drop_from_column(&mut self, shape: u32, column: Column) {
+        if self.shapes.field(column).is_origin() {
+            self.shapes.lines.remove(self.shapes.id(shape));
+        }
+        let attr = self.solver.columns().handle(shape, column);
+        if attr.is_cell() {
+            self.slot_versions.remove(&attr);
+        }
+        self.solver.remove_from_column(shape, column);
+        self.shapes.fields.release(column.number());
+    }
+}
