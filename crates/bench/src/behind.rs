@@ -3,6 +3,7 @@
 //! If lateness made an edit dearer to merge, a copy that had fallen behind would never catch up.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -11,7 +12,8 @@ use loft_formats::{Object, read_edit};
 use loft_layout::{Layout, Request};
 use loft_wire::{FeedItem, Hello, StreamId, ToCopy, Vector};
 
-use crate::sites::{self, Item, START_US};
+use crate::cpu_time;
+use crate::sites::{self, Item, START_US, Spent};
 
 /// How late the copy that edits hears everything.
 pub const LAG_US: u64 = 1_000_000;
@@ -38,6 +40,22 @@ pub struct Traffic {
     snapshot: Bytes,
     others: Vec<(u64, Fed)>,
     own: Vec<(u64, Request)>,
+    length_us: u64,
+    /// What playing it cost the authors and the servers.
+    pub spent: Spent,
+}
+
+/// The processor time that some traffic took.
+#[derive(Default)]
+pub struct Costs {
+    /// In all, on a copy that watches.
+    pub watching: Duration,
+    /// Its longest call.
+    pub stall: Duration,
+    /// Merging, on a copy that edits and is behind.
+    pub merging: Duration,
+    /// That copy's own edits.
+    pub authoring: Duration,
 }
 
 #[derive(Clone)]
@@ -53,10 +71,11 @@ pub struct Made(Vec<(u64, Fed)>);
 impl Traffic {
     /// Plays all of a script but one client's edits. So nobody sees those, and as much of them is lost as can be.
     pub fn new(layout: &Layout, script: &str) -> Result<Self> {
-        let (mut own, mut rest) = (Vec::new(), String::new());
+        let (mut own, mut rest, mut length_us) = (Vec::new(), String::new(), TICK_US);
         for line in script.lines() {
             let mut object = Object::parse(line)?;
             let at_us = object.take_u64("at")?.unwrap_or(0) * 1_000;
+            length_us = length_us.max(at_us);
             match object.take_u64("client")?.unwrap_or(0) {
                 CLIENT => own.extend(read_edit(object).ok().map(|request| (at_us, request))),
                 _ => rest.extend([line, "\n"]),
@@ -70,12 +89,32 @@ impl Traffic {
             }
         });
         let others = played.arrivals_us.iter().map(|at_us| at_us - START_US).zip(fed).collect();
-        Ok(Self { snapshot: layout.snapshot().into(), others, own })
+        Ok(Self { snapshot: layout.snapshot().into(), others, own, length_us, spent: played.spent })
     }
 
     /// How long it lasts.
     pub fn seconds(&self) -> f64 {
-        self.others.last().map_or(0, |last| last.0).max(TICK_US) as f64 / 1e6
+        self.length_us as f64 / 1e6
+    }
+
+    /// Times both replays. They must end with one digest.
+    pub fn costs(&self) -> Result<Costs> {
+        let mut costs = Costs::default();
+        let (made, digest) = self.edit_behind(&mut |task, copy, call| {
+            let start = cpu_time();
+            call(copy);
+            *if task == Task::Authoring { &mut costs.authoring } else { &mut costs.merging } +=
+                cpu_time() - start;
+        })?;
+        let watched = self.watch(made, &mut |_, copy, call| {
+            let start = cpu_time();
+            call(copy);
+            let taken = cpu_time() - start;
+            costs.watching += taken;
+            costs.stall = costs.stall.max(taken);
+        })?;
+        ensure!(watched == digest, "the copy that was behind differs");
+        Ok(costs)
     }
 
     /// Replays it to a copy that edits, and is [behind](LAG_US). Returns what that made, and its digest.

@@ -3,13 +3,13 @@
 pub mod behind;
 pub mod sites;
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::Result;
 use loft_authoring::Authoring;
 use loft_formats::read_layout;
 use loft_layout::{Layout, Request, Ruling, Writer};
-use loft_workload::hard::Knot;
 use rustix::time::{ClockId, clock_gettime};
 
 /// What the writer of an import is drawn from.
@@ -21,9 +21,9 @@ pub fn accept(layout: &mut Layout) {
     layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
 }
 
-/// A knot, as a copy has it on opening.
-pub fn open(knot: &Knot) -> Result<Layout> {
-    let file: String = knot.lines().map(|line| format!("{line}\n")).collect();
+/// The lines of a layout file, as a copy has them on opening.
+pub fn open(lines: impl Iterator<Item: Display>) -> Result<Layout> {
+    let file: String = lines.map(|line| format!("{line}\n")).collect();
     let mut layout = Layout::new();
     layout.author(Writer::from_random(IMPORTER), 1, &Request::Batch(read_layout(file.as_bytes())?.edits))?;
     accept(&mut layout);

@@ -7,15 +7,15 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
 use loft_authoring::Authoring;
-use loft_bench::behind::{Task, Traffic};
+use loft_bench::behind::{Costs, Traffic};
 use loft_bench::sites::{self, Item, Played};
-use loft_bench::{IMPORTER, accept, cpu_time};
+use loft_bench::{IMPORTER, accept};
 use loft_formats::{read_layout, write_layout};
 use loft_layout::{Layout, Request, SLICES, Writer};
 
@@ -73,18 +73,7 @@ fn share_a_core(snapshot: &[u8], feed: &[Rc<Item>], digest: [u8; 32]) -> Result<
 /// Prints the processor time that a second of the script takes a running copy that watches, and one that edits and is behind.
 fn fall_behind(layout: &Layout, script: &str) -> Result<()> {
     let traffic = Traffic::new(layout, script)?;
-    let [mut watching, mut merging, mut authoring] = [Duration::ZERO; 3];
-    let (made, digest) = traffic.edit_behind(&mut |task, copy, call| {
-        let start = cpu_time();
-        call(copy);
-        *if task == Task::Authoring { &mut authoring } else { &mut merging } += cpu_time() - start;
-    })?;
-    let watched = traffic.watch(made, &mut |_, copy, call| {
-        let start = cpu_time();
-        call(copy);
-        watching += cpu_time() - start;
-    })?;
-    ensure!(watched == digest, "the copy that was behind differs");
+    let Costs { watching, merging, authoring, .. } = traffic.costs()?;
     for (name, time) in [("watching", watching), ("behind_merging", merging), ("behind_authoring", authoring)]
     {
         println!("{name}_ms_a_second {:.2}", time.as_secs_f64() * 1e3 / traffic.seconds());

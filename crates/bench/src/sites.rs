@@ -5,13 +5,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::BufRead;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use loft_authoring::Authoring;
 use loft_formats::{Object, read_edit};
 use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_settlement::{Retention, Trailing};
+
+use crate::cpu_time;
 
 const SITES: usize = 3;
 /// The time at which a script starts.
@@ -20,6 +22,8 @@ const DELAY_US: u64 = 45_000;
 const RULING_EVERY_US: u64 = 100_000;
 /// How far the cuts trail the time.
 const GRACE_US: u64 = 1_000_000;
+/// What a server keeps of the past on a disk of the usual budget.
+const RETENTION: Retention = Retention { total_bytes: 1 << 30, volume_bytes: 1 << 22 };
 /// An edit that changes this many attributes is a ripple.
 const RIPPLE_ATTRIBUTES: usize = 10_000;
 
@@ -77,6 +81,7 @@ struct Site {
 struct Cluster {
     sites: [Site; SITES],
     trailing: Trailing,
+    spent: Spent,
     feed: Vec<Rc<Item>>,
     arrivals_us: Vec<u64>,
 }
@@ -84,7 +89,9 @@ struct Cluster {
 impl Cluster {
     fn record(&mut self, at_us: u64, item: Rc<Item>) -> Result<()> {
         if let Item::Edit(bytes, _) = &*item {
+            let start = cpu_time();
             self.trailing.add(Edit::decode(bytes)?);
+            self.spent.settling += cpu_time() - start;
         }
         self.feed.push(item);
         self.arrivals_us.push(at_us);
@@ -112,13 +119,16 @@ impl Cluster {
 
     fn rule(&mut self, now_us: u64) -> Result<()> {
         self.deliver(0, now_us)?;
+        let start = cpu_time();
         let verdicts = self.sites[0].layout.judge(&[]).expect("no verdict is in flight");
+        let judged = cpu_time();
         let mut ruling = Ruling { verdicts, ..Ruling::default() };
         self.trailing.note(&ruling);
-        // Nothing is overdue, so no past is needed.
-        let retention = Some(Retention { total_bytes: 0, volume_bytes: 0 });
+        // Nothing is overdue, so no volume is read back.
         ruling.corrections =
-            self.trailing.cut(now_us - GRACE_US, retention, &mut BTreeMap::new())?.corrections;
+            self.trailing.cut(now_us - GRACE_US, Some(RETENTION), &mut BTreeMap::new())?.corrections;
+        self.spent.judging += judged - start;
+        self.spent.settling += cpu_time() - judged;
         self.sites[0].layout.apply_ruling(&ruling);
         self.send(0, now_us, Item::Ruling(ruling))
     }
@@ -132,20 +142,32 @@ pub struct Played {
     pub arrivals_us: Vec<u64>,
     /// The digest that every site ends with.
     pub digest: [u8; 32],
-    /// How long each edit took its author, refused ones too.
-    pub authoring: Vec<Duration>,
+    /// What it cost.
+    pub spent: Spent,
 }
 
-/// Plays a script on copies of `layout`.
+/// Processor time.
+#[derive(Default)]
+pub struct Spent {
+    /// What each edit took its author, refused ones too.
+    pub authoring: Vec<Duration>,
+    /// What the judge took, beyond merging as any copy does.
+    pub judging: Duration,
+    /// What the trailing copy took.
+    pub settling: Duration,
+}
+
+/// Plays a script on copies of `layout`, which must end with one digest and with the reference solver's values.
 pub fn play(layout: &Layout, script: impl BufRead) -> Result<Played> {
     let sites = std::array::from_fn(|_| Site { layout: layout.clone(), coming: VecDeque::new() });
     let mut cluster = Cluster {
         sites,
         trailing: Trailing::rebase(layout.clone()),
+        spent: Spent::default(),
         feed: Vec::new(),
         arrivals_us: Vec::new(),
     };
-    let (mut ruled_us, mut authoring) = (START_US, Vec::new());
+    let mut ruled_us = START_US;
     for line in script.lines() {
         let line = line?;
         let mut object = Object::parse(&line)?;
@@ -160,16 +182,23 @@ pub fn play(layout: &Layout, script: impl BufRead) -> Result<Played> {
         let site = client as usize % SITES;
         cluster.deliver(site, now_us)?;
         let writer = Writer::from_random((client + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let start = Instant::now();
+        let start = cpu_time();
         let authored = cluster.sites[site].layout.author(writer, now_us, &request);
-        authoring.push(start.elapsed());
+        cluster.spent.authoring.push(cpu_time() - start);
         if let Ok(authored) = authored {
             let kind = if authored.changed >= RIPPLE_ATTRIBUTES { "ripple".into() } else { op };
             cluster.send(site, now_us, Item::Edit(authored.edit.encode(), kind))?;
         }
     }
+    cluster.rule(ruled_us + RULING_EVERY_US + GRACE_US)?;
     (0..SITES).try_for_each(|site| cluster.deliver(site, u64::MAX))?;
     let digests = cluster.sites.each_ref().map(|site| site.layout.digest());
     anyhow::ensure!(digests.iter().all(|digest| *digest == digests[0]), "the sites differ");
-    Ok(Played { feed: cluster.feed, arrivals_us: cluster.arrivals_us, digest: digests[0], authoring })
+    cluster.sites[0].layout.self_check().map_err(|error| anyhow::anyhow!("{error}"))?;
+    Ok(Played {
+        feed: cluster.feed,
+        arrivals_us: cluster.arrivals_us,
+        digest: digests[0],
+        spent: cluster.spent,
+    })
 }

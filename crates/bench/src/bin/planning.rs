@@ -86,7 +86,7 @@ fn define(constraint: &str, eq: String) -> Request {
 }
 
 fn measure(knot: &Knot, args: &Args) -> Result<String> {
-    let (mut laptop, last) = (open(knot)?, knot.size() - 1);
+    let (mut laptop, last) = (open(knot.lines())?, knot.size() - 1);
     let mut run =
         Run { author: laptop.clone(), copy: laptop.clone(), now_us: 1 << 40, times: BTreeMap::new() };
     let any_node = |turn: usize| 1 + turn * 7_919 % last;

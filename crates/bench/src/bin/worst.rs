@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Parser;
-use loft_bench::sites::{self, Played};
+use loft_bench::sites::{self, Played, Spent};
 use loft_bench::{cpu_time, open};
 use loft_workload::hard::{Crew, Form, Knot, Links, Traffic};
 
@@ -54,8 +54,9 @@ fn measure(name: String, knot: &Knot, traffic: Traffic, args: &Args) -> Result<C
     let steps =
         (0..args.seconds).flat_map(|second| traffic.second(knot, Crew { clients: 30 }, second, args.seed));
     let script: String = steps.map(|step| format!("{step}\n")).collect();
-    let mut late = open(knot)?;
-    let Played { feed, digest, mut authoring, .. } = sites::play(&late, script.as_bytes())?;
+    let mut late = open(knot.lines())?;
+    let Played { feed, digest, spent: Spent { mut authoring, .. }, .. } =
+        sites::play(&late, script.as_bytes())?;
     let (mut copy, mut receiving, mut changed) = (late.clone(), Vec::new(), 0);
     for item in &feed {
         let start = cpu_time();

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use knot::{Form, Knot, Links};
 pub use traffic::{Crew, Step, Traffic};
+pub(crate) use traffic::{define, remove};
 
 /// So many knots of `size` attributes. Their forms and links do not repeat until all have been drawn.
 pub fn draw(count: usize, size: usize, seed: u64) -> Vec<Knot> {

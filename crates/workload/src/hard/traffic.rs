@@ -43,8 +43,8 @@ pub struct Crew {
 pub struct Step {
     /// When it is made.
     pub at_ms: u64,
-    client: u32,
-    edit: Value,
+    pub(crate) client: u32,
+    pub(crate) edit: Value,
 }
 
 impl std::fmt::Display for Step {
@@ -113,12 +113,12 @@ struct Work<'a> {
     steps: Vec<Step>,
 }
 
-fn define(mut line: Value) -> Value {
+pub(crate) fn define(mut line: Value) -> Value {
     line["op"] = "define".into();
     line
 }
 
-fn remove(id: &str) -> Value {
+pub(crate) fn remove(id: &str) -> Value {
     json!({"op": "remove", "constraint": id})
 }
 

@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
+use crate::habits::{self, Plot};
 use crate::hard::{self, Crew, Knot};
 use crate::ship::Ship;
 use gestures::{Gestures, RIPPLE_ROUND_US};
@@ -118,8 +119,12 @@ pub struct Script<'a> {
     gestures: Gestures<'a>,
     window: u64,
     next_ripples_us: u64,
+    ship: &'a Ship,
     knots: &'a [Knot],
-    /// The rest of this second's work on the knots.
+    plots: &'a [Plot],
+    /// The slots in this second: the rate, less the edits of habits.
+    slots: u64,
+    /// The rest of this second's work on knots and plots.
     hard: VecDeque<hard::Step>,
     lines: VecDeque<String>,
 }
@@ -133,7 +138,19 @@ impl<'a> Script<'a> {
         let gestures =
             Gestures::new(ship, People::new(&options), &options, ChaCha8Rng::from_rng(&mut random));
         let (hard, lines) = Default::default();
-        Ok(Script { options, random, gestures, window: 0, next_ripples_us: 0, knots: &[], hard, lines })
+        Ok(Script {
+            options,
+            random,
+            gestures,
+            window: 0,
+            next_ripples_us: 0,
+            ship,
+            knots: &[],
+            plots: &[],
+            slots: 0,
+            hard,
+            lines,
+        })
     }
 
     /// Adds work on these knots, over and above the rate.
@@ -141,14 +158,27 @@ impl<'a> Script<'a> {
         Script { knots, ..self }
     }
 
+    /// Gives part of the rate to the habits of these plots.
+    pub fn with_plots(self, plots: &'a [Plot]) -> Self {
+        Script { plots, ..self }
+    }
+
+    fn plan_second(&mut self, second: u64) {
+        let (crew, Options { rate, seed, .. }) =
+            (Crew { clients: self.gestures.people.desks }, &self.options);
+        let mut steps = habits::second(self.plots, self.ship, crew, *rate, second, *seed);
+        self.slots = rate.saturating_sub(steps.len() as u64);
+        steps.extend(hard::mixed_second(self.knots, crew, second, *seed));
+        steps.sort_by_key(|step| step.at_ms);
+        self.hard.extend(steps);
+    }
+
     fn fill_window(&mut self) {
         let length_us = SECOND_US / WINDOWS_PER_SECOND;
         if self.window.is_multiple_of(WINDOWS_PER_SECOND) {
-            let (crew, second) =
-                (Crew { clients: self.gestures.people.desks }, self.window / WINDOWS_PER_SECOND);
-            self.hard.extend(hard::mixed_second(self.knots, crew, second, self.options.seed));
+            self.plan_second(self.window / WINDOWS_PER_SECOND);
         }
-        let slots_before = |window: u64| self.options.rate * window / WINDOWS_PER_SECOND;
+        let slots_before = |window: u64| self.slots * window / WINDOWS_PER_SECOND;
         let mut slots: Vec<_> = (slots_before(self.window)..slots_before(self.window + 1))
             .map(|_| self.window * length_us + self.random.random_range(0..length_us))
             .collect();
