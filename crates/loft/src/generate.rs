@@ -5,9 +5,10 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use loft_workload::hard::{self, Knot};
-use loft_workload::script::{Options, Script};
-use loft_workload::ship::{FULL_RIPPLE, FULL_SHAPES, REAL_ATTRIBUTES, REAL_SHAPES, Ship};
+use loft_workload::habits::Habit;
+use loft_workload::script::Options;
+use loft_workload::ship::{FULL_SHAPES, REAL_ATTRIBUTES, REAL_SHAPES, Ship};
+use loft_workload::slipway::Slipway;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +44,10 @@ struct LayoutArgs {
     /// Large structures that are hard on the solver, to lay beside the ship. A script works on them too.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=36))]
     knots: u8,
+    /// Costly ways of working, each with a plot beside the ship and a share of a script's rate: selections, locks,
+    /// pastes, captions, rollup, moves, updates, tug.
+    #[arg(long, value_delimiter = ',')]
+    habits: Vec<Habit>,
 }
 
 #[derive(clap::Args)]
@@ -89,18 +94,15 @@ impl LayoutArgs {
         self.shapes.unwrap_or(if self.real { REAL_SHAPES } else { FULL_SHAPES })
     }
 
-    fn knots(&self) -> Vec<Knot> {
-        hard::draw(self.knots.into(), FULL_RIPPLE * self.shapes().min(FULL_SHAPES) / FULL_SHAPES, self.seed)
-    }
-
-    fn generate(&self) -> Result<Ship> {
+    fn generate(&self) -> Result<Slipway> {
         let shapes = self.shapes();
         let (constraints, attributes) = match self.real {
             true => (shapes.saturating_mul(3), REAL_ATTRIBUTES),
             false => (Ship::usual_constraints(shapes), 0),
         };
         let ship = Ship::generate(shapes, self.constraints.unwrap_or(constraints), self.seed)?;
-        Ok(ship.with_attributes(self.attributes.map_or(attributes, usize::from)))
+        let ship = ship.with_attributes(self.attributes.map_or(attributes, usize::from));
+        Ok(Slipway::new(ship, self.knots.into(), &self.habits, self.seed))
     }
 }
 
@@ -124,21 +126,17 @@ impl ScriptArgs {
 pub fn run(args: Args) -> Result<ExitCode> {
     let written = match args.what {
         What::Layout(layout) => {
-            let ship = layout.generate()?;
-            for ripple in ship.ripples() {
+            let slipway = layout.generate()?;
+            for ripple in slipway.ship.ripples() {
                 eprintln!(
                     "dragging {} changes {} attributes ({:?})",
                     ripple.handle, ripple.attributes, ripple.form
                 );
             }
-            let knots = layout.knots();
-            knots.iter().for_each(|knot| eprintln!("a knot: {:?}, {:?}", knot.form, knot.links));
-            print_lines(ship.lines().chain(knots.iter().flat_map(Knot::lines)))
+            slipway.extras().iter().for_each(|extra| eprintln!("beside the ship: {extra}"));
+            print_lines(slipway.lines())
         }
-        What::Script(script) => {
-            let (ship, knots) = (script.layout.generate()?, script.layout.knots());
-            print_lines(Script::new(&ship, script.options())?.with_knots(&knots))
-        }
+        What::Script(script) => print_lines(script.layout.generate()?.script(script.options())?),
     };
     match written {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error).context("cannot write the output"),

@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""Times the main job on this machine: three sites of three servers, 80 ms apart, under a generated load.
+
+A case is some words with commas between: habits, `knots`, `real` for a real ship, and flags of
+`loft generate script` such as `rate=10000`. `ordinary` adds nothing. Each run has a fresh cluster, and
+several programs take turns on the same inputs. Times are in ms. A server's are for each second of the
+script's second half, when no copy is opening.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HEADS = "p50 p99 max saved local verdict late join server MB cores"
+SAMPLE_SECONDS = 0.25
+
+
+def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
+    layout = ["--seed", str(args.seed)]
+    script = {"script-seed": args.seed, "clients": args.clients, "seconds": args.seconds, "laptops": 0, "joiners": 0}
+    for word in case.split(","):
+        name, is_flag, value = word.partition("=")
+        if name == "shapes":
+            layout.append(f"--{word}")
+        elif is_flag:
+            script[name] = value
+        else:
+            layout += {"ordinary": [], "knots": ["--knots=3"], "real": ["--real"]}.get(word, ["--habits", word])
+    for what, more in ("layout", []), ("script", [f"--{name}={value}" for name, value in script.items()]):
+        with (folder / f"{what}.jsonl").open("w") as file:
+            command = [args.generator or args.loft[0], "generate", what, *layout, *more]
+            made = subprocess.run(command, stdout=file, stderr=subprocess.PIPE, text=True)
+        if made.returncode:
+            sys.exit(made.stderr)
+
+
+def usage(pids: list[int]) -> tuple[float, float, float]:
+    """The time, the servers' mean processor time so far, and the largest one's megabytes."""
+    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    ticks = sum(int(stat[11]) + int(stat[12]) for stat in stats) / len(stats)
+    pages = max(int(stat[21]) for stat in stats)
+    return time.monotonic(), ticks / os.sysconf("SC_CLK_TCK"), pages * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tuple[str, bool]:
+    """A row of figures, and whether the run ended right."""
+    pids = [node["pid"] for node in json.loads(cluster.read_text())["nodes"]]
+    command = ["timeout", str(args.timeout), loft, "load", f"--cluster={cluster}", f"--script={folder}/script.jsonl"]
+    report, log, samples = folder / "report", folder / "log", []
+    with report.open("w") as out, log.open("w") as errors, subprocess.Popen(command, stdout=out, stderr=errors) as run:
+        while run.poll() is None:
+            if samples or "playing" in log.read_text():
+                samples.append(usage(pids))
+            time.sleep(SAMPLE_SECONDS)
+    if not (lines := report.read_text().splitlines()):
+        return f"no report, status {run.returncode}: {log.read_text()[-200:]!r}", False
+    found = json.loads(lines[-1])
+    busy = [sample for sample in samples if args.seconds / 2 <= sample[0] - samples[0][0] <= args.seconds]
+    figures = [found["visible_ms"][name] for name in ("p50", "p99", "max")]
+    figures += [found[f"{name}_ms"]["p99"] for name in ("saved", "local", "verdict", "late", "join")]
+    figures += [1e3 * (busy[-1][1] - busy[0][1]) / (busy[-1][0] - busy[0][0]), max(each[2] for each in samples)]
+    figures.append(found["windows"][0]["cores"])
+    return "".join(f" {figure:7.{int(figure < 1000)}f}" for figure in figures), run.returncode == 0
+
+
+def measure(args: argparse.Namespace, loft: str, folder: Path) -> tuple[str, bool]:
+    with tempfile.TemporaryDirectory(dir=folder) as data, (folder / "up").open("w") as errors:
+        command = [loft, "up", f"--dir={data}", "--wan-ms=80", f"--import={folder}/layout.jsonl", *args.up]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as up:
+            try:
+                if not any(line.startswith(b"ready") for line in up.stdout or []):
+                    return f"no cluster: {(folder / 'up').read_text()[-200:]!r}", False
+                return load(args, loft, Path(data) / "cluster.json", folder)
+            finally:
+                up.terminate()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+")
+    parser.add_argument("--loft", action="append", help="a program to time; default target/release/loft")
+    parser.add_argument("--generator", help="the program that makes the inputs; default the first")
+    parser.add_argument("--up", action="append", default=[], help="a flag for `loft up`, as in --up=--port=7400")
+    parser.add_argument("--dir", default=".", help="where the servers keep their data")
+    for name, default in ("runs", 1), ("seed", 1), ("clients", 96), ("seconds", 15), ("timeout", 120):
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
+    args = parser.parse_args()
+    args.loft = args.loft or ["target/release/loft"]
+    print("".join(f"{head:>8}" for head in HEADS.split()))
+    is_right = True
+    for case in args.cases:
+        with tempfile.TemporaryDirectory(dir=args.dir) as folder:
+            generate(args, case, Path(folder))
+            for loft in args.loft * args.runs:
+                row, ended_right = measure(args, loft, Path(folder))
+                is_right &= ended_right
+                print(row, case, *[loft] * (len(args.loft) > 1), *["FAILED"] * (not ended_right), flush=True)
+    return 0 if is_right else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
