@@ -34,7 +34,7 @@ def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
     for what, more in ("layout", []), ("script", [f"--{name}={value}" for name, value in script.items()]):
         with (folder / f"{what}.jsonl").open("w") as file:
             command = [args.generator or args.loft[0], "generate", what, *layout, *more]
-            made = subprocess.run(command, stdout=file, stderr=subprocess.PIPE, text=True)
+            made = subprocess.run(command, check=False, stdout=file, stderr=subprocess.PIPE, text=True)
         if made.returncode:
             sys.exit(made.stderr)
 
@@ -51,7 +51,8 @@ def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tu
     """A row of figures, and whether the run ended right."""
     pids = [node["pid"] for node in json.loads(cluster.read_text())["nodes"]]
     command = ["timeout", str(args.timeout), loft, "load", f"--cluster={cluster}", f"--script={folder}/script.jsonl"]
-    report, log, samples = folder / "report", folder / "log", []
+    report, log = folder / "report", folder / "log"
+    samples: list[tuple[float, float, float]] = []
     with report.open("w") as out, log.open("w") as errors, subprocess.Popen(command, stdout=out, stderr=errors) as run:
         while run.poll() is None:
             if samples or "playing" in log.read_text():
