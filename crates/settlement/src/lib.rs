@@ -29,7 +29,7 @@ pub use self::annals::{AnnalsError, Library, Retention, Volume};
 use self::claims::Step;
 use self::deferred::Deferred;
 use self::forked::{Forked, Rivals, Ties};
-use self::lost::{Recorder, Row};
+use self::lost::{Recorder, Row, trace_winners};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, replay};
 pub use self::stepper::RemovalOrder;
@@ -209,7 +209,8 @@ impl Trailing {
         }
         let bound_us = bound_us.max(self.progress.bound_us);
         self.settle_up_to(bound_us, retention.is_some(), Ties::default());
-        self.end_step(bound_us, BTreeMap::new(), retention, library)
+        self.end_step(bound_us, BTreeMap::new());
+        self.bind(retention, library)
     }
 
     /// Settles the buffered edits up to and including a time. The bound always moves on by at least a microsecond.
@@ -232,27 +233,26 @@ impl Trailing {
         self.annals.append(amendment, bound_us);
         let mut severed = std::mem::take(&mut self.changes.severed);
         severed.extend(replayed.severed);
-        self.end_step(bound_us, replayed.keeps, retention, library)?;
+        self.end_step(bound_us, replayed.keeps);
         if has_waited {
             self.forked.end_cut();
         }
         if let Some(recorder) = self.watch.recorder() {
+            recorder.meet_successors(&self.layout, &self.annals, library)?;
             self.settlement.rows =
-                recorder.end_cut(&mut self.layout, &severed, |id| self.progress.rejected.contains(&id));
+                recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
+            trace_winners(&self.layout, severed, &mut self.settlement.rows, |severed, wishes| {
+                let reopened = Reopened::tracing(severed, wishes);
+                Ok(replay(&self.layout, &mut self.annals, reopened, self.order, library)?.severed)
+            })?;
         }
+        self.bind(retention, library)?;
         let belated = std::mem::take(&mut self.belated).into_values();
         self.settlement.belated = belated.map(|it| Belated { cut_us: bound_us, ..it }).collect();
         Ok(std::mem::take(&mut self.settlement))
     }
 
-    fn end_step(
-        &mut self,
-        bound_us: u64,
-        mut keeps: BTreeMap<Place, Kept>,
-        retention: Option<Retention>,
-        library: &mut dyn Library,
-    ) -> Result<(), AnnalsError> {
-        self.changes.severed.clear();
+    fn end_step(&mut self, bound_us: u64, mut keeps: BTreeMap<Place, Kept>) {
         if bound_us > self.progress.bound_us {
             (self.progress.bound_us, self.progress.overdue_removals) = (bound_us, 0);
             for place in std::mem::take(&mut self.changes.touched) {
@@ -268,9 +268,12 @@ impl Trailing {
             }
             self.layout.solve();
         }
+    }
+
+    fn bind(&mut self, retention: Option<Retention>, library: &mut dyn Library) -> Result<(), AnnalsError> {
         match retention {
             Some(it) => self.annals.bind(it, self.reopened.from_us.unwrap_or(u64::MAX), library)?,
-            None => self.annals = Annals::starting_at(bound_us),
+            None => self.annals = Annals::starting_at(self.progress.bound_us),
         }
         Ok(())
     }
@@ -373,6 +376,9 @@ impl Trailing {
                 layout.solve();
             }
             recorder.note_replaced(layout, edit, |attr| deferred.written(layout, attr));
+            if is_overdue {
+                recorder.note_overdue(edit);
+            }
             let is_belated = is_overdue && edit.time <= self.annals.horizon_us();
             (recorder.begin(layout, edit, !is_belated), recorder)
         });

@@ -26,12 +26,19 @@ pub(crate) struct Reopened {
     written: BTreeSet<Place>,
     /// Those that are older than the horizon.
     belated: Spans,
+    traced: BTreeSet<Priority>,
 }
 
 /// The [spans](Edit::span) of some edits, each end by its start. A priority would stand for a twin's edit of that time too.
 type Spans = BTreeMap<Priority, Priority>;
 
 impl Reopened {
+    /// For a replay of some removals that only [traces](Changes::traced) them.
+    pub fn tracing(severed: &Severed, wishes: &BTreeSet<Priority>) -> Self {
+        let from_us = severed.values().map(|it| it.removal.time()).min();
+        Self { from_us, is_certain: true, traced: wishes.clone(), ..Self::default() }
+    }
+
     pub fn add(&mut self, edit: &Edit, is_belated: bool) {
         self.from_us = Some(self.from_us.map_or(edit.time, |from_us| from_us.min(edit.time)));
         self.is_certain |= is_belated || edit.needs_settling();
@@ -80,7 +87,7 @@ pub(crate) fn replay(
     order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
-    let Reopened { from_us: Some(from_us), is_certain, written, belated } = reopened else {
+    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced } = reopened else {
         return Ok(Replayed::default());
     };
     let mut past = Past { belated, ..Past::default() };
@@ -93,8 +100,8 @@ pub(crate) fn replay(
     let (earlier, later) = overdue.split_at(overdue.partition_point(|it| it.0.time() <= start_us));
     let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
 
-    let mut stage =
-        Stage { layout: layout.clone(), deferred: Deferred::default(), past, order, severed: Severed::new() };
+    let changes = Changes { traced, ..Changes::default() };
+    let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past, order, changes };
     stage.take_back_structure();
     stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
     let mut places = stage.take_back_keeps();
@@ -129,7 +136,7 @@ pub(crate) fn replay(
     let keeps = places.into_iter().map(|place| (notes::kept(&stage.layout, &place), place));
     let keeps =
         keeps.filter(|(kept, place)| *kept != notes::kept(layout, place)).map(|(kept, place)| (place, kept));
-    Ok(Replayed { keeps: keeps.collect(), tracks, severed: stage.severed })
+    Ok(Replayed { keeps: keeps.collect(), tracks, severed: stage.changes.severed })
 }
 
 fn decode(bytes: &[u8]) -> Result<Edit, DecodeError> {
@@ -176,7 +183,7 @@ struct Stage {
     deferred: Deferred,
     past: Past,
     order: RemovalOrder,
-    severed: Severed,
+    changes: Changes,
 }
 
 impl Stage {
@@ -226,9 +233,9 @@ impl Stage {
         rule: Rule,
         edits: impl Iterator<Item = Result<Edit, DecodeError>>,
     ) -> Result<Track, DecodeError> {
-        let (is_again, mut changes) = (matches!(rule, Rule::Bare), Changes::default());
+        let (is_again, changes) = (matches!(rule, Rule::Bare), &mut self.changes);
         let (layout, deferred) = (&mut self.layout, &mut self.deferred);
-        let mut stepper = Stepper { layout, deferred, changes: &mut changes, rule, order: self.order };
+        let mut stepper = Stepper { layout, deferred, changes, rule, order: self.order };
         for edit in edits {
             stepper.apply(&edit?, |layout, id, op| match op {
                 Op::Create { .. } => !is_again,
@@ -240,7 +247,7 @@ impl Stage {
             });
         }
         self.deferred.shorten(&mut self.layout);
-        self.severed.extend(changes.severed);
-        Ok(changes.track)
+        self.changes.touched.clear();
+        Ok(std::mem::take(&mut self.changes.track))
     }
 }

@@ -7,6 +7,7 @@ use loft_layout::{CarriedKeep, Edit, Id, Layout, Op, Priority};
 use loft_solver::{Attr, Keep, Rank};
 
 use crate::deferred::Deferred;
+use crate::lost::{Behind, behind};
 use crate::notes::{self, Place, Track, place_of};
 use crate::upstream::group_of;
 
@@ -51,6 +52,8 @@ pub(crate) struct Changes {
     /// The slots where a copy that takes authors' keeps may have something else.
     pub touched: BTreeSet<Place>,
     pub severed: Severed,
+    /// A removal whose keep ranks at one of these wishes notes what stands behind it, which takes a walk.
+    pub traced: BTreeSet<Priority>,
 }
 
 /// The constraint that last computed each attribute that a removal has freed.
@@ -63,6 +66,9 @@ pub(crate) struct Ended {
     /// Its other adjustable attributes.
     pub inputs: Vec<Place>,
     pub removal: Priority,
+    /// The wish at which its keep ranks.
+    pub wish: Priority,
+    pub behind: Option<Box<Behind>>,
 }
 
 pub(crate) struct Stepper<'a, 'b> {
@@ -148,11 +154,14 @@ impl Stepper<'_, '_> {
         if shifted || own.as_ref() != carried {
             self.changes.touched.extend(own.iter().chain(carried).map(place));
         }
-        if let Some((con, freed)) = con.zip(own.as_ref().map(place)) {
-            let solver = self.layout.raw().solver();
+        if let Some((con, own)) = con.zip(own.as_ref()) {
+            let (solver, freed, wish) = (self.layout.raw().solver(), place(own), own.above.resolve(edit));
             let terms = solver.terms(con).take(solver.adjustable(con)).map(|it| place_of(self.layout, it));
             let inputs = terms.filter(|it| *it != freed).collect();
-            self.changes.severed.insert(freed, Ended { constraint: id, inputs, removal: priority });
+            let Changes { severed, traced, .. } = &mut *self.changes;
+            let traced = traced.get(&wish).and_then(|_| self.layout.raw().attr_of(freed.0, &freed.1));
+            let behind = traced.map(|attr| behind(self.layout, severed, attr).into());
+            severed.insert(freed, Ended { constraint: id, inputs, removal: priority, wish, behind });
         }
         let keep = own.and_then(|own| {
             self.track(place(&own));

@@ -278,23 +278,24 @@ fn a_colleagues_constraint_wins_although_the_way_to_it_is_gone_or_the_loser_has_
     }
 }
 
-/// What is told if Ana's constraint moves Ben's value, and he then cuts the way between and drags the rest from there.
-fn turned_round() -> String {
-    let ben = ["C.x 900", "remove c", "B.x 5"].map(|words| (BEN, words));
-    apart(&[LINK], &[&[(BEN, "A.x 100"), (ANA, "d: B.x = C.x + 9")], &ben[..]].concat()).remove(0)
-}
-
 #[test]
-fn a_removed_constraints_author_is_not_blamed_for_what_came_by_it() {
-    let told = turned_round();
-    assert!(told == "Ben's A.x 100 to Ben" || told == "Ben's A.x 100 to Ana", "{told}");
-}
-
-/// A known issue. The winner is traced by the flow at the end of the cut.
-#[test]
-#[should_panic(expected = "she is not told")]
 fn a_winner_is_found_although_the_flow_has_turned_round_since_a_removal() {
-    assert_eq!(turned_round(), "Ben's A.x 100 to Ana", "she is not told");
+    let told = |start: &[&str], ana, ben: &[&str]| {
+        let ben = ben.iter().map(|&words| (BEN, words));
+        apart(start, &Vec::from_iter([(BEN, "A.x 100"), (ANA, ana)].into_iter().chain(ben)))
+    };
+    let (tie, lost) = ("d: B.x = C.x + 9", ["Ben's A.x 100 to Ana"]);
+    assert_eq!(told(&[LINK], tie, &["C.x 900", "remove c", "B.x 5"])[..1], lost);
+    // The new flow passes a bystander's constraint.
+    let bystander = [LINK, "make D", "e: D.x = B.x + 1"];
+    assert_eq!(told(&bystander, tie, &["C.x 900", "remove c", "C.x 901", "D.x 5"])[..1], lost);
+    // One turn hides another.
+    let chain = [LINK, "make D", "e: D.x = B.x + 1"];
+    let peeled = ["C.x 900", "remove e", "D.x 7", "remove c", "B.x 5"];
+    assert_eq!(told(&chain, "d: D.x = C.x + 9", &peeled)[..1], lost);
+    // It turns in the newer term of a sum.
+    let sum = ["make D", "make E", "c: A.x = B.x + D.x", "e: E.x = D.x + 1"];
+    assert_eq!(told(&sum, tie, &["E.x 3", "C.x 900", "remove c", "B.x 5"])[..1], lost);
 }
 
 #[test]
@@ -303,15 +304,20 @@ fn a_sum_that_gives_way_to_both_its_authors_part_and_a_colleagues_is_lost_to_the
     assert_eq!(apart(&["c: C.w = A.w + B.w"], &edits), ["Ana's C.w 100 to Ben"]);
 }
 
-/// A known issue. Only the write that is the source gets named.
+/// Cy's edit is the same whether or not he had Ana's write, which was never a source on his copy.
 #[test]
-#[should_panic(expected = "a value that was seen is called lost")]
-fn a_value_that_two_wrote_at_once_is_not_lost_when_somebody_later_changes_it() {
-    let mut office = Office::with(&[]);
-    [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
-    office.settle();
-    office.edit(CY, "A.x 2");
-    assert_eq!(office.told(), NONE, "a value that was seen is called lost");
+fn the_earlier_of_two_equal_writes_is_unnamed_and_so_is_lost_once_its_value_goes() {
+    let [with, without] = [false, true].map(|is_away| {
+        let mut office = Office::with(&[]);
+        [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
+        office.people[ANA].is_away = is_away;
+        assert_eq!(office.told(), NONE);
+        let change = office.edit(CY, "A.x 2");
+        office.people[ANA].is_away = false;
+        assert_eq!(office.told(), ["Ana's A.x 1 to Cy"]);
+        change
+    });
+    assert_eq!(with, without);
 }
 
 #[test]

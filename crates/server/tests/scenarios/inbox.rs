@@ -241,9 +241,7 @@ fn a_rebase_keeps_the_entries_and_a_later_write_still_closes_one() {
     assert_eq!([ann, bob].map(|copy| lost(&cluster, copy).len()), [1, 1]);
 }
 
-/// A known issue. The record hears of a user's writes only to attributes that have had a loss.
 #[test]
-#[should_panic(expected = "a write that was not her last is called lost")]
 fn a_write_that_arrives_after_its_users_later_one_is_not_lost() {
     let mut cluster = Cluster::tuned(1, 1, small);
     let [laptop, desk, bob] = [ANN, ANN, BOB].map(|user| open(&mut cluster, 0, user));

@@ -15,6 +15,7 @@ mod recorder;
 mod replaced;
 mod row;
 mod stirred;
+mod successors;
 mod tracing;
 
 pub use loft_layout::{Closing, Key, NotAKey};
@@ -25,3 +26,4 @@ pub use self::reading::namesakes;
 pub(crate) use self::recorder::Recorder;
 pub use self::replaced::Replaced;
 pub use self::row::{Entry, Row, Thing, Work};
+pub(crate) use self::tracing::{Behind, behind, trace_winners};

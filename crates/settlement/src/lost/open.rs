@@ -61,7 +61,8 @@ impl Open {
         others.any(|(field, other)| *other > write && other.writer() == write.writer() && *field == place.1)
     }
 
-    fn supersede(&mut self, place: &Place, new: Priority) {
+    /// Tells the earlier writes of an attribute of a new one.
+    pub fn supersede(&mut self, place: &Place, new: Priority) {
         let rivals = self.shapes.get(&place.0).into_iter().flatten().filter(|(field, _)| *field == place.1);
         let earlier = rivals.map(|&(_, priority)| priority).filter(|&it| it < new);
         for earlier in SmallVec::<[_; 2]>::from_iter(earlier) {

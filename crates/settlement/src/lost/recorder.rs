@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::open::{Open, Place, writes_in};
 use super::reading::{self, Ties};
 use super::stirred::Stirred;
-use super::tracing::trace_winners;
+use super::successors::{self, Overdue};
 use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
-use crate::stepper::Severed;
+use crate::annals::{Annals, AnnalsError, Library};
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
 const MOST_EARLY_NAMES: usize = 1 << 16;
@@ -59,6 +59,7 @@ struct Cut {
     /// What may have lost its id.
     namesakes: BTreeSet<(Id, Thing)>,
     wrote: BTreeMap<(Place, Writer), Priority>,
+    overdue: Overdue,
     /// These come last, since one may be for a provisional entry whose row is in this same cut.
     closed: Vec<Row>,
     /// The size of the rows for what gestures have replaced.
@@ -142,6 +143,21 @@ impl Recorder {
         let deletes = edit.deletions().next().is_some();
         let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
         Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), sure }
+    }
+
+    /// Shows the overdue writes that are open the later ones that were settled before them. Any may be the same user's.
+    pub fn meet_successors(
+        &mut self,
+        layout: &Layout,
+        annals: &Annals,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        successors::meet(&mut self.open, std::mem::take(&mut self.cut.overdue), layout, annals, library)
+    }
+
+    /// Notes that an edit has missed its cut.
+    pub fn note_overdue(&mut self, edit: &Edit) {
+        self.cut.overdue.note(edit);
     }
 
     /// Stops watching the writes of an edit that is about to be made again.
@@ -246,18 +262,12 @@ impl Recorder {
     }
 
     /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come.
-    pub fn end_cut(
-        &mut self,
-        layout: &mut Layout,
-        severed: &Severed,
-        is_awaited: impl Fn(Id) -> bool,
-    ) -> Vec<Row> {
+    pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
         self.rejections.retain(|&id, _| is_awaited(id));
         let mut cut = std::mem::take(&mut self.cut);
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let mut entries = Vec::from_iter(lost.iter().map(|(at, write)| reading::entry(layout, *at, write)));
-        trace_winners(layout, severed, &mut entries);
         for (priority, write) in lost {
             let (shape, field) = &write.place;
             let latest =

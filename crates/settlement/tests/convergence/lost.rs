@@ -135,8 +135,8 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
         let mut expected = plainly_lost(&edits, &rulings, Writer::get);
         expected.extend(renamed(settled));
         assert_eq!(BTreeSet::from_iter(open.keys().copied()), expected, "seed {seed}");
-        compared += usize::from(overdue == 0);
-        check_two_writers_of_one_user(&run, overdue == 0);
+        compared += usize::from(overdue > 0);
+        check_two_writers_of_one_user(&run);
         for entry in open.values() {
             kinds[match entry.work {
                 Work::Write { .. } => 0,
@@ -161,11 +161,11 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
     assert!(compared > 0 && kinds.iter().all(|&count| count > 0));
 }
 
-/// An overdue write meets only its attribute's latest. So it may be told although its user wrote again in between.
-fn check_two_writers_of_one_user(run: &Run, is_exact: bool) {
+/// Of a write from before the oldest edits that are kept, nothing can say whether its user wrote again. Its entry is not sure.
+fn check_two_writers_of_one_user(run: &Run) {
     let ((edits, rulings), user) = (run.edits_and_rulings(), |writer: Writer| writer.get() / 2);
-    let open = open_entries(&run.rows, run.trailing.layout(), user).into_keys();
-    let open = BTreeSet::from_iter(open.filter(|key| matches!(key, Key::Work(_))));
     let expected = plainly_lost(&edits, &rulings, user);
-    assert!(if is_exact { open == expected } else { open.is_superset(&expected) }, "{open:?} {expected:?}");
+    let mut open = open_entries(&run.rows, run.trailing.layout(), user);
+    open.retain(|key, entry| matches!(key, Key::Work(_)) && (entry.sure || expected.contains(key)));
+    assert_eq!(BTreeSet::from_iter(open.into_keys()), expected);
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::LocalCopy;
-use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Ref, Value, Writer, WrittenBy};
+use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Value, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
 use loft_settlement::lost::{Closing, Entry, Key, Work};
@@ -171,11 +171,12 @@ pub fn follow_the_rule(
     for OpenEntry { side, entry, grave } in shown {
         let (key, winner) =
             (entry.key(), entry.shape().and(entry.winner).filter(|it| it.writer() != entry.loser()));
-        let is_late = !lost.contains(&key) && came_after_its_successor(history, at_rest, entry);
-        if is_late {
-            tally.path("a write that came after its user's later one was called lost");
+        let is_unknowable =
+            !lost.contains(&key) && !entry.sure && is_lost_in_reach(history, &edits, at_rest, entry);
+        if is_unknowable {
+            tally.path("a write's successor had left the stored past");
         }
-        let is_right = (lost.contains(&key) || is_late) && (*side == Side::Winner || is_open(&key));
+        let is_right = (lost.contains(&key) || is_unknowable) && (*side == Side::Winner || is_open(&key));
         ensure!(is_right, Check::Inbox, "the {side:?} has {entry:?}, which is not lost or was dismissed");
         let is_for_winner =
             winner.is_some_and(|it| !is_dismissed(key, Closing::DismissedByWinner, user_of(it.writer())));
@@ -199,32 +200,20 @@ pub fn follow_the_rule(
     Ok(())
 }
 
-/// Whether a write could be settled only after its user's later ones of that attribute, all from other copies: in a later cut,
-/// or from a later batch. Servers keep no list of who once wrote what, so they may take it for the user's last,
-/// unless one of those is still the attribute's latest write.
-fn came_after_its_successor(history: &History, at_rest: &Layout, entry: &Entry) -> bool {
-    let Work::Write { shape, field: lost, .. } = &entry.work else { return false };
-    let saved = Vec::from_iter(history.saved.ones().map(|index| (index, history.placed(index))));
-    let saved = || saved.iter().map(|(index, edit)| (*index, edit));
-    let Some((late, _)) = saved().find(|(_, edit)| edit.span().contains(&entry.id)) else { return false };
-    let is_later_write = |edit: &Edit, (id, op): (Id, &Op)| {
-        let is_there = |it: &Ref, field| (it.resolve(edit.priority()), field) == (shape.identity(), lost);
-        id > entry.id && matches!(op, Op::Write { shape, field, .. } if is_there(shape, field))
+/// Whether a belated write is lost by the rule, leaving out its user's later edits that servers had dropped when it came.
+fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry: &Entry) -> bool {
+    let words = history.rulings.iter().flat_map(|ruled| &ruled.ruling.belated);
+    let words = words
+        .filter(|it| it.writer == entry.loser() && (it.first_us..=it.last_us).contains(&entry.id.time()));
+    let horizon_us = words.map(|it| it.at_us).max();
+    let is_dropped = |edit: &Edit| {
+        user_of(edit.writer) == user_of(entry.loser())
+            && edit.span().start > entry.id
+            && Some(edit.time) <= horizon_us
+            && !edit.named().any(|run| run.contains(&entry.id))
     };
-    let user = user_of(entry.loser());
-    let is_own = |it: Writer| it == entry.loser() || user != Author::SECRET && user_of(it) == user;
-    let own = saved().filter(|(_, edit)| is_own(edit.writer));
-    let later = Vec::from_iter(own.filter(|(_, edit)| edit.parts().any(|part| is_later_write(edit, part))));
-    let cut_of = |index| history.rulings.iter().position(|ruled| ruled.cut.contains(index));
-    let came_first = |&(index, edit): &(usize, &Edit)| {
-        (edit.writer != entry.loser() || history.forkers.contains(&edit.writer))
-            && (cut_of(index) < cut_of(late) || edit.time <= history.batched_us[&late])
-    };
-    let is_named = saved().flat_map(|(_, edit)| edit.named()).any(|run| run.contains(&entry.id));
-    let latest = at_rest.shape_with(shape.identity()).and_then(|it| it.attribute(lost.name()));
-    let is_in_sight =
-        latest.is_some_and(|it| later.iter().any(|(_, own)| own.span().contains(&it.written())));
-    !is_named && !is_in_sight && !later.is_empty() && later.iter().all(came_first)
+    let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
+    lost_work(&kept, at_rest).contains(&entry.key())
 }
 
 /// The keys of all that is lost, dismissed or not.

@@ -1,0 +1,36 @@
+# Three notices that were wrong
+
+## A write that was not its user's last
+
+A laptop writes 5, the same user's desk writes 6, a colleague knowingly writes 7, and then the laptop comes back. The layout has only the 7, so the 5 was called lost. The simulator excused that order, in 1.3% of seeds.
+
+| option | why not, or why |
+|---|---|
+| Keep each user's last write of each attribute | Exact for ever, but it grows with attributes times users, outlives deletions, and costs every write of a wide move an insertion |
+| Ask the history, which lasts 400 days | It may have gaps, and differs between servers. The record must be a function of the cuts |
+| **Read the annals** | Chosen. An overdue edit already has them read from its time on, for the replay |
+
+Nothing is read unless an overdue write is open and outranked, and a chapter's edits are decoded only if its notes have that attribute.
+
+What stays is a write from before the annals, whose successor has left them too. Two pasts that differ only in who wrote the 6 then leave every server in the same state, so no rule can tell them apart without
+the first option. Such an entry was already marked as not sure. The simulator's pasts are a few kilobytes, so it still meets this, and allows exactly it: the rule must hold without the dropped edits.
+
+## Two equal writes
+
+Ana and Ben both write 1, and Cy later writes 2. Only Ben's write was a source for Cy, so Ana's is unnamed and does not show. That is what the rule says, and the model in which it was chosen gives the same:
+Cy's edit names Ben's write alone, and Ana's is lost. Cy's edit has the same bytes if he never had Ana's, and then she must be told, since her value went by an edit that had not seen it. The test now states both.
+
+## A winner behind a removal
+
+The winner is traced by the flow at the end of the cut, and a write after a removal can turn the flow behind it.
+
+| option | why not, or why |
+|---|---|
+| Note all sources at each removal | A walk for each removal, so cutting a comb from a long spine is quadratic |
+| Note only the source that the keep ranks at | Free, and exact on a chain. It misses a turn in the newer term of a sum |
+| **Replay the cut, and walk at those removals alone** | Chosen. It costs a clone, but only when a write is lost, no colleague has been found, and something newer stands behind a removal on its way |
+
+One turn can hide another, and a replay for each would be slow for a chain that is peeled link by link. Such keeps all rank at one wish, so one replay traces every removal of that wish.
+
+Reading the code showed two more forms. The old trace kept the older ops of a turned flow, and so could blame a bystander whose constraint lay on the new way. And a long cut dropped its notes of removals at
+each step, so after a partition the remover was named.
