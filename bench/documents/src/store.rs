@@ -36,7 +36,7 @@ impl<'a> From<&'a Value> for Plain<'a> {
         match value {
             Value::Number(micrometres) => Self::Millimetres(*micrometres as f64 / 1e3),
             Value::Text(text) => Self::Text(text),
-            Value::Error => Self::Text("error"),
+            Value::Error | Value::Absent => Self::Text("error"),
         }
     }
 }

@@ -75,6 +75,7 @@ pub fn shown(value: &Value) -> String {
         Value::Number(number) => format_mm(*number),
         Value::Text(text) => text.clone(),
         Value::Error => "#error".into(),
+        Value::Absent => String::new(),
     }
 }
 

@@ -4,7 +4,7 @@
 //! rejection and outrank a colleague's. Such an attribute exists for just as long as a constraint or check names it,
 //! or it has a keep slot, so edits give the same state in any order. Its own wish is the empty value, below every edit.
 
-use loft_solver::{Attr, Con, RelationId};
+use loft_solver::{ABSENT, Attr, Con, RelationId};
 use smallvec::SmallVec;
 
 use crate::{Field, Id, Layout, Priority, Value};
@@ -72,20 +72,28 @@ impl Layout {
         self.solver.write(attr, raw, priority);
     }
 
+    /// Whether a constraint or a check names an attribute.
+    fn is_named(&self, attr: Attr) -> bool {
+        let attr = self.solver.cell(attr).unwrap_or(attr);
+        let is_in = |check| self.attrs_in_check(check).any(|it| it == attr);
+        self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some()
+            || self.checks.on(self.solver.owner(attr)).into_iter().any(is_in)
+    }
+
+    /// Whether a further attribute has been [taken away](Value::Absent), and nothing names it or keeps it at a value.
+    #[inline]
+    pub(crate) fn is_absent(&self, attr: Attr) -> bool {
+        self.solver.wished(attr) == 0
+            && self.solver.written(attr).0 == ABSENT
+            && self.solver.column(attr).is_some()
+            && !self.is_named(attr)
+    }
+
     /// Removes those of some attributes that are unwritten, and that nothing holds any more.
     pub(crate) fn drop_unheld(&mut self, attrs: &[Attr]) {
         for &attr in attrs {
             let attr = self.solver.cell(attr).unwrap_or(attr);
-            let is_named = self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some();
-            let is_checked = || {
-                let checks = self.checks.on(self.solver.owner(attr));
-                checks.into_iter().any(|check| self.attrs_in_check(check).any(|it| it == attr))
-            };
-            if self.is_unwritten(attr)
-                && !is_named
-                && !self.slot_versions.contains_key(&attr)
-                && !is_checked()
-            {
+            if self.is_unwritten(attr) && !self.slot_versions.contains_key(&attr) && !self.is_named(attr) {
                 let (shape, field) = self.place(attr);
                 self.drop_further(shape, &field.clone());
             }

@@ -1,6 +1,6 @@
 //! Values as users see them, and exact decimal numbers.
 
-use loft_solver::{ERROR, Fraction, MAX_RAW, MAX_TEXT_BYTES, Texts, in_range};
+use loft_solver::{ABSENT, ERROR, Fraction, MAX_RAW, MAX_TEXT_BYTES, Texts, in_range};
 use serde::{Deserialize, Serialize};
 
 /// The value of an attribute.
@@ -12,6 +12,8 @@ pub enum Value {
     Text(String),
     /// Out of range, too long, or divided by zero.
     Error,
+    /// Only in a write, which takes a further attribute away. That is empty while a constraint or a check names it.
+    Absent,
 }
 
 impl Value {
@@ -20,9 +22,15 @@ impl Value {
         if field.is_text() { Self::Text(String::new()) } else { Self::Number(0) }
     }
 
+    /// What an attribute that is written so is read as.
+    pub fn or_empty(&self, field: &crate::Field) -> Self {
+        if *self == Self::Absent { Self::empty(field) } else { self.clone() }
+    }
+
     pub(crate) fn from_raw(raw: i64, text: bool, texts: &Texts) -> Self {
         match raw {
             ERROR => Self::Error,
+            ABSENT => Self::Absent,
             _ if text => texts.get(raw).map_or(Self::Error, |text| Self::Text(text.to_owned())),
             _ => Self::Number(raw),
         }
@@ -33,6 +41,7 @@ impl Value {
         match self {
             Self::Number(number) if !text && (-MAX_RAW..=MAX_RAW).contains(number) => *number,
             Self::Text(string) if text && string.len() <= MAX_TEXT_BYTES => texts.intern(string),
+            Self::Absent => ABSENT,
             _ => ERROR,
         }
     }

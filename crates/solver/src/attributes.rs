@@ -128,6 +128,12 @@ impl Solver {
         self.graph.attributes.written(attr)
     }
 
+    /// The raw value of the stronger of its write and its keep.
+    #[inline]
+    pub fn wished(&self, attr: Attr) -> i64 {
+        self.graph.attributes.wished(attr)
+    }
+
     /// The attribute's keep.
     pub fn keep(&self, attr: Attr) -> Option<Keep> {
         self.graph.attributes.keep(attr)

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::pile::{HANDLE, Pile};
 use crate::runs::Runs;
 use crate::slab::NONE;
-use crate::{Attr, Column, Columns, Keep, Priority, Rank, Slab, Stamp, Stamps};
+use crate::{ABSENT, Attr, Column, Columns, Keep, Priority, Rank, Slab, Stamp, Stamps};
 
 const TEXT: u32 = 1 << 31;
 const HAS_WRITE: u32 = 1 << 30;
@@ -44,6 +44,11 @@ pub(crate) struct Attributes {
     writes: Slab<(i64, Priority)>,
     keeps: FxHashMap<Attr, Keep>,
     pub columns: Columns,
+}
+
+#[inline]
+fn wished_by(written: i64) -> i64 {
+    if written == ABSENT { 0 } else { written }
 }
 
 impl Attributes {
@@ -171,13 +176,17 @@ impl Attributes {
     pub fn wish(&self, attr: Attr) -> (Rank, i64) {
         let (value, priority) = self.written(attr);
         let write = (Rank::from(priority), value);
-        self.keep(attr).filter(|keep| keep.rank > write.0).map_or(write, |keep| (keep.rank, keep.value))
+        let keep = self.keep(attr).filter(|keep| keep.rank > write.0);
+        let (rank, value) = keep.map_or(write, |keep| (keep.rank, keep.value));
+        (rank, wished_by(value))
     }
 
     /// The value of that wish, which is quicker to find than its rank.
     #[inline]
     pub fn wished(&self, attr: Attr) -> i64 {
-        let Some(attr) = self.cell(attr) else { return self.columns.value(attr.0, Column(attr.1)) };
+        let Some(attr) = self.cell(attr) else {
+            return wished_by(self.columns.value(attr.0, Column(attr.1)));
+        };
         let cell = self.cells[attr.0];
         if cell.link & HAS_WRITE == 0 { (cell.word as i32).into() } else { self.wished_by_write(attr) }
     }

@@ -90,7 +90,7 @@ pub use constraints::{Con, Misfit, RelationId};
 pub use flow::Flow;
 pub use fraction::Fraction;
 pub use log::{Changes, Mover};
-pub use number::{ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
+pub use number::{ABSENT, ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
 pub use pile::MAX_HANDLES;
 pub use priority::{Priority, Rank};
 pub use recovery::recovers_from_panic;

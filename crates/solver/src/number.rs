@@ -5,6 +5,9 @@ use num_integer::Integer;
 /// The one error value, for numbers and text alike.
 pub const ERROR: i64 = i64::MIN;
 
+/// The raw form of a write that takes an attribute away. It wishes for 0 or the empty text, and is never a solved value.
+pub const ABSENT: i64 = i64::MIN + 1;
+
 /// The largest length that users can write or see: 10^9 mm.
 pub const MAX_LENGTH: i64 = 1_000_000_000_000;
 

@@ -43,7 +43,7 @@ fn json_of(value: &Value) -> Json {
             serde_json::from_str(&format_mm(*number)).expect("a length is a JSON number")
         }
         Value::Text(text) => text.as_str().into(),
-        Value::Error => Json::Null,
+        Value::Error | Value::Absent => Json::Null,
     }
 }
 

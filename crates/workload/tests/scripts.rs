@@ -41,7 +41,7 @@ fn distance_from_file(ship: &Ship, layout: &Layout) -> (i64, bool) {
             match layout.get(&format!("{}.{name}", line["shape"].as_str().unwrap())).unwrap() {
                 Value::Number(now) => furthest = (now - written.as_i64().unwrap() * 1000).abs().max(furthest),
                 Value::Text(now) => has_same_text &= now == written.as_str().unwrap(),
-                Value::Error => panic!("{name} of {line} is an error"),
+                Value::Error | Value::Absent => panic!("{name} of {line} is an error"),
             }
         }
     }

@@ -140,7 +140,7 @@ pub fn as_text(value: Option<&Value>) -> String {
         Some(Value::Text(text)) => text.clone(),
         Some(Value::Number(number)) => format_mm(*number),
         Some(Value::Error) => ERROR.into(),
-        None => String::new(),
+        None | Some(Value::Absent) => String::new(),
     }
 }
 

@@ -54,7 +54,7 @@ impl Layout {
 
     /// Those that users see.
     pub(crate) fn shown_attrs(&self, shape: u32) -> impl Iterator<Item = (&Field, Attr)> {
-        self.attrs(shape).filter(|(field, _)| !field.is_hidden())
+        self.attrs(shape).filter(|&(field, attr)| !field.is_hidden() && !self.is_absent(attr))
     }
 
     #[inline]
@@ -101,7 +101,8 @@ impl Layout {
     /// The further text or number that was given a name.
     fn further_named(&self, shape: u32, name: &str, is_text: bool) -> Option<(&Field, Attr)> {
         let column = Column::new(self.shapes.fields.named(name, |it| it.is_text() == is_text)?, is_text);
-        Some((self.shapes.field(column), self.solver.columns().find(shape, column)?))
+        let attr = self.solver.columns().find(shape, column).filter(|&attr| !self.is_absent(attr))?;
+        Some((self.shapes.field(column), attr))
     }
 
     /// The attribute that shows a name.
@@ -112,7 +113,7 @@ impl Layout {
             || [false, true].into_iter().find_map(|text| self.further_named(shape, name, text).filter(shows));
         standard.or_else(plain).or_else(|| match name.strip_suffix("~text")? {
             // A long name is cut short in a derived one, between two letters.
-            _ if name.len() + size_of::<char>() > MAX_NAME_BYTES => self.further_attrs(shape).find(shows),
+            _ if name.len() + size_of::<char>() > MAX_NAME_BYTES => self.shown_attrs(shape).find(shows),
             stem => self.further_named(shape, stem, true).filter(shows),
         })
     }

@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, BLOCK_SLOTS, ERROR, Entry, in_range, places};
+use loft_solver::{ABSENT, Attr, BLOCK_SLOTS, ERROR, Entry, in_range, places};
 use rustc_hash::FxHashSet;
 
 use crate::field::shorthand;
@@ -175,10 +175,14 @@ impl<'a> Scan<'a> {
         mut visit: impl FnMut(usize, i64),
     ) {
         let solver = &self.layout.solver;
-        let solved = |entry: Entry| entry.moved.map_or_else(|| entry.value(), |attr| solver.value(attr));
-        solver
-            .columns()
-            .visit(self.first_slot / u64::BITS, among, is_wanted, |it| visit(it.place, solved(it)));
+        let solved = |entry: Entry| match entry.moved {
+            None => Some(entry.value()).filter(|&raw| raw != ABSENT),
+            Some(attr) => Some(solver.value(attr)).filter(|&raw| raw != 0 || !self.layout.is_absent(attr)),
+        };
+        solver.columns().visit(self.first_slot / u64::BITS, among, is_wanted, |it| {
+            let place = it.place;
+            solved(it).into_iter().for_each(|raw| visit(place, raw));
+        });
     }
 
     #[inline(always)]

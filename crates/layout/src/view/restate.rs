@@ -67,7 +67,7 @@ impl Layout {
                 Op::Write { field, .. } if field.is_hidden() => None,
                 Op::Write { shape, field, value } => Some(match name_of(shape) {
                     Some(shape) => Ok(Request::Set {
-                        values: vec![(attribute_name(&shape, field.name()), value.clone())],
+                        values: vec![(attribute_name(&shape, field.name()), value.or_empty(field))],
                     }),
                     None => Err(format!("{} = {}, on a shape that is gone", field.name(), typed(value))),
                 }),
@@ -129,6 +129,7 @@ fn typed(value: &Value) -> String {
         Value::Number(number) => format_mm(*number),
         Value::Text(text) => format!("{text:?}"),
         Value::Error => "#error".into(),
+        Value::Absent => "nothing".into(),
     }
 }
 

@@ -49,7 +49,7 @@ impl Open {
                 && !self.has_successor(&place, priority)
                 && own.peek().is_none_or(|run| !run.contains(&priority))
             {
-                let value = value.clone().shown();
+                let value = value.or_empty(field).shown();
                 self.insert(priority, Write { place, value, sure, later: Vec::new() });
             }
         }
