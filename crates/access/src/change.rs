@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::{Account, Ended, Issued};
 use crate::gate::SECRET_NAME;
-use crate::{Directory, Grant, NewInvitation, Provider};
+use crate::scope::Roles;
+use crate::{Directory, Grant, NewInvitation, Provider, Scope};
 
 const MAX_NAME_CHARS: usize = 100;
 const MAX_TOKENS_PER_USER: usize = 100;
@@ -21,10 +22,12 @@ const MAX_PRUNED: usize = 500;
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum Change {
-    /// Adds a user, or brings back a removed one, without the old tokens or link.
+    /// Adds a user to a layout, and if need be to the cluster. A removed one comes back without the old tokens or link.
     AddUser { user: String, role: Role },
     /// Changes a user's role. No token allows more than the role that it was made with.
     SetRole { user: String, role: Role },
+    /// Takes away a user's role on one layout.
+    RemoveRole { user: String },
     /// Removes a user and ends all the user's tokens.
     RemoveUser { user: String },
     /// Makes a token, with the user's role or a lower one.
@@ -47,6 +50,7 @@ impl std::fmt::Display for Change {
         match self {
             Self::AddUser { user, role } => write!(formatter, "added {user}, with the {role} role"),
             Self::SetRole { user, role } => write!(formatter, "gave {user} the {role} role"),
+            Self::RemoveRole { user } => write!(formatter, "took away the role of {user}"),
             Self::RemoveUser { user } => write!(formatter, "removed {user}"),
             Self::CreateToken { user, .. } => write!(formatter, "made a token for {user}"),
             Self::RevokeToken { id } => write!(formatter, "revoked the token {id}"),
@@ -80,12 +84,26 @@ pub enum Made<Token> {
 }
 
 impl Directory {
-    /// Makes a change. A new token's id and an invitation's code come from `random`.
+    /// Makes a change on the first layout.
     pub fn apply(&mut self, change: &Change, now_s: u64, random: u128) -> Result<Made<Claims>> {
+        self.apply_on(&Scope::First, change, now_s, random)
+    }
+
+    /// Makes a change, whose roles are on one layout. A new token's id and an invitation's code come from `random`.
+    pub fn apply_on(
+        &mut self,
+        scope: &Scope,
+        change: &Change,
+        now_s: u64,
+        random: u128,
+    ) -> Result<Made<Claims>> {
         self.prune(now_s);
         match change {
-            Change::AddUser { user, role } => self.add(user, *role)?,
-            Change::SetRole { user, role } => self.account(self.present(user)?.0).role = Some(*role),
+            Change::AddUser { user, role } => self.add_on(scope, user, *role)?,
+            Change::SetRole { user, role } => {
+                self.account(self.present(user)?.0).set_role(scope, Some(*role))?
+            }
+            Change::RemoveRole { user } => self.account(self.present(user)?.0).set_role(scope, None)?,
             Change::RemoveUser { user } => {
                 let author = self.present(user)?.0;
                 self.revoke_all(author);
@@ -158,13 +176,21 @@ impl Directory {
         Ok(Claims { author, role, generation, expires_s: now_s + lifetime_s, id })
     }
 
+    fn add_on(&mut self, scope: &Scope, name: &str, role: Role) -> Result<()> {
+        if self.find(name).is_none_or(|(_, it)| it.role.is_none() || it.role_on(scope).is_some()) {
+            self.add(name, Role::Viewer)?;
+            self.account(self.present(name)?.0).layouts = Roles::only_first(None);
+        }
+        self.account(self.present(name)?.0).set_role(scope, Some(role))
+    }
+
     pub(crate) fn add(&mut self, name: &str, role: Role) -> Result<()> {
         check_name(name)?;
         match self.find(name) {
             Some((_, Account { name, role: Some(_), .. })) => bail!("there is a user {name} already"),
             Some((author, _)) => {
                 let account = self.account(author);
-                (account.role, account.subject) = (Some(role), None);
+                (account.role, account.subject, account.layouts) = (Some(role), None, Roles::default());
             }
             None => {
                 let author = Author(self.accounts.len() as u16 + 1);
@@ -178,6 +204,7 @@ impl Directory {
                     Account {
                         name: name.into(),
                         role: Some(role),
+                        layouts: Roles::default(),
                         generation: 0,
                         invited: None,
                         subject: None,

@@ -14,8 +14,8 @@ pub enum Denied {
     /// The user may not do this.
     #[error("{0}")]
     Forbidden(String),
-    /// The cluster has only the layout with this name.
-    #[error("the only layout here is {0}")]
+    /// The user may not know whether there is a layout by this name.
+    #[error("there is no layout {0:.80}, or you have no role on it")]
     Layout(String),
     /// The user is past a limit, for now.
     #[error("{0}")]

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use loft_wire::{Author, Claims, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::Provider;
 use crate::link::{Invited, Subject};
+use crate::scope::Roles;
+use crate::{Provider, Scope};
 
 const USERS: &str = "access/users/";
 const TOKENS: &str = "access/tokens/";
@@ -17,8 +18,10 @@ const PROVIDER: &str = "access/provider";
 pub(crate) struct Account {
     /// No other account has it, in any mixture of cases.
     pub name: String,
-    /// `None` once the user has been removed.
+    /// The highest on any layout. `None` once the user has been removed.
     pub role: Option<Role>,
+    #[serde(default, skip_serializing_if = "Roles::is_default")]
+    pub layouts: Roles,
     /// Tokens of an earlier generation are revoked.
     pub generation: u32,
     /// The invitation to be this user.
@@ -83,8 +86,10 @@ fn token_key(id: &u64) -> String {
 pub struct ListedUser {
     /// The name.
     pub name: String,
-    /// `None` for a removed user.
+    /// On the layout that was asked about.
     pub role: Option<Role>,
+    /// Whether the user has been removed from the cluster.
+    pub removed: bool,
 }
 
 /// One row of `loft token list`. It holds nothing secret.
@@ -153,16 +158,25 @@ impl Directory {
             .collect()
     }
 
-    /// The entries that a backup holds. Tokens are signed for one cluster, and an invitation may have been used since.
-    pub fn into_backup(mut self) -> impl Iterator<Item = (String, Vec<u8>)> {
+    /// The entries that a layout's backup holds, for a cluster whose first layout it will be.
+    /// Tokens are signed for one cluster, and an invitation may have been used since.
+    pub fn into_backup(mut self, scope: &Scope) -> impl Iterator<Item = (String, Vec<u8>)> {
         self.tokens.clear();
-        self.accounts.values_mut().for_each(|account| account.invited = None);
+        for account in self.accounts.values_mut() {
+            let role = account.role_on(scope);
+            account.role = role.or(account.role.and(Some(Role::Viewer)));
+            (account.invited, account.layouts) = (None, Roles::only_first(role));
+        }
         self.changes_since(&Self::default()).into_iter().filter_map(|(key, value)| Some((key, value?)))
     }
 
     /// The users, and the tokens that work at this time.
-    pub fn list(&self, now_s: u64) -> Listing {
-        let user = |account: &Account| ListedUser { name: account.name.clone(), role: account.role };
+    pub fn list(&self, scope: &Scope, now_s: u64) -> Listing {
+        let user = |account: &Account| ListedUser {
+            name: account.name.clone(),
+            role: account.role_on(scope),
+            removed: account.role.is_none(),
+        };
         let token = |(&id, &Issued { author, role, expires_s, revoked }): (&u64, &Issued)| {
             let user = self.accounts.get(&author).filter(|_| !revoked && now_s < expires_s)?.name.clone();
             Some(ListedToken { id: id_text(id), user, role, expires_s })

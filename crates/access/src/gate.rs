@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::directory::{Ended, id_text};
 use crate::quota::Quota;
-use crate::{Denied, Directory, NewToken, Pass, User};
+use crate::{Denied, Directory, Guarded, NewToken, Pass, Scope, User};
 
 /// The name of whoever holds the cluster's secret.
 pub(crate) const SECRET_NAME: &str = "admin";
@@ -32,6 +32,8 @@ struct Inner {
     has_certificates: bool,
     /// With the version of the register that it is from.
     directory: watch::Sender<(u64, Arc<Directory>)>,
+    /// Likewise.
+    guarded: watch::Sender<(u64, Arc<Guarded>)>,
     /// Why the node cannot learn of changes to the directory, if it cannot.
     outage: watch::Sender<Option<String>>,
     quotas: Mutex<HashMap<Author, Arc<Quota>>>,
@@ -50,12 +52,15 @@ impl Gate {
     /// A gate that knows of no user yet.
     pub fn new(cluster: &ClusterFile) -> Self {
         let material = format!("{} {}", cluster.cluster, cluster.secret);
+        let guarded =
+            Guarded { scope: Scope::First, names: vec![cluster.layout.clone()], is_archived: false };
         Self(Arc::new(Inner {
             layout: cluster.layout.clone(),
             secret: blake3::hash(cluster.secret.as_bytes()),
             signing_key: blake3::derive_key("loft 2027-01-05 tokens", material.as_bytes()),
             has_certificates: cluster.authority().is_some(),
             directory: watch::Sender::default(),
+            guarded: watch::Sender::new((0, Arc::new(guarded))),
             outage: watch::Sender::default(),
             quotas: Mutex::default(),
             told: Mutex::default(),
@@ -102,14 +107,17 @@ impl Gate {
 
     /// Takes the directory in a version of the register, if that is newer. Connections that it does not allow end.
     pub fn learn(&self, version: u64, directory: Directory) {
-        self.0.directory.send_if_modified(|known| {
-            let has_changed = version > known.0 && *known.1 != directory;
-            known.0 = known.0.max(version);
-            if has_changed {
-                known.1 = Arc::new(directory);
-            }
-            has_changed
-        });
+        self.0.directory.send_if_modified(|known| take_newer(known, version, directory));
+    }
+
+    /// The layout as it is now.
+    pub fn guarded(&self) -> Arc<Guarded> {
+        self.0.guarded.borrow().1.clone()
+    }
+
+    /// Takes what a version of the register says of the layout, if that is newer.
+    pub fn guard(&self, version: u64, guarded: Guarded) {
+        self.0.guarded.send_if_modified(|known| take_newer(known, version, guarded));
     }
 
     /// Takes why the node has stopped following the register, or that it follows it again. Meanwhile any token may
@@ -132,29 +140,65 @@ impl Gate {
 
     /// An admitted user, as things stand now.
     pub fn confirm(&self, user: &User) -> Result<User, Denied> {
-        let Some(claims) = user.claims else { return Ok(user.clone()) };
-        let user = self.judge(claims)?;
-        self.0.outage.borrow().clone().map_or(Ok(user), |outage| Err(Denied::Unavailable(outage)))
+        let judged = user.claims.map(|claims| self.judge(claims, self.date_and_doubt_us())).transpose()?;
+        let user = self.on_layout(judged.unwrap_or_else(|| user.clone()));
+        self.unless_deaf(user.ok_or(Denied::SignIn("your role on this layout has been taken away"))?)
+    }
+
+    fn unless_deaf(&self, user: User) -> Result<User, Denied> {
+        let outage = user.claims.and_then(|_| self.0.outage.borrow().clone());
+        outage.map_or(Ok(user), |outage| Err(Denied::Unavailable(outage)))
     }
 
     /// The same as [`admit`](Self::admit), by what the node last knew.
     pub(crate) fn recognise(&self, secret: &str, layout: &str) -> Result<User, Denied> {
-        let user = match Claims::read(secret) {
+        let user = self.on_layout(self.identify_at(secret, self.date_and_doubt_us())?);
+        user.filter(|_| self.guarded().is_called(layout)).ok_or_else(|| Denied::Layout(layout.into()))
+    }
+
+    /// The user that a token or the secret stands for, with the highest role that the user has on any layout.
+    pub fn identify(&self, secret: &str) -> Result<User, Denied> {
+        self.unless_deaf(self.identify_at(secret, self.date_and_doubt_us())?)
+    }
+
+    /// The same for a gate that does not know the date, and leaves expiry to one that does.
+    pub fn identify_at_any_date(&self, secret: &str) -> Result<User, Denied> {
+        self.identify_at(secret, Default::default())
+    }
+
+    fn identify_at(&self, secret: &str, date_and_doubt_us: (u64, u64)) -> Result<User, Denied> {
+        match Claims::read(secret) {
             Some((claims, _))
                 if blake3::hash(self.sign(&claims).as_bytes()) == blake3::hash(secret.as_bytes()) =>
             {
-                self.judge(claims)?
+                self.judge(claims, date_and_doubt_us)
             }
-            Some(_) => return Err(Denied::SignIn("the token is damaged, or is another cluster's")),
-            None if blake3::hash(secret.as_bytes()) == self.0.secret => User {
+            Some(_) => Err(Denied::SignIn("the token is damaged, or is another cluster's")),
+            None if blake3::hash(secret.as_bytes()) == self.0.secret => Ok(User {
                 name: SECRET_NAME.into(),
                 role: Role::Administrator,
                 author: Author::SECRET,
                 claims: None,
-            },
-            None => return Err(Denied::SignIn("the secret is wrong")),
-        };
-        (layout == self.0.layout).then_some(user).ok_or_else(|| Denied::Layout(self.0.layout.clone()))
+                is_archived: false,
+            }),
+            None => Err(Denied::SignIn("the secret is wrong")),
+        }
+    }
+
+    /// The role that an [identified](Self::identify) user has on any one of the cluster's layouts.
+    pub fn role_on(&self, user: &User, scope: &Scope) -> Option<Role> {
+        let Some(claims) = user.claims else { return Some(user.role) };
+        Some(self.directory().accounts.get(&user.author)?.role_on(scope)?.min(claims.role))
+    }
+
+    fn on_layout(&self, user: User) -> Option<User> {
+        let Guarded { scope, is_archived, .. } = &*self.guarded();
+        Some(User { role: self.role_on(&user, scope)?, is_archived: *is_archived, ..user })
+    }
+
+    /// Counts an HTTP request against its user's limit.
+    pub fn count_request(&self, user: &User) -> Result<(), Denied> {
+        user.claims.map_or(Ok(()), |_| self.quota(user).request(user))
     }
 
     /// Admits the hello of a WebSocket, if its user may open another.
@@ -174,12 +218,12 @@ impl Gate {
     }
 
     /// Checks that a caller is the node that it says it is. No token will do, and where the cluster has
-    /// certificates, nor will the secret without that node's.
+    /// certificates, nor will the secret without that of the node's machine.
     pub fn admit_node(&self, caller: &Caller, secret: &str, layout: &str, name: &str) -> Result<(), Denied> {
         if self.admit(secret, layout)?.claims.is_some() {
             return Err(Denied::Forbidden("a token does not make its holder a node".into()));
         }
-        if self.0.has_certificates && caller.node.as_deref() != Some(name) {
+        if self.0.has_certificates && caller.node.as_deref() != Some(loft_cluster::machine_of(name)) {
             return Err(Denied::Forbidden(format!("it did not show the certificate of {name:?}")));
         }
         caller.has_signed_in();
@@ -188,19 +232,21 @@ impl Gate {
 
     /// Waits until an admitted user's token expires or is revoked, or the user's role falls.
     pub async fn ended(&self, user: &User) -> Denied {
-        let Some(claims) = user.claims else { return std::future::pending().await };
         let (mut directory, mut outage) = (self.0.directory.subscribe(), self.0.outage.subscribe());
+        let mut guarded = self.0.guarded.subscribe();
         loop {
             match self.confirm(user) {
-                Ok(now) if now.role >= user.role => {}
-                Ok(User { name, role, .. }) => {
-                    return Denied::Unavailable(format!("{name} now has the {role} role"));
+                Ok(now) if now.role >= user.role && now.copy_role() >= user.copy_role() => {}
+                Ok(now) => {
+                    return Denied::Unavailable(format!("{} now has the {} role", now.name, now.copy_role()));
                 }
                 Err(denied) => return denied,
             }
-            let wait_s = claims.expires_s.saturating_sub(self.now_s()).min(EXPIRY_CHECK_INTERVAL_S);
+            let wait_s =
+                user.claims.map(|it| it.expires_s.saturating_sub(self.now_s()).min(EXPIRY_CHECK_INTERVAL_S));
             tokio::select! {
-                () = tokio::time::sleep(Duration::from_secs(wait_s)) => {}
+                () = tokio::time::sleep(Duration::from_secs(wait_s.unwrap_or_default())), if wait_s.is_some() => {}
+                _ = guarded.changed() => {}
                 _ = directory.changed() => {}
                 _ = outage.changed() => {}
             }
@@ -237,13 +283,12 @@ impl Gate {
         format!("{claims}.{}", blake3::keyed_hash(&self.0.signing_key, claims.as_bytes()))
     }
 
-    fn judge(&self, claims: Claims) -> Result<User, Denied> {
+    fn judge(&self, claims: Claims, (date_us, doubt_us): (u64, u64)) -> Result<User, Denied> {
         let directory = self.directory();
         let account =
             directory.accounts.get(&claims.author).filter(|it| it.newest_generation() >= claims.generation);
         let account = account.ok_or(Denied::Unavailable("this node has not heard of the user yet".into()))?;
         // A node that has heard of users has learnt the date too.
-        let (date_us, doubt_us) = self.date_and_doubt_us();
         if date_us / 1_000_000 >= claims.expires_s {
             return Err(Denied::SignIn("the sign-in has expired"));
         }
@@ -262,8 +307,18 @@ impl Gate {
             return Err(Denied::Unavailable(problem.into()));
         }
         let (name, author) = (account.name.clone(), claims.author);
-        Ok(User { name, role: role.min(claims.role), author, claims: Some(claims) })
+        Ok(User { name, role: role.min(claims.role), author, claims: Some(claims), is_archived: false })
     }
+}
+
+/// Whether the value has changed.
+fn take_newer<T: PartialEq>(known: &mut (u64, Arc<T>), version: u64, value: T) -> bool {
+    let has_changed = version > known.0 && *known.1 != value;
+    known.0 = known.0.max(version);
+    if has_changed {
+        known.1 = Arc::new(value);
+    }
+    has_changed
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ mod grant;
 mod link;
 mod provider;
 mod quota;
+mod scope;
 mod user;
 
 pub use change::{Change, Made, NewToken};
@@ -23,4 +24,5 @@ pub use link::{Identity, NewInvitation};
 pub use loft_wire::{Author, Role};
 pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;
-pub use user::{Diagnosis, User};
+pub use scope::{Guarded, Scope};
+pub use user::{AnyLayout, Diagnosis, User, bearer};

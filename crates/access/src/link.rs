@@ -221,7 +221,7 @@ mod tests {
     fn a_backup_has_the_links_and_no_invitation() {
         let mut directory = with_kari_linked();
         let code = invite(&mut directory, KARI, 2);
-        let entries = Vec::from_iter(directory.into_backup());
+        let entries = Vec::from_iter(directory.into_backup(&crate::Scope::First));
         let mut restored = Directory::read(entries.iter().map(|(key, value)| (&**key, &**value))).unwrap();
         assert!(restored.enrol(&person("2", KARI, Some(&code)), None, 0).is_err());
         assert_eq!(restored.linked(&person("1", KARI, None), 0).unwrap(), KARI);

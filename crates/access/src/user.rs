@@ -1,6 +1,7 @@
 //! The signed-in user, as a route's argument.
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use loft_link::Caller;
@@ -13,21 +14,33 @@ use crate::{Denied, Gate};
 pub struct User {
     /// The holder of the cluster's secret is `admin`.
     pub name: String,
-    /// The lower of the user's role and the token's.
+    /// The lower of the user's role on the layout and the token's.
     pub role: Role,
     /// The user's number.
     pub author: Author,
     /// `None` for the cluster's secret.
     pub claims: Option<Claims>,
+    /// Whether the layout is archived, so that no role may edit it.
+    pub is_archived: bool,
 }
 
 impl User {
     /// Checks that the user has at least this role.
     pub fn require(&self, needed: Role) -> Result<(), Denied> {
         let Self { name, role, .. } = self;
+        if self.is_archived && needed == Role::Editor {
+            return Err(Denied::Forbidden(
+                "the layout is archived; `loft layout unarchive` lets it be edited".into(),
+            ));
+        }
         let problem =
             || Denied::Forbidden(format!("this needs the {needed} role, and {name} has the {role} role"));
         (*role >= needed).then_some(()).ok_or_else(problem)
+    }
+
+    /// The role that the user's copies have.
+    pub fn copy_role(&self) -> Role {
+        if self.is_archived { Role::Viewer } else { self.role }
     }
 
     /// Notes that a request of this user's came on a connection.
@@ -47,24 +60,33 @@ impl User {
 #[derive(Clone, Copy)]
 pub struct Diagnosis;
 
+/// An extension for the routes that are the same under every layout's path. The user has the highest of the user's roles.
+#[derive(Clone, Copy)]
+pub struct AnyLayout;
+
+/// The token or secret that a request shows.
+pub fn bearer(headers: &HeaderMap) -> Result<&str, Denied> {
+    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let secret = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, it)| it.trim());
+    secret.ok_or(Denied::SignIn("sign in: send a token as `Authorization: Bearer TOKEN`"))
+}
+
 impl<S: Sync> FromRequestParts<S> for User {
     type Rejection = Denied;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Denied> {
         let gate: &Gate = parts.extensions.get().expect("a node puts its gate on every request");
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, secret)) = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
-            return Err(Denied::SignIn("sign in: send a token as `Authorization: Bearer TOKEN`"));
-        };
+        let secret = bearer(&parts.headers)?;
         let layout = parts.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
         let admit = if parts.extensions.get::<Diagnosis>().is_some() { Gate::recognise } else { Gate::admit };
-        let user = admit(gate, secret.trim(), layout.unwrap_or(gate.layout()))?;
+        let user = match parts.extensions.get() {
+            Some(AnyLayout) => gate.identify(secret)?,
+            None => admit(gate, secret, layout.unwrap_or(gate.layout()))?,
+        };
         if let Some(caller) = parts.extensions.get::<Caller>() {
             user.vouch_for(caller);
         }
-        if user.claims.is_some() {
-            gate.quota(&user).request(&user)?;
-        }
+        gate.count_request(&user)?;
         Ok(user)
     }
 }

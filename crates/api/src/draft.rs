@@ -76,14 +76,14 @@ impl EditId {
     }
 }
 
-/// Makes drafts into text that any server of the cluster can tell from an altered one. Two edits that differ and
+/// Makes drafts into text that any server of the layout can tell from an altered one. Two edits that differ and
 /// have the same writer and number would leave copies that differ.
 #[derive(Clone)]
 pub(crate) struct Seal([u8; 32]);
 
 impl Seal {
     pub fn of(cluster: &ClusterFile) -> Self {
-        let material = format!("{} {}", cluster.cluster, cluster.secret);
+        let material = format!("{} {} {}", cluster.cluster, cluster.layout, cluster.secret);
         Self(blake3::derive_key("Loft API draft, version 1", material.as_bytes()))
     }
 
@@ -99,6 +99,6 @@ impl Seal {
             let (body, tag) = bytes.split_last_chunk::<32>()?;
             (blake3::keyed_hash(&self.0, body) == *tag).then(|| postcard::from_bytes(body).ok())?
         };
-        open().ok_or_else(|| Problem::malformed("the draft is cut short, altered, or from another cluster"))
+        open().ok_or_else(|| Problem::malformed("the draft is cut short, altered, or from another layout"))
     }
 }

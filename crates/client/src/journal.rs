@@ -159,6 +159,7 @@ mod tests {
             tls: None,
             url,
             wan_ms: 0,
+            machines: Vec::new(),
             nodes: Vec::new(),
             roster: None,
         }

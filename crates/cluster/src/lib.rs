@@ -3,6 +3,7 @@
 //! The file holds a secret, so it is written for its owner's eyes only. Readers ignore
 //! fields that they do not know.
 
+mod machines;
 mod ports;
 mod roster;
 
@@ -11,6 +12,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use loft_durable::Replacement;
+pub use loft_roster::machine_of;
+pub use machines::Machine;
 pub use ports::Ports;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +37,9 @@ pub struct ClusterFile {
     pub wan_ms: u64,
     /// Every node. Reading a file puts the servers first. A new cluster numbers them in this order.
     pub nodes: Vec<Node>,
+    /// Machines that can say where any layout's nodes are now.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<Machine>,
     /// What `loft cluster` last found, once the nodes have changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub roster: Option<loft_roster::Roster>,

@@ -220,6 +220,12 @@ pub struct Endpoint<'a> {
 }
 
 impl Endpoint<'_> {
+    /// The same node, with paths under `/`.
+    pub fn root(mut self) -> Self {
+        self.base.truncate(self.base.len() - format!("layouts/{}/", self.connector.cluster.layout).len());
+        self
+    }
+
     /// A request with any method.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let Connector { http, cluster, .. } = self.connector;

@@ -4,6 +4,7 @@
 //! for each node, which the node shows both when it is called and when it calls another. Clients have none.
 
 mod authority;
+mod behind;
 mod connector;
 mod early;
 mod listener;
@@ -20,11 +21,12 @@ mod unread;
 mod window;
 
 pub use authority::{Authority, certificate_path};
+pub use behind::{Inward, serve_behind};
 pub use connector::{Connector, Endpoint, READ_BUFFER_BYTES, Socket, frames_up_to, message_in, peer_of};
 pub use listener::{Caller, serve};
 pub use outside::outside_client;
 pub use places::{Place, Places};
 pub use quic::Quic;
 pub use sparing::warn_sparingly;
-pub use tls::{Acceptor, Certificate, host_of, is_loopback};
+pub use tls::{Acceptor, Certificate, check_plain, host_of, is_loopback};
 pub use {quinn, reqwest};

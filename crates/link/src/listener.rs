@@ -38,7 +38,7 @@ pub(crate) const MAX_HEADER_BYTES: usize = 32 << 10;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A caller that takes nothing for this long is hung up on, which frees all that waits to be sent to it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long an evicted connection may take to give up its place.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Connections beyond the limit, each for one request that [asks how the node is](asks_for_status).
@@ -139,7 +139,7 @@ impl Room {
 }
 
 fn asks_for_status(path: &str) -> bool {
-    matches!(Vec::from_iter(path.split('/'))[..], ["", "metrics"] | ["", "layouts", _, "status"])
+    matches!(Vec::from_iter(path.split('/'))[..], ["", "metrics"] | ["", "layouts", _, "status" | "metrics"])
 }
 
 /// Serves `router` for ever. Each request carries its [`Caller`] as an extension.

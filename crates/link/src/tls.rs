@@ -73,7 +73,7 @@ impl Certificate {
     fn check(&self, roots: Arc<RootCertStore>, node: &Node) -> Result<()> {
         let (der, host) = (self.0.end_entity_cert()?, ServerName::try_from(host_of(&node.address))?);
         let name = name_in(der)?;
-        ensure!(name == node.name, "it is the certificate of {name}");
+        ensure!(name == loft_cluster::machine_of(&node.name), "it is the certificate of {name}");
         Ok(server_verifier(roots)?.verify_server_cert(der, &[], &host, &[], UnixTime::now()).map(drop)?)
     }
 
@@ -128,7 +128,7 @@ pub(crate) fn client_config(authority: Option<&str>, own: Option<&Certificate>) 
 }
 
 /// Refuses plain TCP beyond loopback, unless the cluster file asks for it.
-pub(crate) fn check_plain(tls: Option<&Tls>, address: &str) -> Result<()> {
+pub fn check_plain(tls: Option<&Tls>, address: &str) -> Result<()> {
     if tls.is_none() && !is_loopback(address) {
         bail!(
             "{address} is beyond loopback, and the cluster has no certificates; make them with \

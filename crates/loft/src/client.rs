@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use loft_client::{Client, ClusterFile, Options};
+use loft_client::{Client, Options};
 use loft_formats::{FormatError, Lines};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
@@ -21,9 +21,8 @@ const READ_AHEAD_LINES: usize = 16;
 /// Run one full copy: JSON Lines requests on standard input, events on standard output.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's cluster.json.
-    #[arg(long, value_name = "FILE", default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// The site to work at.
     #[arg(long, value_name = "NAME")]
     site: String,
@@ -39,7 +38,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let cluster = ClusterFile::read(&args.cluster)?;
+    let cluster = args.cluster.find_now()?;
     let (unsaved, handed_back) = runtime()?.block_on(async {
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
         let options =

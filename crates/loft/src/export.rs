@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use loft_client::{Client, ClusterFile, Import, Options};
+use loft_client::{Client, Import, Options};
 use loft_durable::write_over;
 use loft_exchange::{Exported, Format, export};
 use loft_layout::Layout;
@@ -20,9 +20,8 @@ const QUIET_WAIT: Duration = Duration::from_secs(3);
 /// Write the layout, with all that any site has saved, as a layout file, SVG, DXF, draw.io or CSV.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's cluster.json.
-    #[arg(long, value_name = "FILE", default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// The site to read from [default: the first].
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     site: Option<String>,
@@ -75,7 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if !args.from.is_empty() {
         return args.output.write(&layout_from(&args.from)?);
     }
-    let cluster = ClusterFile::read(&args.cluster)?;
+    let cluster = args.cluster.find_now()?;
     let site = args.site.as_deref().unwrap_or(cluster.sites()[0]);
     let runtime = crate::client::runtime()?;
     let mut client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;

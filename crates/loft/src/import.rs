@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use loft_client::{ClusterFile, Import, Imported};
+use loft_client::{Import, Imported};
 use loft_exchange::{Cells, Change, Choices, Encoding, ImportOptions, Point, Report, Scale};
 
 use crate::export::{Output, layout_from};
@@ -16,9 +16,8 @@ const MOST_ENDS_NAMED: usize = 8;
 /// Load a layout file, a draw.io drawing or a CSV part list as one edit, and wait until it is saved and judged.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's cluster.json.
-    #[arg(long, value_name = "FILE", default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// The site to save it at [default: the first].
     #[arg(long, value_name = "NAME", conflicts_with = "output")]
     site: Option<String>,
@@ -64,7 +63,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let cluster = args.output.is_none().then(|| ClusterFile::read(&args.cluster)).transpose()?;
+    let cluster = args.output.is_none().then(|| args.cluster.find_now()).transpose()?;
     eprintln!("reading {}", args.file.display());
     let Args { declare_open, scale, at, again, encoding, overwrite, .. } = args;
     let choices = Choices { take: args.take.unwrap_or_default(), leave: args.leave.unwrap_or_default() };

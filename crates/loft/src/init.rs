@@ -77,6 +77,7 @@ pub fn new_cluster(layout: String, servers: Vec<(String, String)>) -> Result<Clu
         tls: None,
         url: String::new(),
         wan_ms: 0,
+        machines: Vec::new(),
         nodes,
         roster: None,
     };
@@ -97,7 +98,7 @@ pub fn add_node(nodes: &mut Vec<Node>, role: Role, site: String, address: String
     nodes.push(Node { name, site, role, address, pid: None, dir: None, command: Vec::new() });
 }
 
-fn parse_name(name: &str) -> Result<String> {
+pub fn parse_name(name: &str) -> Result<String> {
     loft_node::check_name(name).map(|()| name.into())
 }
 

@@ -5,15 +5,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use loft_client::ClusterFile;
 use loft_workload::load::{Options, play};
 use loft_workload::report::Share;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's `cluster.json`.
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// The script, or `-` for standard input.
     #[arg(long)]
     script: PathBuf,
@@ -55,5 +53,5 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if options.share.count > 1 && options.result.is_none() {
         eprintln!("without --result, this part cannot be merged with the others afterwards");
     }
-    crate::report::print(&play(&ClusterFile::read(&args.cluster)?, &options)?)
+    crate::report::print(&play(&args.cluster.find_now()?, &options)?)
 }

@@ -6,17 +6,21 @@ mod backup;
 mod certificates;
 mod chaos;
 mod check;
+mod chosen;
 mod client;
 mod cluster;
 mod completions;
+mod directory;
 mod export;
 mod generate;
 mod history;
 mod import;
 mod inbox;
 mod init;
+mod layout;
 mod load;
 mod logging;
+mod machine;
 mod new_folder;
 mod problems;
 mod release;
@@ -70,6 +74,8 @@ enum Command {
     NewFolder(new_folder::Args),
     Serve(serve::Args),
     Cluster(cluster::Args),
+    Layout(layout::Args),
+    Machine(machine::Args),
     Status(status::Args),
     User(user::Args),
     Token(token::Args),
@@ -107,6 +113,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Token(args) => token::run(args),
         Command::SignIn(args) => sign_in::run(args),
         Command::Cluster(args) => cluster::run(args),
+        Command::Layout(args) => layout::run(args),
+        Command::Machine(args) => machine::run(args),
         Command::Status(args) => status::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Check(args) => check::run(args),

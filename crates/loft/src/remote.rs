@@ -1,7 +1,6 @@
 //! What the commands for releases, history and backups share: asking a server, and reading its answer.
 
 use std::cmp::Reverse;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -17,9 +16,8 @@ const SYNC_PATIENCE_MS: &str = "15000";
 /// Whom to ask.
 #[derive(clap::Args)]
 pub struct Target {
-    /// The cluster's cluster.json
-    #[arg(long, value_name = "FILE", default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// The site to ask [default: the first that is well]
     #[arg(long, value_name = "NAME")]
     site: Option<String>,
@@ -32,12 +30,12 @@ pub struct Remote {
 
 impl Target {
     pub async fn open(self) -> Result<Remote> {
-        Remote::open(ClusterFile::read(&self.cluster)?, self.site).await
+        Remote::open(self.cluster.find().await?, self.site).await
     }
 
     /// The same, but of servers that are as fit it prefers the one whose history has forgotten the least.
     pub async fn open_for_history(self) -> Result<Remote> {
-        Remote::choose(ClusterFile::read(&self.cluster)?, self.site, true).await
+        Remote::choose(self.cluster.find().await?, self.site, true).await
     }
 }
 

@@ -2,15 +2,12 @@
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::Result;
 use loft_cluster::ClusterFile;
-use loft_node::Ending;
-
-/// The exit status of a node that is no longer in its cluster, which a service manager should not start again.
-pub const REMOVED: u8 = 78;
+use loft_node::{Certificates, Ending, REMOVED};
 
 /// Run one node of a cluster
 #[derive(clap::Args)]
@@ -24,9 +21,22 @@ pub struct Args {
     /// A server's data folder. If that is missing, empty, old or damaged, it catches up from its peers
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// End at `loft cluster restart`, for a service manager to start the node again with fresh copies of its files
+    #[arg(long)]
+    restart_by_exit: bool,
+    /// Serve only the machine that starts this node, on this socket
+    #[arg(long, hide = true, conflicts_with = "supervised")]
+    behind: Option<String>,
+    #[command(flatten)]
+    service: Service,
+}
+
+/// What a node and a machine both take.
+#[derive(clap::Args)]
+pub struct Service {
     /// Where to listen [default: loopback, on the node's port]
     #[arg(long, value_name = "IP:PORT")]
-    listen: Option<SocketAddr>,
+    pub listen: Option<SocketAddr>,
     /// The node's certificate and key [default: certificates/NAME.pem beside the cluster file]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -38,52 +48,65 @@ pub struct Args {
     browser_key: Option<PathBuf>,
     /// Also take calls from the editor's page at this origin, such as a proxy's https://loft.example.com
     #[arg(long, value_name = "URL")]
-    origin: Vec<loft_link::reqwest::Url>,
+    pub origin: Vec<loft_link::reqwest::Url>,
     /// Create the data folder of a new cluster. Only for the very first start: never after losing a disk
     #[arg(long)]
-    new: bool,
+    pub new: bool,
     /// The data folder's budget. The log is trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
-    /// End at `loft cluster restart`, for a service manager to start the node again with fresh copies of its files
-    #[arg(long)]
-    restart_by_exit: bool,
     /// For fault tests: drop messages on the links that this file lists, as [["from", "to"], ...]
     #[arg(long, value_name = "FILE")]
-    cuts: Option<PathBuf>,
+    pub cuts: Option<PathBuf>,
     /// Stop when standard input closes, so that the node does not outlive the program that started it
     #[arg(long, hide = true)]
     supervised: bool,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    // A server with a dead thread would look alive to its peers and do nothing.
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
-        if !loft_layout::recovers_from_panic() {
-            std::process::exit(101);
+impl Service {
+    /// Has a panic end the process, and the end of its supervisor too.
+    pub fn bind_fate(&self) {
+        // A server with a dead thread would look alive to its peers and do nothing.
+        let report_panic = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            report_panic(panic);
+            if !loft_layout::recovers_from_panic() {
+                std::process::exit(101);
+            }
+        }));
+        if self.supervised {
+            std::thread::spawn(|| {
+                _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+                std::process::exit(0);
+            });
         }
-    }));
-    if args.supervised {
-        std::thread::spawn(|| {
-            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(0);
-        });
     }
+
+    pub fn certificates(&self, cluster: &Path, name: &str) -> Certificates {
+        Certificates {
+            own: self.certificate.clone().unwrap_or_else(|| loft_link::certificate_path(cluster, name)),
+            for_browsers: self.browser_certificate.clone().zip(self.browser_key.clone()),
+        }
+    }
+
+    pub fn disk_budget_bytes(&self) -> Option<u64> {
+        self.disk_budget_mb.map(|mib| u64::from(mib) << 20)
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    args.service.bind_fate();
     let ending = loft_node::run(loft_node::Options {
         cluster: ClusterFile::read(&args.cluster)?,
-        certificates: loft_node::Certificates {
-            own: args.certificate.unwrap_or_else(|| loft_link::certificate_path(&args.cluster, &args.name)),
-            for_browsers: args.browser_certificate.zip(args.browser_key),
-        },
-        origins: args.origin,
+        certificates: args.service.certificates(&args.cluster, &args.name),
+        disk_budget_bytes: args.service.disk_budget_bytes(),
+        origins: args.service.origin,
         name: args.name,
         dir: args.dir,
-        listen: args.listen,
-        create: args.new,
-        disk_budget_bytes: args.disk_budget_mb.map(|mib| u64::from(mib) << 20),
-        cuts: args.cuts,
+        listen: args.service.listen,
+        behind: args.behind,
+        create: args.service.new,
+        cuts: args.service.cuts,
     })?;
     match ending {
         Ending::Stopped => Ok(ExitCode::SUCCESS),

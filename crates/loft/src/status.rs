@@ -4,7 +4,6 @@ mod health;
 mod show;
 
 use std::io::{Write, stdout};
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -29,9 +28,8 @@ const EXIT_STATUSES: &str = "Exit status:
 #[derive(clap::Args)]
 #[command(after_help = EXIT_STATUSES)]
 pub struct Args {
-    /// The cluster file
-    #[arg(long, value_name = "FILE", default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// Print one JSON object, with more detail, in place of the table
     #[arg(long)]
     json: bool,
@@ -46,7 +44,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         let client = StatusClient::new(cluster)?;
         anyhow::Ok(if args.no_digests { client.all().await } else { client.all_with_digests().await })
     };
-    let mut cluster = ClusterFile::read(&args.cluster)?;
+    let mut cluster = args.cluster.find().await?;
     let mut answers = ask(&cluster).await?;
     if answers.iter().flatten().any(|status| status.roster > cluster.version()) {
         eprintln!("loft: the nodes have changed; `loft cluster wait` brings the cluster file up to date");

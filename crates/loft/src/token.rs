@@ -16,9 +16,8 @@ use crate::terminal::print_table;
 /// Make, list and revoke users' tokens
 #[derive(clap::Args)]
 pub struct Args {
-    /// An administrator's cluster file
-    #[arg(long, value_name = "FILE", global = true, default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     #[command(subcommand)]
     command: Command,
 }
@@ -71,7 +70,7 @@ impl Making {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let link = Connector::new(&ClusterFile::read(&args.cluster)?)?;
+    let link = Connector::new(&args.cluster.find().await?)?;
     match args.command {
         Command::Create { user, role, making } => create(&link, user, role, making).await?,
         Command::List => {
@@ -107,6 +106,9 @@ pub fn with_token(cluster: &ClusterFile, token: String) -> ClusterFile {
     file.url = loft_node::editor_url(&file);
     for node in &mut file.nodes {
         (node.pid, node.dir, node.command) = Default::default();
+    }
+    for machine in &mut file.machines {
+        (machine.pid, machine.dir, machine.command) = Default::default();
     }
     file
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use loft_client::Import;
-use loft_cluster::ClusterFile;
+use loft_cluster::{ClusterFile, machine_of};
 use loft_node::{StatusClient, once_released};
 use loft_server::{MAX_SITE_SERVERS, MAX_SITES, Roster};
 use loft_store::Folder;
@@ -27,6 +27,7 @@ const CLUSTER_FILE: &str = "cluster.json";
 const SAMPLE_FILE: &str = "sample.jsonl";
 /// On one machine, that is.
 const MAX_SITE_RELAYS: i64 = 64;
+const MAX_SITE_MACHINES: i64 = 1_000;
 const COLLEAGUES: usize = 6;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
@@ -43,6 +44,9 @@ pub struct Args {
     /// The number of servers at each site [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_SITE_SERVERS as i64))]
     servers: Option<u8>,
+    /// Run this many machines at each site, and place each layout's servers on some of them [default: none, or those of the last run]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_SITE_MACHINES))]
+    machines: Option<u16>,
     /// The number of relays at each site [default: 0, or that of the last run]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=MAX_SITE_RELAYS))]
     relays: Option<u8>,
@@ -141,8 +145,14 @@ async fn start(cluster: &mut ClusterFile, dir: &Path, children: &mut Children) -
         relays => format!(" and {relays} relays"),
     };
     say(format_args!("starting {servers} servers{relays}; the sites are {}", cluster.sites().join(", ")));
+    for machine in &mut cluster.machines {
+        machine.pid = children.start(&machine.name, &machine.command, dir)?;
+    }
     for node in &mut cluster.nodes {
-        children.start(node, dir)?;
+        node.pid = match cluster.machines.iter().find(|machine| machine.name == machine_of(&node.name)) {
+            Some(machine) => machine.pid,
+            None => children.start(&node.name, &node.command, dir)?,
+        };
     }
     let other_roster = async {
         loop {
@@ -175,6 +185,7 @@ async fn roster_with_other_nodes(cluster: &ClusterFile) -> Option<Roster> {
 /// Waits for the nodes, then gives a cluster that has never taken an edit its first layout.
 async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Import>) -> Result<()> {
     let has_edits = wait_until_serving(cluster).await?;
+    wait_until_joined(cluster).await;
     let import = match import {
         Some(_) if has_edits => {
             say("the cluster has a layout already, so --import is skipped; `loft import` adds to a layout");
@@ -208,6 +219,20 @@ async fn wait_until_serving(cluster: &ClusterFile) -> Result<bool> {
             last_report = Instant::now();
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn wait_until_joined(cluster: &ClusterFile) {
+    let mut last_report = Instant::now();
+    let mut awaited = Vec::from_iter(cluster.machines.iter().map(|machine| &machine.name));
+    while let Some(first) = awaited.first() {
+        if last_report.elapsed() >= PROGRESS_INTERVAL {
+            say(format_args!("waiting for {} machines to report, such as {first}", awaited.len()));
+            last_report = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let listed = crate::machine::list(cluster).await.map(|it| it.machines).unwrap_or_default();
+        awaited.retain(|name| !listed.iter().any(|it| it.name == **name && it.used.is_some()));
     }
 }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use loft_access::{Change, Listing, Made, NewInvitation, Provider, Role};
-use loft_cluster::ClusterFile;
 use loft_link::Connector;
 
 use crate::access::{change, listing};
@@ -17,16 +16,15 @@ use crate::token::{self, Making};
 /// Add, list, change and remove users, and set where they sign in
 #[derive(clap::Args)]
 pub struct Args {
-    /// An administrator's cluster file
-    #[arg(long, value_name = "FILE", global = true, default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Adds a user, and prints an invitation if there is a provider. With --out, also writes a cluster file for them, with a new token
+    /// Adds a user to the layout, and prints an invitation if there is a provider. With --out, also writes a cluster file for them, with a new token
     Add {
         /// Their name, such as an email address
         name: String,
@@ -36,16 +34,16 @@ enum Command {
         #[command(flatten)]
         token: Making,
     },
-    /// Lists the users and their roles
+    /// Lists the users and their roles on the layout
     List,
-    /// Changes a user's role. A lower one applies at once, and a higher one to new tokens and sign-ins
+    /// Changes a user's role on the layout. A lower one applies at once, and a higher one to new tokens and sign-ins
     Role {
         /// The user
         name: String,
         /// viewer, editor or administrator
         role: Role,
     },
-    /// Removes a user and ends their connections. Their edits keep their name
+    /// Removes a user and ends their connections. Their edits keep their name. With --layout, only takes away the role there
     Remove {
         /// The user
         name: String,
@@ -94,7 +92,7 @@ struct ProviderArgs {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let link = Connector::new(&ClusterFile::read(&args.cluster)?)?;
+    let link = Connector::new(&args.cluster.find().await?)?;
     match args.command {
         Command::Add { name, role, token } => {
             token.check()?;
@@ -110,8 +108,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::Invite { name } => invite(&link, name).await?,
         Command::List => {
             let Listing { users, provider, .. } = listing(&link).await?;
-            let role = |role: Option<Role>| role.map_or("removed".into(), |role| role.to_string());
-            print_table(["name", "role"], users.into_iter().map(|user| [user.name, role(user.role)]))?;
+            let role = |user: &loft_access::ListedUser| match user.role {
+                Some(role) => role.to_string(),
+                None => if user.removed { "removed" } else { "none" }.into(),
+            };
+            print_table(["name", "role"], users.iter().map(|user| [user.name.clone(), role(user)]))?;
             provider.inspect(|issuer| eprintln!("People sign in through {issuer}."));
         }
         Command::Role { name, role } => {
@@ -119,6 +120,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             eprintln!(
                 "{name} has the {role} role. A token allows no more than the role that it was made with."
             );
+        }
+        Command::Remove { name } if args.cluster.layout.is_some() => {
+            change(&link, &Change::RemoveRole { user: name.clone() }).await?;
+            eprintln!("{name} has no role on {}.", link.cluster().layout);
         }
         Command::Remove { name } => {
             change(&link, &Change::RemoveUser { user: name.clone() }).await?;

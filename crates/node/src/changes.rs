@@ -79,6 +79,9 @@ async fn begin(
     Json(request): Json<Request>,
 ) -> Result<Json<Roster>, Problem> {
     step(&node, &user, |roster| {
+        if let Ok(directory) = node.directory_in(&*node.register.read()?) {
+            crate::directory::check_request(&directory, &request)?;
+        }
         let next = roster.begin(&request)?;
         let file = node.listing().file.following(&next);
         check_cluster(&file)?;

@@ -122,5 +122,21 @@ fn read(path: &Path) -> Result<Vec<Entry>> {
 }
 
 fn is_called(node: &loft_cluster::Node, name: &str) -> bool {
-    node.name == name || node.site == name
+    answers_to(&node.name, &node.site, name)
+}
+
+fn answers_to(node: &str, site: &str, name: &str) -> bool {
+    [node, loft_roster::machine_of(node), site].contains(&name)
+}
+
+/// Whether the file cuts the link between two machines, either way.
+pub fn separates(path: &Path, one: &loft_roster::Node, other: &loft_roster::Node) -> bool {
+    let is_cut = |from: &str, to: &str| {
+        answers_to(&one.name, &one.site, from) && answers_to(&other.name, &other.site, to)
+    };
+    let entries = read(path).unwrap_or_default();
+    one.address != other.address
+        && entries
+            .iter()
+            .any(|entry| matches!(entry, Entry::Link(from, to) if is_cut(from, to) || is_cut(to, from)))
 }

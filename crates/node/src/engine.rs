@@ -134,7 +134,7 @@ impl<'a> Engine<'a> {
         self.watchdog.forget_old_slowness(Instant::now());
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         let actions = self.server.poll(now(self.node));
-        crate::access::heed(&self.node.gate, &self.server);
+        crate::access::heed(self.node, &self.server);
         self.node.follow(self.server.roster());
         self.peers.drop_retired(self.server.roster());
         for action in actions {

@@ -24,6 +24,7 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     let router = Router::new()
         .route(&peers::peer_path("{layout}"), get(peer))
         .merge(access::routes())
+        .merge(crate::directory::routes())
         .merge(changes::routes().route_layer(from_fn(access::read_first)))
         .with_state(node.clone())
         .merge(

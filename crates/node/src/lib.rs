@@ -18,6 +18,7 @@ mod copy_links;
 mod cuts;
 mod dial;
 mod digest;
+mod directory;
 mod engine;
 mod express;
 mod gauges;
@@ -27,6 +28,7 @@ mod inbox;
 mod lanes;
 mod listing;
 mod live;
+mod machine;
 mod members;
 mod metrics;
 mod open_ends;
@@ -48,12 +50,16 @@ mod watchdog;
 
 pub use access::NamedFork;
 pub use digest::SettledDigest;
+pub use directory::{ListedMachine, ListedMachines, first_answer};
 pub use in_use::once_released;
 pub use loft_server::Checkup;
+pub use machine::{
+    Joining, ListedLayout, ListedLayouts, Located, MachineOptions, create_first_folder, run_machine,
+};
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
 pub use past::Restore;
 pub use peers::peer_path;
-pub use process::{Ending, Options, run};
+pub use process::{Ending, Options, REMOVED, run};
 pub use register::RegisterHandle;
 pub use restart::program;
 pub use status::NodeStatus;

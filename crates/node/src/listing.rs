@@ -21,10 +21,9 @@ impl Listing {
         Arc::new(Self { roster: Arc::new(file.roster()), file })
     }
 
-    /// Where nodes listen, or once did. A page that a node served may outlive the node.
+    /// Where nodes listen, or once did.
     pub fn addresses(&self) -> impl Iterator<Item = &str> {
-        let past = self.roster.seats.iter().map(|seat| &seat.address).chain(&self.roster.former_relays);
-        self.file.nodes.iter().map(|node| &node.address).chain(past).map(String::as_str)
+        self.file.nodes.iter().map(|node| node.address.as_str()).chain(self.roster.addresses())
     }
 
     /// The seat of a server that has not been retired.

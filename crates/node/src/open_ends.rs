@@ -38,6 +38,11 @@ enum Progress {
 /// A shape's identity, and the declaration of one of its ends.
 type End = (Id, &'static str);
 
+/// The register's entry for a layout that has none to declare.
+pub(crate) fn done() -> (String, bytes::Bytes) {
+    (KEY.into(), serde_json::to_vec(&Progress::Done).expect("it is plain data").into())
+}
+
 fn progress(register: &Register) -> Option<Progress> {
     serde_json::from_slice(&register.get(KEY)?.value).ok()
 }

@@ -23,6 +23,7 @@ use crate::http;
 use crate::in_use::once_released;
 use crate::inbox::{Inbox, Input};
 use crate::listing::Listing;
+use crate::machine::{Machine, MachineOptions, Resident, brief};
 use crate::members::{check_cluster, create_folder, index_of, port_of};
 use crate::peers::Traffic;
 use crate::register::RegisterHandle;
@@ -39,6 +40,9 @@ const MAX_SOCKET_THREADS: usize = 4;
 
 /// Time for the last answers and farewells to go out, and for a removed relay's copies to move.
 const LAST_WORDS: Duration = Duration::from_millis(500);
+
+/// The exit status of a node that is no longer in its cluster, which a service manager should not start again.
+pub const REMOVED: u8 = 78;
 
 /// Why a node has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +65,8 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     /// Where to listen, in place of loopback on the node's port.
     pub listen: Option<SocketAddr>,
+    /// For a machine's child, the socket that it serves on in place of a port.
+    pub behind: Option<String>,
     /// What it shows, if the cluster uses TLS.
     pub certificates: Certificates,
     /// Where else than at the nodes' addresses the editor's page is served.
@@ -91,6 +97,7 @@ pub(crate) struct Node {
     pub started: Instant,
     pub inbox: Inbox,
     pub register: RegisterHandle,
+    pub office: crate::directory::Office,
     pub past: crate::past::Past,
     pub live: OnceLock<loft_api::Live>,
     pub checkups: crate::checkups::Checkups,
@@ -132,18 +139,32 @@ impl Node {
 /// Runs a node until it is told to end, or until it is clear that it cannot start. The caller should then end
 /// the process: a server has nothing to finish, since all that it has promised is on disk.
 pub fn run(options: Options) -> Result<Ending> {
+    block_on(serve(options))
+}
+
+pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let threads = std::thread::available_parallelism()?.get().min(MAX_SOCKET_THREADS);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(threads).thread_name("sockets").enable_all().build()?;
-    let outcome = runtime.block_on(serve(options));
+    let outcome = runtime.block_on(work);
     // Tasks that saw their runtime shut down would panic, and that is not the reason to report.
     std::mem::forget(runtime);
     outcome
 }
 
 async fn serve(options: Options) -> Result<Ending> {
-    let Options { cluster, name, dir, listen, certificates, origins, create, disk_budget_bytes, cuts } =
-        options;
+    let Options {
+        cluster,
+        name,
+        dir,
+        listen,
+        behind,
+        certificates,
+        origins,
+        create,
+        disk_budget_bytes,
+        cuts,
+    } = options;
     check_cluster(&cluster).context("the cluster file is unusable")?;
     let roster = cluster.roster();
     if roster.index_of(&name).is_some_and(|seat| roster.is_retired(seat)) {
@@ -157,28 +178,36 @@ async fn serve(options: Options) -> Result<Ending> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a file size limit is a failed write like any other, and not a silent death.
     let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
-    let descriptors = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_DESCRIPTORS)?;
-    let max_connections = descriptors.saturating_sub(RESERVED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS);
+    let max_connections = max_connections()?;
+    let gate = Gate::new(&cluster);
+    let behind = behind.map(|socket| brief::follow(gate.clone()).map(|heard| (socket, heard))).transpose()?;
 
     let address = &cluster.nodes[me].address;
+    let listen = listen.or(behind.as_ref().map(|_| (Ipv4Addr::LOCALHOST, 0).into()));
     let listen = listen.map_or_else(|| loopback_for(address), Ok)?;
     let (acceptor, connector, certificate_expires_s) =
         certificates.load(&cluster, &cluster.nodes[me], listen)?;
-    let listener =
-        once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?;
+    let entrance = match behind {
+        Some((socket, heard)) => Entrance::Behind(socket, heard),
+        None => Entrance::Port(
+            once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?,
+        ),
+    };
+    let has_port = matches!(entrance, Entrance::Port(_));
     let bind_udp = || {
         once_released(listen, || UdpSocket::bind(listen))
             .with_context(|| format!("cannot listen for UDP on {listen}"))
     };
-    let quic = if dir.is_some() { Quic::start(&acceptor, &connector, bind_udp)? } else { None };
+    let quic = if dir.is_some() && has_port { Quic::start(&acceptor, &connector, bind_udp)? } else { None };
     if let Some(dir) = dir.as_ref().filter(|_| create) {
         create_folder(&cluster, &name, dir).context("--new is for a server's very first start")?;
     }
-    tracing::info!("{name} (version {}) listens on {listen}", env!("CARGO_PKG_VERSION"));
+    let port = if has_port { listen.to_string() } else { "its machine's port".into() };
+    tracing::info!("{name} (version {}) listens on {port}", env!("CARGO_PKG_VERSION"));
 
     let (inbox, inputs) = mpsc::channel();
     let node = Arc::new(Node {
-        gate: Gate::new(&cluster),
+        gate,
         origins,
         connector,
         certificate_expires_s,
@@ -191,6 +220,7 @@ async fn serve(options: Options) -> Result<Ending> {
         started: Instant::now(),
         register: RegisterHandle::new(inbox.clone()),
         inbox,
+        office: Default::default(),
         past: Default::default(),
         live: OnceLock::new(),
         checkups: Default::default(),
@@ -202,7 +232,7 @@ async fn serve(options: Options) -> Result<Ending> {
         large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
         redialled: Mutex::default(),
     });
-    if let Some(path) = cuts {
+    if let Some(path) = cuts.clone() {
         cuts::watch(node.clone(), path)?;
     }
     if let Some(quic) = node.quic.clone() {
@@ -212,7 +242,7 @@ async fn serve(options: Options) -> Result<Ending> {
         );
     }
     let (give_up, gave_up) = oneshot::channel();
-    let router = if let Some(dir) = dir {
+    let router = if let Some(dir) = dir.clone() {
         let peers = Links::new(&node);
         let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, inputs, peers };
         std::thread::Builder::new().name("engine".into()).spawn(|| give_up.send(supervisor.run()))?;
@@ -229,7 +259,22 @@ async fn serve(options: Options) -> Result<Ending> {
     } else {
         crate::relay::start(&node, inputs)?
     };
-    tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections as usize));
+    let (machine, router) = match dir.filter(|_| has_port) {
+        Some(dir) => {
+            let (cluster, own, origins) = (node.cluster.clone(), node.own().listed(), node.origins.clone());
+            let options =
+                MachineOptions { cluster, own, dir, certificates, origins, disk_budget_bytes, cuts };
+            let (machine, router) = Machine::start(options, Some(Resident { node: node.clone(), router }))?;
+            (Some(machine), router)
+        }
+        None => (None, router),
+    };
+    match entrance {
+        Entrance::Port(listener) => {
+            _ = tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections))
+        }
+        Entrance::Behind(socket, heard) => loft_link::serve_behind(&socket, router, heard)?,
+    }
 
     let mut ending = node.ending.subscribe();
     let told_to_end = async {
@@ -244,10 +289,26 @@ async fn serve(options: Options) -> Result<Ending> {
         _ = terminate.recv() => Ending::Stopped,
     };
     tracing::info!("stopping");
+    if let Some(machine) = machine {
+        machine.stop().await;
+    }
     Ok(ending)
 }
 
-fn loopback_for(address: &str) -> Result<SocketAddr> {
+/// How callers reach a node.
+enum Entrance {
+    Port(tokio::net::TcpListener),
+    /// Through its machine, with the edition of the last brief from that.
+    Behind(String, watch::Receiver<u64>),
+}
+
+/// Raises the limit on descriptors. A connection that is passed on takes two.
+pub(crate) fn max_connections() -> Result<usize> {
+    let descriptors = rlimit::increase_nofile_limit(2 * MAX_CONNECTIONS + RESERVED_DESCRIPTORS)?;
+    Ok(descriptors.saturating_sub(RESERVED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS) as usize)
+}
+
+pub(crate) fn loopback_for(address: &str) -> Result<SocketAddr> {
     if let Some(address) = address.parse::<SocketAddr>().ok().filter(|address| address.ip().is_loopback()) {
         return Ok(address);
     }
@@ -256,7 +317,7 @@ fn loopback_for(address: &str) -> Result<SocketAddr> {
     Ok((Ipv4Addr::LOCALHOST, port).into())
 }
 
-fn bind(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+pub(crate) fn bind(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -85,7 +85,10 @@ enum Checkup {
 }
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/layouts/{layout}/status", get(status)).route("/metrics", get(metrics))
+    Router::new()
+        .route("/layouts/{layout}/status", get(status))
+        .route("/layouts/{layout}/metrics", get(metrics))
+        .route("/metrics", get(metrics))
 }
 
 async fn status(

@@ -32,6 +32,11 @@ pub const MAX_SEATS: usize = 1_024;
 /// The most relays.
 pub const MAX_RELAYS: usize = 1_024;
 
+/// The machine that a server is on: its name, up to any dot.
+pub fn machine_of(server: &str) -> &str {
+    server.split_once('.').map_or(server, |(machine, _)| machine)
+}
+
 /// A server or a relay, as people name it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
@@ -123,6 +128,17 @@ impl Roster {
     /// The index of the server with this name, retired or not.
     pub fn index_of(&self, name: &str) -> Option<usize> {
         self.seats.iter().position(|seat| seat.name == name)
+    }
+
+    /// The name of a new server on a machine. That is the machine's own, unless an earlier server has had it.
+    pub fn name_on(&self, machine: &str) -> String {
+        self.index_of(machine).map_or_else(|| machine.into(), |_| format!("{machine}.{}", self.version))
+    }
+
+    /// Where its nodes listen, or once did. A page that a node served may outlive the node.
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
+        let relays = self.relays.iter().map(|relay| &relay.address).chain(&self.former_relays);
+        self.seats.iter().map(|seat| &seat.address).chain(relays).map(String::as_str)
     }
 
     /// Whether something that every server but these has said it lacks can be taken as lost. Silence is no answer,

@@ -50,6 +50,11 @@ impl Store {
         Ok(recovery::finish(&*disk)?)
     }
 
+    /// Whether a folder has ever been a server's.
+    pub fn is_in(folder: &std::path::Path) -> bool {
+        folder.join(crate::manifest::IDENTITY).exists()
+    }
+
     /// Opens a folder in any condition, checking every byte. It fails, with the folder untouched, if that is
     /// another server's, in another format, or unfinished.
     pub fn open(disk: Arc<dyn Disk>, identity: &Identity) -> Result<Self, Error> {

@@ -6,7 +6,6 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result};
 use futures_util::future::select_all;
-use loft_cluster::Node;
 use tokio::process::{Child, ChildStdin, Command};
 
 struct Running {
@@ -21,22 +20,22 @@ struct Running {
 pub struct Children(Vec<Running>);
 
 impl Children {
-    /// Starts a node, with its output appended to `NAME.log` in `dir`, and fills in its `pid`.
-    pub fn start(&mut self, node: &mut Node, dir: &Path) -> Result<()> {
-        let log = dir.join(format!("{}.log", node.name));
+    /// Starts a node, with its output appended to `NAME.log` in `dir`, and gives its process id.
+    pub fn start(&mut self, name: &str, command: &[String], dir: &Path) -> Result<Option<u32>> {
+        let log = dir.join(format!("{name}.log"));
         let output = OpenOptions::new().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot open {}", log.display()))?;
-        let mut child = Command::new(&node.command[0])
-            .args(&node.command[1..])
+        let mut child = Command::new(&command[0])
+            .args(&command[1..])
             .arg("--supervised")
             .stdin(Stdio::piped())
             .stdout(output.try_clone()?)
             .stderr(output)
             .spawn()
-            .with_context(|| format!("cannot start node {}", node.name))?;
-        node.pid = child.id();
-        self.0.push(Running { name: node.name.clone(), log, _stdin: child.stdin.take(), child });
-        Ok(())
+            .with_context(|| format!("cannot start node {name}"))?;
+        let pid = child.id();
+        self.0.push(Running { name: name.into(), log, _stdin: child.stdin.take(), child });
+        Ok(pid)
     }
 
     /// Waits for the next node to end, and says how it did, and whether that is because the cluster has removed it.
@@ -51,7 +50,7 @@ impl Children {
         let last_words = output.lines().last().filter(|_| status.code().is_some_and(|code| code != 0));
         let last_words = last_words.map(|line| format!(": {line}")).unwrap_or_default();
         let exit = format!("node {name} stopped ({status}; its log is {}){last_words}", log.display());
-        Ok((exit, status.code() == Some(crate::serve::REMOVED.into())))
+        Ok((exit, status.code() == Some(loft_node::REMOVED.into())))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -8,13 +8,13 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use loft_cluster::{ClusterFile, Node, Ports, Role};
-use loft_node::{Restore, once_released};
+use loft_cluster::{ClusterFile, Machine, Node, Ports, Role, machine_of};
+use loft_node::{Restore, create_first_folder, once_released};
 use loft_roster::Roster;
 use loft_store::Folder;
 
 use super::Args;
-use crate::init::{DEFAULT_LAYOUT, add_node, new_cluster};
+use crate::init::{DEFAULT_LAYOUT, add_node, new_cluster, node_name};
 
 /// What the nodes read. `cluster.json` is for clients, and exists only once the nodes have served.
 const NODES_FILE: &str = "nodes.json";
@@ -33,27 +33,43 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     );
     let restore = args.restore.as_deref().map(Restore::read).transpose()?;
     let mut cluster = if is_new { lay_out(args, dir)? } else { reopen(args, dir)? };
+    if let Some(machines) = args.machines {
+        add_machines(&mut cluster, machines.into())?;
+    }
     if let Some(relays) = args.relays {
         set_relays(&mut cluster, relays.into())?;
     }
     cluster.wan_ms = args.wan_ms.unwrap_or(cluster.wan_ms);
+    let has_machines = !cluster.machines.is_empty();
+    let has_port = |node: &&mut Node| !has_machines || node.role == Role::Relay;
+    let nodes = cluster.nodes.iter_mut().filter(has_port).map(|node| (&node.name, &mut node.address));
+    let mut listeners =
+        Vec::from_iter(cluster.machines.iter_mut().map(|it| (&it.name, &mut it.address)).chain(nodes));
     if let Some(base @ 1..) = args.port {
         let ports = base..=u16::MAX;
-        ensure!(ports.len() >= cluster.nodes.len(), "--port {base} leaves too few ports for the nodes");
-        cluster.nodes.iter_mut().zip(ports).for_each(|(node, port)| node.address = loopback(port));
+        ensure!(ports.len() >= listeners.len(), "--port {base} leaves too few ports for the nodes");
+        listeners.iter_mut().zip(ports).for_each(|((_, address), port)| **address = loopback(port));
     }
-    for node in &cluster.nodes {
-        once_released(&node.address, || TcpListener::bind(&node.address)).with_context(|| {
-            format!("node {} cannot listen on {} (choose other ports with --port)", node.name, node.address)
+    for (name, address) in listeners {
+        once_released(&address, || TcpListener::bind(&*address)).with_context(|| {
+            format!("node {name} cannot listen on {address} (choose other ports with --port)")
         })?;
+    }
+    for node in &mut cluster.nodes {
+        if let Some(machine) = cluster.machines.iter().find(|it| it.name == machine_of(&node.name)) {
+            node.address = machine.address.clone();
+        }
     }
     cluster.url = loft_node::editor_url(&cluster);
     if is_new {
-        for node in cluster.servers() {
-            let folder = dir.join(&node.name);
-            match &restore {
-                Some(restore) => restore.create_folder(&cluster, &node.name, &folder)?,
-                None => loft_node::create_folder(&cluster, &node.name, &folder)?,
+        let create = |cluster: &ClusterFile, name: &str, folder: &Path| match &restore {
+            Some(restore) => restore.create_folder(cluster, name, folder),
+            None => loft_node::create_folder(cluster, name, folder),
+        };
+        for Node { name, .. } in cluster.servers() {
+            match has_machines {
+                true => create_first_folder(&cluster, name, &dir.join(name), create)?,
+                false => create(&cluster, name, &dir.join(name))?,
             }
         }
         restore.into_iter().for_each(|it| super::say(crate::backup::describe(it.manifest())));
@@ -70,7 +86,16 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     if args.allow_faults {
         options.extend(["--cuts".into(), text(&dir.join(CUTS_FILE))?]);
     }
+    for Machine { name, dir: folder, command, .. } in &mut cluster.machines {
+        let folder = text(folder.insert(dir.join(&*name)))?;
+        let join = [&program, "machine", "join", "--cluster", &nodes_file, "--name", name, "--dir", &folder];
+        *command = join.into_iter().map(String::from).chain(options.clone()).collect();
+    }
     for node in &mut cluster.nodes {
+        if let Some(machine) = cluster.machines.iter().find(|it| it.name == machine_of(&node.name)) {
+            (node.dir, node.command) = (machine.dir.clone(), machine.command.clone());
+            continue;
+        }
         let folder = text(node.dir.insert(dir.join(&node.name)))?;
         let serve = [&program, "serve", "--cluster", &nodes_file, "--name", &node.name];
         node.command = serve.map(String::from).into();
@@ -99,7 +124,10 @@ fn lay_out(args: &Args, dir: &Path) -> Result<ClusterFile> {
         dir.display(),
         super::CLUSTER_FILE
     );
-    let servers = usize::from(args.servers.unwrap_or(DEFAULT_SERVERS));
+    let servers = args
+        .servers
+        .map_or(u16::from(DEFAULT_SERVERS).min(args.machines.unwrap_or(u16::MAX)), u16::from)
+        .into();
     let sites = ('a'..='z').take(args.sites.unwrap_or(DEFAULT_SITES).into());
     let sites: Vec<String> = sites.flat_map(|site| vec![site.to_string(); servers]).collect();
     let addresses = free_ports(sites.len())?.map(loopback);
@@ -126,11 +154,39 @@ fn reopen(args: &Args, dir: &Path) -> Result<ClusterFile> {
         dir.display()
     );
     for node in cluster.servers() {
-        let folder = dir.join(&node.name);
+        let folder = dir.join(machine_of(&node.name));
         once_released(folder.display(), || Folder::lock(&folder))
             .with_context(|| format!("cannot lock the data folder {}", folder.display()))?;
     }
     Ok(cluster)
+}
+
+/// Gives each site this many machines. The first layout's servers are on the first of them, with the same ports and folders.
+fn add_machines(cluster: &mut ClusterFile, count: usize) -> Result<()> {
+    let mut machines = cluster.known_machines();
+    for site in cluster.sites() {
+        let found = machines.iter().filter(|machine| machine.site == site).count();
+        ensure!(found <= count, "site {site} has {found} machines, so --machines {count} is too few");
+        let names = (1..).map(|number| node_name(site, Role::Server, number));
+        let names = names.filter(|name| machines.iter().all(|machine| machine.name != *name));
+        for name in Vec::from_iter(names.take(count - found)) {
+            let address = loop {
+                let address = loopback(free_ports(1)?.start);
+                if machines
+                    .iter()
+                    .map(|it| &it.address)
+                    .chain(cluster.nodes.iter().map(|it| &it.address))
+                    .all(|it| *it != address)
+                {
+                    break address;
+                }
+            };
+            machines.push(Machine::new(name, site.into(), address));
+        }
+    }
+    machines.sort_by(|one, other| one.site.cmp(&other.site));
+    cluster.machines = machines;
+    Ok(())
 }
 
 /// Gives each site this many relays. Those that stay keep their ports.
@@ -143,7 +199,10 @@ fn set_relays(cluster: &mut ClusterFile, count: usize) -> Result<()> {
             Some(index) => earlier.remove(index).address,
             None => loop {
                 let address = loopback(free_ports(1)?.start);
-                if !is_used(&cluster.nodes, &address) && !is_used(&earlier, &address) {
+                if cluster.machines.iter().all(|it| it.address != address)
+                    && !is_used(&cluster.nodes, &address)
+                    && !is_used(&earlier, &address)
+                {
                     break address;
                 }
             },

@@ -215,7 +215,7 @@ fn a_bad_request_is_told_its_cause_and_changes_nothing() {
         ("shapes?limit=10001", None, 400, "from 1 to 10000"),
         ("shapes?from=ffffffffffffffff-0-0", None, 400, "from must be"),
         ("shapes/Z", None, 404, "there is no shape Z"),
-        ("../other/shapes", None, 404, "the only layout here is main"),
+        ("../other/shapes", None, 404, "there is no layout other, or you have no role on it"),
         ("drafts", Some("{".into()), 400, "not valid JSON"),
         ("drafts", Some(boxes(&["B", "A"]).to_string()), 409, r#""reason":"duplicate","item":1"#),
         ("drafts", Some(" ".repeat((256 << 10) + 1)), 413, "over 256 KiB"),

@@ -70,7 +70,7 @@ pub fn answers(mut socket: Socket) -> Vec<ToCopy> {
     answers
 }
 
-fn hello(secret: &str, layout: &str) -> Vec<u8> {
+pub fn hello(secret: &str, layout: &str) -> Vec<u8> {
     let (secret, layout) = (secret.into(), layout.into());
     Hello {
         secret,

@@ -24,3 +24,4 @@ mod queries;
 mod relays;
 mod tls;
 mod watching;
+mod yard;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use loft_access::{Change, Denied, Directory, Listing, Made, NewToken, Role, User};
+use loft_access::{Change, Denied, Directory, Listing, Made, NewToken, Role, Scope, User};
 use loft_server::{Register, RegisterError, Write};
 
 use super::directory_in;
@@ -45,14 +45,26 @@ impl From<RegisterError> for Failure {
     }
 }
 
-pub async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Json<Listing>, Failure> {
+pub async fn list(
+    State(node): State<Arc<Node>>,
+    user: User,
+    Path(layout): Path<String>,
+) -> Result<Json<Listing>, Failure> {
     user.require(Role::Administrator)?;
-    Ok(Json(directory_in(&*node.latest_register().await?)?.list(node.gate.now_s())))
+    let register = node.latest_register().await?;
+    Ok(Json(directory_in(&register)?.list(&scope_of(&node, &register, &layout)?, node.gate.now_s())))
+}
+
+fn scope_of(node: &Node, register: &Register, layout: &str) -> Result<Scope, Denied> {
+    let directory = node.directory_in(register).ok();
+    let scope = directory.and_then(|it| Some(crate::directory::guarded(&it, it.find(layout)?.0).scope));
+    scope.ok_or_else(|| Denied::Layout(layout.into()))
 }
 
 pub async fn change(
     State(node): State<Arc<Node>>,
     user: User,
+    Path(layout): Path<String>,
     Json(change): Json<Change>,
 ) -> Result<Json<Made<NewToken>>, Failure> {
     user.require(Role::Administrator)?;
@@ -61,7 +73,9 @@ pub async fn change(
     }
     let mut outcome = Made::Nothing;
     let update = node.update_as(&user, Role::Administrator, |register| {
-        let (made, writes) = writes_for(register, |it| it.apply(&change, node.gate.now_s(), rand::random()))?;
+        let scope = scope_of(&node, register, &layout)?;
+        let (made, writes) =
+            writes_for(register, |it| it.apply_on(&scope, &change, node.gate.now_s(), rand::random()))?;
         // A token is not made for a user who is being removed.
         let keys =
             if let Made::Token(claims) = &made { Directory::keys_of(claims).to_vec() } else { Vec::new() };
@@ -70,8 +84,8 @@ pub async fn change(
         Ok::<_, Failure>(guards.chain(writes).collect())
     });
     update.await?;
-    super::teach(&node.gate, &*node.register.read()?);
-    tracing::info!("{} {change}", user.name);
+    super::teach(&node, &*node.register.read()?);
+    tracing::info!(on = layout, "{} {change}", user.name);
     Ok(Json(match outcome {
         Made::Token(claims) => Made::Token(node.gate.issue(&claims)),
         Made::Invitation(invitation) => Made::Invitation(invitation),
@@ -102,6 +116,6 @@ pub async fn update<T>(
         Ok::<_, Failure>(writes)
     });
     update.await?;
-    super::teach(&node.gate, &*node.register.read()?);
+    super::teach(node, &*node.register.read()?);
     Ok(outcome.expect("an update that succeeds has run"))
 }

@@ -12,18 +12,18 @@ mod sign_in;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use loft_access::{Directory, Gate, User};
+use loft_access::{AnyLayout, Directory, Scope, User};
 use loft_server::{Register, Server};
 use loft_wire::Claims;
 use serde_json::{Value, json};
-use tokio::sync::watch;
 
 pub use self::body::read_first;
 pub use self::forks::{Bar, NamedFork, recent_forks};
 pub use self::grants::renew_all;
+pub use self::origin::only_for_own_pages;
 pub use self::pacing::pass_on;
 use crate::process::Node;
 
@@ -34,23 +34,28 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/sign-in/begin", post(sign_in::begin))
         .route("/layouts/{layout}/sign-in/finish", post(sign_in::finish))
         .route("/layouts/{layout}/sign-out", post(sign_in::sign_out))
-        .route_layer(from_fn(body::read_first))
+        .route_layer((Extension(AnyLayout), from_fn(body::read_first)))
 }
 
-/// Checks every request's origin and puts the gate on it, and keeps the gate up with the register.
+/// Puts the gate on every request, and keeps it up with the register.
 pub fn guard(node: &Arc<Node>, router: Router) -> Router {
-    tokio::spawn(follow(node.gate.clone(), node.register.watch()));
-    router
-        .layer(Extension(node.gate.clone()))
-        .layer(origin::sharing())
-        .layer(from_fn_with_state(node.clone(), origin::check))
+    tokio::spawn(follow(node.clone()));
+    router.layer(Extension(node.gate.clone()))
 }
 
 pub(crate) fn directory_in(register: &Register) -> anyhow::Result<Directory> {
     Directory::read(register.under(Directory::PREFIX).map(|(key, stored)| (key, &stored.value[..])))
 }
 
-fn teach(gate: &Gate, register: &Register) {
+/// Only the first layout's register has users. Any other layout's gate hears of them from its machine.
+pub(crate) fn teach(node: &Node, register: &Register) {
+    let gate = &node.gate;
+    if gate.guarded().scope != Scope::First {
+        return;
+    }
+    if let Ok(layouts) = node.directory_in(register) {
+        gate.guard(register.version(), crate::directory::guarded(&layouts, &layouts.first));
+    }
     let directory = directory_in(register).unwrap_or_else(|error| {
         tracing::error!("the users in the register are unreadable, so no token works: {error}");
         Directory::default()
@@ -58,19 +63,21 @@ fn teach(gate: &Gate, register: &Register) {
     gate.learn(register.version(), directory);
 }
 
-async fn follow(gate: Gate, mut register: watch::Receiver<Option<Arc<Register>>>) {
+async fn follow(node: Arc<Node>) {
+    let mut register = node.register.watch();
     register.mark_changed();
     while register.changed().await.is_ok() {
         let Some(register) = register.borrow_and_update().clone() else { continue };
-        teach(&gate, &register);
+        teach(&node, &register);
     }
 }
 
 /// Gives the gate the server's date, and has it take tokens only while the server would hear of a revocation.
-pub fn heed(gate: &Gate, server: &Server) {
+pub fn heed(node: &Node, server: &Server) {
+    let gate = &node.gate;
     gate.set_date(server.date_us(), server.date_doubt_us());
     if let Some(register) = server.register().filter(|_| !gate.is_open() && server.deafness().is_none()) {
-        teach(gate, register);
+        teach(node, register);
     }
     gate.set_outage(server.deafness());
 }
@@ -80,7 +87,7 @@ pub async fn nodes(State(node): State<Arc<Node>>, user: User) -> Json<Value> {
     let describe = |node: &loft_cluster::Node| json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address});
     let nodes: Vec<_> = node.listing().file.nodes.iter().map(describe).collect();
     // The same token, but with the role that it has now. A copy reads its role from its token.
-    let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.role, ..claims }).token);
-    let user = json!({"name": user.name, "number": user.author, "role": user.role, "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
+    let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.copy_role(), ..claims }).token);
+    let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
     Json(json!({"cluster": node.cluster.cluster, "node": node.name(), "nodes": nodes, "user": user}))
 }

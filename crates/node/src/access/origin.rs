@@ -3,39 +3,56 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header::{
     AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST, ORIGIN, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use axum::middleware::Next;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use loft_link::is_loopback;
 use loft_link::reqwest::Url;
 use tower_http::cors::CorsLayer;
-
-use crate::process::Node;
 
 /// For every answer but the editor's own files: it is data, and nothing in it may run.
 const DATA_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'; sandbox";
 /// A caller that asks again as soon as it is refused would otherwise keep a thread busy.
 const REFUSAL_DELAY: Duration = Duration::from_millis(50);
 
-/// Lets a page read this node's answers, as it must once the node that served it has died. It goes inside [`check`],
-/// which has turned every other page away by then.
-pub fn sharing() -> CorsLayer {
-    CorsLayer::permissive().allow_headers([AUTHORIZATION, CONTENT_TYPE])
+type AddressTest<'a> = &'a dyn Fn(&str) -> bool;
+
+struct Pages {
+    origins: Vec<Url>,
+    any_address: Box<dyn Fn(AddressTest) -> bool + Send + Sync>,
 }
 
-pub async fn check(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
-    let mut response = match foreign_origin(&node, request.headers()) {
+/// Turns away every page but those at `origins` and at the cluster's addresses, of which `any_address` says whether one
+/// passes a test. Those may read the answers, as they must once the node that served them has died.
+pub fn only_for_own_pages(
+    router: Router,
+    origins: Vec<Url>,
+    any_address: impl Fn(AddressTest) -> bool + Send + Sync + 'static,
+) -> Router {
+    let pages = Arc::new(Pages { origins, any_address: Box::new(any_address) });
+    router
+        .layer(CorsLayer::permissive().allow_headers([AUTHORIZATION, CONTENT_TYPE]))
+        .layer(from_fn_with_state(pages, check))
+}
+
+async fn check(State(pages): State<Arc<Pages>>, mut request: Request, next: Next) -> Response {
+    let mut response = match foreign_origin(&pages, request.headers()) {
         Some(origin) => {
             loft_link::warn_sparingly(format_args!(
                 "refused a page at {origin:.100}; see `loft serve --origin`"
             ));
             (StatusCode::FORBIDDEN, "only this cluster's own pages may call it").into_response()
         }
-        None => next.run(request).await,
+        None => {
+            // Whoever it is passed on to may not know of that page.
+            request.headers_mut().remove(ORIGIN);
+            next.run(request).await
+        }
     };
     if [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::TOO_MANY_REQUESTS]
         .contains(&response.status())
@@ -53,12 +70,12 @@ pub async fn check(State(node): State<Arc<Node>>, request: Request, next: Next) 
     response
 }
 
-fn foreign_origin<'a>(node: &Node, headers: &'a HeaderMap) -> Option<&'a str> {
+fn foreign_origin<'a>(pages: &Pages, headers: &'a HeaderMap) -> Option<&'a str> {
     let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-    text(ORIGIN).filter(|origin| !is_ours(node, origin, text(HOST)))
+    text(ORIGIN).filter(|origin| !is_ours(pages, origin, text(HOST)))
 }
 
-fn is_ours(node: &Node, origin: &str, host: Option<&str>) -> bool {
+fn is_ours(pages: &Pages, origin: &str, host: Option<&str>) -> bool {
     let Some(origin) = Url::parse(origin).ok().filter(Url::has_host) else { return false };
     let address_of =
         |url: &Url| format!("{}:{}", url.host_str().unwrap_or(""), url.port_or_known_default().unwrap_or(0));
@@ -69,6 +86,6 @@ fn is_ours(node: &Node, origin: &str, host: Option<&str>) -> bool {
         })
     };
     host.is_some_and(is_origin)
-        || node.listing().addresses().any(is_origin)
-        || node.origins.iter().any(|allowed| allowed.origin() == origin.origin())
+        || (pages.any_address)(&is_origin)
+        || pages.origins.iter().any(|allowed| allowed.origin() == origin.origin())
 }

@@ -40,7 +40,7 @@ impl Node {
     ) -> Result<Result<u64, RegisterError>, Denied> {
         for _ in 0..ATTEMPTS {
             let Ok(register) = self.register.read() else { return Ok(Err(RegisterError::Unavailable)) };
-            super::teach(&self.gate, &register);
+            super::teach(self, &register);
             self.gate.confirm(user)?.require(role)?;
             let keys = user.claims.iter().flat_map(Directory::keys_of);
             let guards: Vec<Write> = keys.map(|key| keeping(&register, key)).collect();
@@ -63,7 +63,7 @@ impl Node {
         self.latest_register().await?;
         for _ in 0..ATTEMPTS {
             let register = self.register.read()?;
-            super::teach(&self.gate, &register);
+            super::teach(self, &register);
             self.gate.confirm(user)?;
             match self.write_as(user, role, decide(&register)?).await? {
                 Err(RegisterError::Conflict) => {}

@@ -81,9 +81,15 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let areas = [AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];
     let records = areas.into_iter().flat_map(|it| register.under(it));
     let records = records.map(|(key, stored)| (key.into(), stored.value.clone()));
-    let users = crate::access::directory_in(&register)
+    crate::access::directory_in(&register)
         .map_err(|error| Problem::unavailable(format!("the server cannot read the users: {error}")))?;
-    let register = users.into_backup().map(|(key, value)| (key, value.into())).chain(records).collect();
+    crate::access::teach(&node, &register);
+    let users = loft_access::Directory::clone(&node.gate.directory());
+    let register = users
+        .into_backup(&node.gate.guarded().scope)
+        .map(|(key, value)| (key, value.into()))
+        .chain(records)
+        .collect();
     let (cluster, name, server) =
         (node.cluster.cluster.clone(), node.cluster.layout.clone(), node.name().into());
     Ok(aside::download(&format!("{name}.loftbackup"), "application/octet-stream", move |output| {

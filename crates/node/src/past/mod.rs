@@ -11,6 +11,7 @@ mod mending;
 mod peers;
 mod recorder;
 mod releases;
+mod sister;
 mod upgrade;
 mod witness;
 
@@ -31,6 +32,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 pub use self::backup::Restore;
 pub(crate) use self::mending::Findings;
 pub(crate) use self::peers::is_nowhere;
+pub use self::sister::create_folder_from;
 use crate::in_use::once_released;
 use crate::inbox::Input;
 use crate::process::Node;

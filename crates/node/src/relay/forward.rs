@@ -95,7 +95,10 @@ impl Forwarder {
         let mut shown = crate::status::of_relay(&self.node).await.map(|it| it.visible).unwrap_or_default();
         recent.iter().for_each(|(vector, _)| shown.join(vector));
         let (mut head, body) = request.into_parts();
-        head.headers.insert(SHOWN, to_header(&shown));
+        let layout = head.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
+        if layout.is_none_or(|layout| self.node.gate.guarded().is_called(layout)) {
+            head.headers.insert(SHOWN, to_header(&shown));
+        }
         let path = head.uri.path_and_query().map_or("/", |it| it.as_str());
         let request =
             self.node.connector.bare_request(head.method, address, path).headers(end_to_end(head.headers));
@@ -116,7 +119,7 @@ impl Forwarder {
 }
 
 /// Leaves out the headers that concern only one connection.
-fn end_to_end(mut headers: HeaderMap) -> HeaderMap {
+pub fn end_to_end(mut headers: HeaderMap) -> HeaderMap {
     for name in [CONNECTION, TE, TRANSFER_ENCODING, UPGRADE] {
         headers.remove(name);
     }

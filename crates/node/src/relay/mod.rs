@@ -24,6 +24,7 @@ use axum::Router;
 use tokio::sync::watch;
 
 pub use self::engine::RelayInput;
+pub use self::forward::end_to_end;
 use crate::inbox::Input;
 use crate::process::Node;
 use crate::{access, http, presence};
@@ -42,5 +43,8 @@ pub fn start(node: &Arc<Node>, inputs: Receiver<Input>) -> Result<Router> {
     let presence = presence::start(node)?;
     presence.follow(upstream.clone());
     let router = http::common_routes(node, &presence).merge(forward::router(node, upstream));
-    Ok(access::guard(node, router))
+    let (router, node) = (access::guard(node, router), node.clone());
+    Ok(access::only_for_own_pages(router, node.origins.clone(), move |is_origin| {
+        node.listing().addresses().any(is_origin)
+    }))
 }

@@ -64,8 +64,16 @@ impl Cluster {
         self.node(name).dir.clone().unwrap()
     }
 
+    /// The first process of a machine or a node, and its command.
+    fn launch(&self, name: &str) -> (Option<u32>, &[String]) {
+        match self.file.machines.iter().find(|machine| machine.name == name) {
+            Some(machine) => (machine.pid, &machine.command),
+            None => (self.node(name).pid, &self.node(name).command),
+        }
+    }
+
     pub fn pid(&self, name: &str) -> u32 {
-        self.restarted.get(name).map_or(self.node(name).pid.unwrap(), |process| process.child.id())
+        self.restarted.get(name).map_or(self.launch(name).0.unwrap(), |process| process.child.id())
     }
 
     pub fn log(&self, name: &str) -> String {
@@ -93,7 +101,7 @@ impl Cluster {
 
     /// Runs the node's `command`.
     pub fn restart(&mut self, name: &str) {
-        let command = &self.node(name).command;
+        let command = self.launch(name).1;
         let log = File::options().append(true).open(self.dir().join(format!("{name}.log"))).unwrap();
         let process = Process::start(Command::new(&command[0]).args(&command[1..]).stderr(log));
         self.restarted.insert(name.into(), process);

@@ -1,0 +1,202 @@
+//! What administrators can ask of the directory.
+
+use std::collections::BTreeSet;
+
+use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Stage};
+use serde::{Deserialize, Serialize};
+
+use crate::{Directory, Duty, Layout, Life, Machine, Source, Wanted};
+
+const USUAL_SERVERS: usize = 3;
+const MAX_NAMES: usize = 64;
+
+/// Why a change cannot be made.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// It names something that is not there.
+    #[error("there is no {0} {1:.80}")]
+    Unknown(&'static str, String),
+    /// It goes against a rule.
+    #[error("{0}")]
+    Rule(String),
+}
+
+macro_rules! require {
+    ($holds:expr, $($why:tt)*) => {
+        if !$holds {
+            return Err(Refusal::Rule(format!($($why)*)));
+        }
+    };
+}
+
+/// One change. The caller has checked the form of new names and addresses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum Change {
+    /// Asks for a layout, by default at the first layout's sites and with as many servers at each.
+    CreateLayout { name: String, sites: Option<Vec<String>>, servers: Option<usize>, from: Option<Source> },
+    /// Gives a layout another name. The old ones still lead to it.
+    RenameLayout { layout: String, name: String },
+    /// Lets a layout only be read.
+    ArchiveLayout { layout: String },
+    /// Lets it be edited again.
+    UnarchiveLayout { layout: String },
+    /// Deletes an archived layout, or one that has never opened, with all its data.
+    DeleteLayout { layout: String },
+    /// Adds a machine, or notes its new address.
+    JoinMachine { machine: String, site: String, address: String },
+    /// Has every server moved off a machine.
+    DrainMachine { machine: String },
+    /// Lets a drained machine take servers again.
+    ResumeMachine { machine: String },
+    /// Forgets a machine that has no servers.
+    RemoveMachine { machine: String },
+    /// Sets how long a machine must be dead before its servers are replaced.
+    ReplaceAfter { seconds: u32 },
+}
+
+impl Directory {
+    /// Makes a change, or nothing of it.
+    pub fn apply(&mut self, change: &Change) -> Result<(), Refusal> {
+        match change {
+            Change::CreateLayout { name, sites, servers, from } => {
+                self.check_free(name, None)?;
+                let wanted =
+                    Wanted { sites: self.sites_for(sites.as_deref(), *servers)?, source: from.clone() };
+                self.layouts
+                    .insert(name.clone(), Layout { names: vec![name.clone()], life: Life::Wanted(wanted) });
+            }
+            Change::RenameLayout { layout, name } => {
+                self.check_free(name, self.find(layout).map(|(id, _)| id))?;
+                let names = &mut self.layout(layout)?.names;
+                names.retain(|it| it != name);
+                require!(names.len() < MAX_NAMES, "a layout can have {MAX_NAMES} names in its life");
+                names.push(name.clone());
+            }
+            Change::ArchiveLayout { layout } => self.set_archived(layout, true)?,
+            Change::UnarchiveLayout { layout } => self.set_archived(layout, false)?,
+            Change::DeleteLayout { layout: name } => {
+                let is_first = self.find(name).is_some_and(|(id, _)| id == self.first);
+                require!(!is_first, "{name} is the cluster's first layout, whose servers keep the directory");
+                let layout = self.layout(name)?;
+                require!(
+                    layout.placement().is_none_or(|it| it.is_archived),
+                    "archive {name} before deleting it"
+                );
+                layout.life = Life::Deleted;
+            }
+            Change::JoinMachine { machine: name, site, address } => {
+                if let Some((other, _)) =
+                    self.machines.iter().find(|it| it.1.address == *address && it.0 != name)
+                {
+                    return Err(Refusal::Rule(format!("the machine {other} has the address {address}")));
+                }
+                let new = Machine {
+                    site: site.clone(),
+                    address: address.clone(),
+                    duty: Duty::Working,
+                    has_joined: true,
+                };
+                let machine = self.machines.entry(name.clone()).or_insert(new);
+                require!(
+                    machine.site == *site,
+                    "there is a machine {name} already, at site {}",
+                    machine.site
+                );
+                (machine.address, machine.has_joined) = (address.clone(), true);
+            }
+            Change::DrainMachine { machine: name } => {
+                let site = self.machine(name)?.site.clone();
+                for layout in self.layouts_on(name) {
+                    let used = layout.machines();
+                    let is_leaving =
+                        layout.moving().is_some_and(|it| loft_roster::machine_of(&it.from) == name);
+                    require!(
+                        is_leaving || self.working_at(&site).any(|it| !used.contains(&it)),
+                        "no other machine at site {site} can take a server of {}: join one first",
+                        layout.name()
+                    );
+                }
+                self.machine(name)?.duty = Duty::Draining;
+            }
+            Change::ResumeMachine { machine } => self.machine(machine)?.duty = Duty::Working,
+            Change::RemoveMachine { machine: name } => {
+                self.machine(name)?;
+                require!(self.layouts_on(name).next().is_none(), "{name} has servers: drain it first");
+                self.machines.remove(name);
+            }
+            Change::ReplaceAfter { seconds } => {
+                require!(*seconds > 0, "the time must be a second or more");
+                self.replace_after_ms = u64::from(*seconds) * 1_000;
+            }
+        }
+        Ok(())
+    }
+
+    /// The machines of a site that take servers.
+    pub(crate) fn working_at<'a>(&'a self, site: &'a str) -> impl Iterator<Item = &'a str> {
+        let machines =
+            self.machines.iter().filter(move |(_, it)| it.site == site && it.duty == Duty::Working);
+        machines.map(|(name, _)| name.as_str())
+    }
+
+    fn sites_for(
+        &self,
+        sites: Option<&[String]>,
+        servers: Option<usize>,
+    ) -> Result<Vec<(String, usize)>, Refusal> {
+        let first = &self.layouts[&self.first].placement().expect("the first layout is placed").roster;
+        let usual =
+            first.serving_sites().map(|it| (first.sites[it].clone(), first.set(it, Stage::is_old).count()));
+        let usual = Vec::from_iter(usual);
+        let names = sites.map_or_else(|| usual.iter().map(|(site, _)| site.clone()).collect(), Vec::from);
+        require!(
+            (1..=MAX_SITES).contains(&names.len()) && BTreeSet::from_iter(&names).len() == names.len(),
+            "a layout is at 1 to {MAX_SITES} different sites"
+        );
+        let with_count = |site: String| {
+            let usual = usual.iter().find(|(it, _)| *it == site).map_or(USUAL_SERVERS, |&(_, count)| count);
+            let (count, machines) = (servers.unwrap_or(usual), self.working_at(&site).count());
+            require!((1..=MAX_SITE_SERVERS).contains(&count), "a site has 1 to {MAX_SITE_SERVERS} servers");
+            require!(
+                count <= machines,
+                "site {site:.80} has {machines} machines, and the layout needs {count}"
+            );
+            Ok((site, count))
+        };
+        names.into_iter().map(with_count).collect()
+    }
+
+    /// Names ignore case, as some file systems do.
+    fn check_free(&self, name: &str, except: Option<&str>) -> Result<(), Refusal> {
+        for (_, layout) in self.layouts.iter().filter(|(id, _)| Some(id.as_str()) != except) {
+            if layout.names.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+                require!(
+                    layout.life != Life::Deleted,
+                    "a deleted layout was called {name}, so no other can be"
+                );
+                require!(layout.name() == name, "{name} is a name of the layout {}", layout.name());
+                return Err(Refusal::Rule(format!("there is a layout {name} already")));
+            }
+        }
+        Ok(())
+    }
+
+    fn set_archived(&mut self, name: &str, is_archived: bool) -> Result<(), Refusal> {
+        let Life::Placed(placement) = &mut self.layout(name)?.life else {
+            return Err(Refusal::Rule(format!("{name} is still being created")));
+        };
+        placement.is_archived = is_archived;
+        Ok(())
+    }
+
+    fn layout(&mut self, name: &str) -> Result<&mut Layout, Refusal> {
+        let id = self.find(name).map(|(id, _)| id.to_owned());
+        id.and_then(|id| self.layouts.get_mut(&id)).ok_or_else(|| Refusal::Unknown("layout", name.into()))
+    }
+
+    fn machine(&mut self, name: &str) -> Result<&mut Machine, Refusal> {
+        self.machines.get_mut(name).ok_or_else(|| Refusal::Unknown("machine", name.into()))
+    }
+}

@@ -1,0 +1,237 @@
+//! What the directory holds, and its form in the register.
+
+use std::collections::BTreeMap;
+
+use loft_roster::{Node, Request, Roster, machine_of};
+use serde::{Deserialize, Serialize};
+
+const LAYOUTS: &str = "layouts/";
+const MACHINES: &str = "machines/";
+const REPLACE_AFTER: &str = "placement/replace-after-ms";
+const TURN: &str = "placement/turn";
+/// Longer than a machine takes to restart.
+const DEFAULT_REPLACE_AFTER_MS: u64 = 120_000;
+
+/// A machine, which runs the servers that are placed on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Its site's name.
+    pub site: String,
+    /// Its one port, as `host:port`.
+    pub address: String,
+    /// Whether it takes servers.
+    pub duty: Duty,
+    /// Otherwise it is a server of the first layout, and ends when that is retired.
+    pub has_joined: bool,
+}
+
+/// Whether a machine takes servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// It does.
+    Working,
+    /// It gets no new ones, and those that it has are moved.
+    Draining,
+}
+
+/// One layout. Its *id* is the name that it was created with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Every name that it has had, the present one last. Each stays its own for good, since a copy that has been away
+    /// delivers its edits by name.
+    pub names: Vec<String>,
+    /// How far it has come.
+    pub life: Life,
+}
+
+/// The stages of a layout, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Life {
+    /// Its machines have yet to be chosen.
+    Wanted(Wanted),
+    /// Those machines are making its data folders. No server of it has ever run.
+    Founding(Roster, Option<Source>),
+    /// Its servers run. One that has no folder catches up from its peers.
+    Placed(Placement),
+    /// Its servers stop, and their folders go.
+    Deleted,
+}
+
+/// What an administrator asks of a new layout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Each of its sites, with the number of servers there.
+    pub sites: Vec<(String, usize)>,
+    /// What it starts with, if anything.
+    pub source: Option<Source>,
+}
+
+/// A release of another layout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Source {
+    /// That layout.
+    pub layout: String,
+    /// The release's name.
+    pub release: String,
+}
+
+/// Where a layout's servers are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Each server is [named after](machine_of) its machine.
+    pub roster: Roster,
+    /// It is recorded before it begins and until it has ended, so that any later planner sees it through.
+    pub moving: Option<Move>,
+    /// Whether it can only be read.
+    pub is_archived: bool,
+}
+
+/// One server taking the place of another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The name of the one that goes.
+    pub from: String,
+    /// The one that comes.
+    pub to: Node,
+}
+
+impl Move {
+    /// What to ask of the layout's servers.
+    pub fn request(&self) -> Request {
+        Request { add_servers: vec![self.to.clone()], remove: vec![self.from.clone()], ..Request::default() }
+    }
+}
+
+impl Placement {
+    pub(crate) fn new(roster: Roster) -> Self {
+        Self { roster, moving: None, is_archived: false }
+    }
+}
+
+impl Layout {
+    /// Its present name.
+    pub fn name(&self) -> &str {
+        self.names.last().expect("a layout has a name")
+    }
+
+    /// Where its servers run, if they do.
+    pub fn placement(&self) -> Option<&Placement> {
+        match &self.life {
+            Life::Placed(placement) => Some(placement),
+            _ => None,
+        }
+    }
+
+    /// The move in hand.
+    pub fn moving(&self) -> Option<&Move> {
+        self.placement()?.moving.as_ref()
+    }
+
+    /// The machines that have one of its servers, or are about to.
+    pub fn machines(&self) -> Vec<&str> {
+        let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &self.life else {
+            return Vec::new();
+        };
+        let coming = self.moving().map(|it| &it.to.name).filter(|name| roster.index_of(name).is_none());
+        roster.present().map(|seat| &roster.seats[seat].name).chain(coming).map(|it| machine_of(it)).collect()
+    }
+}
+
+/// The directory at one moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Directory {
+    /// The id of the layout that the cluster was created with, whose register holds the directory.
+    pub first: String,
+    /// By id.
+    pub layouts: BTreeMap<String, Layout>,
+    /// By name. Each server of the first layout is on one, whether or not that has ever joined.
+    pub machines: BTreeMap<String, Machine>,
+    /// How long a machine must be dead before its servers are replaced.
+    pub replace_after_ms: u64,
+}
+
+impl Directory {
+    /// Where it is in the register.
+    pub const AREAS: [&str; 3] = [LAYOUTS, MACHINES, REPLACE_AFTER];
+
+    /// Reads the register's entries, given the first layout and its roster. A cluster with one layout needs no entries.
+    pub fn read<'a>(
+        first: &str,
+        roster: Roster,
+        entries: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+    ) -> serde_json::Result<Self> {
+        let (layouts, machines) = Default::default();
+        let mut directory =
+            Self { first: first.into(), layouts, machines, replace_after_ms: DEFAULT_REPLACE_AFTER_MS };
+        for Node { name, site, address } in roster.present().map(|seat| roster.node(seat)) {
+            directory.machines.insert(
+                machine_of(&name).into(),
+                Machine { site, address, duty: Duty::Working, has_joined: false },
+            );
+        }
+        for (key, value) in entries {
+            if let Some(id) = key.strip_prefix(LAYOUTS) {
+                directory.layouts.insert(id.into(), serde_json::from_slice(value)?);
+            } else if let Some(name) = key.strip_prefix(MACHINES) {
+                directory.machines.insert(name.into(), serde_json::from_slice(value)?);
+            } else if key == REPLACE_AFTER {
+                directory.replace_after_ms = serde_json::from_slice(value)?;
+            }
+        }
+        match directory.layouts.get_mut(first) {
+            Some(Layout { life: Life::Placed(placement), .. }) => {
+                placement.roster = std::cmp::max_by_key(placement.roster.clone(), roster, |it| it.version)
+            }
+            _ => {
+                let layout = Layout { names: vec![first.into()], life: Life::Placed(Placement::new(roster)) };
+                directory.layouts.insert(first.into(), layout);
+            }
+        }
+        Ok(directory)
+    }
+
+    /// The keys to set, or with `None` to remove, to turn an earlier directory into this one. Any two changes have
+    /// a key in common, so each takes effect only on the very directory that it was decided on.
+    pub fn changes_since(&self, old: &Self) -> BTreeMap<String, Option<Vec<u8>>> {
+        let mut changes = BTreeMap::new();
+        for (id, layout) in self.layouts.iter().filter(|(id, new)| old.layouts.get(*id) != Some(new)) {
+            changes.insert(format!("{LAYOUTS}{id}"), Some(encode(layout)));
+        }
+        for name in old.machines.keys().chain(self.machines.keys()) {
+            if old.machines.get(name) != self.machines.get(name) {
+                changes.insert(format!("{MACHINES}{name}"), self.machines.get(name).map(encode));
+            }
+        }
+        if self.replace_after_ms != old.replace_after_ms {
+            changes.insert(REPLACE_AFTER.into(), Some(encode(&self.replace_after_ms)));
+        }
+        if !changes.is_empty() {
+            changes.insert(TURN.into(), Some(Vec::new()));
+        }
+        changes
+    }
+
+    /// The layout that has or had this name, with its id, unless it has been deleted.
+    pub fn find(&self, name: &str) -> Option<(&str, &Layout)> {
+        let renamed = || self.layouts.iter().find(|(_, layout)| layout.names.iter().any(|it| it == name));
+        let (id, layout) = self.layouts.get_key_value(name).or_else(renamed)?;
+        (layout.life != Life::Deleted).then_some((id, layout))
+    }
+
+    /// The layouts that have a server on a machine, or are about to.
+    pub fn layouts_on<'a>(&'a self, machine: &'a str) -> impl Iterator<Item = &'a Layout> {
+        self.layouts.values().filter(move |layout| layout.machines().contains(&machine))
+    }
+
+    /// How often each machine reports.
+    pub fn report_interval_ms(&self) -> u64 {
+        (self.replace_after_ms / 12).clamp(500, 10_000)
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it is plain data")
+}

@@ -1,0 +1,188 @@
+//! The planner among simulated machines. [`World`] checks its rules at every step.
+
+mod world;
+
+use loft_directory::{Change, Directory, Usage};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use self::world::{CAPACITY, MINUTE_MS, World};
+
+fn yard(seed: u64, sites: usize, machines: usize, layouts: usize) -> World {
+    let mut world = World::new(seed, sites, machines);
+    (0..layouts).for_each(|number| world.create(&format!("hull-{number}")));
+    world.run_until_whole(MINUTE_MS);
+    world
+}
+
+fn storm(seed: u64) {
+    let mut world = yard(seed, 4, 24, 8);
+    world.mishaps = 0.2;
+    for round in 0..40 {
+        let (name, until_ms) =
+            (world.any_machine(), world.now_ms + world.random.random_range(0..8 * MINUTE_MS));
+        let site = world.machines[&name].site.clone();
+        let coming = world.directory.layouts.values().find_map(|it| Some(it.moving()?.to.name.clone()));
+        match (world.random.random_range(0..10), coming) {
+            (0..5, Some(server)) => world.machine(loft_roster::machine_of(&server)).down_until_ms = until_ms,
+            (0..3, _) => world.machine(&name).down_until_ms = until_ms,
+            (3, _) => world.machine(&name).unheard_until_ms = until_ms,
+            (4 | 5, _) => _ = world.cut_until_ms.insert(site, until_ms),
+            (6, _) => world.replace_planner(),
+            (7, _) => world.create(&format!("late-{round}")),
+            (8, _) => _ = world.directory.apply(&Change::DrainMachine { machine: format!("{site}-0") }),
+            _ => world.directory.apply(&Change::ResumeMachine { machine: format!("{site}-0") }).unwrap(),
+        }
+        let pause_ms = world.random.random_range(1_000..MINUTE_MS) >> world.random.random_range(0..4);
+        world.run(pause_ms);
+    }
+    world.run(8 * MINUTE_MS);
+    world.machine("s1-1").down_until_ms = u64::MAX;
+    world.run_until_whole(10 * MINUTE_MS);
+    world.run(2 * MINUTE_MS);
+    assert!(world.is_whole(), "a late request has changed a layout behind the directory's back");
+}
+
+#[test]
+fn every_layout_is_whole_after_a_storm_of_faults() {
+    for seed in 0..std::env::var("LOFT_SEEDS").map_or(100, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        storm(seed);
+    }
+}
+
+/// Kills a tenth of 1,000 machines, which have 520 layouts, and waits until all of those are whole.
+fn lose_a_tenth(may_be_neighbours: bool) {
+    let mut world = yard(1, 6, 1_000, 520);
+    let mut dead = Vec::<String>::new();
+    while dead.len() < 100 {
+        let name = world.any_machine();
+        let mut others = world.directory.layouts_on(&name).flat_map(|layout| layout.machines());
+        let has_dead_neighbour = others.any(|it| it[..2] == name[..2] && dead.iter().any(|dead| dead == it));
+        if !dead.contains(&name) && (may_be_neighbours || !has_dead_neighbour) {
+            dead.push(name.clone());
+        }
+    }
+    let lost = dead.iter().flat_map(|name| world.directory.layouts_on(name)).count();
+    dead.iter().for_each(|name| world.machine(name).down_until_ms = u64::MAX);
+    let taken_ms = world.run_until_whole(10 * MINUTE_MS);
+    println!("{lost} servers were replaced in {taken_ms} ms, with {} writes in all", world.writes);
+    assert_eq!(world.moves, lost as u64);
+}
+
+#[test]
+fn a_tenth_of_a_thousand_machines_are_replaced_within_ten_minutes() {
+    lose_a_tenth(false);
+}
+
+/// A known issue. A change of servers needs a majority of the site's old ones.
+#[test]
+#[should_panic(expected = "some layout is not whole")]
+fn two_dead_servers_of_one_site_are_replaced_too() {
+    lose_a_tenth(true);
+}
+
+#[test]
+fn no_cut_is_taken_for_a_death_and_nor_is_a_slow_start_after_a_power_failure() {
+    let mut world = yard(2, 4, 40, 20);
+    let until_ms = world.now_ms + 30 * MINUTE_MS;
+    world.cut_until_ms.insert("s0".into(), until_ms);
+    world.machine("s1-1").unheard_until_ms = until_ms;
+    for (number, machine) in world.machines.values_mut().filter(|it| it.site == "s2").enumerate() {
+        machine.down_until_ms = until_ms + 10_000 * number as u64;
+    }
+    world.run(40 * MINUTE_MS);
+    assert_eq!(world.moves, 0);
+}
+
+#[test]
+fn while_all_is_well_nothing_is_written_and_a_machine_does_the_same_however_many_there_are() {
+    for machines in [12, 1_000] {
+        let mut world = yard(3, 3, machines, machines / 2);
+        world.run(MINUTE_MS);
+        world.writes = 0;
+        world.machines.values_mut().for_each(|it| (it.reports, it.calls) = (0, 0));
+        world.run(MINUTE_MS);
+        assert_eq!(world.writes, 0);
+        assert!(world.machines.values().all(|it| (it.reports, it.calls) == (6, 0)));
+    }
+}
+
+#[test]
+fn servers_are_spread_evenly_and_keep_away_from_a_large_or_busy_layout() {
+    let [large, busy] = [Usage { millicores: 0, ..CAPACITY }, Usage { memory_mib: 0, ..CAPACITY }];
+    for usage in [large, busy] {
+        let mut world = World::new(4, 3, 27);
+        world.usage.insert("main".into(), usage);
+        (0..20).for_each(|number| world.create(&format!("hull-{number}")));
+        world.run_until_whole(MINUTE_MS);
+        for name in world.machines.keys() {
+            let has_main = world.directory.layouts["main"].machines().contains(&name.as_str());
+            assert_eq!(world.directory.layouts_on(name).count(), if has_main { 1 } else { 10 }, "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_layout_comes_back_to_a_machine_that_it_has_left() {
+    let mut world = yard(5, 3, 12, 2);
+    for _ in 0..20 {
+        let machine = world
+            .machines
+            .keys()
+            .filter(|it| it.starts_with("s0"))
+            .choose(&mut world.random)
+            .unwrap()
+            .clone();
+        world.directory.apply(&Change::DrainMachine { machine: machine.clone() }).unwrap();
+        world.run_until_whole(2 * MINUTE_MS);
+        world.directory.apply(&Change::ResumeMachine { machine }).unwrap();
+    }
+    assert!(world.moves > 20);
+}
+
+#[test]
+fn the_directory_reads_back_from_its_changes() {
+    let world = yard(6, 3, 12, 2);
+    let roster = || world.layouts["main"].roster().clone();
+    let changes = world.directory.changes_since(&Directory::read("main", roster(), []).unwrap());
+    let entries = changes.iter().map(|(key, value)| (key.as_str(), value.as_deref().unwrap()));
+    assert_eq!(Directory::read("main", roster(), entries).unwrap(), world.directory);
+}
+
+#[test]
+fn senseless_changes_are_refused_and_change_nothing() {
+    let mut directory = yard(7, 3, 9, 2).directory;
+    let cases = [
+        (r#""rename_layout","layout":"hull-0","name":"aurora""#, ""),
+        (r#""create_layout","name":"HULL-0""#, "a name of the layout aurora"),
+        (r#""rename_layout","layout":"main","name":"aurora""#, "already"),
+        (r#""delete_layout","layout":"aurora""#, "archive aurora"),
+        (r#""archive_layout","layout":"hull-0""#, ""),
+        (r#""delete_layout","layout":"aurora""#, ""),
+        (r#""unarchive_layout","layout":"aurora""#, "there is no layout"),
+        (r#""create_layout","name":"aurora""#, "a deleted layout"),
+        (r#""delete_layout","layout":"main""#, "first layout"),
+        (r#""create_layout","name":"b","servers":4"#, "has 3 machines"),
+        (r#""create_layout","name":"b","servers":0"#, "1 to 5 servers"),
+        (r#""create_layout","name":"b","sites":["s0","s0"]"#, "different sites"),
+        (r#""create_layout","name":"b","sites":["s9"]"#, "has 0 machines"),
+        (r#""drain_machine","machine":"s0-0""#, "join one first"),
+        (r#""remove_machine","machine":"s0-0""#, "drain it first"),
+        (r#""join_machine","machine":"s0-0","site":"s1","address":"h:1""#, "at site s0"),
+        (r#""join_machine","machine":"new","site":"s0","address":"s0-0:1""#, "has the address"),
+    ];
+    for (fields, expected) in cases {
+        let before = directory.clone();
+        match directory.apply(&serde_json::from_str(&format!("{{\"op\":{fields}}}")).unwrap()) {
+            Ok(()) => assert_eq!(expected, "", "{fields}"),
+            Err(refusal) => {
+                assert!(
+                    !expected.is_empty() && refusal.to_string().contains(expected),
+                    "{fields}: {refusal}"
+                );
+                assert_eq!(directory, before);
+            }
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! Machines, sites and layouts around the real planner, directory and rosters, in virtual time.
+//!
+//! A layout's servers are reduced to their roster, which takes each step only when the real ones could.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_directory::{Change, Directory, Duty, Life, MOVES_PER_SITE, Planner, Report, Step, Usage};
+use loft_roster::{Node, Roster, Stage, machine_of};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const MINUTE_MS: u64 = 60_000;
+const STEP_MS: u64 = 1_000;
+/// As measured on a layout of 250,000 shapes.
+const CATCHING_UP_MS: u64 = 6_000;
+pub const CAPACITY: Usage = Usage { memory_mib: 4_096, millicores: 1_000 };
+const AT_REST: Usage = Usage { memory_mib: 20, millicores: 1 };
+
+#[derive(Default)]
+pub struct Machine {
+    pub site: String,
+    pub down_until_ms: u64,
+    /// It reaches its own site, and not the planner.
+    pub unheard_until_ms: u64,
+    /// Whether it was up at each step so far.
+    was_up: Vec<bool>,
+    next_report_ms: u64,
+    suspects: BTreeSet<String>,
+    pub reports: u64,
+    pub calls: u64,
+}
+
+impl Machine {
+    /// Whether, for the whole time up to some report that is still fresh, it was never up from one call to the next.
+    fn was_dead(&self, directory: &Directory) -> bool {
+        let [time, interval] =
+            [directory.replace_after_ms, directory.report_interval_ms()].map(|it| (it / STEP_MS) as usize);
+        let was_never_up = |steps: &[bool]| steps.windows(interval).all(|it| it.contains(&false));
+        self.was_up.windows(time).rev().take(3 * interval).any(was_never_up)
+    }
+}
+
+pub struct Servers {
+    /// Every version so far.
+    rosters: Vec<Roster>,
+    stepped_ms: u64,
+}
+
+impl Servers {
+    pub fn roster(&self) -> &Roster {
+        self.rosters.last().unwrap()
+    }
+}
+
+pub struct World {
+    pub random: ChaCha8Rng,
+    pub now_ms: u64,
+    pub directory: Directory,
+    pub machines: BTreeMap<String, Machine>,
+    pub layouts: BTreeMap<String, Servers>,
+    /// The layouts that are not at rest.
+    pub usage: BTreeMap<String, Usage>,
+    /// Until when each site is cut off from the others and the planner.
+    pub cut_until_ms: BTreeMap<String, u64>,
+    /// The chance that a write fails, an answer is old, or a request is late.
+    pub mishaps: f64,
+    pub writes: u64,
+    pub moves: u64,
+    planner: Planner,
+    /// Requests on their way to layouts, with when each arrives.
+    requests: Vec<(u64, String, Step)>,
+}
+
+impl World {
+    /// Machines are `s0-0`, `s0-1` and so on. The first layout is on the first three of the first three sites.
+    pub fn new(seed: u64, sites: usize, machines: usize) -> Self {
+        let node = |number: usize| {
+            let (site, index) = (format!("s{}", number % sites), number / sites);
+            Node { name: format!("{site}-{index}"), address: format!("{site}-{index}:1"), site }
+        };
+        let first = Roster::founding((0..9).map(|it| node(it / 3 + it % 3 * sites)), []);
+        let mut world = Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            now_ms: 0,
+            directory: Directory::read("main", first, []).unwrap(),
+            machines: BTreeMap::new(),
+            layouts: BTreeMap::new(),
+            usage: BTreeMap::new(),
+            cut_until_ms: BTreeMap::new(),
+            mishaps: 0.0,
+            writes: 0,
+            moves: 0,
+            planner: Planner::new(0),
+            requests: Vec::new(),
+        };
+        for Node { name, site, address } in (0..machines).map(node) {
+            let next_report_ms = world.random.random_range(0..world.directory.report_interval_ms());
+            world
+                .machines
+                .insert(name.clone(), Machine { site: site.clone(), next_report_ms, ..Machine::default() });
+            world.directory.apply(&Change::JoinMachine { machine: name, site, address }).unwrap();
+        }
+        world
+    }
+
+    /// Asks for a layout at three sites.
+    pub fn create(&mut self, name: &str) {
+        let sites = BTreeSet::from_iter(self.machines.values().map(|it| it.site.clone()));
+        let sites = Some(sites.into_iter().choose_multiple(&mut self.random, 3));
+        self.directory
+            .apply(&Change::CreateLayout { name: name.into(), sites, servers: Some(3), from: None })
+            .unwrap();
+    }
+
+    pub fn any_machine(&mut self) -> String {
+        self.machines.keys().choose(&mut self.random).unwrap().clone()
+    }
+
+    pub fn machine(&mut self, name: &str) -> &mut Machine {
+        self.machines.get_mut(name).unwrap()
+    }
+
+    pub fn replace_planner(&mut self) {
+        self.planner = Planner::new(self.now_ms);
+    }
+
+    pub fn run(&mut self, duration_ms: u64) {
+        (0..duration_ms / STEP_MS).for_each(|_| self.step());
+    }
+
+    /// Whether every layout has three servers at each of its sites, all on working machines that are up, as the directory says.
+    pub fn is_whole(&self) -> bool {
+        self.directory.layouts.iter().all(|(id, layout)| {
+            let (Some(placement), Some(servers)) = (layout.placement(), self.layouts.get(id)) else {
+                return false;
+            };
+            let is_fit = |it: &&str| self.is_up(it) && self.directory.machines[*it].duty == Duty::Working;
+            placement.moving.is_none()
+                && placement.roster == *servers.roster()
+                && (0..3).all(|site| placement.roster.set(site, Stage::is_old).count() == 3)
+                && layout.machines().iter().all(is_fit)
+        })
+    }
+
+    /// Gives how long that took.
+    pub fn run_until_whole(&mut self, limit_ms: u64) -> u64 {
+        let began_ms = self.now_ms;
+        while !self.is_whole() {
+            assert!(self.now_ms - began_ms < limit_ms, "some layout is not whole");
+            self.step();
+        }
+        self.now_ms - began_ms
+    }
+
+    fn is_up(&self, server: &str) -> bool {
+        self.machines[machine_of(server)].down_until_ms <= self.now_ms
+    }
+
+    fn is_reached(&self, server: &str) -> bool {
+        let site = &self.machines[machine_of(server)].site;
+        self.is_up(server) && self.cut_until_ms.get(site).is_none_or(|&until_ms| until_ms <= self.now_ms)
+    }
+
+    fn reaches_most(&self, roster: &Roster, seats: impl Iterator<Item = usize> + Clone) -> bool {
+        2 * seats.clone().filter(|&seat| self.is_reached(&roster.seats[seat].name)).count() > seats.count()
+    }
+
+    fn step(&mut self) {
+        self.now_ms += STEP_MS;
+        self.machines.values_mut().for_each(|it| it.was_up.push(it.down_until_ms <= self.now_ms));
+        self.report();
+        self.plan();
+        self.steer();
+        self.advance_rosters();
+    }
+
+    fn report(&mut self) {
+        let mut reports = BTreeMap::new();
+        for (name, machine) in self.machines.iter_mut().filter(|(_, it)| it.down_until_ms <= self.now_ms) {
+            if machine.next_report_ms <= self.now_ms {
+                machine.next_report_ms = self.now_ms + self.directory.report_interval_ms();
+                (machine.reports, machine.calls) =
+                    (machine.reports + 1, machine.calls + machine.suspects.len() as u64);
+                let unreachable = std::mem::take(&mut machine.suspects);
+                reports.insert(name.clone(), Report { capacity: CAPACITY, unreachable, ..Report::default() });
+            }
+        }
+        for (id, layout) in &self.directory.layouts {
+            for machine in layout.machines() {
+                match (reports.get_mut(machine), &layout.life) {
+                    (Some(report), Life::Founding(..)) => _ = report.founded.insert(id.clone()),
+                    (Some(report), _) => {
+                        _ = report.servers.insert(id.clone(), *self.usage.get(id).unwrap_or(&AT_REST))
+                    }
+                    (None, _) => {}
+                }
+            }
+        }
+        for (name, mut report) in reports {
+            report.unreachable.retain(|suspect| !self.is_up(suspect));
+            if self.is_reached(&name) && self.machines[&name].unheard_until_ms <= self.now_ms {
+                self.machine(&name).suspects = self.planner.handle_report(self.now_ms, &name, report);
+            }
+        }
+    }
+
+    fn plan(&mut self) {
+        let next = self.planner.poll(self.now_ms, &self.directory);
+        if next == self.directory || self.random.random_bool(self.mishaps) {
+            return;
+        }
+        for (id, layout) in &next.layouts {
+            let machines = layout.machines();
+            assert_eq!(
+                BTreeSet::from_iter(&machines).len(),
+                machines.len(),
+                "{id} has two servers on one machine"
+            );
+            let Some(new) = layout.moving().filter(|_| self.directory.layouts[id].moving().is_none()) else {
+                continue;
+            };
+            self.moves += 1;
+            let from = &self.machines[machine_of(&new.from)];
+            assert_eq!(from.site, new.to.site);
+            assert!(
+                next.machines[machine_of(&new.from)].duty == Duty::Draining || from.was_dead(&next),
+                "{} was taken for dead",
+                new.from
+            );
+        }
+        // A move that is held up makes way for another, and counts again once it can go on.
+        if self.mishaps == 0.0 {
+            let moves = Vec::from_iter(next.layouts.values().filter_map(|it| it.moving()));
+            let at = |site: &str| moves.iter().filter(|it| it.to.site == site).count();
+            assert!(moves.iter().all(|it| at(&it.to.site) <= MOVES_PER_SITE), "too many moves at once");
+        }
+        (self.directory, self.writes) = (next, self.writes + 1);
+    }
+
+    fn steer(&mut self) {
+        for (id, _) in self.directory.layouts.iter().filter(|(_, layout)| layout.moving().is_some()) {
+            let rosters = &self.layouts[id].rosters;
+            let age = if self.random.random_bool(self.mishaps) {
+                self.random.random_range(0..rosters.len())
+            } else {
+                0
+            };
+            let step =
+                self.planner.handle_roster(&self.directory, id, rosters[rosters.len() - 1 - age].clone());
+            let delay_ms = if self.random.random_bool(self.mishaps) {
+                self.random.random_range(0..MINUTE_MS)
+            } else {
+                0
+            };
+            self.requests.push((self.now_ms + delay_ms, id.clone(), step));
+        }
+    }
+
+    fn advance_rosters(&mut self) {
+        for (id, placement) in
+            self.directory.layouts.iter().filter_map(|(id, it)| Some((id, it.placement()?)))
+        {
+            if !self.layouts.contains_key(id) {
+                self.layouts
+                    .insert(id.clone(), Servers { rosters: vec![placement.roster.clone()], stepped_ms: 0 });
+            }
+        }
+        let arrived = Vec::from_iter(self.requests.extract_if(.., |(at_ms, ..)| *at_ms <= self.now_ms));
+        let changing = self.layouts.iter().filter(|(_, it)| it.roster().is_changing());
+        let changing = Vec::from_iter(changing.map(|(id, _)| (0, id.clone(), Step::Wait)));
+        for (_, id, step) in arrived.into_iter().chain(changing) {
+            if let Some(next) = self.next_roster(&self.layouts[&id], &step) {
+                let servers = self.layouts.get_mut(&id).unwrap();
+                servers.rosters.push(next);
+                servers.stepped_ms = self.now_ms;
+            }
+        }
+    }
+
+    fn next_roster(&self, servers: &Servers, step: &Step) -> Option<Roster> {
+        let roster = Some(servers.roster()).filter(|it| self.reaches_most(it, it.voters().into_iter()))?;
+        let is_ready =
+            roster.changing_sites().all(|site| roster.sets(site).all(|set| self.reaches_most(roster, set)));
+        let has_caught_up = servers.stepped_ms + CATCHING_UP_MS <= self.now_ms
+            && roster
+                .servers(|it| it == Stage::Joining)
+                .all(|seat| self.is_reached(&roster.seats[seat].name));
+        match step {
+            Step::Begin(request) => roster.begin(request).ok(),
+            Step::Cancel => roster.cancel().ok(),
+            Step::Wait if !is_ready || !roster.is_changing() || servers.stepped_ms == self.now_ms => None,
+            Step::Wait if roster.is_overlapping || roster.has_withdrawn() => Some(roster.finish()),
+            Step::Wait => has_caught_up.then(|| roster.overlap()),
+        }
+    }
+}

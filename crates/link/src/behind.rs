@@ -1,0 +1,93 @@
+//! Reaching a process that has no port of its own, from its parent, which has.
+//!
+//! The socket is in Linux's abstract namespace, so it leaves no file. Each end checks the other's process id.
+
+use std::io::{Error, Result};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::Response;
+use axum::{Extension, Router};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::{Semaphore, watch};
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+
+use crate::{Caller, warn_sparingly};
+
+/// What each connection starts with: the caller's address, the name in its certificate, whether the port was at its
+/// limit, and the number of the last news that the child must have before it answers.
+type Introduction = (SocketAddr, Option<String>, bool, u64);
+
+fn check_peer(stream: &UnixStream, pid: u32) -> Result<()> {
+    let is_expected = stream.peer_cred()?.pid().is_some_and(|found| found.unsigned_abs() == pid);
+    is_expected.then_some(()).ok_or_else(|| Error::other("another process is at the socket"))
+}
+
+/// The parent's end of one connection.
+pub struct Inward(UnixStream);
+
+impl Inward {
+    /// Connects to a child on behalf of a caller.
+    pub async fn open(socket: &str, pid: u32, caller: &Caller, news: u64) -> Result<Self> {
+        let mut stream = UnixStream::connect(format!("\0{socket}")).await?;
+        check_peer(&stream, pid)?;
+        let introduction: Introduction =
+            (caller.address, caller.node.as_deref().map(Into::into), caller.is_spare, news);
+        let text = serde_json::to_vec(&introduction)?;
+        stream.write_all(&[&(text.len() as u32).to_be_bytes()[..], &text].concat()).await?;
+        Ok(Self(stream))
+    }
+
+    /// Sends one request. Both bodies are streamed.
+    pub async fn send(self, request: Request) -> hyper::Result<Response> {
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(self.0)).await?;
+        tokio::spawn(connection);
+        Ok(sender.send_request(request).await?.map(Body::new))
+    }
+
+    /// Opens a WebSocket.
+    pub async fn dial(self, path: &str, config: WebSocketConfig) -> Result<WebSocketStream<UnixStream>> {
+        let opened = client_async_with_config(format!("ws://child{path}"), self.0, Some(config)).await;
+        Ok(opened.map_err(Error::other)?.0)
+    }
+}
+
+/// Serves `router` to this process's parent, which sets the limits on callers. `heard` is the number of its last news.
+pub fn serve_behind(socket: &str, router: Router, heard: watch::Receiver<u64>) -> Result<()> {
+    let (listener, parent) =
+        (UnixListener::bind(format!("\0{socket}"))?, std::os::unix::process::parent_id());
+    let places = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
+    let converse = async move |mut stream: UnixStream| {
+        check_peer(&stream, parent)?;
+        let mut text = vec![0; stream.read_u32().await? as usize];
+        stream.read_exact(&mut text).await?;
+        let (address, node, is_spare, news): Introduction = serde_json::from_slice(&text)?;
+        heard.clone().wait_for(|&heard| heard >= news).await?;
+        let mut caller = Caller::of_node(address, String::new(), places.clone().acquire_owned().await?);
+        (caller.node, caller.is_spare) = (node.map(Into::into), is_spare);
+        let service = TowerToHyperService::new(tower::Layer::layer(&Extension(caller), router.clone()));
+        let connection =
+            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+        anyhow::Ok(connection.with_upgrades().await?)
+    };
+    let converse = Arc::new(converse);
+    tokio::spawn(async move {
+        loop {
+            let converse = converse.clone();
+            match listener.accept().await {
+                Ok((stream, _)) => _ = tokio::spawn(async move { converse(stream).await }),
+                Err(error) => {
+                    warn_sparingly(format_args!("cannot accept a connection: {error}"));
+                    tokio::time::sleep(crate::listener::ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    });
+    Ok(())
+}

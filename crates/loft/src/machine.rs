@@ -1,0 +1,171 @@
+//! `loft machine`: running a machine, and looking after the cluster's machines.
+
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use loft_cluster::ClusterFile;
+use loft_directory::{Change, Duty};
+use loft_node::{Joining, ListedMachine, ListedMachines, MachineOptions};
+
+use crate::directory::{call, change};
+use crate::init::{parse_name, parse_server};
+use crate::serve::Service;
+use crate::terminal::print_table;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Run a machine, and list, drain and remove machines
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, value_name = "FILE", global = true, default_value = "cluster.json")]
+    cluster: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Joins this machine to the cluster, and runs the servers that are placed on it until interrupted
+    Join(Box<Join>),
+    #[command(flatten)]
+    Other(Order),
+}
+
+#[derive(clap::Args)]
+struct Join {
+    /// Its site, and where others reach it, such as yard=10.0.1.4:7400 [default: as in the cluster file]
+    #[arg(value_name = "SITE=HOST:PORT", value_parser = parse_server)]
+    place: Option<(String, String)>,
+    /// The machine's name, which is also its certificate's
+    #[arg(long, value_parser = parse_name)]
+    name: String,
+    /// Its folder. The data folder of a server by this name will do, and keeps its layout
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    service: Service,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// Lists the machines, and what their servers take
+    List {
+        /// Print one JSON object, with each machine's layouts, in place of the table
+        #[arg(long)]
+        json: bool,
+    },
+    /// Moves every server off a machine, dead or alive, and waits for that. The cluster goes on if this is interrupted
+    Drain {
+        /// The machine
+        name: String,
+    },
+    /// Lets a drained machine take servers again
+    Resume {
+        /// The machine
+        name: String,
+    },
+    /// Forgets a machine that has no servers
+    Remove {
+        /// The machine
+        name: String,
+    },
+    /// Sets how long a machine must be dead before its servers are replaced. It is 2m at first
+    ReplaceAfter {
+        /// Such as 90s or 1h
+        #[arg(value_parser = humantime::parse_duration)]
+        time: Duration,
+    },
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let cluster = ClusterFile::read(&args.cluster)?;
+    match args.command {
+        Command::Join(options) => join(cluster, &args.cluster, *options)?,
+        Command::Other(order) => give(&cluster, order)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: Join) -> Result<()> {
+    let listed = cluster.known_machines().into_iter().find(|machine| machine.name == name);
+    let (site, address) = (place.or(listed.map(|it| (it.site, it.address))))
+        .with_context(|| format!("the cluster file has no machine {name}, so give its SITE=HOST:PORT"))?;
+    service.bind_fate();
+    let machine = MachineOptions {
+        certificates: service.certificates(path, &name),
+        disk_budget_bytes: service.disk_budget_bytes(),
+        own: loft_roster::Node { name, site, address },
+        origins: service.origin,
+        cuts: service.cuts,
+        cluster,
+        dir,
+    };
+    loft_node::run_machine(Joining { machine, listen: service.listen, create: service.new })
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn give(cluster: &ClusterFile, order: Order) -> Result<()> {
+    match order {
+        Order::List { json: true } => {
+            Ok(writeln!(stdout(), "{}", serde_json::to_string(&list(cluster).await?)?)?)
+        }
+        Order::List { json: false } => {
+            let headings = ["name", "site", "address", "state", "layouts", "memory", "cores"];
+            print_table(headings, list(cluster).await?.machines.into_iter().map(row))?;
+            Ok(())
+        }
+        Order::Drain { name } => drain(cluster, name).await,
+        Order::Resume { name } => change(cluster, &Change::ResumeMachine { machine: name }).await,
+        Order::Remove { name } => change(cluster, &Change::RemoveMachine { machine: name }).await,
+        Order::ReplaceAfter { time } => {
+            let seconds = time.as_secs().try_into().context("that is too long")?;
+            change(cluster, &Change::ReplaceAfter { seconds }).await
+        }
+    }
+}
+
+pub async fn list(cluster: &ClusterFile) -> Result<ListedMachines> {
+    Ok(call(cluster, |machine| machine.get("machines")).await?.json().await?)
+}
+
+fn row(ListedMachine { name, site, address, duty, layouts, used, capacity }: ListedMachine) -> [String; 7] {
+    let state = match (used, duty) {
+        (None, _) => "silent",
+        (_, Duty::Working) => "working",
+        (_, Duty::Draining) if layouts.is_empty() => "drained",
+        (_, Duty::Draining) => "draining",
+    };
+    let figures = used.zip(capacity).map(|(used, all)| {
+        let cores = format!("{:.2} of {}", f64::from(used.millicores) / 1_000.0, all.millicores / 1_000);
+        [format!("{} of {} MiB", used.memory_mib, all.memory_mib), cores]
+    });
+    let [memory, cores] = figures.unwrap_or_default();
+    [name, site, address, state.into(), layouts.len().to_string(), memory, cores]
+}
+
+/// The directory's own servers may be moving, so it is no failure if they do not answer for a while.
+async fn drain(cluster: &ClusterFile, name: String) -> Result<()> {
+    change(cluster, &Change::DrainMachine { machine: name.clone() }).await?;
+    let mut said = String::new();
+    loop {
+        let news = match list(cluster).await.map(|all| all.machines.into_iter().find(|it| it.name == name)) {
+            Ok(Some(machine)) if !machine.layouts.is_empty() => {
+                ensure!(machine.duty == Duty::Draining, "somebody has let {name} take servers again");
+                format!("moving the servers of {}", machine.layouts.join(", "))
+            }
+            Ok(_) => break,
+            Err(_) => "waiting for the directory".into(),
+        };
+        if news != said {
+            eprintln!("{news}");
+            said = news;
+        }
+        tokio::time::sleep(LOOK_INTERVAL).await;
+    }
+    eprintln!("{name} has no servers, and gets none until `loft machine resume {name}`.");
+    Ok(())
+}

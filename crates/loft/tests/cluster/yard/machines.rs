@@ -1,0 +1,103 @@
+//! Machines that join, drain and die, and a directory that is out of reach.
+
+use std::path::Path;
+
+use loft_cluster::ClusterFile;
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{api, assert_refused, command, copy, listed, run};
+use crate::harness::{Cluster, Copy, Process, assert_converged, eventually, free_address};
+
+fn is_used(file: &Path, machine: &str) -> bool {
+    listed(file, "machines").iter().any(|machines| machines.as_array().unwrap().contains(&json!(machine)))
+}
+
+#[test]
+fn servers_move_off_a_drained_machine_and_back_from_a_dead_one_while_people_edit() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--machines", "4"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    let (mut copies, mut count) = (["main", "hull"].map(|layout| copy(file, layout, "a")), 0);
+    let mut edit_until = |what: &str, is_done: &mut dyn FnMut() -> bool| {
+        eventually(what, || {
+            count += 1;
+            copies.iter_mut().for_each(|copy| copy.save_box(&format!("S{count}"), count));
+            is_done()
+        })
+    };
+    let machines = listed(file, "machines").remove(1);
+    let [drained, dead] = [0, 1].map(|index| machines[index].as_str().unwrap());
+
+    let mut drain = Process::start(&mut command(file, &format!("machine drain {drained}")));
+    edit_until("the machine is drained", &mut || drain.child.try_wait().unwrap().is_some());
+    assert!(drain.wait() && !is_used(file, drained));
+    let folders = ["main", "hull"].map(|it| cluster.dir().join(format!("{drained}/layouts/{it}/{drained}")));
+    eventually("its data has gone", || folders.iter().all(|it| !it.exists()));
+
+    run(file, &format!("machine resume {drained}"));
+    run(file, "machine replace-after 6s");
+    cluster.kill(dead);
+    edit_until("the dead machine's servers are replaced", &mut || !is_used(file, dead));
+    run(file, "machine replace-after 2m");
+
+    assert!(cluster.stop(Signal::TERM));
+    cluster.reopen(&[]);
+    for (layout, old) in ["main", "hull"].into_iter().zip(copies) {
+        assert_converged(&mut [old, copy(file, layout, "a")]);
+        assert_eq!(run(file, &format!("export --layout {layout}")).lines().count() as u64, count);
+    }
+}
+
+#[test]
+fn with_the_directory_gone_a_restarted_machine_still_admits_users_and_saves() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "3"]);
+    let (file, ann) = (&cluster.path(), &cluster.dir().join("ann.json"));
+    run(file, "layout create hull");
+    run(file, "user add ann --role editor --layout hull --out ann.json");
+    assert_eq!(listed(file, "machines"), [json!(["a-1"]), json!(["a-2"])]);
+    for machine in ["a-2", "a-3"] {
+        let mirror = cluster.dir().join(machine).join("layouts/directory.json");
+        eventually("the user is on disk", || {
+            std::fs::read_to_string(&mirror).unwrap().contains("access/tokens")
+        });
+    }
+    ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| cluster.kill(machine));
+    ["a-2", "a-3"].into_iter().for_each(|machine| super::restart(&mut cluster, machine));
+
+    let elsewhere = api(&cluster, "a-3", ann, "hull");
+    eventually("a machine with no server passes requests on", || elsewhere.text("shapes", None).0 == 200);
+    copy(file, "hull", "a").save_box("A", 1);
+    let mut roundabout = ClusterFile { machines: Vec::new(), ..elsewhere.file };
+    roundabout.nodes[0].address = elsewhere.address;
+    roundabout.write(ann).unwrap();
+    let mut hull = Copy::open(ann, "a");
+    hull.save_box("B", 2);
+    assert_eq!(hull.sync().get("A.x"), 1);
+    assert_eq!(listed(ann, "name"), ["hull"]);
+}
+
+#[test]
+fn a_machine_joins_a_cluster_with_tls_and_takes_over_from_one_of_its_servers() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    assert!(cluster.stop(Signal::TERM));
+    run(&cluster.dir().join("nodes.json"), "certificates spare=127.0.0.1");
+    cluster.reopen(&[]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    let mut hull = copy(file, "hull", "a");
+    hull.save_box("A", 1);
+    let (address, _claim) = free_address();
+    assert_refused(file, "machine drain a-1", "join one first");
+    assert_refused(file, &format!("cluster replace a-1={address}"), "loft machine drain a-1");
+    assert_refused(file, &format!("machine join b={address} --name a-2 --dir other"), "at site a");
+
+    let _spare =
+        Process::start(&mut command(file, &format!("machine join a={address} --name spare --dir spare")));
+    eventually("it has joined", || run(file, "machine list").contains("spare"));
+    run(file, "machine drain a-1");
+    assert_eq!(listed(file, "machines"), [json!(["a-2", "a-3", "spare"]), json!(["a-2", "a-3", "spare"])]);
+    cluster.kill("a-2");
+    hull.save_box("B", 2);
+    assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}

@@ -1,0 +1,61 @@
+//! One sign-in for every layout, and nothing of a layout for whoever has no role on it.
+
+use loft_cluster::ClusterFile;
+use serde_json::json;
+
+use super::{api, assert_refused, copy, listed, run};
+use crate::harness::{Cluster, eventually};
+
+#[test]
+fn a_role_is_for_one_layout_and_without_one_a_layout_looks_like_none_at_all() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "3"]);
+    let (file, ann) = (&cluster.path(), &cluster.dir().join("ann.json"));
+    run(file, "layout create navy");
+    run(file, "layout create tug");
+    run(file, "user add ann --role editor --layout tug --out ann.json");
+    assert_eq!(listed(ann, "name"), ["tug"]);
+    let mut tug = copy(ann, "tug", "a");
+    tug.save_box("A", 1);
+    assert!(run(ann, "history A").contains("ann"));
+    assert_refused(ann, "layout create navy", "administrator");
+    assert_refused(ann, "machine list", "administrator");
+
+    let token = ClusterFile::read(ann).unwrap().secret;
+    let paths = "nodes placement status metrics roster shapes export releases history inbox backup access sign-in \
+                 openapi.yaml page.js copy peer/releases/0 nonsense";
+    for (machine, secret) in
+        ["a-1", "a-2", "a-3"].into_iter().flat_map(|it| [(it, &token[..]), (it, "wrong")])
+    {
+        let told = |layout: &str| {
+            let mut api = api(&cluster, machine, ann, layout);
+            api.file.secret = secret.into();
+            let answers = Vec::from_iter(paths.split(' ').map(|path| (path, api.text(path, None))));
+            let (mut socket, _) =
+                tungstenite::connect(format!("ws://{}/layouts/{layout}/copy", api.address)).unwrap();
+            socket.send(crate::door::hello(secret, layout).into()).unwrap();
+            format!("{answers:#?} {:?}", socket.read().unwrap()).replace(layout, "")
+        };
+        assert_eq!(told("navy"), told("nemo"), "at {machine}");
+        assert_eq!(api(&cluster, machine, ann, "main").text("shapes", None).0, 404);
+        assert_eq!(
+            api(&cluster, machine, ann, "main").text("../../directory?after=0&latest=true", None).0,
+            403
+        );
+        assert_eq!(api(&cluster, machine, ann, "tug").get("nodes")["user"]["role"], "editor");
+    }
+
+    run(file, "user role ann viewer --layout navy");
+    assert_eq!(listed(ann, "role"), ["viewer", "editor"]);
+    let navy = api(&cluster, "a-3", ann, "navy");
+    navy.get("shapes");
+    navy.expect(403, "drafts", Some(&json!({"op": "create", "shape": "A", "kind": "box"})));
+
+    run(file, "user remove ann --layout tug");
+    eventually("her open copy is shut out", || {
+        tug.get("A.x");
+        tug.has_heard(|event| event["event"] == "signed_out")
+    });
+    navy.get("shapes");
+    run(file, "token revoke --user ann");
+    eventually("her token has ended everywhere", || navy.text("shapes", None).0 == 401);
+}

@@ -1,0 +1,190 @@
+//! The routes by which administrators change layouts and machines.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use loft_access::{Denied, Role, User};
+use loft_api::Problem;
+use loft_directory::{Change, Directory, Refusal, Source};
+use loft_link::Connector;
+use loft_release::Release;
+use loft_roster::{Request, machine_of};
+use loft_server::RegisterError;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::{file_of, release_path, writes_for};
+use crate::process::Node;
+use crate::{NodeStatus, StatusClient, check_name, port_of};
+
+const OPENING_PATIENCE: Duration = Duration::from_secs(120);
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Failure(Problem);
+
+impl From<Denied> for Failure {
+    fn from(denied: Denied) -> Self {
+        Self(denied.into())
+    }
+}
+
+impl From<RegisterError> for Failure {
+    fn from(error: RegisterError) -> Self {
+        Self(match error {
+            RegisterError::Unavailable | RegisterError::Conflict => Problem::unavailable(error.to_string()),
+            RegisterError::NoArbiter => Problem::late(error.to_string()),
+            RegisterError::Full | RegisterError::TooLarge => {
+                Problem::new(StatusCode::CONFLICT, "limit", error.to_string())
+            }
+        })
+    }
+}
+
+fn refused(refusal: Refusal) -> Problem {
+    match refusal {
+        Refusal::Unknown(..) => Problem::new(StatusCode::NOT_FOUND, "unknown", refusal.to_string()),
+        Refusal::Rule(_) => Problem::new(StatusCode::CONFLICT, "conflict", refusal.to_string()),
+    }
+}
+
+fn malformed(error: impl std::fmt::Display) -> Problem {
+    Problem::malformed(error.to_string())
+}
+
+pub(super) async fn create(
+    State(node): State<Arc<Node>>,
+    user: User,
+    body: Bytes,
+) -> Result<Json<Value>, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Wanted {
+        name: String,
+        sites: Option<Vec<String>>,
+        servers: Option<usize>,
+        from: Option<Source>,
+    }
+    user.require(Role::Administrator)?;
+    let Wanted { name, sites, servers, from } = serde_json::from_slice(&body).map_err(malformed)?;
+    make(&node, &user, Change::CreateLayout { name, sites, servers, from }).await
+}
+
+pub(super) async fn change(
+    State(node): State<Arc<Node>>,
+    user: User,
+    body: Bytes,
+) -> Result<Json<Value>, Problem> {
+    user.require(Role::Administrator)?;
+    make(&node, &user, serde_json::from_slice(&body).map_err(malformed)?).await
+}
+
+async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value>, Problem> {
+    match &mut change {
+        Change::CreateLayout { name, from, .. } => {
+            check_name(name).map_err(malformed)?;
+            if let Some(source) = from {
+                check_source(node, source).await?;
+            }
+        }
+        Change::RenameLayout { name, .. } => check_name(name).map_err(malformed)?,
+        Change::JoinMachine { machine, site, address } => {
+            super::feed::require_machine(user)?;
+            check_name(machine).and(check_name(site)).and(port_of(address)).map_err(malformed)?;
+            loft_link::check_plain(node.cluster.tls.as_ref(), address).map_err(malformed)?;
+        }
+        _ => {}
+    }
+    let turn = node.office.turn.lock().await;
+    let update = node.update_as(user, Role::Administrator, |register| {
+        let old = node.directory_in(register).map_err(Failure)?;
+        let mut new = Directory::clone(&old);
+        new.apply(&change).map_err(|refusal| Failure(refused(refusal)))?;
+        Ok::<_, Failure>(writes_for(register, &old, &new))
+    });
+    update.await.map_err(|Failure(problem)| problem)?;
+    drop(turn);
+    node.register.read().iter().for_each(|register| crate::access::teach(node, register));
+    let made = json!(change);
+    tracing::info!("{} changed the directory: {made}", user.name);
+    if let Change::CreateLayout { name, .. } = &change {
+        let late =
+            format!("{name} opens once most of its machines at each site answer; see `loft machine list`");
+        timeout(OPENING_PATIENCE, until_open(node, name)).await.map_err(|_| Problem::late(late))??;
+    }
+    Ok(Json(made))
+}
+
+/// Checks that a release is there to start from, and puts its layout's id in place of the name.
+async fn check_source(node: &Node, source: &mut Source) -> Result<(), Problem> {
+    loft_release::check_name(&source.release).map_err(malformed)?;
+    let directory = node.directory_in(&*node.latest_register().await?)?;
+    let file = directory.find(&source.layout).and_then(|(id, _)| file_of(&node.cluster, &directory, id));
+    let file = file.ok_or_else(|| refused(Refusal::Unknown("layout", source.layout.clone())))?;
+    let look = async {
+        let (connector, path) = (Connector::new(&file)?, release_path(&source.release));
+        let release: Release = connector.call(None, |node| node.get(&path)).await?.json().await?;
+        ensure!(
+            release.part.is_none(),
+            "{} is a release of a part: export that, and import it",
+            release.name
+        );
+        Ok(())
+    };
+    look.await.map_err(|error| refused(Refusal::Rule(format!("{error:#}"))))?;
+    source.layout = file.layout;
+    Ok(())
+}
+
+/// Waits until most servers at each site take edits and have an arbiter, and no other that answers is still starting.
+async fn until_open(node: &Node, id: &str) -> Result<(), Problem> {
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let directory = node.directory_in(&*node.register.read().map_err(|it| Failure::from(it).0)?)?;
+        directory.find(id).ok_or_else(|| refused(Refusal::Rule(format!("{id} has been deleted"))))?;
+        let Some(file) = file_of(&node.cluster, &directory, id) else { continue };
+        let answers = StatusClient::new(&file).map_err(malformed)?.all().await;
+        let is_ready = |it: &NodeStatus| {
+            it.problem.is_none() && it.server.as_ref().is_some_and(|it| it.arbiter.is_some())
+        };
+        let is_up = |site: &&str| {
+            let there =
+                Vec::from_iter(file.nodes.iter().zip(&answers).filter(|(node, _)| node.site == *site));
+            2 * there.iter().filter(|(_, answer)| answer.is_ok()).count() > there.len()
+        };
+        if answers.iter().flatten().all(is_ready) && file.sites().iter().all(is_up) {
+            return Ok(());
+        }
+    }
+}
+
+/// Checks a change of the first layout's servers, which are machines too.
+pub fn check_request(directory: &Directory, request: &Request) -> anyhow::Result<()> {
+    if directory.layouts[&directory.first].moving().is_some_and(|it| it.request() == *request) {
+        return Ok(());
+    }
+    for name in
+        request.remove.iter().filter(|it| directory.machines.get(*it).is_some_and(|it| !it.has_joined))
+    {
+        ensure!(
+            directory.layouts_on(name).count() <= 1,
+            "{name} has servers of other layouts too: join another machine, and use `loft machine drain {name}`"
+        );
+    }
+    for server in &request.add_servers {
+        let is_other = |it: &loft_directory::Machine| {
+            it.has_joined && (&it.address, &it.site) != (&server.address, &server.site)
+        };
+        ensure!(
+            !directory.machines.get(machine_of(&server.name)).is_some_and(is_other),
+            "a machine at another address is called {}",
+            server.name
+        );
+    }
+    Ok(())
+}

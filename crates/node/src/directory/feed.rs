@@ -1,0 +1,66 @@
+//! The route by which machines follow the directory and the users.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use loft_access::{Denied, User};
+use loft_api::Problem;
+use loft_directory::{Directory, Update};
+use loft_server::Register;
+use serde::{Deserialize, Serialize};
+
+use crate::process::Node;
+
+/// Where a mirror has the first layout's roster, once that has changed.
+pub const FIRST_ROSTER: &str = "roster";
+/// How long a request waits for news.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub struct Wanted {
+    /// The version that the machine has.
+    pub after: u64,
+    /// Whether to answer as soon as the arbiter has confirmed the register, news or not.
+    pub latest: bool,
+}
+
+pub fn update_from(register: &Register, after: u64) -> Update {
+    let areas = Directory::AREAS.into_iter().chain([loft_access::Directory::PREFIX]);
+    let entries =
+        areas.flat_map(|area| register.under(area)).map(|(key, it)| (key, it.version, &it.value[..]));
+    let roster = register.roster().map(|roster| serde_json::to_vec(&roster).expect("it is plain data"));
+    let roster = register.keeping_roster().expected.zip(roster.as_deref());
+    Update::new(
+        after,
+        register.version(),
+        entries.chain(roster.map(|(version, it)| (FIRST_ROSTER, version, it))),
+    )
+}
+
+/// The users' entries hold the provider's secret, which no token may read.
+pub(super) fn require_machine(user: &User) -> Result<(), Denied> {
+    let problem = || Denied::Forbidden("a token does not make its holder a machine".into());
+    user.claims.is_none().then_some(()).ok_or_else(problem)
+}
+
+pub(super) async fn next(
+    State(node): State<Arc<Node>>,
+    user: User,
+    Query(Wanted { after, latest }): Query<Wanted>,
+) -> Result<Json<Update>, Problem> {
+    require_machine(&user)?;
+    let current = || node.register.read().ok().filter(|_| node.gate.is_open());
+    let current =
+        || current().ok_or_else(|| Problem::unavailable("this server does not follow the directory now"));
+    current()?;
+    if latest {
+        node.latest_register().await?;
+    } else {
+        let mut registers = node.register.watch();
+        let news = registers.wait_for(|it| it.as_ref().is_some_and(|it| it.version() > after));
+        _ = tokio::time::timeout(LONGEST_WAIT, news).await;
+    }
+    Ok(Json(update_from(&*current()?, after)))
+}

@@ -1,0 +1,90 @@
+//! The directory at the first layout's servers, whose register holds it: its routes, and the planner's task.
+
+mod calls;
+mod changes;
+mod feed;
+mod planning;
+
+use std::sync::{Arc, Mutex};
+
+use axum::middleware::from_fn;
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use loft_access::{AnyLayout, Guarded, Scope};
+use loft_api::Problem;
+use loft_cluster::ClusterFile;
+use loft_directory::{Directory, Planner};
+use loft_roster::machine_of;
+use loft_server::{Register, Write};
+
+pub use self::calls::first_answer;
+pub(crate) use self::calls::{ask, release_path};
+pub(crate) use self::changes::check_request;
+pub(crate) use self::feed::{FIRST_ROSTER, LONGEST_WAIT, Wanted, update_from};
+pub(crate) use self::planning::Receipt;
+pub use self::planning::{ListedMachine, ListedMachines};
+use crate::process::Node;
+
+/// A server's part in keeping the directory.
+#[derive(Default)]
+pub(crate) struct Office {
+    /// The last one read, with the version of its register.
+    read: Mutex<Option<(u64, Arc<Directory>)>>,
+    /// There is one while this server is the arbiter and machines report to it.
+    planner: Mutex<Option<Planner>>,
+    /// Any two changes conflict, so this server makes one at a time.
+    turn: tokio::sync::Mutex<()>,
+}
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/directory", get(feed::next).post(changes::change))
+        .route("/layouts", post(changes::create))
+        .route("/machines", get(planning::list))
+        .route_layer(from_fn(crate::access::read_first))
+        .route("/machines/{machine}/report", post(planning::report))
+        .route_layer(Extension(AnyLayout))
+}
+
+impl Node {
+    /// The directory in one version of this server's register.
+    pub(crate) fn directory_in(&self, register: &Register) -> Result<Arc<Directory>, Problem> {
+        let mut read = self.office.read.lock().expect("a panic ends the process");
+        if let Some((_, directory)) = read.as_ref().filter(|(version, _)| *version == register.version()) {
+            return Ok(directory.clone());
+        }
+        let entries = Directory::AREAS.into_iter().flat_map(|area| register.under(area));
+        let roster = register.roster().unwrap_or_else(|| self.cluster.roster());
+        let directory =
+            Directory::read(&self.cluster.layout, roster, entries.map(|(key, it)| (key, &it.value[..])))
+                .map_err(|error| Problem::unavailable(format!("the directory is unreadable: {error}")))?;
+        Ok(read.insert((register.version(), Arc::new(directory))).1.clone())
+    }
+}
+
+fn writes_for(register: &Register, old: &Directory, new: &Directory) -> Vec<Write> {
+    new.changes_since(old)
+        .into_iter()
+        .map(|(key, value)| register.replacing(key, value.map(Into::into)))
+        .collect()
+}
+
+pub(crate) fn guarded(directory: &Directory, id: &str) -> Guarded {
+    let layout = &directory.layouts[id];
+    Guarded {
+        scope: if id == directory.first { Scope::First } else { Scope::Later(id.into()) },
+        names: layout.names.clone(),
+        is_archived: layout.placement().is_some_and(|it| it.is_archived),
+    }
+}
+
+/// The file of a layout whose servers run, with each at its machine's present address.
+pub(crate) fn file_of(cluster: &ClusterFile, directory: &Directory, id: &str) -> Option<ClusterFile> {
+    let mut roster = directory.layouts.get(id)?.placement()?.roster.clone();
+    for seat in &mut roster.seats {
+        if let Some(machine) = directory.machines.get(machine_of(&seat.name)) {
+            seat.address = machine.address.clone();
+        }
+    }
+    Some(cluster.of_layout(id, &roster))
+}

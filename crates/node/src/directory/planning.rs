@@ -1,0 +1,206 @@
+//! The planner's task, which runs at the arbiter from the first report that reaches it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Json;
+use axum::extract::{Path, State};
+use loft_access::{Role, User};
+use loft_api::Problem;
+use loft_directory::{Directory, Duty, Layout, Life, Planner, Report, Step, Usage};
+use loft_link::reqwest::Method;
+use loft_roster::{Roster, machine_of};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
+
+use super::{ask, file_of, writes_for};
+use crate::process::Node;
+
+/// Between looks while something is being created or moved.
+const BUSY_INTERVAL: Duration = Duration::from_millis(100);
+const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
+const STEP_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The answer to a report.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Receipt {
+    /// With the suspects to call.
+    Taken(BTreeSet<String>),
+    /// This other server is the arbiter.
+    Elsewhere(loft_roster::Node),
+}
+
+/// What `GET /machines` answers.
+#[derive(Serialize, Deserialize)]
+pub struct ListedMachines {
+    /// By name.
+    pub machines: Vec<ListedMachine>,
+    /// How long one must be dead before its servers are replaced.
+    pub replace_after_s: u64,
+}
+
+/// One of them.
+#[derive(Serialize, Deserialize)]
+pub struct ListedMachine {
+    /// Its name.
+    pub name: String,
+    /// Its site's name.
+    pub site: String,
+    /// Its port, as `host:port`.
+    pub address: String,
+    /// Whether it takes servers.
+    pub duty: Duty,
+    /// The names of the layouts that have a server on it.
+    pub layouts: Vec<String>,
+    /// What those take, unless it has not reported lately.
+    pub used: Option<Usage>,
+    /// What it has, likewise.
+    pub capacity: Option<Usage>,
+}
+
+impl Node {
+    fn planner(&self) -> MutexGuard<'_, Option<Planner>> {
+        self.office.planner.lock().expect("a panic ends the process")
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    /// The arbiter, or `None` if that is this server.
+    async fn other_arbiter(&self) -> Result<Option<loft_roster::Node>, Problem> {
+        let (status, listing) =
+            (crate::status::of_server(self).await.map_err(Problem::unavailable)?, self.listing());
+        let seat = status.arbiter.filter(|&seat| seat < listing.roster.seats.len());
+        let seat = seat.ok_or_else(|| Problem::unavailable("the directory has no arbiter"))?;
+        Ok(Some(listing.server(seat).listed()).filter(|arbiter| arbiter.name != self.name()))
+    }
+}
+
+pub(super) async fn report(
+    State(node): State<Arc<Node>>,
+    user: User,
+    Path(machine): Path<String>,
+    Json(report): Json<Report>,
+) -> Result<Json<Receipt>, Problem> {
+    super::feed::require_machine(&user)?;
+    let is_planning = node.planner().is_some();
+    if !is_planning && let Some(arbiter) = node.other_arbiter().await? {
+        return Ok(Json(Receipt::Elsewhere(arbiter)));
+    }
+    let mut planner = node.planner();
+    let planner = planner.get_or_insert_with(|| {
+        tokio::spawn(plan(node.clone()));
+        Planner::new(node.now_ms())
+    });
+    Ok(Json(Receipt::Taken(planner.handle_report(node.now_ms(), &machine, report))))
+}
+
+pub(super) async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Json<ListedMachines>, Problem> {
+    user.require(Role::Administrator)?;
+    let directory = node.directory_in(&*node.latest_register().await?)?;
+    if let Some(arbiter) = node.other_arbiter().await? {
+        let request =
+            node.connector.bare_request(Method::GET, &arbiter.address, "/machines").timeout(STEP_TIMEOUT);
+        let unreached =
+            |error| Problem::unavailable(format!("the arbiter {} did not answer: {error:#}", arbiter.name));
+        return ask(&node.cluster, request).await.map(Json).map_err(unreached);
+    }
+    let mut layouts = BTreeMap::<&str, Vec<String>>::new();
+    for layout in directory.layouts.values() {
+        layout
+            .machines()
+            .into_iter()
+            .for_each(|it| layouts.entry(it).or_default().push(layout.name().into()));
+    }
+    let planner = node.planner();
+    let machines = directory.machines.clone().into_iter().map(|(name, machine)| {
+        let report = planner.as_ref().and_then(|it| it.report(&name));
+        ListedMachine {
+            layouts: layouts.remove(name.as_str()).unwrap_or_default(),
+            used: report.map(|it| it.servers.values().copied().fold(Usage::default(), Usage::plus)),
+            capacity: report.map(|it| it.capacity),
+            site: machine.site,
+            address: machine.address,
+            duty: machine.duty,
+            name,
+        }
+    });
+    Ok(Json(ListedMachines {
+        machines: machines.collect(),
+        replace_after_s: directory.replace_after_ms / 1_000,
+    }))
+}
+
+async fn plan(node: Arc<Node>) {
+    let (mut registers, mut steering) = (node.register.watch(), BTreeMap::<String, JoinHandle<()>>::new());
+    while let Ok(None) = node.other_arbiter().await {
+        let register = registers.borrow_and_update().clone();
+        let Some((Ok(directory), register)) = register.map(|it| (node.directory_in(&it), it)) else { break };
+        let next =
+            node.planner().as_mut().expect("only this task removes it").poll(node.now_ms(), &directory);
+        let writes = writes_for(&register, &directory, &next);
+        if !writes.is_empty() && node.register.write(writes).await.is_ok() {
+            log_moves(&directory, &next);
+            continue;
+        }
+        steering.retain(|_, task| !task.is_finished());
+        for (id, _) in directory.layouts.iter().filter(|(_, layout)| layout.moving().is_some()) {
+            let (node, directory, id) = (node.clone(), directory.clone(), id.clone());
+            steering.entry(id.clone()).or_insert_with(|| {
+                tokio::spawn(async move {
+                    if let Err(error) = steer(&node, &directory, &id).await {
+                        loft_link::warn_sparingly(format_args!("a move of layout {id} waits: {error:#}"));
+                    }
+                })
+            });
+        }
+        let is_unsettled =
+            |it: &Layout| it.moving().is_some() || matches!(it.life, Life::Wanted(_) | Life::Founding(..));
+        let pause = match directory.layouts.values().any(is_unsettled) {
+            true => BUSY_INTERVAL,
+            false => Duration::from_millis(directory.report_interval_ms() / 2),
+        };
+        _ = tokio::time::timeout(pause, registers.changed()).await;
+    }
+    *node.planner() = None;
+}
+
+fn log_moves(old: &Directory, new: &Directory) {
+    for (id, layout) in &new.layouts {
+        match (old.layouts[id].moving(), layout.moving()) {
+            (None, Some(it)) => {
+                tracing::info!("layout {id}: moving its server {} to {}", it.from, it.to.name)
+            }
+            (Some(it), None) => tracing::info!("layout {id}: the move of its server {} has ended", it.from),
+            _ => {}
+        }
+    }
+}
+
+/// Asks one of a moving layout's servers how far the move has come, and takes the next step.
+async fn steer(node: &Node, directory: &Directory, id: &str) -> Result<()> {
+    let file = file_of(&node.cluster, directory, id).expect("a moving layout is placed");
+    let server = {
+        let planner = node.planner();
+        let is_heard = |name: &str| planner.as_ref().is_some_and(|it| it.report(machine_of(name)).is_some());
+        file.servers().filter(|it| is_heard(&it.name)).choose(&mut rand::rng())
+    };
+    let address = &server.context("none of its machines reports")?.address;
+    let request =
+        |method, path: &str| node.connector.bare_request(method, address, &format!("/layouts/{id}/{path}"));
+    let shown: Roster = ask(&node.cluster, request(Method::GET, "roster").timeout(LOOK_TIMEOUT)).await?;
+    let step = node.planner().as_mut().map_or(Step::Wait, |it| it.handle_roster(directory, id, shown));
+    let request = match step {
+        Step::Begin(change) => request(Method::POST, "roster/begin").json(&change),
+        Step::Cancel => request(Method::POST, "roster/cancel"),
+        Step::Wait => return Ok(()),
+    };
+    let shown = ask(&node.cluster, request.timeout(STEP_TIMEOUT)).await?;
+    node.planner().as_mut().map(|it| it.handle_roster(directory, id, shown));
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! What a machine tells each of its children, a line at a time on standard input: who may use the child's layout.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use loft_access::{Directory, Gate, Guarded, Scope};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::view::View;
+
+#[derive(Serialize, Deserialize)]
+struct Brief<'a> {
+    edition: u64,
+    layout: Guarded,
+    users: Cow<'a, BTreeMap<String, String>>,
+}
+
+pub(super) fn line_for(view: &View, id: &str) -> Option<String> {
+    let (layout, users) = (view.terms.layouts.get(id)?.clone(), Cow::Borrowed(&view.terms.users));
+    Some(
+        serde_json::to_string(&Brief { edition: view.edition, layout, users }).expect("it is plain data")
+            + "\n",
+    )
+}
+
+/// In a child: keeps the gate up with the briefs, and gives the last one's edition. It returns once it has the first.
+/// The process ends with its parent.
+pub fn follow(gate: Gate) -> Result<watch::Receiver<u64>> {
+    let take_next = move || {
+        let line = std::io::stdin().lines().next().context("the machine has ended")??;
+        let Brief { edition, layout, users } = serde_json::from_str(&line)?;
+        // The first layout's servers have all this at first hand.
+        if layout.scope != Scope::First {
+            gate.learn(
+                edition,
+                Directory::read(users.iter().map(|(key, value)| (&key[..], value.as_bytes())))?,
+            );
+            gate.guard(edition, layout);
+        }
+        anyhow::Ok(edition)
+    };
+    let (sender, heard) = watch::channel(take_next()?);
+    std::thread::Builder::new().name("briefs".into()).spawn(move || {
+        while let Ok(edition) = take_next() {
+            sender.send_replace(edition);
+        }
+        std::process::exit(0);
+    })?;
+    Ok(heard)
+}

@@ -1,0 +1,113 @@
+//! One server, as a child process.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, anyhow};
+use loft_cluster::ClusterFile;
+use loft_roster::Stage;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{ChildStderr, ChildStdin, Command};
+
+use super::keeper::{make_folder, on_disk};
+use super::view::View;
+use super::{Machine, brief};
+use crate::REMOVED;
+use crate::directory::file_of;
+
+/// How to reach a child.
+#[derive(Clone)]
+pub struct Running {
+    pub pid: u32,
+    pub socket: String,
+}
+
+/// Runs the server for as long as it is wanted. Any other end is an error.
+///
+/// A retired server is left to end by itself, since its peers know best when they can do without it.
+pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
+    let options = &machine.options;
+    let current = |view: &View| file_of(&options.cluster, &view.directory, id);
+    let Some(file) = current(&machine.view()) else { return Ok(()) };
+    let (folder, written) = (machine.folder_of(id), ClusterFile { machines: Vec::new(), ..file.clone() });
+    let (path, socket) = (folder.join("cluster.json"), format!("loft-{:032x}", rand::random::<u128>()));
+
+    // It is this very program, even if a newer one has been installed under its name.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(crate::program()).arg("serve").arg("--cluster").arg(&path).args(["--name", server]);
+    command
+        .arg("--dir")
+        .arg(machine.data_folder(id, server))
+        .arg("--certificate")
+        .arg(&options.certificates.own);
+    command.args(["--restart-by-exit", "--behind", &socket]);
+    if let Some(bytes) = options.disk_budget_bytes {
+        command.args(["--disk-budget-mb", &(bytes >> 20).to_string()]);
+    }
+    if let Some(cuts) = &options.cuts {
+        command.arg("--cuts").arg(cuts);
+    }
+    on_disk(move || make_folder(&folder).and_then(|()| written.write(&path))).await?;
+    let mut child =
+        command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().context("cannot start its server")?;
+    let pid = child.id().expect("it has not been waited for");
+    machine.children.send_modify(|all| _ = all.insert(id.into(), Running { pid, socket }));
+    tokio::spawn(pass_on_log(id.into(), child.stderr.take().expect("it is piped")));
+    let input = child.stdin.take().expect("it is piped");
+
+    let (mut views, mut is_stopping) = (machine.view.subscribe(), machine.is_stopping.subscribe());
+    let outdated = async {
+        loop {
+            let Some(now) = current(&views.borrow_and_update()) else { return Ok(()) };
+            if machine
+                .servers_in(&now.roster(), |stage| stage != Stage::Retired)
+                .iter()
+                .any(|it| it != server)
+            {
+                return Ok(());
+            }
+            let has_moved = |new: &&loft_cluster::Node| {
+                file.nodes.iter().any(|old| old.name == new.name && old.address != new.address)
+            };
+            if let Some(moved) = now.nodes.iter().find(has_moved) {
+                return Err(anyhow!("{} has a new address", moved.name));
+            }
+            _ = views.changed().await;
+        }
+    };
+    let outcome = tokio::select! {
+        status = child.wait() => status.map_err(Into::into).and_then(|status| match status.code() == Some(REMOVED.into()) {
+            true => Ok(()),
+            false => Err(anyhow!("its server {server} has ended ({status})")),
+        }),
+        outcome = outdated => outcome,
+        _ = is_stopping.wait_for(|is_stopping| *is_stopping) => Ok(()),
+        never = keep_briefed(machine, id, input) => match never {},
+    };
+    _ = child.kill().await;
+    machine.children.send_modify(|all| _ = all.remove(id));
+    outcome
+}
+
+async fn keep_briefed(machine: &Machine, id: &str, mut input: ChildStdin) -> Infallible {
+    let mut views = machine.view.subscribe();
+    loop {
+        let view = machine.view();
+        // A child that has closed its input has ended.
+        _ = input.write_all(brief::line_for(&view, id).unwrap_or_default().as_bytes()).await;
+        _ = views.wait_for(|next| next.edition > view.edition).await;
+    }
+}
+
+/// Puts the child's lines in this process's log, each with the layout's id.
+async fn pass_on_log(id: String, log: ChildStderr) {
+    let mut lines = BufReader::new(log).lines();
+    while let Ok(Some(line)) = lines.next_line().await {
+        let line = match line.strip_prefix('{') {
+            Some(fields) => format!("{{\"layout\":\"{id}\",{fields}\n"),
+            None => format!("[{id}] {line}\n"),
+        };
+        _ = std::io::stderr().write_all(line.as_bytes());
+    }
+}

@@ -1,0 +1,61 @@
+//! Making the data folder of a new layout's server.
+//!
+//! Such a folder says that its server has never promised anything. So it is made only once the arbiter has confirmed that
+//! the layout has yet to open. An old mirror would otherwise make one in the place of a folder that was lost.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use loft_directory::{Life, Source};
+use loft_link::Connector;
+use loft_roster::Roster;
+
+use super::Machine;
+use super::keeper::{make_folder, on_disk, remove_folder};
+use crate::directory::{file_of, release_path};
+
+pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Option<&Source>) -> Result<()> {
+    let (folder, name) = (machine.folder_of(id), machine.name().to_owned());
+    if !machine.has_founded(id) {
+        let snapshot = match source {
+            Some(source) => Some(fetch(machine, source).await.context("cannot fetch the release")?),
+            None => None,
+        };
+        ensure!(machine.confirm().await, "the directory does not answer");
+        let view = machine.view();
+        if !view.directory.layouts.get(id).is_some_and(|it| matches!(it.life, Life::Founding(..))) {
+            return Ok(());
+        }
+        let file = machine.options.cluster.of_layout(id, roster);
+        on_disk(move || {
+            let draft = folder.join(".draft");
+            remove_folder(&draft)?;
+            make_folder(&folder)?;
+            match snapshot {
+                Some(snapshot) => crate::past::create_folder_from(&snapshot, &file, &name, &draft)?,
+                None => crate::create_folder(&file, &name, &draft)?,
+            }
+            std::fs::rename(draft, folder.join(name))?;
+            Ok(File::open(folder)?.sync_all()?)
+        })
+        .await?;
+    }
+    machine.report_now.notify_one();
+    Ok(())
+}
+
+async fn fetch(machine: &Machine, source: &Source) -> Result<Bytes> {
+    let file = file_of(&machine.options.cluster, &machine.view().directory, &source.layout);
+    let mut file = file.context("its layout has been deleted")?;
+    file.nodes.sort_by_key(|node| node.site != machine.options.own.site);
+    let path = format!("{}/snapshot", release_path(&source.release));
+    Ok(Connector::new(&file)?.call(None, |node| node.get(&path)).await?.bytes().await?)
+}
+
+impl Machine {
+    pub(super) fn has_founded(&self, id: &str) -> bool {
+        self.folder_of(id).join(self.name()).exists()
+    }
+}

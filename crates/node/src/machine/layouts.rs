@@ -1,0 +1,81 @@
+//! What any machine can say from its own mirror: which layouts a user has, and where their servers are.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::request::Parts;
+use loft_access::{Role, bearer};
+use loft_api::Problem;
+use loft_directory::Life;
+use loft_roster::Roster;
+use serde::{Deserialize, Serialize};
+
+use super::Machine;
+use crate::directory::file_of;
+
+/// What `GET /layouts` answers.
+#[derive(Serialize, Deserialize)]
+pub struct ListedLayouts {
+    /// Those that the caller has a role on: the cluster's first, and then by name.
+    pub layouts: Vec<ListedLayout>,
+    /// Whether the directory has confirmed that no change is missing.
+    pub complete: bool,
+}
+
+/// One of them.
+#[derive(Serialize, Deserialize)]
+pub struct ListedLayout {
+    /// Its present name.
+    pub name: String,
+    /// Those that have one of its servers.
+    pub machines: Vec<String>,
+    /// `creating`, `open` or `archived`.
+    pub state: String,
+    /// The caller's.
+    pub role: Role,
+}
+
+/// What `GET /layouts/NAME/placement` answers.
+#[derive(Serialize, Deserialize)]
+pub struct Located {
+    /// The layout's nodes, at their machines' present addresses.
+    pub roster: Roster,
+}
+
+pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Json<ListedLayouts>, Problem> {
+    machine.identify(&head).await?;
+    let complete = machine.confirm().await;
+    let (view, user) = (machine.view(), machine.gate.identify(bearer(&head.headers)?)?);
+    let mut layouts = Vec::from_iter(view.directory.layouts.iter());
+    layouts.sort_by_key(|(id, layout)| (**id != view.directory.first, layout.name()));
+    let listed = layouts.into_iter().filter_map(|(id, layout)| {
+        let state = match &layout.life {
+            Life::Wanted(_) | Life::Founding(..) => "creating",
+            Life::Placed(placement) if placement.is_archived => "archived",
+            Life::Placed(_) => "open",
+            Life::Deleted => return None,
+        };
+        let role = machine.gate.role_on(&user, &view.terms.layouts[id].scope)?;
+        let mut machines = Vec::from_iter(layout.machines().into_iter().map(String::from));
+        machines.sort();
+        Some(ListedLayout { name: layout.name().into(), machines, state: state.into(), role })
+    });
+    Ok(Json(ListedLayouts { layouts: listed.collect(), complete }))
+}
+
+pub async fn locate(
+    State(machine): State<Arc<Machine>>,
+    Path(name): Path<String>,
+    head: Parts,
+) -> Result<Json<Located>, Problem> {
+    let id = machine.admit(&machine.identify(&head).await?, &name).await?;
+    let file = file_of(&machine.options.cluster, &machine.view().directory, &id);
+    Ok(Json(Located { roster: file.ok_or(loft_access::Denied::Layout(name))?.roster() }))
+}
+
+/// The machine's name.
+pub async fn own_name(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Json<String>, Problem> {
+    machine.identify(&head).await?;
+    Ok(Json(machine.name().into()))
+}

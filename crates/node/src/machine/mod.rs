@@ -1,0 +1,140 @@
+//! A machine: one port, a mirror of the directory, and a process for each server that is placed on it.
+//!
+//! ```text
+//!                      ┌── the first layout's server, if this process is that itself (`loft serve`)
+//! port ── door.rs ─────┼── a child process for each other server, kept by keeper.rs
+//!            │         └── another machine, for a layout that has no server here
+//!         view.rs ◀── following.rs ◀── the first layout's servers ◀── reporting.rs
+//! ```
+//!
+//! The door and the keeper go by the view alone, so they work while the directory is out of reach.
+
+pub mod brief;
+mod child;
+mod door;
+mod following;
+mod founding;
+mod keeper;
+mod layouts;
+mod passing;
+mod reporting;
+mod service;
+mod usage;
+mod view;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use axum::Router;
+use loft_access::Gate;
+use loft_cluster::ClusterFile;
+use loft_directory::Mirror;
+use loft_link::Connector;
+use loft_link::reqwest::Url;
+use tokio::sync::{Notify, watch};
+
+pub use self::keeper::create_first_folder;
+pub use self::layouts::{ListedLayout, ListedLayouts, Located};
+pub use self::service::{Joining, run_machine};
+use self::view::View;
+use crate::process::Node;
+use crate::tls::Certificates;
+
+/// How to run a machine.
+pub struct MachineOptions {
+    /// The file of the cluster's first layout.
+    pub cluster: ClusterFile,
+    /// The machine's name, site and address.
+    pub own: loft_roster::Node,
+    /// Its folder.
+    pub dir: PathBuf,
+    /// What it and its servers show, if the cluster uses TLS.
+    pub certificates: Certificates,
+    /// Where else than at the machines' addresses the editor's page is served.
+    pub origins: Vec<Url>,
+    /// The most that each server's data folder may hold, in place of the default.
+    pub disk_budget_bytes: Option<u64>,
+    /// For fault tests, a file that lists cut links.
+    pub cuts: Option<PathBuf>,
+}
+
+/// The first layout's server, where that runs in the machine's own process.
+pub(crate) struct Resident {
+    pub node: Arc<Node>,
+    pub router: Router,
+}
+
+pub(crate) struct Machine {
+    options: MachineOptions,
+    resident: Option<Resident>,
+    /// It shows no certificate, so nothing that the door passes on is taken for this machine's own.
+    connector: Connector,
+    gate: Gate,
+    mirror: Mutex<Mirror>,
+    view: watch::Sender<Arc<View>>,
+    /// By layout.
+    children: watch::Sender<BTreeMap<String, child::Running>>,
+    is_stopping: watch::Sender<bool>,
+    report_now: Notify,
+}
+
+impl Machine {
+    /// Starts its tasks, and gives the routes of its port.
+    pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
+        let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
+        let machine = Arc::new(Self {
+            connector: Connector::new(&options.cluster)?,
+            view: watch::Sender::new(Arc::new(View::new(&options.cluster, &mirror, None, &gate)?)),
+            mirror: Mutex::new(mirror),
+            children: watch::Sender::default(),
+            is_stopping: watch::Sender::new(false),
+            report_now: Notify::new(),
+            gate,
+            options,
+            resident,
+        });
+        following::start(&machine);
+        tokio::spawn(keeper::keep_all(machine.clone()));
+        tokio::spawn(reporting::keep_reporting(machine.clone()));
+        Ok((machine.clone(), door::router(&machine)))
+    }
+
+    /// Ends its children, and waits for them.
+    pub async fn stop(&self) {
+        self.is_stopping.send_replace(true);
+        _ = self.children.subscribe().wait_for(BTreeMap::is_empty).await;
+    }
+
+    fn name(&self) -> &str {
+        &self.options.own.name
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.view.borrow().clone()
+    }
+
+    /// Waits until there is more to the cluster than this process knows as a server of the first layout.
+    async fn until_needed(&self) {
+        _ = self.view.subscribe().wait_for(|view| view.has_records || self.resident.is_none()).await;
+    }
+
+    /// Whether a fault test has cut the link to another machine, either way.
+    fn is_cut_from(&self, other: &loft_roster::Node) -> bool {
+        self.options.cuts.as_ref().is_some_and(|path| crate::cuts::separates(path, &self.options.own, other))
+    }
+
+    /// A layout's servers that take copies, those at this site first, and otherwise in random order.
+    fn nearest(&self, id: &str) -> Vec<loft_roster::Node> {
+        let Some(file) = crate::directory::file_of(&self.options.cluster, &self.view().directory, id) else {
+            return Vec::new();
+        };
+        let roster = file.roster();
+        let is_old = |name: &str| roster.index_of(name).is_some_and(|seat| roster.seats[seat].stage.is_old());
+        let mut servers = Vec::from_iter(file.servers().map(loft_cluster::Node::listed));
+        servers.retain(|server| is_old(&server.name) && !self.is_cut_from(server));
+        servers.sort_by_cached_key(|server| (server.site != self.options.own.site, rand::random::<u32>()));
+        servers
+    }
+}

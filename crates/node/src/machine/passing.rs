@@ -1,0 +1,210 @@
+//! Passing a request or a WebSocket on to a layout's server: the one on this machine, or else the nearest.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::extract::ws::{Message, WebSocket};
+use axum::http::StatusCode;
+use axum::http::header::EXPECT;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, future, stream};
+use loft_access::Denied;
+use loft_api::{Problem, stream_until};
+use loft_link::reqwest::{self, Method};
+use loft_link::{Caller, Inward};
+use loft_wire::{ErrorKind, MAX_FRAME_BYTES};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+use tokio_tungstenite::{WebSocketStream, tungstenite};
+use tower::ServiceExt;
+
+use super::Machine;
+use super::door::caller_of;
+use crate::directory::{ask, first_answer};
+use crate::relay::end_to_end;
+use crate::socket::{self, HELLO_TIMEOUT, Refusal};
+
+/// Starts the path of what another machine has passed on, which goes no further.
+pub const PASSED_ON: &str = "/passed-on";
+const SILENCE: Duration = Duration::from_secs(5);
+
+/// Which servers may answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    ThisMachine,
+    AnyMachine,
+}
+
+impl Reach {
+    /// Some routes mean one server, and no other will do.
+    pub fn for_route(self, route: &str) -> Self {
+        let is_for_one = ["peer", "relay", "restart", "refill", "status", "metrics"].contains(&route);
+        if is_for_one { Self::ThisMachine } else { self }
+    }
+}
+
+enum Way {
+    Child(Inward),
+    /// Another's address.
+    Machine(String),
+}
+
+fn path_of(head: &Parts) -> &str {
+    head.uri.path_and_query().map_or("/", |it| it.as_str())
+}
+
+fn no_answer() -> Problem {
+    let problem = "the layout's server did not answer, and may have acted on the request";
+    Problem::new(StatusCode::BAD_GATEWAY, "unavailable", problem)
+}
+
+impl Machine {
+    /// A body can be sent only once, so another machine is first asked whether it is there.
+    async fn way_to(&self, id: &str, reach: Reach, caller: &Caller) -> Result<Way, Denied> {
+        let child = self.children.borrow().get(id).cloned();
+        if let Some(child) = child
+            && let Ok(inward) = Inward::open(&child.socket, child.pid, caller, self.view().edition).await
+        {
+            return Ok(Way::Child(inward));
+        }
+        if reach == Reach::ThisMachine {
+            return Err(Denied::Unavailable(format!(
+                "no server of this layout is running on {}",
+                self.name()
+            )));
+        }
+        let others =
+            self.nearest(id).into_iter().filter(|it| loft_roster::machine_of(&it.name) != self.name());
+        let calls = others.map(|server| async move {
+            let request =
+                self.connector.bare_request(Method::GET, &server.address, "/machine").timeout(SILENCE);
+            ask::<String>(&self.options.cluster, request).await.map(|_| Way::Machine(server.address))
+        });
+        let unreached = |_| Denied::Unavailable(format!("{} reaches no server of this layout", self.name()));
+        first_answer(calls.collect()).await.map_err(unreached)
+    }
+
+    pub(super) async fn pass_request(
+        &self,
+        id: &str,
+        reach: Reach,
+        mut head: Parts,
+        body: Body,
+    ) -> Result<Response, Problem> {
+        if let Some(resident) = self.resident.as_ref().filter(|_| id == self.options.cluster.layout) {
+            return Ok(resident
+                .router
+                .clone()
+                .oneshot(Request::from_parts(head, body))
+                .await
+                .into_response());
+        }
+        head.headers = end_to_end(head.headers);
+        head.headers.remove(EXPECT);
+        let mut answer = match self.way_to(id, reach, caller_of(&head)).await? {
+            Way::Child(inward) => {
+                inward.send(Request::from_parts(head, body)).await.map_err(|_| no_answer())?
+            }
+            Way::Machine(address) => {
+                let path = format!("{PASSED_ON}{}", path_of(&head));
+                let request = self.connector.bare_request(head.method, &address, &path).headers(head.headers);
+                let answer = tokio::select! {
+                    answer = request.body(reqwest::Body::wrap_stream(body.into_data_stream())).send() => answer,
+                    silence = self.connector.silence(&address, SILENCE) => Err(silence),
+                };
+                let answer = answer.map_err(|_| no_answer())?;
+                let (status, headers) = (answer.status(), answer.headers().clone());
+                let pieces = stream_until(answer.bytes_stream(), self.connector.silence(&address, SILENCE));
+                (status, headers, pieces).into_response()
+            }
+        };
+        *answer.headers_mut() = end_to_end(std::mem::take(answer.headers_mut()));
+        Ok(answer)
+    }
+
+    /// A WebSocket says who calls only in its first message.
+    pub(super) async fn pass_socket(&self, name: &str, reach: Reach, head: Parts, mut outer: WebSocket) {
+        let caller = caller_of(&head);
+        let Ok(Some(Ok(hello))) = timeout(HELLO_TIMEOUT, outer.next()).await else { return };
+        let way = async {
+            let user = self.recognise(caller, &secret_in(head.uri.path(), &hello)?).await?;
+            let id = self.admit(&user, name).await?;
+            caller.has_signed_in();
+            // While this machine's own server starts, a copy does better to dial another itself than to stay on a detour.
+            let is_placed_here =
+                self.nearest(&id).iter().any(|it| loft_roster::machine_of(&it.name) == self.name());
+            let reach = if is_placed_here { Reach::ThisMachine } else { reach };
+            Ok::<_, Refusal>(self.way_to(&id, reach, caller).await?)
+        };
+        let (config, path) =
+            (loft_link::frames_up_to(MAX_FRAME_BYTES.max(loft_presence::MAX_NEWS_BYTES)), path_of(&head));
+        match way.await {
+            Ok(Way::Child(inward)) => {
+                if let Ok(Ok(inner)) = timeout(SILENCE, inward.dial(path, config)).await {
+                    join(outer, hello, inner).await;
+                }
+            }
+            Ok(Way::Machine(address)) => {
+                if let Ok(inner) = self.connector.dial(&address, &format!("{PASSED_ON}{path}"), config).await
+                {
+                    join(outer, hello, inner).await;
+                }
+            }
+            Err(Refusal(_, cause)) if matches!(hello, Message::Text(_)) => {
+                let news = loft_presence::News { refused: Some(cause), ..Default::default() };
+                _ = timeout(
+                    SILENCE,
+                    outer.send(serde_json::to_string(&news).expect("it is plain data").into()),
+                )
+                .await;
+                socket::close(outer).await;
+            }
+            Err(refusal) => socket::turn_away(caller, outer, refusal).await,
+        }
+    }
+}
+
+fn secret_in(path: &str, hello: &Message) -> Result<String, Refusal> {
+    match hello {
+        Message::Text(text) => loft_presence::Hello::decode(text)
+            .map(|it| it.secret)
+            .map_err(|it| Refusal(ErrorKind::Protocol, it)),
+        Message::Binary(frame) if path.ends_with("/copy") => Ok(loft_wire::Hello::decode(frame)?.secret),
+        // A peer's and a relay's both start with it.
+        Message::Binary(frame) => Ok(socket::decode_hello(frame)?),
+        _ => Err(Refusal(ErrorKind::Protocol, "no hello".into())),
+    }
+}
+
+/// Passes messages both ways until either end closes. Each way reads only as fast as its other end takes them.
+async fn join(outer: WebSocket, hello: Message, inner: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>) {
+    let ((mut to_caller, mut from_caller), (to_server, from_server)) = (outer.split(), inner.split());
+    let inward = |message| match message {
+        Ok(Message::Binary(frame)) => Some(tungstenite::Message::Binary(frame)),
+        Ok(Message::Text(text)) => Some(text.as_str().into()),
+        // These have been answered already, and go on so that the server paces them.
+        Ok(Message::Ping(frame) | Message::Pong(frame)) => Some(tungstenite::Message::Pong(frame)),
+        Ok(Message::Close(_)) | Err(_) => None,
+    };
+    let outward = |message| match message {
+        Ok(tungstenite::Message::Binary(frame)) => Some(Message::Binary(frame)),
+        Ok(tungstenite::Message::Text(text)) => Some(text.as_str().into()),
+        _ => None,
+    };
+    let from_server = from_server.scan((), |(), message| future::ready(outward(message).map(Ok)));
+    let pass_inward = async {
+        let messages = stream::iter([Ok(hello)]).chain(&mut from_caller);
+        let messages = messages.scan((), |(), message| future::ready(inward(message).map(Ok)));
+        // A server that has stopped reading may still have its reason on the way.
+        if messages.forward(to_server).await.is_err() {
+            tokio::time::sleep(SILENCE).await;
+        }
+    };
+    tokio::select! {
+        _ = from_server.forward(&mut to_caller) => {}
+        () = pass_inward => {}
+    }
+    socket::close(to_caller.reunite(from_caller).expect("they are the halves of one socket")).await;
+}

@@ -1,0 +1,89 @@
+//! Telling the planner how this machine is, and whether it can reach the neighbours that have fallen silent.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use loft_directory::{Life, Report};
+use loft_link::reqwest::Method;
+use loft_roster::Node;
+use tokio::time::sleep;
+
+use super::Machine;
+use super::usage::{Meter, capacity};
+use super::view::View;
+use crate::directory::{Receipt, ask};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub async fn keep_reporting(machine: Arc<Machine>) {
+    machine.until_needed().await;
+    let (mut meter, mut planner, mut views) = (Meter::default(), None, machine.view.subscribe());
+    let mut unreachable = BTreeSet::new();
+    loop {
+        let view = machine.view();
+        let report = Report { unreachable: unreachable.clone(), ..draw_up(&machine, &view, &mut meter) };
+        let interval_ms = view.directory.report_interval_ms();
+        let Some(suspects) = deliver(&machine, &report, &mut planner).await else {
+            unreachable.clear();
+            sleep(RETRY_DELAY.max(Duration::from_millis(interval_ms / 10))).await;
+            continue;
+        };
+        let interval = Duration::from_millis(interval_ms);
+        let call = async |name: String| (!answers(&machine, &view, &name, interval).await).then_some(name);
+        let call_and_wait = async {
+            let (missed, ()) = tokio::join!(join_all(suspects.into_iter().map(call)), sleep(interval));
+            missed.into_iter().flatten().collect()
+        };
+        tokio::select! {
+            missed = call_and_wait => unreachable = missed,
+            () = machine.report_now.notified() => {}
+            _ = views.wait_for(|view| view.directory.report_interval_ms() != interval_ms) => {}
+        }
+    }
+}
+
+fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
+    let own = machine.resident.as_ref().map(|_| (view.directory.first.clone(), std::process::id()));
+    let children = machine.children.borrow().clone().into_iter().map(|(id, child)| (id, child.pid));
+    let founding = view.directory.layouts.iter().filter(|(_, it)| matches!(it.life, Life::Founding(..)));
+    Report {
+        capacity: capacity(),
+        servers: meter.read(children.chain(own)).into_iter().collect(),
+        founded: founding.map(|(id, _)| id.clone()).filter(|id| machine.has_founded(id)).collect(),
+        unreachable: BTreeSet::new(),
+    }
+}
+
+/// Gives the suspects to call, unless no planner took the report. `planner` is where the last one was.
+async fn deliver(machine: &Machine, report: &Report, planner: &mut Option<Node>) -> Option<BTreeSet<String>> {
+    let path = format!("/machines/{}/report", machine.name());
+    let mut server = planner
+        .take()
+        .or_else(|| rand::seq::IteratorRandom::choose(machine.sources().into_iter(), &mut rand::rng()))?;
+    for _ in 0..2 {
+        if machine.is_cut_from(&server) {
+            break;
+        }
+        let request =
+            machine.connector.bare_request(Method::POST, &server.address, &path).timeout(CALL_TIMEOUT);
+        match ask(&machine.options.cluster, request.json(report)).await.ok()? {
+            Receipt::Elsewhere(arbiter) => server = arbiter,
+            Receipt::Taken(suspects) => {
+                *planner = Some(server);
+                return Some(suspects);
+            }
+        }
+    }
+    None
+}
+
+async fn answers(machine: &Machine, view: &View, name: &str, patience: Duration) -> bool {
+    let Some(other) = view.directory.machines.get(name) else { return false };
+    let other = Node { name: name.into(), site: other.site.clone(), address: other.address.clone() };
+    let request = machine.connector.bare_request(Method::GET, &other.address, "/machine").timeout(patience);
+    !machine.is_cut_from(&other)
+        && ask::<String>(&machine.options.cluster, request).await.is_ok_and(|it| it == name)
+}

@@ -1,0 +1,89 @@
+//! A machine as a process of its own, in which no server runs.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use loft_cluster::{Node, Role};
+use loft_directory::Change;
+use loft_link::reqwest::Method;
+use loft_store::Folder;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{Machine, MachineOptions, keeper};
+use crate::members::{check_cluster, check_name, create_folder};
+use crate::once_released;
+use crate::process::{bind, block_on, loopback_for, max_connections};
+
+const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// How to start a machine's process.
+pub struct Joining {
+    /// The machine.
+    pub machine: MachineOptions,
+    /// Where to listen, in place of loopback on the machine's port.
+    pub listen: Option<SocketAddr>,
+    /// Whether this is the first start of a new cluster.
+    pub create: bool,
+}
+
+/// Runs a machine until it is sent SIGINT or SIGTERM, or until the cluster refuses it.
+pub fn run_machine(joining: Joining) -> Result<()> {
+    block_on(serve(joining))
+}
+
+async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<()> {
+    let MachineOptions { cluster, own, dir, certificates, .. } = &options;
+    check_cluster(cluster).context("the cluster file is unusable")?;
+    check_name(&own.name).and(check_name(&own.site))?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let listen = listen.map_or_else(|| loopback_for(&own.address), Ok)?;
+    let (acceptor, ..) = certificates.load(cluster, &Node::new(own.clone(), Role::Server), listen)?;
+    let listener =
+        once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?;
+    if create && cluster.servers().any(|server| server.name == own.name) {
+        keeper::create_first_folder(cluster, &own.name, dir, create_folder)
+            .context("--new is for the very first start")?;
+    }
+    let folder = keeper::layouts_in(dir);
+    keeper::make_folder(&folder)?;
+    let _lock = once_released(folder.display(), || Folder::lock(&folder))
+        .with_context(|| format!("cannot use {}", dir.display()))?;
+    tracing::info!("the machine {} (version {}) listens on {listen}", own.name, env!("CARGO_PKG_VERSION"));
+
+    let (machine, router) = Machine::start(options, None)?;
+    tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections()?));
+    let outcome = tokio::select! {
+        Err(refusal) = join(&machine) => Err(refusal),
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    };
+    machine.stop().await;
+    outcome
+}
+
+/// Has the directory list this machine, however long that takes. What is placed on it runs meanwhile.
+async fn join(machine: &Machine) -> Result<()> {
+    let loft_roster::Node { name, site, address } = &machine.options.own;
+    let change = Change::JoinMachine { machine: name.clone(), site: site.clone(), address: address.clone() };
+    loop {
+        for server in machine.sources() {
+            let request = machine.connector.bare_request(Method::POST, &server.address, "/directory");
+            let request =
+                request.bearer_auth(&machine.options.cluster.secret).json(&change).timeout(JOIN_TIMEOUT);
+            match request.send().await {
+                Ok(answer) if answer.status().is_success() => {
+                    tracing::info!("{name} is one of the cluster's machines");
+                    machine.report_now.notify_one();
+                    return Ok(());
+                }
+                Ok(answer) if answer.status().is_client_error() => {
+                    bail!("the cluster refuses this machine: {}", loft_link::message_in(answer.text().await?))
+                }
+                _ => {}
+            }
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,25 @@
+//! Making a new layout's data folders from another layout's release.
+
+use std::path::Path;
+
+use anyhow::Result;
+use loft_cluster::ClusterFile;
+use loft_history::{History, Limits};
+use loft_layout::Layout;
+use loft_record::Record;
+use loft_server::Seed;
+use loft_store::{Folder, Store};
+
+use crate::members::identity;
+
+/// The folder of one server. It has the release's state, and no history, releases or inboxes.
+pub fn create_folder_from(snapshot: &[u8], cluster: &ClusterFile, name: &str, dir: &Path) -> Result<()> {
+    let layout = Layout::load(snapshot)?;
+    let id = u64::from_le_bytes(*layout.digest().first_chunk().expect("a digest is longer")).max(1);
+    let records = [crate::open_ends::done()].into_iter();
+    let seed = Seed::new(id, 1, &layout, Record::default(), records).map_err(anyhow::Error::msg)?;
+    Store::create_with(Folder::lock(dir)?, &identity(cluster, name), |store| {
+        seed.plant(store)?;
+        Ok(History::open(dir, Limits::within(u64::MAX))?.begin_at(&layout, seed.vector())?)
+    })
+}
