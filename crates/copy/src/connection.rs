@@ -14,7 +14,7 @@ const LOADING_PATIENCE: u64 = 10;
 /// Many copies that open together share the node's link, so the pieces of a snapshot can be seconds apart.
 const SNAPSHOT_PATIENCE: u64 = 50;
 /// More input than this is heavy work.
-const HEAVY_BYTES: usize = 512 << 10;
+const HEAVY_BYTES: usize = 256 << 10;
 /// The most feed that is held unapplied, beside a snapshot or patch, which may have any size.
 const MAX_HELD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 

@@ -15,6 +15,9 @@ const ANTICIPATED_EDITS: usize = 256;
 /// Of each edit. A step of a drag has no more.
 const ANTICIPATED_OPS: usize = 4;
 
+/// A larger edit fetches for so many of its ops at a time, as it is applied.
+pub const FETCHED_OPS: usize = 64;
+
 /// An edit that is part-way applied.
 pub struct Context {
     /// Its priority.
@@ -47,8 +50,12 @@ impl Layout {
             return false;
         }
         let mut context = Context::new(edit.priority());
-        for (priority, op) in edit.parts() {
-            self.removed.extend(self.removed_by(context.edit, op));
+        let mut last_removed = Priority::default();
+        for (index, (priority, op)) in edit.parts().enumerate() {
+            if index % FETCHED_OPS == 0 && edit.ops.len() - index >= ANTICIPATE_FROM_WRITES {
+                self.fetch(edit.ops[index..].iter().take(FETCHED_OPS).map(|op| (context.edit, op)));
+            }
+            self.note_removed(context.edit, op, &mut last_removed);
             self.apply_op(&mut context, priority, op);
         }
         self.release_templates(context);
@@ -59,20 +66,30 @@ impl Layout {
     /// Makes it quicker to apply and solve some edits next, when the layout is not in the processor's cache.
     /// It changes nothing, and gains most for a few dozen edits.
     pub fn anticipate<'a>(&self, edits: impl Iterator<Item = &'a Edit>) {
-        let mut writes = Vec::new();
-        for edit in edits.take(ANTICIPATED_EDITS) {
-            for op in edit.ops.iter().take(ANTICIPATED_OPS) {
-                if let Op::Write { shape, field, .. } = op {
-                    writes.push((shape.resolve(edit.priority()), field));
-                }
+        let small = edits.take(ANTICIPATED_EDITS).filter(|edit| edit.ops.len() < ANTICIPATE_FROM_WRITES);
+        let ops =
+            small.flat_map(|edit| edit.ops.iter().take(ANTICIPATED_OPS).map(|op| (edit.priority(), op)));
+        let ops = Vec::from_iter(ops.filter(|(_, op)| matches!(op, Op::Write { .. })));
+        if ops.len() >= ANTICIPATE_FROM_WRITES {
+            self.solver.anticipate(&self.written_by(ops.into_iter()));
+        }
+    }
+
+    fn fetch<'a>(&self, ops: impl Iterator<Item = (Priority, &'a Op)>) {
+        self.solver.fetch_wishes(&self.written_by(ops));
+    }
+
+    /// The attributes that some ops write, each given with its edit. Each step is taken for all, so that their waits overlap.
+    fn written_by<'a>(&self, ops: impl Iterator<Item = (Priority, &'a Op)>) -> SmallVec<[Attr; FETCHED_OPS]> {
+        let mut shapes = SmallVec::<[_; FETCHED_OPS]>::new();
+        for (edit, op) in ops {
+            if let Op::Write { shape, field, .. } = op
+                && let Some(shape) = self.shapes.find(shape.resolve(edit))
+            {
+                shapes.push((shape, field));
             }
         }
-        if writes.len() < ANTICIPATE_FROM_WRITES {
-            return;
-        }
-        let shapes: Vec<_> = writes.iter().map(|&(shape, _)| self.shapes.find(shape)).collect();
-        let attrs = shapes.into_iter().zip(writes).filter_map(|(shape, (_, field))| self.attr(shape?, field));
-        self.solver.anticipate(&attrs.collect::<Vec<_>>());
+        shapes.iter().filter_map(|&(shape, field)| self.attr(shape, field)).collect()
     }
 
     /// A writer's times rise with its numbers, which is what makes identities unique. After a fork they need not, and a clone

@@ -16,7 +16,9 @@ pub const MAX_NEW_OPS: usize = 4_000_000;
 /// The most memory that a new edit may take once it is decoded.
 pub const MAX_DECODED_BYTES: usize = 1 << 30;
 /// The most shapes or attributes that an op lists.
-const MAX_LISTED: usize = loft_solver::Relation::MAX_TERMS;
+pub(crate) const MAX_LISTED: usize = loft_solver::Relation::MAX_TERMS;
+/// The most memory that a byte of a packed or deflated edit may stand for.
+const MAX_DECODED_RATIO: usize = 64;
 /// About what a byte of an equation takes once it is compiled.
 const COMPILED_BYTES: usize = 16;
 
@@ -35,15 +37,33 @@ pub(crate) enum Bounds {
 impl Bounds {
     /// Reads `count` ops, which must be all of `bytes`.
     pub fn read_ops(self, count: usize, mut bytes: &[u8]) -> Result<Vec<Op>, DecodeError> {
+        let ops = self.collect(count, bytes.len(), || take(&mut bytes))?;
+        require(bytes.is_empty(), "bytes follow the edit").map(|()| ops)
+    }
+
+    /// The bounds for an edit that is packed or deflated to a length.
+    pub fn for_length(self, length: usize) -> Self {
+        let Self::New { decoded_bytes } = self else { return self };
+        Self::New { decoded_bytes: decoded_bytes.min(length.saturating_mul(MAX_DECODED_RATIO)) }
+    }
+
+    /// Takes `count` ops from a reader of `length` bytes.
+    #[inline]
+    pub fn collect(
+        self,
+        count: usize,
+        length: usize,
+        mut read: impl FnMut() -> Result<Op, DecodeError>,
+    ) -> Result<Vec<Op>, DecodeError> {
         let (most, mut room_bytes) = match self {
             Self::Saved => (MAX_OPS, None),
             Self::New { decoded_bytes } => (MAX_NEW_OPS, Some(decoded_bytes)),
         };
         require(count <= most, TOO_MANY_PARTS)?;
         require(room_bytes.is_none_or(|room_bytes| count * size_of::<Op>() <= room_bytes), TOO_HEAVY)?;
-        let mut ops = Vec::with_capacity(count.min(bytes.len() / 2));
+        let mut ops = Vec::with_capacity(count.min(length / 2));
         for _ in 0..count {
-            let op: Op = take(&mut bytes)?;
+            let op = read()?;
             if let Some(room_bytes) = &mut room_bytes {
                 require(op.longest_list() <= MAX_LISTED, "an equation names more than 255 attributes")?;
                 *room_bytes =
@@ -51,8 +71,13 @@ impl Bounds {
             }
             ops.push(op);
         }
-        require(bytes.is_empty(), "bytes follow the edit").map(|()| ops)
+        Ok(ops)
     }
+}
+
+/// Whether some ops may be packed or deflated to a length. Nodes judge how much work an edit is by that.
+pub(crate) fn is_light(ops: &[Op], length: usize) -> bool {
+    decoded_bytes(ops) <= length.saturating_mul(MAX_DECODED_RATIO)
 }
 
 pub(crate) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
@@ -67,6 +92,7 @@ pub fn decoded_bytes(ops: &[Op]) -> usize {
 }
 
 impl Op {
+    #[inline]
     fn decoded_bytes(&self) -> usize {
         let text = |value: &Value| if let Value::Text(text) = value { text.len() } else { 0 };
         let write = |field: &Field, value| field.name().len() + text(value);

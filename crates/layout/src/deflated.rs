@@ -6,13 +6,14 @@
 
 use std::io::{Read, Write};
 
-use crate::bounds::{Bounds, decoded_bytes, take};
+use crate::bounds::{Bounds, is_light, take};
 use crate::edit::require;
 use crate::{DecodeError, Edit, MAX_EDIT_BYTES, Op};
 
 const MIN_STREAM_BYTES: usize = 1 << 20;
+/// A shorter edit is not deflated.
+pub(crate) const DEFLATE_FROM_BYTES: usize = 2 * MIN_STREAM_BYTES;
 const MAX_RATIO: usize = 16;
-const MAX_DECODED_RATIO: usize = 64;
 
 fn may_stand_for(stream_bytes: usize, plain_bytes: usize) -> bool {
     stream_bytes >= MIN_STREAM_BYTES
@@ -21,20 +22,20 @@ fn may_stand_for(stream_bytes: usize, plain_bytes: usize) -> bool {
 
 /// The deflated form of an edit, given its plain form, if it may have one.
 pub(crate) fn deflate(edit: &Edit, plain: &[u8]) -> Option<Vec<u8>> {
-    if plain.len() < 2 * MIN_STREAM_BYTES {
+    if plain.len() < DEFLATE_FROM_BYTES {
         return None;
     }
-    let heading = Edit { ops: Vec::new(), ..*edit }.encode();
+    let heading = edit.heading_for(None);
     let (heading_bytes, ops) = (heading.len(), &plain[heading.len() - 1..]);
     let mut encoder = flate2::write::ZlibEncoder::new(heading, flate2::Compression::new(3));
     let whole = encoder.write_all(ops).and_then(|()| encoder.finish()).expect("a vector takes any bytes");
     let stream_bytes = whole.len() - heading_bytes;
-    let is_light = decoded_bytes(&edit.ops) <= stream_bytes.saturating_mul(MAX_DECODED_RATIO);
+    let is_light = is_light(&edit.ops, stream_bytes);
     (whole.len() < plain.len() && may_stand_for(stream_bytes, ops.len()) && is_light).then_some(whole)
 }
 
 /// The ops in what follows the heading.
-pub(crate) fn inflate(stream: &[u8], mut bounds: Bounds) -> Result<Vec<Op>, DecodeError> {
+pub(crate) fn inflate(stream: &[u8], bounds: Bounds) -> Result<Vec<Op>, DecodeError> {
     require(may_stand_for(stream.len(), 0), "bytes follow the edit")?;
     let (mut decoder, mut plain) = (flate2::bufread::ZlibDecoder::new(stream), Vec::new());
     let limit_bytes = MAX_EDIT_BYTES.min(stream.len().saturating_mul(MAX_RATIO));
@@ -42,11 +43,8 @@ pub(crate) fn inflate(stream: &[u8], mut bounds: Bounds) -> Result<Vec<Op>, Deco
     require(read.is_ok(), "the edit's compressed data is damaged")?;
     require(may_stand_for(stream.len(), plain.len()), "the edit inflates past its limit")?;
     require(decoder.get_ref().is_empty(), "bytes follow the edit")?;
-    if let Bounds::New { decoded_bytes } = &mut bounds {
-        *decoded_bytes = stream.len().saturating_mul(MAX_DECODED_RATIO).min(*decoded_bytes);
-    }
     let mut ops = &plain[..];
-    bounds.read_ops(take(&mut ops)?, ops)
+    bounds.for_length(stream.len()).read_ops(take(&mut ops)?, ops)
 }
 
 #[cfg(test)]
@@ -74,9 +72,10 @@ mod tests {
     }
 
     #[test]
-    fn an_edit_that_would_pass_for_a_small_one_stays_plain() {
+    fn an_edit_that_would_pass_for_a_small_one_is_not_deflated() {
         let edit = creations(200_000, |_| "the same".into());
-        assert!(edit.encode() == postcard::to_stdvec(&edit).unwrap());
+        assert!(deflate(&edit, &postcard::to_stdvec(&edit).unwrap()).is_none());
+        assert!(edit.encode().len() > MIN_STREAM_BYTES && is_light(&edit.ops, edit.encode().len()));
     }
 
     #[test]

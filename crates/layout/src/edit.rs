@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use loft_solver::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, take};
+use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, is_light, take};
 use crate::{Closing, Field, Gesture, Id, Key, Priority, Run, Template, Value, Writer};
 
 /// The largest encoded edit. An import is one edit.
@@ -16,6 +16,11 @@ pub const MAX_OPS: usize = (1 << 24) - 1;
 pub const MAX_NAME_BYTES: usize = 512;
 
 pub(crate) const PARTS_PER_OP: u32 = Priority::PARTS_PER_OP;
+
+/// Fewer ops stay plain, in which form the feed finds most likeness between one edit and the next.
+const PACK_FROM_OPS: usize = 10;
+/// Comes before [packed](crate::packed) ops. No zlib stream starts with it.
+pub(crate) const PACKED: u8 = 1;
 
 /// The latest time that an edit may have, which leaves the clock room to count on.
 pub const LATEST_TIME: u64 = Priority::MAX_TIME - (1 << 48);
@@ -47,15 +52,17 @@ pub fn is_name(name: &str) -> bool {
 
 /// A priority as an edit carries it: short if it lies in that same edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ref(Priority);
+pub struct Ref(pub(crate) Priority);
 
 impl Ref {
     /// A reference to a priority, from within an edit.
+    #[inline]
     pub fn new(target: Priority, edit: Priority) -> Self {
         Self(if target.with_part(0) == edit { Priority::default().with_part(target.part()) } else { target })
     }
 
     /// The priority meant, given [`Edit::priority`].
+    #[inline]
     pub fn resolve(self, edit: Priority) -> Priority {
         if self.0.time() == 0 { edit.with_part(self.0.part()) } else { self.0 }
     }
@@ -132,6 +139,7 @@ pub enum Op {
 }
 
 impl Op {
+    #[inline]
     fn is_valid(&self, time: u64) -> bool {
         let past = |target: &Ref| target.0.time() < time;
         let fits = |value: &Value| !matches!(value, Value::Text(text) if text.len() > MAX_TEXT_BYTES);
@@ -206,8 +214,8 @@ impl Edit {
     /// The other edits whose shapes, constraints or checks it names: for each writer, the time of the latest. Its effect
     /// depends on whether they come first, so a server takes it only once it has them.
     pub fn named_edits(&self) -> Vec<(Writer, u64)> {
-        let mut latest = BTreeMap::new();
-        for id in self.names() {
+        let (mut latest, mut last) = (BTreeMap::new(), Id::default());
+        for id in self.names().filter(|id| std::mem::replace(&mut last, id.with_part(0)) != last) {
             let time = latest.entry(Writer(id.writer_number())).or_default();
             *time = id.time().max(*time);
         }
@@ -247,8 +255,24 @@ impl Edit {
 
     /// Its bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let plain = postcard::to_stdvec(self).expect("an edit can always be encoded");
-        crate::deflated::deflate(self, &plain).unwrap_or(plain)
+        let packed = (self.ops.len() >= PACK_FROM_OPS)
+            .then(|| crate::packed::pack(&self.ops, self.heading_for(Some(PACKED))))
+            .filter(|bytes| is_light(&self.ops, bytes.len()));
+        match packed {
+            Some(packed) if packed.len() < crate::deflated::DEFLATE_FROM_BYTES => packed,
+            _ => {
+                let plain = postcard::to_io(self, Vec::with_capacity(64)).expect("a vector takes any bytes");
+                let other = crate::deflated::deflate(self, &plain).unwrap_or(plain);
+                packed.filter(|it| it.len() < other.len()).unwrap_or(other)
+            }
+        }
+    }
+
+    /// What comes before ops that are not plain: a count of none, and the byte that names their form.
+    pub(crate) fn heading_for(&self, form: Option<u8>) -> Vec<u8> {
+        let mut heading = Self { ops: Vec::new(), ..*self }.encode();
+        heading.extend(form);
+        heading
     }
 
     /// Reads and checks an edit that has been saved, or that this program made.
@@ -263,9 +287,11 @@ impl Edit {
 
     fn decode_within(mut bytes: &[u8], bounds: Bounds) -> Result<Self, DecodeError> {
         require(bytes.len() <= MAX_EDIT_BYTES, "the edit is over 512 MiB")?;
+        let length = bytes.len();
         let (writer, seq, time, count) = take(&mut bytes)?;
-        let ops = match count {
-            0 if !bytes.is_empty() => crate::deflated::inflate(bytes, bounds)?,
+        let ops = match (count, bytes) {
+            (0, [PACKED, ops @ ..]) => crate::packed::unpack(ops, bounds.for_length(length))?,
+            (0, [_, ..]) => crate::deflated::inflate(bytes, bounds)?,
             _ => bounds.read_ops(count, bytes)?,
         };
         let edit = Self { writer, seq, time, ops };

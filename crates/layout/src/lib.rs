@@ -32,6 +32,7 @@ pub mod model;
 mod names;
 mod origins;
 mod overheard;
+mod packed;
 mod patch;
 mod piece;
 pub mod raw;

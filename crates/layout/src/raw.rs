@@ -14,7 +14,7 @@ use std::sync::Arc;
 use loft_solver::{Attr, Con, Flow, RelationId, Solver};
 
 pub use self::write::RawMut;
-pub use crate::apply::Context;
+pub use crate::apply::{Context, FETCHED_OPS};
 pub use crate::bounds::{MAX_ATTRIBUTES, MAX_DECODED_BYTES, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 pub use crate::checks::{CheckRecord, Compiled};
 pub use crate::edit::{LATEST_TIME, is_name, op_priority, require, start_of};

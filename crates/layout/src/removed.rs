@@ -30,19 +30,28 @@ impl Removed {
 }
 
 impl Layout {
-    /// What an op is about to remove, if that is here.
+    /// Notes what an op is about to remove, if that is here, and is not from the same edit as the `last` that was noted.
     #[inline]
-    pub(crate) fn removed_by(&self, edit: Priority, op: &Op) -> Option<Id> {
-        match op {
-            Op::Delete { shape } => Some(shape.resolve(edit)).filter(|&id| self.shapes.find(id).is_some()),
-            Op::Remove { constraint: tie, .. }
-            | Op::Uncheck { check: tie }
-            | Op::Heard { constraint: tie } => Some(tie.resolve(edit)).filter(|&id| {
+    pub(crate) fn note_removed(&mut self, edit: Priority, op: &Op, last: &mut Priority) {
+        let (Op::Delete { shape: target }
+        | Op::Remove { constraint: target, .. }
+        | Op::Uncheck { check: target }
+        | Op::Heard { constraint: target }) = op
+        else {
+            return;
+        };
+        let id = target.resolve(edit);
+        let is_here = || match op {
+            Op::Delete { .. } => self.shapes.find(id).is_some(),
+            _ => {
                 self.has_constraint(id)
                     || self.checks.find(id).is_some()
                     || self.rejections.contains_key(&(id.writer(), id))
-            }),
-            _ => None,
+            }
+        };
+        if id.with_part(0) != *last && is_here() {
+            *last = id.with_part(0);
+            self.removed.extend([id]);
         }
     }
 

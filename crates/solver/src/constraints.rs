@@ -43,7 +43,9 @@ impl Solver {
                 self.enlist(attr, self.value(attr));
             }
         }
-        Con(self.graph.add_constraint(priority, relation.0, gap, attrs, adjustable))
+        let constraint = self.graph.add_constraint(priority, relation.0, gap, attrs, adjustable);
+        self.newest.list(priority, self.graph.node(constraint, 0), self.graph.tuning.part_edges.into());
+        Con(constraint)
     }
 
     /// Removes an inactive constraint.

@@ -24,8 +24,20 @@ impl Solver {
     /// The sources of which one gives way if the attribute is written, as of the last solve. It takes a step for each
     /// body or part on the way, and passes over those whose starts are in `visited`, to which it adds.
     pub fn sources_behind(&self, attr: Attr, visited: &mut FxHashSet<Attr>) -> Vec<Attr> {
-        let Some(node) = self.node_of(attr) else { return vec![attr] };
-        let (graph, mut sources, mut stack) = (&self.graph, Vec::new(), vec![node]);
+        let mut sources = Vec::new();
+        self.visit_sources_behind(attr, visited, |source| sources.push(source));
+        sources
+    }
+
+    /// The same, one at a time.
+    pub fn visit_sources_behind(
+        &self,
+        attr: Attr,
+        visited: &mut FxHashSet<Attr>,
+        mut visit: impl FnMut(Attr),
+    ) {
+        let Some(node) = self.node_of(attr) else { return visit(attr) };
+        let (graph, mut stack) = (&self.graph, smallvec::SmallVec::<[u32; 8]>::from_slice(&[node]));
         while let Some(node) = stack.pop() {
             let body = &self.bodies.slab[graph.nodes[node].body];
             let junction = (body.size < graph.tuning.part_edges.into())
@@ -40,11 +52,10 @@ impl Solver {
                 continue;
             }
             match body.driver {
-                NONE => sources.push(graph.nodes[body.entry].attr()),
+                NONE => visit(graph.nodes[body.entry].attr()),
                 driver => stack.extend(graph.adjustable(driver).filter(|&input| input != body.entry)),
             }
         }
-        sources
     }
 
     /// A number that the attributes of one group share until the constraints change. `None` if none may compute it.

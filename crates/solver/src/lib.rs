@@ -68,6 +68,7 @@ pub mod reference;
 mod relation;
 mod reorder;
 mod reshape;
+mod risen;
 mod runs;
 mod self_check;
 mod slab;
@@ -108,6 +109,7 @@ pub struct Solver {
     relations: Slab<Option<Relation>>,
     graph: graph::Graph,
     groups: groups::Groups,
+    newest: risen::Newest,
     bodies: bodies::Bodies,
     agenda: propagate::Agenda,
     strains: loosen::Strains,

@@ -5,6 +5,7 @@
 //! parts at that junction disagree about who computes it, and it is followed until all agree. However many changes
 //! there were, no constraint turns twice.
 
+use crate::risen::MOST_RISEN;
 use crate::slab::NONE;
 use crate::{Attr, Con, Priority, Rank, Solver};
 
@@ -41,7 +42,10 @@ impl Solver {
         if is_source {
             self.bodies.mark_dirty(self.graph.nodes[node].body);
         }
-        if is_source == (after < before) {
+        if !is_source && after >= before && self.groups.parts.risen.len() < MOST_RISEN {
+            self.groups.parts.risen.push((NONE, node));
+            self.groups.parts.stir(&self.graph, node);
+        } else if is_source == (after < before) {
             self.groups.parts.touch(&self.graph, node);
         } else {
             self.groups.parts.stir(&self.graph, node);
@@ -88,6 +92,7 @@ impl Solver {
     /// Brings every output, entry and driver up to date.
     #[inline]
     pub(crate) fn plan(&mut self) {
+        self.weigh_risen();
         let mut wrong = Vec::new();
         while let Some((part, node)) = self.groups.parts.next_touched(&self.graph) {
             self.plan_part(part, node, &mut wrong);

@@ -23,6 +23,7 @@ impl Priority {
     pub const PARTS_PER_OP: u32 = 8;
 
     /// Packs the three fields, each cut to its width.
+    #[inline]
     pub const fn new(time: u64, writer: u64, part: u32) -> Self {
         let bits = (time as u128) << (WRITER_BITS + PART_BITS)
             | ((writer & Self::MAX_WRITER) as u128) << PART_BITS
@@ -31,21 +32,25 @@ impl Priority {
     }
 
     /// The edit's hybrid logical time, in microseconds since 1970.
+    #[inline]
     pub const fn time(self) -> u64 {
         self.0 >> (WRITER_BITS + PART_BITS - 64)
     }
 
     /// The number of the edit's writer.
+    #[inline]
     pub const fn writer_number(self) -> u64 {
         (self.0 << (64 - PART_BITS) | self.1 >> PART_BITS) & Self::MAX_WRITER
     }
 
     /// The place inside the edit. A higher part outranks a lower one.
+    #[inline]
     pub const fn part(self) -> u32 {
         self.1 as u32 & Self::MAX_PART
     }
 
     /// Another part of the same edit.
+    #[inline]
     pub const fn with_part(self, part: u32) -> Self {
         Self(self.0, self.1 & !(Self::MAX_PART as u64) | (part & Self::MAX_PART) as u64)
     }

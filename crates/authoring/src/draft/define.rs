@@ -4,6 +4,7 @@ use loft_layout::raw::{Slotted, Statement, check_term_count, shorthand};
 use loft_layout::{Field, Op, Reason, Ref, Refusal, Template, Value, split_attribute};
 use loft_solver::RelationId;
 
+use super::naming::Threat;
 use super::{Draft, Undo, check_name};
 
 /// To count the definitions that move something, a batch is solved after each, until it has changed this many
@@ -102,11 +103,8 @@ impl Draft<'_> {
         let (is_gear, (slot, field)) = (form.is_gear(), &form.terms[0]);
         let follower = held.shape_named(taking_part[*slot]).and_then(|shape| held.attr(shape, field));
         let terms = form.terms.iter().take(form.relation.adjustable());
-        self.expose(
-            terms
-                .filter_map(|(slot, field)| held.attr(held.shape_named(taking_part[*slot])?, field))
-                .collect(),
-        );
+        let terms = terms.filter_map(|(slot, field)| held.attr(held.shape_named(taking_part[*slot])?, field));
+        self.expose(&Vec::from_iter(terms), Threat::Any);
         let may_turn_a_gear = (is_gear || !self.layout.raw().gears().is_empty()) && {
             self.solve();
             follower.is_some_and(|follower| !self.layout.raw().solver().is_source(follower))
@@ -134,7 +132,7 @@ impl Draft<'_> {
         let mut inputs = statement.attributes().skip(1);
         let text =
             statement.has_text() || inputs.any(|(shape, field)| self.is_text(shape, field).unwrap_or(false));
-        let (_, field, _) = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?;
+        let field = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?.field;
         self.check_room(shape, &field)?;
         self.layout.raw_mut().attr_or_unwritten(shape, &field);
         self.undo.push(Undo::DropUnheld(self.layout.raw().shape_id(shape), field.into()));

@@ -248,17 +248,23 @@ impl Draft<'_> {
         op_priority(self.context.edit, self.first_op() + self.ops.len())
     }
 
-    fn push(&mut self, op: Op) -> Result<(), Refusal> {
+    /// The priority of the next op, if there is room for it.
+    #[inline]
+    fn admit(&self, op: &Op) -> Result<Priority, Refusal> {
         if self.has_overflowed {
             return Err(full());
         }
         if self.ops.len() == MAX_NEW_OPS {
             return Err(Refusal::new(Reason::Limit, TOO_MANY_PARTS));
         }
-        let priority = match op {
+        Ok(match *op {
             Op::Start { at } => op_priority(self.context.edit, at as usize),
             _ => self.next_priority(),
-        };
+        })
+    }
+
+    fn push(&mut self, op: Op) -> Result<(), Refusal> {
+        let priority = self.admit(&op)?;
         self.prepare_undo(priority, &op);
         self.layout.raw_mut().apply_op(&mut self.context, priority, &op);
         self.ops.push(op);
@@ -289,16 +295,17 @@ impl Draft<'_> {
     }
 
     fn check_size(&self) -> Result<(), Refusal> {
-        let size: usize = postcard::serialize_with_flavor(&self.ops, postcard::ser_flavors::Size::default())
-            .unwrap_or(usize::MAX);
-        if size > MAX_EDIT_BYTES - (1 << 20) {
+        let (most_bytes, decoded_bytes) = (MAX_EDIT_BYTES - (1 << 20), decoded_bytes(&self.ops));
+        let size = || postcard::serialize_with_flavor(&self.ops, postcard::ser_flavors::Size::default());
+        // No op's bytes come to twice its memory.
+        if decoded_bytes > most_bytes / 2 && !size().is_ok_and(|size: usize| size <= most_bytes) {
             return Err(Refusal::new(
                 Reason::Limit,
                 format!("the edit is over {} MiB", MAX_EDIT_BYTES >> 20),
             ));
         }
         // This leaves room for the notes that end an edit.
-        if decoded_bytes(&self.ops) + (MAX_NEW_OPS - self.ops.len()) * size_of::<Op>() > MAX_DECODED_BYTES {
+        if decoded_bytes + (MAX_NEW_OPS - self.ops.len()) * size_of::<Op>() > MAX_DECODED_BYTES {
             return Err(Refusal::new(Reason::Limit, TOO_HEAVY));
         }
         Ok(())

@@ -11,6 +11,15 @@ use super::Draft;
 /// attributes. It is then cheaper to note every source in the layout.
 const MOST_CHANGES_TRACED: usize = 20_000_000;
 
+/// What is about to happen to some attributes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Threat {
+    /// Each is written, which leaves its writer's earlier write in no need of a name.
+    Write,
+    /// Each may be written or computed.
+    Any,
+}
+
 /// The sources that an edit may have displaced so far.
 #[derive(Default)]
 pub(super) struct Exposed {
@@ -37,10 +46,12 @@ impl Exposed {
 
 impl Draft<'_> {
     /// Notes the sources of which one gives way for each of some attributes that is written or computed.
-    pub(super) fn expose(&mut self, mut attrs: Vec<Attr>) {
-        let (layout, edit) = (&*self.layout, self.context.edit);
-        attrs.retain(|&attr| layout.raw().shape_id(layout.raw().solver().owner(attr)).with_part(0) != edit);
-        if attrs.is_empty() || self.exposed.has_all {
+    pub(super) fn expose(&mut self, attrs: &[Attr], threat: Threat) {
+        let edit = self.context.edit;
+        let is_old = |layout: &Layout, attr| {
+            layout.raw().shape_id(layout.raw().solver().owner(attr)).with_part(0) != edit
+        };
+        if self.exposed.has_all || !attrs.iter().any(|&attr| is_old(self.layout, attr)) {
             return;
         }
         self.solve();
@@ -50,9 +61,15 @@ impl Draft<'_> {
             let all = layout.raw().shapes().flat_map(|shape| layout.raw().attrs(shape));
             return all.for_each(|(_, attr)| exposed.add(layout, attr));
         }
-        for attr in attrs {
-            let sources = layout.raw().solver().sources_behind(attr, &mut exposed.visited);
-            sources.into_iter().for_each(|source| exposed.add(layout, source));
+        let solver = layout.raw().solver();
+        for &attr in attrs {
+            if !solver.is_source(attr) {
+                let mut visited = std::mem::take(&mut exposed.visited);
+                solver.visit_sources_behind(attr, &mut visited, |source| exposed.add(layout, source));
+                exposed.visited = visited;
+            } else if threat == Threat::Any || solver.written(attr).1.writer() != edit.writer() {
+                exposed.add(layout, attr);
+            }
         }
     }
 
@@ -60,7 +77,8 @@ impl Draft<'_> {
     pub(super) fn expose_to_waiting(&mut self) {
         if !std::mem::replace(&mut self.exposed.has_waiting, true) {
             let (solver, waiting) = (self.layout.raw().solver(), self.layout.raw().waiting());
-            self.expose(waiting.flat_map(|&con| solver.terms(con).take(solver.adjustable(con))).collect());
+            let terms = waiting.flat_map(|&con| solver.terms(con).take(solver.adjustable(con)));
+            self.expose(&Vec::from_iter(terms), Threat::Any);
         }
     }
 

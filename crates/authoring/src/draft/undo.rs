@@ -13,6 +13,12 @@ pub(super) enum Undo {
     DropCheck(Id),
     RestoreCheck(Box<CheckRecord>),
     RestoreAttr(Id, Box<AttrRecord>),
+    /// The write that the op with this index replaced.
+    RestoreNumber {
+        op: u32,
+        raw: i64,
+        priority: Priority,
+    },
     RestoreShape(Box<ShapeRecord>),
     RestoreConstraint(Box<ConstraintRecord>),
 }
@@ -67,8 +73,8 @@ impl Draft<'_> {
 
     /// Takes back the ops after a mark, which are all writes.
     pub(super) fn take_back_writes(&mut self, (ops, notes): (usize, usize)) {
-        self.ops.truncate(ops);
         self.undo_from(notes);
+        self.ops.truncate(ops);
     }
 
     pub(super) fn roll_back(&mut self) {
@@ -99,6 +105,13 @@ impl Draft<'_> {
                     let raw = layout.raw_mut().raw_value(&record.field, &record.written);
                     layout.raw_mut().set_write(attr, raw, record.priority);
                     layout.raw_mut().set_slot(attr, record.slot.as_ref());
+                }
+                Undo::RestoreNumber { op, raw, priority } => {
+                    let Op::Write { shape, field, .. } = &self.ops[op as usize] else {
+                        unreachable!("it wrote")
+                    };
+                    let attr = layout.raw().attr_of(shape.resolve(self.context.edit), field);
+                    layout.raw_mut().set_write(attr.expect("restored"), raw, priority);
                 }
                 Undo::RestoreConstraint(record) => {
                     layout.raw_mut().revive_constraint(&record).expect("its shapes are restored");

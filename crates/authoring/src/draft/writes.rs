@@ -1,13 +1,28 @@
 //! Requests that write attributes: `create`, `set` and `move`.
 
-use loft_layout::raw::{MAX_ATTRIBUTES, shorthand};
+use loft_layout::raw::{FETCHED_OPS, MAX_ATTRIBUTES, shorthand};
 use loft_layout::{Field, Op, Reason, Refusal, Value, attribute_name, split_attribute};
-use loft_solver::{MAX_TEXT_BYTES, in_range};
+use loft_solver::{Attr, MAX_TEXT_BYTES, in_range};
+use smallvec::SmallVec;
 
-use super::{Draft, check_name};
+use super::naming::Threat;
+use super::{Draft, Undo, check_name};
 
-type Write = (u32, Field, Value);
+/// A shape's positions are among so many of its first attributes.
+const MOST_POSITIONS: usize = 4;
+/// About how many ops follow an edit's writes.
+const NOTES: usize = 3;
 
+/// A write that is to be made.
+pub(super) struct Write {
+    shape: u32,
+    /// `None` if it adds the attribute.
+    attr: Option<Attr>,
+    pub field: Field,
+    value: Value,
+}
+
+#[inline]
 fn check_value(shape: &str, field: &Field, value: &Value) -> Result<(), Refusal> {
     let (reason, problem) = match value {
         Value::Number(_) if field.is_text() => (Reason::Malformed, "holds text, not a number".into()),
@@ -58,7 +73,7 @@ impl Draft<'_> {
         let shape = self.layout.raw().find_shape(id).expect("just created");
         for (at, (field, value)) in values.iter().enumerate() {
             if standard.iter().all(|known| known.name() != field) {
-                let (_, field, _) = self.checked_write(shape, field, as_checked(values, at))?;
+                let field = self.checked_write(shape, field, as_checked(values, at))?.field;
                 self.push(Op::Write { shape: self.shape_ref(shape), field, value: value.clone() })?;
             }
         }
@@ -66,42 +81,47 @@ impl Draft<'_> {
     }
 
     pub(super) fn set(&mut self, values: &[(String, Value)]) -> Result<(), Refusal> {
-        let write = |(name, value): &(String, Value)| {
+        let mut writes = Vec::with_capacity(values.len());
+        for (name, value) in values {
             let (shape, field) = split_attribute(name)?;
-            self.checked_write(self.shape(&shape)?, &field, value)
-        };
-        let writes = values.iter().map(write).collect::<Result<_, _>>()?;
+            writes.push(self.checked_write(self.shape(&shape)?, &field, value)?);
+        }
+        self.refuse_if_all_locked(writes.iter().map(|it| it.attr))?;
         self.write_together(writes)
     }
 
     pub(super) fn shift(&mut self, names: &[String], dx: i64, dy: i64) -> Result<(), Refusal> {
         self.solve();
-        let mut writes = Vec::new();
-        for name in names {
-            let shape = self.shape(name)?;
-            for (field, attr) in self.layout.raw().attrs(shape) {
+        let (raw, mut writes, mut locked) =
+            (self.layout.raw(), Vec::with_capacity(2 * names.len()), Vec::new());
+        let shapes = names.iter().map(|name| self.shape(name)).collect::<Result<Vec<_>, _>>()?;
+        for (name, shape) in names.iter().zip(shapes) {
+            for (field, attr) in raw.attrs(shape).take(MOST_POSITIONS) {
                 let distance = match field {
                     Field::X | Field::X1 | Field::X2 if dx != 0 => dx,
                     Field::Y | Field::Y1 | Field::Y2 if dy != 0 => dy,
                     _ => continue,
                 };
-                let value = Value::Number(self.layout.raw().solver().value(attr).saturating_add(distance));
-                if !self.layout.raw().solver().is_locked(attr) {
-                    check_value(name, field, &value)?;
+                if raw.solver().is_locked(attr) {
+                    locked.push(Some(attr));
+                    continue;
                 }
-                writes.push((shape, field.clone(), value));
+                let value = Value::Number(raw.solver().value(attr).saturating_add(distance));
+                check_value(name, field, &value)?;
+                writes.push(Write { shape, attr: Some(attr), field: field.clone(), value });
             }
         }
-        self.refuse_if_all_locked(&writes)?;
-        writes.retain(|write| !self.is_locked(write));
+        if writes.is_empty() {
+            self.refuse_if_all_locked(locked.into_iter())?;
+        }
         self.write_together(writes)
     }
 
     /// A write to the shape's attribute of this name, or to a new one of the value's type.
     pub(super) fn checked_write(&self, shape: u32, name: &str, value: &Value) -> Result<Write, Refusal> {
         let raw = self.layout.raw();
-        let known = raw.attr_named(shape, name).map(|(field, _)| field.clone());
-        let field = known.clone().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
+        let (known, attr) = raw.attr_named(shape, name).unzip();
+        let field = known.cloned().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
         let shape_name = raw.shape_given_name(shape);
         if known.is_none() && (!field.can_be_added() || field.is_hidden()) {
             check_name("an attribute's name", name)?;
@@ -111,19 +131,21 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Unknown, message));
         }
         check_value(shape_name, &field, value)?;
-        Ok((shape, field, value.clone()))
+        Ok(Write { shape, attr, field, value: value.clone() })
     }
 
-    fn is_locked(&self, (shape, field, _): &Write) -> bool {
-        self.layout.raw().attr(*shape, field).is_some_and(|attr| self.layout.raw().solver().is_locked(attr))
-    }
-
-    fn refuse_if_all_locked(&self, writes: &[Write]) -> Result<(), Refusal> {
-        match writes.first() {
-            Some((shape, field, _)) if writes.iter().all(|write| self.is_locked(write)) => {
-                let name = attribute_name(&self.layout.raw().shape_name(*shape), field.name());
-                let rest = if writes.len() > 1 { ", like all else that this edit sets" } else { "" };
-                Err(Refusal::new(Reason::Locked, format!("{name} is locked or computed one-way{rest}")))
+    /// An attribute that is to be added is given as `None`.
+    fn refuse_if_all_locked(
+        &self,
+        mut attrs: impl ExactSizeIterator<Item = Option<Attr>>,
+    ) -> Result<(), Refusal> {
+        let (raw, count) = (self.layout.raw(), attrs.len());
+        let is_locked = |attr: &Attr| raw.solver().is_locked(*attr);
+        match attrs.next().flatten().filter(is_locked) {
+            Some(first) if attrs.all(|it| it.as_ref().is_some_and(is_locked)) => {
+                let rest = if count > 1 { ", like all else that this edit sets" } else { "" };
+                let message = format!("{} is locked or computed one-way{rest}", raw.attr_name(first));
+                Err(Refusal::new(Reason::Locked, message))
             }
             _ => Ok(()),
         }
@@ -131,26 +153,40 @@ impl Draft<'_> {
 
     /// Writes several attributes so that, where they compete, a current source wins, and then the first named.
     fn write_together(&mut self, mut writes: Vec<Write>) -> Result<(), Refusal> {
-        self.refuse_if_all_locked(&writes)?;
-        self.expose(
-            writes.iter().filter_map(|(shape, field, _)| self.layout.raw().attr(*shape, field)).collect(),
-        );
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() {
             self.solve();
-            let layout = &*self.layout;
-            writes.sort_by_cached_key(|(shape, field, _)| {
-                layout.raw().attr(*shape, field).is_some_and(|attr| !layout.raw().solver().is_source(attr))
-            });
         }
-        let attrs = writes.iter().filter_map(|(shape, field, _)| self.layout.raw().attr(*shape, field));
-        let (gears, mark) = (self.gears_near(attrs), self.mark());
-        writes.into_iter().rev().try_for_each(|write| self.write(write))?;
+        let attrs = SmallVec::<[Attr; 4]>::from_iter(writes.iter().filter_map(|it| it.attr));
+        attrs.chunks(FETCHED_OPS).for_each(|attrs| self.layout.raw().solver().fetch_wishes(attrs));
+        let gears = self.gears_near(attrs.iter().copied());
+        self.expose(&attrs, if gears.is_empty() { Threat::Write } else { Threat::Any });
+        let (solver, mark) = (self.layout.raw().solver(), self.mark());
+        let is_follower = |&index: &usize| writes[index].attr.is_some_and(|attr| !solver.is_source(attr));
+        let (followers, sources): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
+            (0..writes.len()).rev().partition(is_follower);
+        self.ops.reserve(writes.len() + NOTES);
+        self.undo.reserve(writes.len());
+        followers.into_iter().chain(sources).try_for_each(|index| self.write(&mut writes[index]))?;
         self.steady_writes(&gears, mark)
     }
 
-    fn write(&mut self, (shape, field, value): Write) -> Result<(), Refusal> {
-        self.check_room(shape, &field)?;
-        self.push(Op::Write { shape: self.shape_ref(shape), field, value })
+    /// Makes a write, and takes its value.
+    #[inline]
+    fn write(&mut self, Write { shape, attr, field, value }: &mut Write) -> Result<(), Refusal> {
+        let number = if let Value::Number(number) = value { attr.zip(Some(*number)) } else { None };
+        let op = Op::Write {
+            shape: self.shape_ref(*shape),
+            field: field.clone(),
+            value: std::mem::replace(value, Value::Error),
+        };
+        let Some((attr, number)) = number else {
+            return self.check_room(*shape, field).and_then(|()| self.push(op));
+        };
+        let (new, (raw, priority)) = (self.admit(&op)?, self.layout.raw().solver().written(attr));
+        self.undo.push(Undo::RestoreNumber { op: self.ops.len() as u32, raw, priority });
+        self.layout.raw_mut().set_write(attr, number, new);
+        self.ops.push(op);
+        Ok(())
     }
 
     pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {

@@ -102,7 +102,9 @@ pub(crate) struct Parts {
     pub ends: Slab<End>,
     /// Each touched part with one of its nodes, and some entries that no longer mean anything.
     touched: Vec<(u32, u32)>,
-    /// Some of those have new ends, which do not know yet what they take.
+    /// The nodes with [risen](crate::risen) wishes, each after room for its body.
+    pub risen: Vec<(u32, u32)>,
+    /// Some touched parts have new ends, which do not know yet what they take.
     has_carved: bool,
     /// Some vertex may know its newest marked definition.
     has_marks: OnceLock<()>,
@@ -113,8 +115,8 @@ pub(crate) struct Parts {
 
 impl Default for Parts {
     fn default() -> Self {
-        let (slab, vertices, ends, touched, has_carved, has_marks, tree, stack) = Default::default();
-        let mut parts = Self { slab, vertices, ends, touched, has_carved, has_marks, tree, stack };
+        let (slab, vertices, ends, touched, risen, has_carved, has_marks, tree, stack) = Default::default();
+        let mut parts = Self { slab, vertices, ends, touched, risen, has_carved, has_marks, tree, stack };
         let passive = parts.add(i64::MIN, 0);
         debug_assert_eq!(passive, PASSIVE);
         parts
@@ -301,7 +303,14 @@ impl Parts {
     /// Whether the whole plan is current.
     #[inline]
     pub fn is_settled(&self) -> bool {
-        self.touched.is_empty()
+        self.touched.is_empty() && self.risen.is_empty()
+    }
+
+    /// Whether a node's group is one part, which is not touched.
+    #[inline]
+    pub fn is_at_rest(&self, graph: &Graph, node: u32) -> bool {
+        let part = graph.nodes[node].part;
+        self.vertex(part).is_none() && !self.is_touched(part)
     }
 
     /// Whether it is, and a node is no junction.

@@ -46,6 +46,7 @@ impl Solver {
                 self.graph.add_node(attr, self.graph.attributes.wished(attr));
             }
         }
+        self.newest.pass_over(priority);
         Con(self.graph.add_constraint(priority, relation.0, gap, attrs, adjustable))
     }
 

@@ -1,0 +1,85 @@
+//! Wishes that were refused and have risen. Most need no planning, since a body yields as one.
+//!
+//! Once any node of a body is taken, rigid constraints take all the rest, but for those whose definitions have had their
+//! turn. So a wish that outranks the body's definitions shuts out every weaker wish there. If it outranks the body's source
+//! too, it takes that one's place, and all else is as if the source had risen.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+use crate::graph::PASSIVE;
+use crate::slab::NONE;
+use crate::{Attr, Priority, Rank, Solver};
+
+/// Further wishes touch their parts, so that a solver which is not solved does not grow.
+pub(crate) const MOST_RISEN: usize = 1 << 16;
+
+/// The newest definitions, each with its follower. Some may have been removed.
+#[derive(Clone, Default)]
+pub(crate) struct Newest {
+    /// Oldest first.
+    listed: VecDeque<(Priority, u32)>,
+    /// No other definition is newer.
+    rest: Priority,
+}
+
+impl Newest {
+    #[inline]
+    pub fn pass_over(&mut self, definition: Priority) {
+        self.rest = self.rest.max(definition);
+    }
+
+    pub fn list(&mut self, definition: Priority, follower: u32, most: usize) {
+        let newer = self.listed.iter().rev().take_while(|it| it.0 > definition).count();
+        self.listed.insert(self.listed.len() - newer, (definition, follower));
+        if self.listed.len() > most {
+            self.listed.pop_front().into_iter().for_each(|(oldest, _)| self.pass_over(oldest));
+        }
+    }
+}
+
+impl Solver {
+    /// Brings into the cache what writing some attributes reads, one step for all at a time. It changes nothing.
+    pub fn fetch_wishes(&self, attrs: &[Attr]) {
+        let nodes =
+            SmallVec::<[u32; 64]>::from_iter(attrs.iter().map(|&attr| self.node_of(attr).unwrap_or(PASSIVE)));
+        let parts = nodes.iter().fold(0, |sum, &node| sum ^ self.graph.nodes[node].part);
+        std::hint::black_box(attrs.iter().fold(parts, |sum, &attr| sum ^ self.written(attr).0 as u32));
+    }
+
+    /// Plans the risen wishes, or touches the parts that must. Plan those next, before anything else changes.
+    #[inline]
+    pub(crate) fn weigh_risen(&mut self) {
+        if self.groups.parts.risen.is_empty() {
+            return;
+        }
+        let mut risen = std::mem::take(&mut self.groups.parts.risen);
+        risen.retain_mut(|(body, node)| {
+            *body = self.graph.nodes[*node].body;
+            self.graph.nodes[*node].part != PASSIVE
+        });
+        risen.sort_unstable_by_key(|&(body, _)| body);
+        for rivals in risen.chunk_by(|a, b| a.0 == b.0) {
+            let (body, nodes) = (rivals[0].0, rivals.iter().map(|&(_, node)| node));
+            let best = nodes.clone().max_by_key(|&node| self.graph.wish(node)).expect("there is one");
+            if !self.outranks_definitions(self.graph.wish(best).rank, body) {
+                nodes.for_each(|node| self.groups.parts.touch(&self.graph, node));
+            } else if self.bodies.slab[body].driver != NONE
+                || !self.groups.parts.is_at_rest(&self.graph, best)
+            {
+                self.groups.parts.touch(&self.graph, best);
+            } else if self.graph.wish(best) > self.graph.wish(self.bodies.slab[body].entry) {
+                self.make_source(best);
+            }
+        }
+        risen.clear();
+        self.groups.parts.risen = risen;
+    }
+
+    /// Whether a rank is known to be above every definition in a body.
+    fn outranks_definitions(&self, rank: Rank, body: u32) -> bool {
+        let mut newer = self.newest.listed.iter().rev().take_while(|it| it.0 >= rank.wish);
+        rank.wish > self.newest.rest && newer.all(|&(_, follower)| self.graph.nodes[follower].body != body)
+    }
+}
