@@ -1,4 +1,4 @@
-/** An open tab follows its site to other servers. */
+/** An open tab follows its site to other servers, and its cluster to a new release. */
 
 import assert from "node:assert/strict";
 import { freePort, LOFT, start } from "./harness/cluster";
@@ -22,5 +22,27 @@ scenario(
     await bob.has({ "A.x": 500 });
     await ann.select("A");
     await becomes(() => bob.the("cursor").count(), 1);
+  },
+);
+
+scenario(
+  "a tab reloads by itself after an upgrade, and its offline edits are saved",
+  { layout: [box("A", 450, 150)] },
+  async ({ ann, bob, cluster }) => {
+    await ann.setOnline(false);
+    await ann.move("A", [50, 0]);
+    const next = Number(await start([LOFT, "protocol"]).line()) + 1;
+    for (const node of cluster.nodes) {
+      await cluster.kill(node.name);
+      node.command.unshift("env", `LOFT_LEVEL=${next}`);
+      await cluster.restart(node.name);
+    }
+    const reloads = [ann, bob].map((tab) => tab.page.waitForEvent("load").then(() => tab.opened()));
+    const upgrade = start([LOFT, "cluster", "upgrade", "--cluster", cluster.file]);
+    while ((await upgrade.line()) !== `The cluster is at protocol level ${next}.`);
+    await ann.setOnline(true);
+    await Promise.all(reloads);
+    await ann.has({ "A.x": 500 });
+    await bob.has({ "A.x": 500 });
   },
 );

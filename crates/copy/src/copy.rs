@@ -68,6 +68,8 @@ pub struct LocalCopy {
     pub(crate) elsewhere_ticket: u64,
     pub(crate) holdup: Holdup,
     pub(crate) cut_off: bool,
+    /// The highest that a node has said the cluster is at.
+    pub(crate) level: loft_wire::Level,
     /// When the digest was last taken, or the layout loaded.
     pub(crate) checked_us: u64,
     pub(crate) events: VecDeque<Event>,
@@ -128,6 +130,7 @@ impl LocalCopy {
             elsewhere_ticket: 0,
             holdup: Holdup::default(),
             cut_off: false,
+            level: loft_wire::Level::own().lowest_spoken(),
             checked_us: now_us,
             events: VecDeque::new(),
             messages: Vec::new(),

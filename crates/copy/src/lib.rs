@@ -30,6 +30,7 @@ mod dialer;
 mod early;
 mod holdup;
 mod inbox;
+mod level;
 mod outbox;
 mod output;
 mod own;

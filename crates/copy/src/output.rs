@@ -177,6 +177,9 @@ pub enum Event {
     },
     /// A node says which nodes the cluster has. See [`set_nodes`](crate::LocalCopy::set_nodes).
     Nodes(loft_wire::NodeList),
+    /// The cluster has been raised past this program's level. The copy goes on until it is sent something new, so start
+    /// the newer program before then.
+    Outdated,
     /// The site has lost, or regained, touch with the arbiter.
     CutOff(bool),
     /// Own edits have waited for three seconds, and none has been saved. It comes once, until one is.

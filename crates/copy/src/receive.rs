@@ -55,7 +55,7 @@ impl LocalCopy {
             self.layout.forget_retired(|_| false);
         }
         self.layout.solve();
-        result
+        result.map_err(|failure| self.blame_level(failure))
     }
 
     pub(crate) fn connection(&mut self) -> &mut Connection {
@@ -65,11 +65,12 @@ impl LocalCopy {
     fn route(&mut self, now_us: u64, message: ToCopy, reload: &mut Option<Reload>) -> Result<(), Failure> {
         let greeting = self.connection().phase == Phase::Greeting;
         if greeting != matches!(message, ToCopy::Welcome { .. })
-            && !matches!(message, ToCopy::Heartbeat { .. } | ToCopy::Nodes(_))
+            && !matches!(message, ToCopy::Heartbeat { .. } | ToCopy::Nodes(_) | ToCopy::Level(_))
         {
             return Err("the server sent a message out of order".into());
         }
         match (message, reload.as_mut()) {
+            (ToCopy::Level(level), _) => self.hear_level(level),
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout, mended_upto }, _) => {
                 let layout = Layout::load(&layout).map_err(|error| format!("bad snapshot: {error}"))?;

@@ -34,6 +34,7 @@ impl LocalCopy {
                     | ToCopy::Crowded
                     | ToCopy::Early { .. },
                 ) => {}
+                (_, ToCopy::Level(level)) => self.hear_level(level),
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
                 // The inbox is followed on the first, which is asked for every sync again.
                 (_, ToCopy::Inbox { .. }) => {}

@@ -2,6 +2,7 @@
 
 mod answers;
 mod session;
+mod successor;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -13,7 +14,10 @@ use loft_formats::{FormatError, Lines};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
-use self::session::Session;
+use self::session::{Ended, Session};
+
+/// The lines of standard input.
+type Input = mpsc::Receiver<Result<String, FormatError>>;
 
 /// How many lines are read ahead of the request that is being handled.
 const READ_AHEAD_LINES: usize = 16;
@@ -39,7 +43,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = args.cluster.find_now()?;
-    let (unsaved, handed_back) = runtime()?.block_on(async {
+    let Ended { unsaved, handed_back, rest } = runtime()?.block_on(async {
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
         let options =
             Options { dir: args.dir.clone(), check_interval, has_users_inbox: true, ..Options::default() };
@@ -47,15 +51,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let session = Session::new(client, args.dir.is_some());
         session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await
     })?;
+    let successor = rest.map(successor::run).transpose()?;
     match (unsaved, args.dir) {
         (0, _) => {}
+        (_, Some(_)) if successor.is_some() => {}
         (_, Some(dir)) => {
             eprintln!("loft: {unsaved} unsaved edits are kept in {} for the next run", dir.display())
         }
         (_, None) => anyhow::bail!("{unsaved} edits are not known to be saved; --dir would have kept them"),
     }
     anyhow::ensure!(handed_back == 0, "{handed_back} edits were handed back as unconfirmed");
-    Ok(ExitCode::SUCCESS)
+    Ok(successor.unwrap_or(ExitCode::SUCCESS))
 }
 
 /// A runtime for one client.
@@ -64,7 +70,7 @@ pub fn runtime() -> std::io::Result<Runtime> {
 }
 
 /// Standard input has its own thread, since a read from it cannot be cancelled.
-fn read_input() -> mpsc::Receiver<Result<String, FormatError>> {
+fn read_input() -> Input {
     let (sender, receiver) = mpsc::channel(READ_AHEAD_LINES);
     std::thread::spawn(move || {
         let mut lines = Lines::new(std::io::stdin().lock());

@@ -15,7 +15,7 @@ use anyhow::Result;
 use self::requests::Wish;
 use self::session::Session;
 
-/// Add, replace, retire or restart the nodes of a running cluster
+/// Add, replace, retire, restart or upgrade the nodes of a running cluster
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file. It is rewritten as the nodes change
@@ -54,6 +54,9 @@ enum Command {
         #[arg(value_name = "NAME")]
         names: Vec<String>,
     },
+    /// Restart the nodes in turn as the newly installed program, and then raise the cluster to its level. After that,
+    /// the earlier program cannot come back
+    Upgrade,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -75,6 +78,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::AbandonSite { site } => session.abandon(&site).await?,
         Command::Refill => session.refill().await?,
         Command::Rebase => session.rebase().await?,
+        Command::Upgrade => restart::upgrade(&session).await?,
         Command::Wait => session.wait().await?,
         Command::Restart { names } => restart::one_at_a_time(&session, &names).await?,
     }

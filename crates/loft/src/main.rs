@@ -132,7 +132,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Report(args) => report::run(args),
         Command::Completions(args) => completions::run(args),
         Command::Protocol => {
-            println!("{}", loft_wire::VERSION);
+            println!("{}", loft_wire::Level::own());
             Ok(ExitCode::SUCCESS)
         }
     }

@@ -129,12 +129,17 @@ async fn write(
 ) -> Result<()> {
     let mut listing = node.listing.subscribe();
     listing.mark_changed();
+    let (mut level, mut told) = (node.register.watch_level(), None);
     loop {
         tokio::select! {
             // A copy must hear of the other nodes before this one sends it away.
             biased;
             nodes = next_nodes(&mut listing), if is_copy => {
                 socket::feed(sink, loft_wire::encode(&ToCopy::Nodes(nodes))).await?;
+            }
+            level = crate::level::above(&mut level, told), if is_copy => {
+                told = Some(level);
+                socket::feed(sink, loft_wire::encode(&ToCopy::Level(level))).await?;
             }
             queued = drain.recv() => {
                 let Some(mut queued) = queued else { return Ok(()) };

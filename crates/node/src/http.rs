@@ -25,6 +25,7 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
         .route(&peers::peer_path("{layout}"), get(peer))
         .merge(access::routes())
         .merge(crate::directory::routes())
+        .merge(crate::level::routes())
         .merge(changes::routes().route_layer(from_fn(access::read_first)))
         .with_state(node.clone())
         .merge(

@@ -39,7 +39,7 @@ pub enum Traffic {
     Large,
 }
 
-/// The first frame on a link, after the protocol's version.
+/// The first frame on a link, after the sender's level.
 #[derive(Serialize, Deserialize)]
 pub struct PeerHello {
     secret: String,
@@ -49,6 +49,8 @@ pub struct PeerHello {
     from: usize,
     to: usize,
     traffic: Traffic,
+    /// The cluster's, for a receiver that could not read what has been ruled since it was raised.
+    level: Option<loft_wire::Level>,
 }
 
 impl PeerHello {
@@ -61,6 +63,7 @@ impl PeerHello {
             from: node.seat(),
             to,
             traffic,
+            level: node.register.level(),
         })
     }
 
@@ -75,6 +78,7 @@ impl PeerHello {
             let problem = format!("the cluster files differ: this is {} of cluster {cluster}", node.name());
             return Err(Refusal(ErrorKind::Layout, problem));
         }
+        node.register.hear_level(self.level);
         Ok(())
     }
 

@@ -252,6 +252,7 @@ async fn serve(options: Options) -> Result<Ending> {
             .spawn(move || watch_temporary_folder(&ailment))?;
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
+        tokio::spawn(crate::level::note_first(node.clone()));
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
@@ -284,6 +285,7 @@ async fn serve(options: Options) -> Result<Ending> {
     };
     let ending = tokio::select! {
         error = gave_up => return Err(error?),
+        error = crate::level::left_behind(&node) => return Err(error),
         Some(ending) = told_to_end => ending,
         _ = interrupt.recv() => Ending::Stopped,
         _ = terminate.recv() => Ending::Stopped,

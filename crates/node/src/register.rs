@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use loft_server::{Change, Now, Register, RegisterError, Server, Write};
+use loft_wire::Level;
 use tokio::sync::{oneshot, watch};
 
 use crate::inbox::{Inbox, Input};
@@ -21,11 +22,12 @@ pub(crate) type Reply = oneshot::Sender<Outcome>;
 pub struct RegisterHandle {
     inbox: Inbox,
     current: watch::Sender<Option<Arc<Register>>>,
+    level: watch::Sender<Option<Level>>,
 }
 
 impl RegisterHandle {
     pub(crate) fn new(inbox: Inbox) -> Self {
-        Self { inbox, current: watch::Sender::new(None) }
+        Self { inbox, current: watch::Sender::new(None), level: watch::Sender::new(None) }
     }
 
     /// The register as this server has it, from the moment that it has first caught up.
@@ -38,7 +40,23 @@ impl RegisterHandle {
         let shown = self.current.borrow().as_ref().map(|shown| shown.version());
         if shown < Some(register.version()) {
             self.current.send_replace(Some(register.clone()));
+            self.hear_level(register.level());
         }
+    }
+
+    /// A level never falls, so whoever says it may be believed before the register shows it.
+    pub(crate) fn hear_level(&self, heard: Option<Level>) {
+        self.level.send_if_modified(|level| std::mem::replace(level, heard.max(*level)) < heard);
+    }
+
+    /// The cluster's level, if this node knows it yet.
+    pub fn level(&self) -> Option<Level> {
+        *self.level.borrow()
+    }
+
+    /// The same, as it changes.
+    pub fn watch_level(&self) -> watch::Receiver<Option<Level>> {
+        self.level.subscribe()
     }
 
     /// The register as this server has it now. It needs no arbiter, and may be behind.

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use loft_access::{Role, User};
 use loft_cluster::ClusterFile;
+use loft_wire::Level;
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -32,14 +33,14 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new().route("/layouts/{layout}/restart", get(may_restart).post(restart))
 }
 
-async fn may_restart(user: User) -> Result<(), Response> {
+async fn may_restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
     user.require(Role::Administrator).map_err(IntoResponse::into_response)?;
-    try_program().await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")).into_response())
+    try_program(&node).await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")).into_response())
 }
 
 async fn restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
     let name = user.name.clone();
-    may_restart(user).await?;
+    may_restart(State(node.clone()), user).await?;
     let leaving = Leaving::announce();
     if !node.is_relay()
         && let Some(awaited) = needed_first(&node).await
@@ -112,22 +113,29 @@ async fn needed_first(node: &Node) -> Option<String> {
     lacking(&|site| site == node.own().site).or_else(|| lacking(&|_| true))
 }
 
-async fn try_program() -> Result<()> {
+/// Asks the program that now has this one's name for its level.
+pub async fn installed_level() -> Result<Level> {
     let program = program();
-    let protocol = async {
+    let level = async {
         let output = Command::new(&program).arg("protocol").kill_on_drop(true).output();
         let output = timeout(TRIAL_TIMEOUT, output).await.context("it did not answer")??;
         let said = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "it ended with {}: {}", output.status, said.trim_end());
-        String::from_utf8_lossy(&output.stdout).trim().parse::<u32>().context("it is not Loft")
+        String::from_utf8_lossy(&output.stdout).trim().parse().map(Level).context("it is not Loft")
     };
-    let name = program.display();
-    let (new, running) =
-        (protocol.await.with_context(|| format!("the program {name} does not start"))?, loft_wire::VERSION);
+    level.await.with_context(|| format!("the program {} does not start", program.display()))
+}
+
+async fn try_program(node: &Node) -> Result<()> {
+    let (new, cluster) = (installed_level().await?, node.register.level().unwrap_or(Level::own()));
+    let advice = match new < cluster {
+        true => "only a backup leads back from a level that has been raised",
+        false => "upgrade through the releases between, or stop every node and then start them all again",
+    };
     ensure!(
-        new == running,
-        "the program {name} speaks protocol version {new}, and the running one {running}, so they cannot work \
-         together; stop every node, and then start them all again"
+        new.speaks(cluster),
+        "the program {} has protocol level {new}, and the cluster is at {cluster}; {advice}",
+        program().display()
     );
     Ok(())
 }

@@ -11,7 +11,7 @@ use futures_util::future::OptionFuture;
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use loft_access::{Denied, Pass};
 use loft_link::{Caller, READ_BUFFER_BYTES};
-use loft_wire::{Decoder, ErrorKind, MAX_FRAME_BYTES, ToCopy, WireError};
+use loft_wire::{Decoder, ErrorKind, Level, MAX_FRAME_BYTES, ToCopy, WireError};
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -31,17 +31,20 @@ pub const MESSAGE_OVERHEAD_BYTES: usize = 256;
 #[derive(Debug)]
 pub struct Refusal(pub ErrorKind, pub String);
 
+impl Refusal {
+    fn of_level(theirs: Level) -> Self {
+        let ours = Level::own();
+        // An older page shows this under a heading that says that it is signed out.
+        let advice = "Loft has been upgraded, and your sign-in still holds. Reload the page, or install the new program: ";
+        let advice = if theirs < ours { advice } else { "" };
+        Self(ErrorKind::Version, format!("{advice}the server speaks protocol version {ours}, not {theirs}"))
+    }
+}
+
 impl From<WireError> for Refusal {
     fn from(error: WireError) -> Self {
         match error {
-            WireError::Version(version) => {
-                let ours = loft_wire::VERSION;
-                // An older page shows this under a heading that says that it is signed out.
-                let advice = "Loft has been upgraded, and your sign-in still holds. Reload the page, or install the new program: ";
-                let advice = if version < ours { advice } else { "" };
-                let cause = format!("{advice}the server speaks protocol version {ours}, not {version}");
-                Self(ErrorKind::Version, cause)
-            }
+            WireError::Level(theirs) => Self::of_level(theirs),
             error => Self(ErrorKind::Protocol, error.to_string()),
         }
     }
@@ -53,17 +56,13 @@ impl From<Denied> for Refusal {
     }
 }
 
-/// A node's first frame to another, which starts with the protocol's version.
+/// A node's first frame to another, which starts with its level.
 pub fn encode_hello(hello: &impl serde::Serialize) -> Bytes {
-    postcard::to_stdvec(&(loft_wire::VERSION, hello)).expect("a hello is plain data").into()
+    postcard::to_stdvec(&(Level::own(), hello)).expect("a hello is plain data").into()
 }
 
-pub fn decode_hello<T: DeserializeOwned + Send + 'static>(frame: &[u8]) -> Result<T, WireError> {
-    let malformed = |error: postcard::Error| WireError::Malformed(error.to_string());
-    match postcard::take_from_bytes(frame).map_err(malformed)? {
-        (loft_wire::VERSION, body) => postcard::from_bytes(body).map_err(malformed),
-        (version, _) => Err(WireError::Version(version)),
-    }
+pub fn decode_hello<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
+    postcard::from_bytes(Level::strip_from(frame)?).map_err(|error| WireError::Malformed(error.to_string()))
 }
 
 pub fn bounded(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
@@ -239,7 +238,7 @@ mod tests {
 
     #[test]
     fn only_an_older_copy_is_told_to_reload() {
-        let advises = |version| Refusal::from(WireError::Version(version)).1.contains("Reload the page");
-        assert_eq!([loft_wire::VERSION - 1, loft_wire::VERSION + 1].map(advises), [true, false]);
+        let advises = |version| Refusal::from(WireError::Level(Level(version))).1.contains("Reload the page");
+        assert_eq!([Level::NEWEST.0 - 1, Level::NEWEST.0 + 1].map(advises), [true, false]);
     }
 }

@@ -7,6 +7,7 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use loft_access::User;
+use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -24,6 +25,10 @@ pub struct NodeStatus {
     pub answered_by: Option<String>,
     /// The program's version.
     pub version: String,
+    /// The program's level. Before 0.4.0, none said.
+    pub program_level: Option<Level>,
+    /// The cluster's, once it knows that.
+    pub level: Option<Level>,
     /// The process.
     pub pid: u32,
     /// Drawn at random at each start.
@@ -136,6 +141,8 @@ async fn of(node: &Node) -> NodeStatus {
     NodeStatus {
         answered_by: Some(node.name().into()),
         version: env!("CARGO_PKG_VERSION").into(),
+        program_level: Some(Level::own()),
+        level: node.register.level(),
         pid: std::process::id(),
         run: node.run,
         is_restarting: crate::restart::is_leaving(),

@@ -145,6 +145,7 @@ impl Session {
                 json!({"type": "aside", "text": loft_copy::set_aside_message(edits)})
             }
             Event::Stranded => json!({"type": "stranded"}),
+            Event::Outdated => json!({"type": "outdated"}),
             Event::Nodes(list) => {
                 json!({"type": "nodes", "list": {"version": list.version, "ways": list.ways_in(&self.site)}})
             }

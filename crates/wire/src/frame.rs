@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, VERSION};
+use crate::{Level, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 
 const LAST: u8 = 0;
 const MORE: u8 = 1;
@@ -16,9 +16,9 @@ const MORE: u8 = 1;
 /// Why bytes from a connection could not be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
-    /// The other end speaks this version of the protocol.
-    #[error("the other end speaks protocol version {0}, and this build speaks version {VERSION}")]
-    Version(u32),
+    /// The other end's program has this level.
+    #[error("the other end has protocol level {0}, and this program level {own}", own = Level::own())]
+    Level(Level),
     /// A frame or message is longer than this many bytes.
     #[error("a message is over the limit of {0} bytes")]
     TooLong(usize),

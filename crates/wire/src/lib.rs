@@ -16,6 +16,7 @@ mod author;
 mod bundle;
 mod frame;
 mod inbox;
+mod level;
 mod message;
 mod nodes;
 mod pack;
@@ -28,6 +29,7 @@ pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use frame::{Decoder, WireError, encode};
 pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
+pub use level::Level;
 pub use message::{Dialled, ErrorKind, FeedItem, Hello, ToCopy, ToServer};
 pub use nodes::{ListedNode, NodeList};
 pub use pack::{Packer, Unpacker};
@@ -36,8 +38,6 @@ pub use relay::{FromRelay, Tally, ToRelay, relay_path};
 pub use vector::{Position, Seals, StreamId, Vector, bounded_count};
 pub use writers::{Forked, Last, Suspects, Suspicion, Writers, print};
 
-/// The version of this protocol. It leads the first frame of every connection.
-pub const VERSION: u32 = 5;
 /// The longest first frame that a server reads.
 pub const MAX_HELLO_BYTES: usize = 64 << 10;
 /// The longest frame (one binary WebSocket message). Longer messages span several frames.

@@ -17,11 +17,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{bounded_list, decode_whole};
-use crate::{
-    Last, MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId, Tally, VERSION, Vector, WireError,
-};
+use crate::{Last, Level, MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId, Tally, Vector, WireError};
 
-/// The first frame from a copy. It has its own encoding, which starts with the protocol version.
+/// The first frame from a copy. It has its own encoding, which starts with its [`Level`].
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// A user's token, or the cluster's secret.
@@ -58,25 +56,22 @@ impl Hello {
     /// The frame.
     pub fn encode(&self) -> Bytes {
         match &self.makers[..] {
-            [] => postcard::to_stdvec(&(VERSION, self)),
-            makers => postcard::to_stdvec(&(VERSION, self, makers)),
+            [] => postcard::to_stdvec(&(Level::own(), self)),
+            makers => postcard::to_stdvec(&(Level::own(), self, makers)),
         }
         .expect("a hello is plain data")
         .into()
     }
 
-    /// Reads a first frame, checking its length and version before anything else.
+    /// Reads a first frame, checking its length and level before anything else.
     pub fn decode(frame: &[u8]) -> Result<Hello, WireError> {
         if frame.len() > MAX_HELLO_BYTES {
             return Err(WireError::TooLong(MAX_HELLO_BYTES));
         }
-        let hello: Hello = match postcard::take_from_bytes::<u32>(frame) {
-            Ok((VERSION, body)) => match decode_whole::<(Hello, Vec<u64>)>(body) {
-                Ok((hello, makers)) if !makers.is_empty() => Hello { makers, ..hello },
-                _ => decode_whole(body)?,
-            },
-            Ok((version, _)) => return Err(WireError::Version(version)),
-            Err(error) => return Err(WireError::Malformed(error.to_string())),
+        let body = Level::strip_from(frame)?;
+        let hello: Hello = match decode_whole::<(Hello, Vec<u64>)>(body) {
+            Ok((hello, makers)) if !makers.is_empty() => Hello { makers, ..hello },
+            _ => decode_whole(body)?,
         };
         if hello.writers.len().max(hello.makers.len()) > MAX_HELLO_WRITERS {
             return Err(WireError::Malformed(format!("it names more than {MAX_HELLO_WRITERS} writers")));
@@ -122,7 +117,7 @@ pub enum ToServer {
 /// What a server sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCopy {
-    /// The server is about to close the connection. Every protocol version encodes this alike.
+    /// The server is about to close the connection. Every level encodes this alike.
     Error {
         /// What the copy should do about it.
         kind: ErrorKind,
@@ -227,6 +222,8 @@ pub enum ToCopy {
         /// How long it has waited on this connection.
         waited_us: u64,
     },
+    /// The cluster's level. It may come at any time, even before the welcome, and comes again when that is raised.
+    Level(Level),
 }
 
 /// One step of the feed.
@@ -288,7 +285,7 @@ impl FeedItem {
 /// Why a server closes a connection. New kinds go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ErrorKind {
-    /// The protocol versions differ.
+    /// The two programs have no level in common.
     Version,
     /// The secret or token is no good, or does not allow what the copy did.
     Secret,

@@ -52,7 +52,7 @@ fn makers_end_a_hello_and_take_no_room_if_there_are_none() {
 #[test]
 fn another_version_is_named_whatever_follows_it() {
     assert_eq!(Hello::decode(&hello().encode()), Ok(hello()));
-    assert_eq!(Hello::decode(&[VERSION as u8 + 1, 0xff, 0xff]), Err(WireError::Version(VERSION + 1)));
+    assert_eq!(Hello::decode(&[99, 0xff, 0xff]), Err(WireError::Level(Level(99))));
     assert!(!format!("{:?}", hello()).contains("hush"));
 }
 

@@ -55,6 +55,8 @@ export type Status = {
   volatile: boolean;
   /** Whether the browser's storage works. */
   canStore: boolean;
+  /** Whether the cluster has been upgraded past this page. */
+  outdated: boolean;
   node: string | null;
   /** The address of that node's WebSockets. */
   origin: string | null;

@@ -34,6 +34,7 @@ import { toolbar } from "./panels/toolbar";
 import { watchUnconfirmed } from "./panels/unconfirmed";
 import { startPresence } from "./presence";
 import { canvasTheme, watchTheme } from "./theme";
+import { followUpgrades } from "./upgrade";
 import { ask, latest, on, send } from "./worker";
 
 const ADDRESS_DELAY_MS = 300;
@@ -112,6 +113,7 @@ async function open(): Promise<void> {
     bottom,
   );
   watchSignIn();
+  followUpgrades();
   guardAgainstEviction();
   await started;
   watchTheme(() => send("setTheme", canvasTheme()));

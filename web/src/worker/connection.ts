@@ -11,7 +11,7 @@ import { publish, tell } from "./page";
 import type { Store } from "./store";
 
 export type CopyEvent =
-  | { type: "ready" | "changed" | "explained" | "mismatch" | "stranded" }
+  | { type: "ready" | "changed" | "explained" | "mismatch" | "stranded" | "outdated" }
   | { type: "inbox"; inbox: Inbox }
   | { type: "arrival"; arrival: Arrival }
   | { type: "memo"; memo: string }
@@ -57,6 +57,7 @@ export class Connection {
   private ready = false;
   private paused = false;
   private cutOff = false;
+  private outdated = false;
   private refused = false;
   private stranded = false;
   private storing = false;
@@ -208,6 +209,8 @@ export class Connection {
       this.follow(event.list);
     } else if (event.type === "cutOff") {
       this.cutOff = event.cutOff;
+    } else if (event.type === "outdated") {
+      this.outdated = true;
     } else if (event.type === "stranded") {
       this.stranded = true;
     } else if (event.type === "connected") {
@@ -234,6 +237,7 @@ export class Connection {
       status.paused,
       status.volatile,
       status.canStore,
+      status.outdated,
       status.elsewhere,
       status.aside,
       status.node,
@@ -266,6 +270,7 @@ export class Connection {
       elsewhere,
       paused,
       volatile,
+      outdated: this.outdated,
       canStore,
       node,
       origin,

@@ -13,9 +13,9 @@ use loft_layout::{Belated, Refusal, Request};
 use loft_piping::LayoutPiping;
 use loft_query::{Query, QueryError};
 use loft_settlement::lost::Key;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use super::Input;
 use super::answers::Answers;
 
 /// The ids of this many saved edits are remembered, for a loss to repeat.
@@ -69,6 +69,14 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
     object.finish().map(|()| command)
 }
 
+/// What a session leaves.
+pub struct Ended {
+    pub unsaved: usize,
+    pub handed_back: usize,
+    /// The requests that are for a newer program.
+    pub rest: Option<Input>,
+}
+
 pub struct Session {
     client: Client,
     answers: Answers,
@@ -83,6 +91,9 @@ pub struct Session {
     lost: bool,
     /// The last lasting refusal that has been reported.
     refusal: String,
+    has_journal: bool,
+    /// Whether something has happened that a newer program may be the answer to.
+    wants_successor: bool,
 }
 
 impl Session {
@@ -97,32 +108,34 @@ impl Session {
             online: true,
             lost: false,
             refusal: String::new(),
+            has_journal: journal,
+            wants_successor: false,
         }
     }
 
-    /// Runs until the input ends, and returns how many edits are left unsaved, and how many were handed back.
-    pub async fn run(
-        mut self,
-        mut input: mpsc::Receiver<Result<String, FormatError>>,
-        linger: Duration,
-    ) -> Result<(usize, usize)> {
+    /// Runs until the input ends, or a newer program is to take over.
+    pub async fn run(mut self, mut input: Input, linger: Duration) -> Result<Ended> {
         let ready = event::plain("ready", None).field("unsaved", &self.client.unsaved());
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
-        loop {
+        let rest = loop {
+            if std::mem::take(&mut self.wants_successor) && self.make_way(linger).await? {
+                break Some(input);
+            }
             self.answers.flush()?;
             tokio::select! {
                 biased;
                 event = self.client.next() => self.report_all(event?)?,
                 line = input.recv(), if !self.answers.is_full() => match line {
                     Some(line) => self.handle(line).await?,
-                    None => break,
+                    None => break None,
                 },
             }
-        }
+        };
         self.run_until(None, |session| !session.answers.is_holding()).await?;
         while let unsaved @ 1.. = self.client.unsaved()
             && self.online
+            && rest.is_none()
             && self.run_until(Some(linger), |session| session.client.unsaved() < unsaved).await?
         {}
         self.client.tell_now();
@@ -130,7 +143,18 @@ impl Session {
         self.answers.flush()?;
         let unsaved = self.client.unsaved();
         self.client.close().await?;
-        Ok((unsaved, self.handed_back))
+        Ok(Ended { unsaved, handed_back: self.handed_back, rest })
+    }
+
+    /// Says whether a newer program is installed, and can go on from here with no edit lost. It waits for this run's
+    /// verdicts, if a node still serves it.
+    async fn make_way(&mut self, linger: Duration) -> Result<bool> {
+        if !loft_node::installed_level().await.is_ok_and(|installed| installed > loft_wire::Level::own()) {
+            return Ok(false);
+        }
+        let wanted = self.client.request_sync();
+        self.run_until(Some(linger), |session| session.synced >= wanted || session.wants_successor).await?;
+        Ok(self.has_journal || self.client.unsaved() == 0)
     }
 
     /// Reports events until `done`, and says whether that came within the limit.
@@ -246,7 +270,10 @@ impl Session {
 
     fn report(&mut self, event: Event) -> std::io::Result<()> {
         let id = |ticket| self.ids.get(&ticket).and_then(Option::as_deref);
+        self.wants_successor |=
+            matches!(event, Event::Outdated | Event::Disconnected { permanent: true, .. });
         match event {
+            Event::Outdated => eprintln!("loft: the cluster has been upgraded past this program"),
             Event::Stored { ticket } => self.answers.release(ticket)?,
             Event::Saved { ticket, .. } => {
                 let restored = (!self.ids.contains_key(&ticket)).then_some(true);

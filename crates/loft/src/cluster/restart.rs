@@ -1,6 +1,7 @@
 //! A rolling restart. Each server itself waits until it can be spared.
 //! The arbiter goes last, so that there is one election.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +15,47 @@ use super::session::{CALL_TIMEOUT, Progress, Session, arbiter_in};
 /// A node answers as soon as it listens, long before it has read its folder.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_SPREAD: Duration = Duration::from_millis(400);
+
+/// It can be run again after an interruption: a node that is ahead of the cluster's level has been restarted already.
+pub async fn upgrade(session: &Session) -> Result<()> {
+    let file = &session.file;
+    let is_ahead = |status: &NodeStatus| {
+        status.version == env!("CARGO_PKG_VERSION")
+            && status.level.is_some()
+            && status.program_level > status.level
+    };
+    let answers = file.nodes.iter().zip(StatusClient::new(file)?.all().await);
+    let left = answers.filter(|(_, answer)| !answer.as_ref().is_ok_and(is_ahead));
+    let left = Vec::from_iter(left.map(|(node, _)| node.name.clone()));
+    if !left.is_empty() {
+        one_at_a_time(session, &left).await?;
+    }
+    let (connector, mut progress) = (Connector::new(file)?, Progress::default());
+    for server in Vec::from_iter(file.servers()).into_iter().cycle() {
+        let answers = file.nodes.iter().zip(StatusClient::new(file)?.all().await);
+        let levels =
+            BTreeMap::from_iter(answers.filter_map(|(node, it)| Some((it.ok()?.program_level?, &node.name))));
+        if let [older, newer, ..] = Vec::from_iter(levels.into_values())[..] {
+            bail!(
+                "{older} runs an older program than {newer}; install the new one there, and run this again"
+            );
+        }
+        let request = connector.at(&server.address).request(Method::POST, "level");
+        let awaited = match request.timeout(CALL_TIMEOUT).send().await {
+            Ok(answer) if answer.status().is_success() => {
+                println!("The cluster is at protocol level {}.", answer.text().await?);
+                break;
+            }
+            Ok(answer) if [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&answer.status()) => {
+                bail!("{} refused: {}", server.name, answer.text().await?)
+            }
+            Ok(answer) => answer.text().await?,
+            Err(error) => format!("{}: {error}", server.name),
+        };
+        progress.pause(format!("before the level is raised, waiting for {awaited}")).await;
+    }
+    Ok(())
+}
 
 pub async fn one_at_a_time(session: &Session, names: &[String]) -> Result<()> {
     let file = &session.file;

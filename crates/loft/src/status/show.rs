@@ -106,6 +106,8 @@ fn node_json(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> Value
         "settled_digest": status.and_then(|status| status.settled_digest.as_ref()),
         "live_layout": status.and_then(|status| status.live_layout),
         "version": status.map(|status| &status.version),
+        "program_level": status.and_then(|status| status.program_level),
+        "level": status.and_then(|status| status.level),
         "pid": status.map(|status| status.pid),
         "uptime_s": status.map(|status| status.uptime_s),
         "layout_bytes": status.and_then(|status| status.layout_bytes),

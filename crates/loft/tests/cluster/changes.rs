@@ -351,12 +351,12 @@ fn a_new_program_that_would_not_work_is_noticed() {
         failure_of(&mut administrator.command("cluster restart"))
     };
 
-    for (script, cause) in [("echo no libc >&2; exit 127", "no libc"), ("echo 999", "protocol version 999")] {
+    for (script, cause) in [("echo no libc >&2; exit 127", "no libc"), ("echo 999", "protocol level 999")] {
         let said = restart_as(script);
         assert!(said.contains("nothing was restarted") && said.contains(cause), "{said}");
     }
     copy.save_box("A", 1);
-    let said = restart_as(&format!("[ $1 = protocol ] && echo {}", loft_wire::VERSION));
+    let said = restart_as(&format!("[ $1 = protocol ] && echo {}", loft_wire::Level::NEWEST));
     assert!(said.contains("a-1 has not started again"), "{said}");
 }
 

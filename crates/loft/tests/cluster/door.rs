@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use loft_cluster::ClusterFile;
 use loft_wire::{
-    Decoder, ErrorKind, Hello, MAX_FRAME_BYTES, ToCopy, ToServer, VERSION, Vector, copy_path, encode,
+    Decoder, ErrorKind, Hello, Level, MAX_FRAME_BYTES, ToCopy, ToServer, Vector, copy_path, encode,
 };
 use serde_json::json;
 use tungstenite::{Message, WebSocket};
@@ -91,19 +91,28 @@ fn a_bad_first_frame_gets_a_refusal_and_nothing_else() {
     cluster.copy("a").save_box("A", 1);
     let (copy, peer) = (&copy_path("main"), &loft_node::peer_path("main"));
     let good = hello(&cluster.file.secret, "main");
-    let next_version = [&[VERSION as u8 + 1], &good[1..]].concat();
-    let stranger =
-        postcard::to_stdvec(&(VERSION, "guess", "cluster", ("a-2", "a", "a-2:1"), 1u8, 0u8, 0u8)).unwrap();
+    let far_level = [&[Level::NEWEST.0 as u8 + 2], &good[1..]].concat();
+    let stranger = postcard::to_stdvec(&(
+        Level::NEWEST.0,
+        "guess",
+        "cluster",
+        ("a-2", "a", "a-2:1"),
+        1u8,
+        0u8,
+        0u8,
+        0u8,
+    ))
+    .unwrap();
     let cases = [
         (copy, hello("guess", "main"), ErrorKind::Secret),
         (copy, hello("", "main"), ErrorKind::Secret),
         (copy, hello(&cluster.file.secret, "other"), ErrorKind::Layout),
         (&copy_path("other"), good.clone(), ErrorKind::Layout),
-        (copy, next_version.clone(), ErrorKind::Version),
+        (copy, far_level.clone(), ErrorKind::Version),
         (copy, good[..9].to_vec(), ErrorKind::Protocol),
-        (copy, vec![VERSION as u8; loft_wire::MAX_HELLO_BYTES + 1], ErrorKind::Protocol),
+        (copy, vec![Level::NEWEST.0 as u8; loft_wire::MAX_HELLO_BYTES + 1], ErrorKind::Protocol),
         (peer, stranger, ErrorKind::Secret),
-        (peer, next_version, ErrorKind::Version),
+        (peer, far_level, ErrorKind::Version),
         (peer, Vec::new(), ErrorKind::Protocol),
     ];
     for (path, frame, expected) in cases {

@@ -16,6 +16,7 @@ mod floods;
 mod forks;
 mod harness;
 mod inbox;
+mod levels;
 mod load;
 mod past;
 mod presence;

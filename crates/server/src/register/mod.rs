@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Included, Unbounded};
 
 use bytes::Bytes;
+use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::requests::{Requests, send_to_arbiter};
@@ -100,6 +101,20 @@ pub struct Register {
 }
 
 impl Register {
+    const LEVEL_KEY: &str = "level";
+
+    /// The cluster's level, once a server has noted it. A cluster that has skipped a release is at the lowest that this
+    /// program speaks.
+    pub fn level(&self) -> Option<Level> {
+        let noted: Level = postcard::from_bytes(&self.get(Self::LEVEL_KEY)?.value).ok()?;
+        Some(noted.max(Level::own().lowest_spoken()))
+    }
+
+    /// The write that sets it.
+    pub fn setting_level(&self, level: Level) -> Write {
+        self.replacing(Self::LEVEL_KEY, Some(postcard::to_stdvec(&level).expect("it is a number").into()))
+    }
+
     /// How many changes have written to it.
     pub fn version(&self) -> u64 {
         self.version

@@ -26,13 +26,17 @@ impl Cluster {
 
     /// Runs `loft up --dir ROOT/cluster`.
     pub fn start_in(root: TempDir, options: &[&str]) -> Self {
-        let (up, file) = up(&root.path().join("cluster"), options);
+        Self::start_as(loft(), root, options)
+    }
+
+    pub fn start_as(program: Command, root: TempDir, options: &[&str]) -> Self {
+        let (up, file) = up(program, &root.path().join("cluster"), options);
         Self { file, up, restarted: HashMap::new(), root }
     }
 
     /// Runs `loft up` again, after [`Self::stop`].
     pub fn reopen(&mut self, options: &[&str]) {
-        (self.up, self.file) = up(&self.dir(), options);
+        (self.up, self.file) = up(loft(), &self.dir(), options);
     }
 
     /// Signals `loft up`, waits for it and for every node to end, and returns whether it reported success.
@@ -141,8 +145,8 @@ impl Cluster {
     }
 }
 
-fn up(dir: &Path, options: &[&str]) -> (Process, ClusterFile) {
-    let up = Process::start(loft().args(["up", "--dir"]).arg(dir).args(options));
+fn up(mut program: Command, dir: &Path, options: &[&str]) -> (Process, ClusterFile) {
+    let up = Process::start(program.args(["up", "--dir"]).arg(dir).args(options));
     let line = up.lines.recv_timeout(PATIENCE).expect("`loft up` never became ready");
     assert!(line.starts_with("ready"), "{line}");
     (up, ClusterFile::read(&dir.join("cluster.json")).unwrap())

@@ -20,8 +20,12 @@ impl Copy {
     }
 
     pub fn open_with(cluster: &Path, site: &str, options: &[&str]) -> Self {
+        Self::open_as(loft(), cluster, site, options)
+    }
+
+    pub fn open_as(mut program: std::process::Command, cluster: &Path, site: &str, options: &[&str]) -> Self {
         let process =
-            Process::start(loft().args(["client", "--site", site, "--cluster"]).arg(cluster).args(options));
+            Process::start(program.args(["client", "--site", site, "--cluster"]).arg(cluster).args(options));
         let mut copy = Self { process, last_id: 0, unclaimed: Vec::new() };
         copy.wait_for("ready", |event| event["event"] == "ready");
         copy

@@ -1,0 +1,166 @@
+//! Upgrading a running cluster, node by node.
+
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::mpsc::{self, TryRecvError};
+
+use loft_wire::Level;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::harness::{Api, Cluster, Copy, PATIENCE, Process, assert_converged, eventually, failure_of, loft};
+
+const NEW: u32 = Level::NEWEST.0;
+const OLD: u32 = NEW - 1;
+
+/// A program for each machine, which is this one at some level.
+struct Programs(TempDir);
+
+impl Programs {
+    fn new() -> Self {
+        let programs = Self(tempfile::tempdir().unwrap());
+        for level in [OLD, NEW] {
+            let (path, real) = (programs.on(&level.to_string()), env!("CARGO_BIN_EXE_loft"));
+            std::fs::write(
+                &path,
+                format!("#!/bin/bash\nLOFT_LEVEL={level} exec -a \"$0\" '{real}' \"$@\"\n"),
+            )
+            .unwrap();
+            std::fs::set_permissions(&path, PermissionsExt::from_mode(0o755)).unwrap();
+        }
+        programs
+    }
+
+    fn on(&self, machine: &str) -> PathBuf {
+        self.0.path().join(machine)
+    }
+
+    fn install(&self, machine: &str, level: u32) -> Command {
+        symlink(level.to_string(), self.on("draft")).unwrap();
+        std::fs::rename(self.on("draft"), self.on(machine)).unwrap();
+        let mut command = Command::new(self.on(machine));
+        command.stderr(std::process::Stdio::piped());
+        command
+    }
+
+    fn old_cluster(&self, options: &[&str]) -> Cluster {
+        let mut cluster = Cluster::start_as(self.install("up", OLD), tempfile::tempdir().unwrap(), options);
+        for index in 0..cluster.file.nodes.len() {
+            let name = cluster.file.nodes[index].name.clone();
+            self.install(&name, OLD);
+            cluster.file.nodes[index].command[0] = self.on(&name).display().to_string();
+            cluster.kill(&name);
+            cluster.restart(&name);
+        }
+        cluster.wait_until_healthy();
+        wait_for_level(&cluster, OLD);
+        cluster
+    }
+}
+
+fn wait_for_level(cluster: &Cluster, level: u32) {
+    let is_there = || cluster.status()["nodes"].as_array().unwrap().iter().all(|node| node["level"] == level);
+    eventually("every node knows the cluster's level", is_there);
+}
+
+fn order(cluster: &Cluster, words: &[&str]) -> Command {
+    let mut command = loft();
+    command.arg("cluster").args(words).arg("--cluster").arg(cluster.path());
+    command
+}
+
+#[test]
+fn a_cluster_is_upgraded_while_people_edit_with_a_crash_and_a_cut_half_way() {
+    let programs = Programs::new();
+    let mut cluster = programs.old_cluster(&["--sites", "2", "--relays", "1", "--allow-faults"]);
+    let names = Vec::from_iter(cluster.file.nodes.iter().map(|node| node.name.clone()));
+    // The desk gets the new program, and the laptop does not.
+    let people = [("desk", "a"), ("laptop", "b")].map(|(machine, site)| {
+        let mut copy = Copy::open_as(programs.install(machine, OLD), &cluster.path(), site, &[]);
+        let (working, stop) = mpsc::channel::<()>();
+        let work = move || {
+            let made = (0..).take_while(|_| stop.try_recv() == Err(TryRecvError::Empty));
+            (made.inspect(|x| copy.save_box(&format!("{machine}{x}"), *x)).count(), copy)
+        };
+        (machine, working, std::thread::spawn(work))
+    });
+    names.iter().map(String::as_str).chain(["desk"]).for_each(|machine| _ = programs.install(machine, NEW));
+
+    let interrupted = Process::start(&mut order(&cluster, &["upgrade"]));
+    (0..3).for_each(|_| _ = interrupted.lines.recv_timeout(PATIENCE).unwrap());
+    drop(interrupted);
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    cluster.kill("a-2");
+    cluster.restart("a-2");
+    ["a", "b"].into_iter().for_each(|site| cluster.copy(site).save_box(&format!("apart_{site}"), 7));
+    cluster.cut(&[]);
+    cluster.wait_until_healthy();
+    wait_for_level(&cluster, OLD);
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    wait_for_level(&cluster, NEW);
+
+    let mut copies = vec![cluster.copy("a")];
+    for (machine, working, person) in people {
+        drop(working);
+        let (made, copy) = person.join().unwrap();
+        copies[0].sync();
+        (0..made).for_each(|x| assert_eq!(copies[0].get(&format!("{machine}{x}.x")), x));
+        copies.push(copy);
+    }
+    assert_converged(&mut copies);
+    assert_eq!(["apart_a.x", "apart_b.x"].map(|it| copies[2].get(it)), [7, 7]);
+}
+
+#[test]
+fn a_node_can_go_back_until_the_level_is_raised_which_takes_every_node() {
+    let programs = Programs::new();
+    let mut cluster = programs.old_cluster(&["--sites", "1"]);
+    cluster.copy("a").save_box("A", 1);
+    programs.install("a-1", NEW);
+    assert!(failure_of(&mut order(&cluster, &["upgrade"])).contains("runs an older program than a-1"));
+    assert_eq!(Api::at(&cluster, "a-1").text("level", Some(String::new())).0, 423);
+    cluster.copy_of("a-1").save_box("B", 2);
+    programs.install("a-1", OLD);
+    assert!(Process::start(&mut order(&cluster, &["restart", "a-1"])).wait());
+    assert_eq!(cluster.status_of("a-1")["program_level"], OLD);
+
+    ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    wait_for_level(&cluster, NEW);
+    let mut old = programs.install("a-1", OLD);
+    assert!(failure_of(&mut order(&cluster, &["restart"])).contains("only a backup leads back"));
+    cluster.kill("a-1");
+    assert!(failure_of(old.args(&cluster.node("a-1").command[1..])).contains("install the newer one"));
+    programs.install("a-1", NEW);
+    cluster.restart("a-1");
+    assert_eq!(cluster.copy_of("a-1").sync().get("B.x"), 2);
+}
+
+#[test]
+fn a_running_client_becomes_the_new_program_with_its_offline_edits() {
+    let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
+    let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1"]);
+    let options: [&[&str]; 2] = [&[], &["--dir", dir.path().to_str().unwrap()]];
+    let mut copies = options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
+    for (x, copy) in copies.iter_mut().enumerate() {
+        copy.ask(json!({"op": "offline"}), "offline");
+        copy.edit(json!({"op": "create", "shape": format!("A{x}"), "kind": "box", "x": x}));
+    }
+    ["a-1", "desk"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    for copy in &mut copies {
+        copy.ask(json!({"op": "online"}), "online");
+        let children = format!("/proc/{0}/task/{0}/children", copy.pid());
+        let is_client = |pid: &str| {
+            std::fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("client"))
+        };
+        eventually("it has started its successor", || {
+            std::fs::read_to_string(&children).unwrap().split_whitespace().any(is_client)
+        });
+        copy.save_box(&format!("B{}", copy.pid()), 1);
+        assert!(!copy.has_heard(|event| event["event"] == "ready"));
+    }
+    assert_converged(&mut copies);
+    assert_eq!(["A0.x", "A1.x"].map(|it| copies[0].get(it)), [0, 1]);
+}

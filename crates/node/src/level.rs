@@ -1,0 +1,78 @@
+//! The cluster's [`Level`]: noting it at first, raising it, and stopping a node that it has left behind.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Error, Result, anyhow, bail, ensure};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use loft_access::{Role, User};
+use loft_wire::Level;
+use tokio::sync::watch;
+
+use crate::StatusClient;
+use crate::process::Node;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Gives a cluster that has no level this server's own.
+pub async fn note_first(node: Arc<Node>) {
+    let mut register = node.register.watch();
+    while let Ok(Some(register)) = register.wait_for(Option::is_some).await.map(|it| it.clone())
+        && register.level().is_none()
+        && node.register.write(vec![register.setting_level(Level::own())]).await.is_err()
+    {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Waits until the cluster's level is known to be above `than`.
+pub async fn above(level: &mut watch::Receiver<Option<Level>>, than: Option<Level>) -> Level {
+    let level = level.wait_for(|level| *level > than).await.expect("the node outlives its tasks");
+    level.expect("only a level is above anything")
+}
+
+/// Ends, with what to do about it, if the cluster is raised past this program.
+pub async fn left_behind(node: &Node) -> Error {
+    let own = Level::own();
+    let level = above(&mut node.register.watch_level(), Some(own)).await;
+    anyhow!(
+        "the cluster has been raised to protocol level {level}, and this program has {own}; install the newer one"
+    )
+}
+
+/// `POST` raises the cluster to this server's level and answers with that, or with 423 and the node that is not ready.
+pub fn routes() -> Router<Arc<Node>> {
+    Router::new().route("/layouts/{layout}/level", post(raise))
+}
+
+async fn raise(State(node): State<Arc<Node>>, user: User) -> Result<Json<Level>, Response> {
+    user.require(Role::Administrator).map_err(IntoResponse::into_response)?;
+    let raised = async {
+        let register = node.register.latest().await?;
+        if register.level() < Some(Level::own()) {
+            check_nodes(&node).await?;
+            node.register.write(vec![register.setting_level(Level::own())]).await?;
+            tracing::info!("{} raised the cluster to protocol level {}", user.name, Level::own());
+        }
+        anyhow::Ok(Json(Level::own()))
+    };
+    raised.await.map_err(|error| (StatusCode::LOCKED, format!("{error:#}")).into_response())
+}
+
+/// A node that goes back after this has seen it is [left behind](left_behind), which costs only its absence.
+async fn check_nodes(node: &Node) -> Result<()> {
+    let listing = node.listing();
+    ensure!(!listing.roster.is_changing(), "the change of servers that is in hand");
+    for (peer, answer) in listing.file.nodes.iter().zip(StatusClient::new(&listing.file)?.all().await) {
+        match answer {
+            Ok(status) if status.program_level == Some(Level::own()) => {}
+            Ok(_) => bail!("{}: it runs another program", peer.name),
+            Err(error) => bail!("{}: {error:#}", peer.name),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! Levels, by which two releases work in one cluster.
+//!
+//! - A level only adds: a new message, op or stored form, with a new tag. So a program reads all that the one before
+//!   it writes, and that one fails on whatever it would get wrong.
+//! - Nothing of a level is sent, stored or ruled until the cluster has been raised to it.
+
+use std::fmt;
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+
+use crate::WireError;
+
+/// For tests of upgrades, this gives a program another level than the newest.
+const VARIABLE: &str = "LOFT_LEVEL";
+
+/// A set of messages, rules and stored forms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Level(pub u32);
+
+impl Level {
+    /// This release's.
+    pub const NEWEST: Self = Self(6);
+    /// Programs before this one speak only their own.
+    const FIRST: Self = Self(5);
+
+    /// This program's. It leads the first frame of every connection.
+    pub fn own() -> Self {
+        static OWN: LazyLock<Level> = LazyLock::new(|| {
+            std::env::var(VARIABLE)
+                .map_or(Level::NEWEST, |it| Level(it.parse().expect("LOFT_LEVEL is a number")))
+        });
+        *OWN
+    }
+
+    /// The lowest that a program of this level speaks.
+    pub fn lowest_spoken(self) -> Self {
+        if self > Self::FIRST { Self(self.0 - 1) } else { self }
+    }
+
+    /// Whether a program of this level can be a node of a cluster at that one.
+    pub fn speaks(self, cluster: Self) -> bool {
+        (self.lowest_spoken()..=self).contains(&cluster)
+    }
+
+    /// What follows the sender's level in a first frame, if that program and this one speak a level in common.
+    pub fn strip_from(frame: &[u8]) -> Result<&[u8], WireError> {
+        let (theirs, body): (Self, _) =
+            postcard::take_from_bytes(frame).map_err(|error| WireError::Malformed(error.to_string()))?;
+        let has_common = Self::own().speaks(theirs) || theirs.speaks(Self::own());
+        if has_common { Ok(body) } else { Err(WireError::Level(theirs)) }
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_speaks_its_own_level_and_the_one_before_if_that_had_levels() {
+        let spoken = |own| Vec::from_iter((0..10).filter(|&cluster| Level(own).speaks(Level(cluster))));
+        assert_eq!([4, 5, 6, 7].map(spoken), [vec![4], vec![5], vec![5, 6], vec![6, 7]]);
+    }
+
+    #[test]
+    fn a_hello_is_taken_from_the_releases_next_to_this_one() {
+        let own = Level::NEWEST.0 as u8;
+        let taken = (0..20).filter(|&level| Level::strip_from(&[level]).is_ok());
+        assert_eq!(Vec::from_iter(taken), [own - 1, own, own + 1]);
+    }
+}
