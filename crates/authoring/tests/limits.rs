@@ -2,8 +2,8 @@
 
 use loft_authoring::Authoring;
 use loft_layout::{
-    Edit, Field, Layout, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request,
-    Ruling, Value, Writer,
+    Edit, Field, Layout, MAX_NAME_BYTES, MAX_NEW_OPS, MAX_TEXT_BYTES, Op, Reason, Request, Ruling, Size,
+    Value, Writer,
 };
 
 fn set(numbers: std::ops::Range<u64>) -> Request {
@@ -85,11 +85,14 @@ fn a_full_layout_refuses_growth_takes_all_else_and_still_opens_when_others_overf
     let concurrent = Layout::new().author(Writer::from_random(2), 1, &batch).unwrap().edit;
     let refusal = (0..).find_map(|index| author(&mut layout, labelled(index)).err()).unwrap();
     assert!(refusal.reason == Reason::Limit && refusal.message.contains("the layout is full"), "{refusal}");
-    assert!((MAX_LAYOUT_BYTES - 2 * MAX_TEXT_BYTES..=MAX_LAYOUT_BYTES).contains(&layout.size_bytes()));
+    assert!(
+        (Size::MOST.written_bytes - 2 * MAX_TEXT_BYTES..=Size::MOST.written_bytes)
+            .contains(&layout.size_bytes())
+    );
 
     layout.apply(&concurrent);
     let mut layout = Layout::load(&layout.snapshot()).unwrap();
-    assert!(layout.size_bytes() > MAX_LAYOUT_BYTES);
+    assert!(layout.size_bytes() > Size::MOST.written_bytes);
     let define =
         Request::Define { constraint: "c".into(), eq: "S1.x = S2.x".into(), adjust: None, computes: None };
     for growth in [set("S1.part", text(1)), set("S1.more", Value::Number(1)), define] {

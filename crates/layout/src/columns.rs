@@ -19,6 +19,10 @@ pub(crate) struct Column {
 }
 
 impl Column {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     #[inline]
     pub fn put<T: Serialize + ?Sized>(&mut self, value: &T) {
         self.bytes =
@@ -126,11 +130,11 @@ impl<'a> Reader<'a> {
         self.take_unsigned().map(|number| (number >> 1) as i64 ^ -((number & 1) as i64))
     }
 
-    /// The bytes of a string, which have yet to be checked.
     #[inline]
-    pub fn take_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
+    pub fn take_str(&mut self) -> Result<&'a str, DecodeError> {
         let length = self.take_count()?;
-        self.rest.split_off(..length).ok_or(postcard::Error::DeserializeUnexpectedEnd.into())
+        let bytes = self.rest.split_off(..length).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        str::from_utf8(bytes).map_err(|_| postcard::Error::DeserializeBadUtf8.into())
     }
 
     #[inline]
@@ -196,8 +200,8 @@ mod tests {
             column.put_str(&text);
             assert_eq!(column.bytes, postcard::to_stdvec(&(number, number as u64, &text)).unwrap());
             let mut reader = Reader::new(&column.bytes);
-            let read = (reader.take_signed(), reader.take_unsigned(), reader.take_bytes());
-            assert_eq!(read, (Ok(number), Ok(number as u64), Ok(text.as_bytes())));
+            let read = (reader.take_signed(), reader.take_unsigned(), reader.take_str());
+            assert_eq!(read, (Ok(number), Ok(number as u64), Ok(&*text)));
             assert!(reader.take_unsigned().is_err());
         }
     }

@@ -24,7 +24,6 @@ pub use crate::keeps::Slot;
 pub use crate::names::ops_naming;
 pub use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
 pub use crate::registry::derived;
-pub use crate::size::full;
 pub use crate::twins::{Lineage, MOST_MOVES, STARTS, overlap};
 pub use crate::unwritten::UNWRITTEN;
 pub use crate::writers::Progress;

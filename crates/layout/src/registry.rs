@@ -32,10 +32,13 @@ pub fn parse_identity(text: &str) -> Option<Id> {
     Some(Id::new(fields.next()??, fields.next()??, fields.next()??.try_into().ok()?))
 }
 
+/// The ids that were given, by slot.
+pub(crate) type Names = Arena<NAMES_A_PAGE>;
+
 /// See [`Identities`] for `HASH_ALL`.
 #[derive(Clone, Default)]
 pub(crate) struct Registry<const HASH_ALL: bool> {
-    names: Arena<NAMES_A_PAGE>,
+    pub names: Names,
     by_id: Identities<HASH_ALL>,
 }
 
@@ -49,8 +52,8 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         self.names.size_bytes() + self.len() * IDENTITY_BYTES
     }
 
+    /// Makes room for more identities.
     pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {
-        self.names.reserve(more);
         self.by_id.reserve(more, id_of);
     }
 

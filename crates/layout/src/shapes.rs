@@ -4,6 +4,7 @@ pub(crate) mod append;
 mod attributes;
 mod changes;
 pub(crate) mod outline;
+pub(crate) mod rows;
 pub(crate) mod scan;
 mod shared;
 

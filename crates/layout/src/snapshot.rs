@@ -1,22 +1,29 @@
-//! Snapshots and digests. Both come from one canonical encoding, so copies with equal state give equal bytes.
+//! Snapshots: a layout's state in one canonical encoding, so that copies with equal state give equal bytes.
 //!
-//! A snapshot is the bookkeeping and the columns, in an envelope that starts with `LOFT`.
-//! Solved values are not stored: loading solves. A digest covers the columns and the solved values.
+//! The envelope starts with `LOFT`, and its header is the bookkeeping. The first columns are the counts, the keep
+//! slots and the checks. Then come the shapes, and then the constraints, in order of identity, in **sections** that
+//! are each written and read without the others. Solved values are not stored: loading solves.
 
+mod by_row;
+pub(crate) mod further;
 mod load;
+mod loader;
 #[cfg(test)]
-mod oversized;
+mod tests;
+mod write;
 
 use serde::{Deserialize, Serialize};
 
-use crate::columns::{Column, Dictionary};
-use crate::unwritten::{FIRST_WRITTEN, UNWRITTEN};
 use crate::writers::Progress;
-use crate::{Field, Id, Layout, Priority, Rejection, Writer};
+use crate::{Id, Layout, Priority, Rejection, Writer};
 
 /// The newest format of snapshots and checkpoints that this release writes.
-pub const SNAPSHOT_VERSION: u8 = 5;
+pub const SNAPSHOT_VERSION: u8 = 6;
 const MAGIC: &[u8] = b"LOFT";
+
+/// Every section but the last has so many.
+pub(crate) const SECTION_SHAPES: usize = 1 << 14;
+pub(crate) const SECTION_CONSTRAINTS: usize = 1 << 16;
 
 /// What differs between copies that show the same layout, or may, and so stays out of the digest.
 #[derive(Serialize, Deserialize)]
@@ -26,37 +33,56 @@ struct Bookkeeping {
     rejections: Vec<Rejection>,
 }
 
-/// The columns, in stored order.
+/// What to make room for, or to refuse at once. The unjudged definitions follow it in its column.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counts {
+    shapes: usize,
+    further: usize,
+    constraints: usize,
+    terms: usize,
+    /// The terms that are further attributes.
+    further_terms: usize,
+}
+
+const COUNTS: usize = 0;
+const SLOTS: usize = 1;
+/// How many columns come before those of the checks.
+const FIRST_COLUMNS: usize = 2;
+
+/// The columns of a section of shapes.
 #[derive(Clone, Copy)]
-enum Col {
-    Counts,
+enum OfShapes {
     Ids,
-    Names,
     Kinds,
-    Fields,
-    /// For each attribute, the flags below.
-    Flags,
+    /// For each shape, the set of its standard attributes that have been written since it was made.
+    Rewritten,
     Priorities,
-    Slots,
+    Labels,
+    Parts,
+    Texts,
+    /// The first of five: one for each place among the standard numbers.
+    Numbers,
+    /// The first of those of the [further] attributes.
+    Further = Self::Numbers as isize + 5,
+    Names = Self::Further as isize + further::COLUMNS as isize,
+}
+
+/// The columns of a section of constraints.
+#[derive(Clone, Copy)]
+enum OfConstraints {
+    Ids,
     Templates,
     Shapes,
     Gaps,
-    /// The first of the value columns: one for each place among a shape's attributes, the last taking all the rest.
-    Values,
+    Names,
 }
 
-const VALUE_COLUMNS: usize = 10;
-const COLUMNS: usize = Col::Values as usize + 2 * VALUE_COLUMNS;
+const SHAPE_COLUMNS: usize = OfShapes::Names as usize + 1;
+const CONSTRAINT_COLUMNS: usize = OfConstraints::Names as usize + 1;
 
-/// The attribute has been written since its shape was made.
-const REWRITTEN: u8 = 1;
-const HAS_SLOT: u8 = 2;
-
-fn value_column(index: usize, text: bool) -> usize {
-    Col::Values as usize + 2 * index.min(VALUE_COLUMNS - 1) + usize::from(text)
-}
-
-fn created_at(shape: Id, index: usize) -> Priority {
+/// The priority that a shape's standard attribute is made with.
+#[inline]
+pub(crate) fn created_at(shape: Id, index: usize) -> Priority {
     shape.with_part(shape.part() + index as u32)
 }
 
@@ -79,93 +105,5 @@ impl Layout {
     /// A checkpoint with that list.
     pub fn live_checkpoint(&self) -> Vec<u8> {
         self.pack(|_| true, &self.removed.listed())
-    }
-
-    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks and solved values.
-    pub fn digest(&self) -> [u8; 32] {
-        let shapes = self.shapes.in_order();
-        let mut solved = Column::default();
-        for (field, attr) in shapes.iter().flat_map(|&shape| self.attrs(shape)) {
-            let raw = self.solver.value(attr);
-            if field.is_text() { self.put_text(&mut solved, raw) } else { solved.put_near(raw) }
-        }
-        let mut hasher = blake3::Hasher::new();
-        // A layout with no checks has the digest that it had in version 1.
-        let checks = (self.checks.len() > 0).then(|| self.check_columns(|_| true));
-        for column in self.columns(&shapes).iter().chain([&solved]).chain(checks.iter().flatten()) {
-            hasher.update(&(column.bytes.len() as u64).to_le_bytes()).update(&column.bytes);
-        }
-        hasher.finalize().into()
-    }
-
-    fn pack(&self, listed: impl Fn(&Progress) -> bool, removed: &[Id]) -> Vec<u8> {
-        let mut writers: Vec<_> =
-            self.writers.iter().filter(|entry| listed(entry.1)).map(|(&w, &p)| (w, p)).collect();
-        writers.sort_unstable();
-        let rejections = self.rejections.values().cloned().collect();
-        let bookkeeping = Bookkeeping { latest_time: self.latest_time, writers, rejections };
-        let columns = self.columns(&self.shapes.in_order()).into_iter().chain(self.check_columns(|_| true));
-        crate::envelope::seal(MAGIC, &bookkeeping, columns, removed)
-    }
-
-    #[inline]
-    fn put_text(&self, column: &mut Column, raw: i64) {
-        let text = self.solver.texts.get(raw);
-        column.put_unsigned(text.is_some().into());
-        text.into_iter().for_each(|text| column.put_str(text));
-    }
-
-    fn columns(&self, shapes: &[u32]) -> [Column; COLUMNS] {
-        let mut out: [Column; COLUMNS] = std::array::from_fn(|_| Column::default());
-        let constraints = self.constraints_in_order();
-        let (mut writers, mut kinds, mut fields) = (Dictionary::new(), Dictionary::new(), Dictionary::new());
-        out[Col::Counts as usize].put(&(shapes.len(), constraints.len(), &self.unjudged));
-
-        // Texts are looked up afterwards, all together, so that they stay in the cache.
-        let mut texts: [Vec<i64>; VALUE_COLUMNS] = Default::default();
-        let mut position = vec![0; shapes.iter().max().map_or(0, |&slot| slot as usize + 1)];
-        for (place, &shape) in shapes.iter().enumerate() {
-            position[shape as usize] = place as i64;
-            let (id, kind) = (self.shapes.id(shape), self.shapes.kind(shape));
-            out[Col::Ids as usize].put_priority(id, &mut writers);
-            out[Col::Names as usize].put_str(self.shapes.given_name(shape));
-            kinds.put(&mut out[Col::Kinds as usize], kind, kind);
-            let standard = Field::standard(kind).len();
-            out[Col::Fields as usize].put_unsigned((self.attrs(shape).count() - standard) as u64);
-            for (index, (field, attr)) in self.attrs(shape).enumerate() {
-                if index >= standard {
-                    fields.put(&mut out[Col::Fields as usize], field, field);
-                }
-                let ((raw, priority), slot) = (self.solver.written(attr), self.slot(attr));
-                if field.is_text() {
-                    texts[index.min(VALUE_COLUMNS - 1)].push(raw);
-                } else {
-                    out[value_column(index, false)].put_near(raw);
-                }
-                let rewritten = index >= standard || priority != created_at(id, index);
-                let flags = u8::from(rewritten) * REWRITTEN + u8::from(slot.is_some()) * HAS_SLOT;
-                out[Col::Flags as usize].put_unsigned(flags.into());
-                if rewritten {
-                    let priority = if priority < FIRST_WRITTEN { UNWRITTEN } else { priority };
-                    out[Col::Priorities as usize].put_priority(priority, &mut writers);
-                }
-                slot.into_iter().for_each(|slot| out[Col::Slots as usize].put(&slot));
-            }
-        }
-        for (index, raws) in texts.into_iter().enumerate() {
-            raws.into_iter().for_each(|raw| self.put_text(&mut out[value_column(index, true)], raw));
-        }
-
-        let mut templates = Dictionary::new();
-        for con in constraints {
-            let (relation, gap) = self.solver.equation(con);
-            out[Col::Ids as usize].put_priority(self.solver.priority(con), &mut writers);
-            out[Col::Names as usize].put_str(self.constraints.given_name(con.0));
-            templates.put(&mut out[Col::Templates as usize], relation, &**self.forms.template(relation));
-            self.shapes_of(con)
-                .for_each(|shape| out[Col::Shapes as usize].put_near(position[shape as usize]));
-            out[Col::Gaps as usize].put_signed(gap);
-        }
-        out
     }
 }

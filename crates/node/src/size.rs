@@ -1,9 +1,9 @@
 //! Keeping the size of the server's layout at hand, so that a status never waits for the layout.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
-use loft_layout::Layout;
+use loft_layout::{Layout, Size};
 use prometheus::IntGauge;
 
 use crate::process::Node;
@@ -15,14 +15,22 @@ static SIZE: LazyLock<IntGauge> = LazyLock::new(|| {
     prometheus::register_int_gauge!("loft_layout_bytes", help).expect("a process has one server")
 });
 
+static FULLNESS: Mutex<Option<String>> = Mutex::new(None);
+
+/// What the layout has three quarters of its limit of, if anything.
+pub fn fullness() -> Option<String> {
+    FULLNESS.lock().unwrap_or_else(PoisonError::into_inner).clone()
+}
+
 pub fn layout_bytes() -> u64 {
     SIZE.get() as u64
 }
 
 pub async fn measure(node: Arc<Node>) {
     loop {
-        if let Ok(size_bytes) = crate::live::of(&node).read(Layout::size_bytes).await {
-            SIZE.set(size_bytes as i64);
+        if let Ok(size) = crate::live::of(&node).read(Layout::size).await {
+            SIZE.set((size.written_bytes + size.computed_bytes) as i64);
+            *FULLNESS.lock().unwrap_or_else(PoisonError::into_inner) = size.reaching(3, Size::MOST);
         }
         tokio::time::sleep(INTERVAL).await;
     }

@@ -57,6 +57,8 @@ pub struct NodeStatus {
     pub server: Option<loft_server::Status>,
     /// The size of a server's layout, as it is counted against its limit.
     pub layout_bytes: Option<u64>,
+    /// What it has, if it is near one of its limits.
+    pub fullness: Option<String>,
     /// A relay's own account. Its `server` counts among the servers of its site.
     pub relay: Option<loft_relay::Status>,
     /// The forks of the last hour, if it is a server.
@@ -156,6 +158,7 @@ async fn of(node: &Node) -> NodeStatus {
         ailments: node.ailments.all(),
         problem,
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
+        fullness: crate::size::fullness(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),
         lost_releases: node.past.lost_releases(),
         lost_history: node.past.lost_history(),

@@ -1,7 +1,7 @@
 //! Attributes and their wishes: one write each, and rarely a keep.
 
 use crate::cells::Attributes;
-use crate::{BLOCK_SLOTS, Column, Columns, NONE, Priority, Rank, Solver};
+use crate::{Column, Columns, NONE, Priority, Rank, Solver};
 
 const WRITE_BYTES: usize = 8;
 
@@ -77,12 +77,29 @@ impl Solver {
         write: (i64, Priority),
         key: impl Fn(Column) -> K,
     ) -> Attr {
-        self.changed += 1;
-        self.wish_bytes += WRITE_BYTES + self.text_bytes(column.is_text(), write.0);
         self.bodies.log.owner(owner);
-        let place = (owner / BLOCK_SLOTS as u32, 1 << (owner % BLOCK_SLOTS as u32));
-        self.graph.attributes.columns.add(place, column, &[write], key);
+        self.fill_column((owner / u64::BITS, 1 << (owner % u64::BITS)), column, &[write], key);
         Attr(owner, column.0)
+    }
+
+    /// The same for some places of a block, in a solver whose changes nobody has taken yet.
+    pub fn fill_column<K: Ord>(
+        &mut self,
+        places: (u32, u64),
+        column: Column,
+        writes: &[(i64, Priority)],
+        key: impl Fn(Column) -> K,
+    ) {
+        self.changed += writes.len();
+        self.wish_bytes +=
+            writes.iter().map(|it| WRITE_BYTES + self.text_bytes(column.is_text(), it.0)).sum::<usize>();
+        self.graph.attributes.columns.add(places, column, writes, key);
+    }
+
+    /// Whether there are handles for all the terms of one more constraint to move to cells.
+    #[inline]
+    pub fn has_room_for_cells(&self) -> bool {
+        self.graph.attributes.has_room_for(crate::Relation::MAX_TERMS)
     }
 
     /// Removes such an attribute, which no constraint names.

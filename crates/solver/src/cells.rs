@@ -11,7 +11,9 @@ use rustc_hash::FxHashMap;
 use crate::pile::{HANDLE, Pile};
 use crate::runs::Runs;
 use crate::slab::NONE;
-use crate::{ABSENT, Attr, Column, Columns, Keep, Priority, Rank, Slab, Stamp, Stamps};
+use crate::{
+    ABSENT, Attr, Column, Columns, Keep, MAX_HANDLES, MAX_STAMPS, Priority, Rank, Slab, Stamp, Stamps,
+};
 
 const TEXT: u32 = 1 << 31;
 const HAS_WRITE: u32 = 1 << 30;
@@ -54,6 +56,11 @@ fn wished_by(written: i64) -> i64 {
 impl Attributes {
     pub fn slots(&self) -> u32 {
         self.cells.slots()
+    }
+
+    #[inline]
+    pub fn has_room_for(&self, runs: usize) -> bool {
+        self.origins.len() as usize + runs < MAX_STAMPS && self.slots() as usize + runs < MAX_HANDLES
     }
 
     pub fn reserve(&mut self, attributes: usize, runs: usize) {

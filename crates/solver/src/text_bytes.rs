@@ -11,6 +11,11 @@ impl Solver {
         self.wish_bytes + self.computed_bytes
     }
 
+    /// The part of that which computed texts add.
+    pub fn computed_bytes(&self) -> usize {
+        self.computed_bytes
+    }
+
     #[inline]
     pub(crate) fn text_bytes(&self, is_text: bool, raw: i64) -> usize {
         if is_text { self.texts.get(raw).map_or(0, str::len) } else { 0 }

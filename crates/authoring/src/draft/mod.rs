@@ -13,12 +13,12 @@ mod undo;
 mod writes;
 
 use loft_layout::raw::{
-    Context, LATEST_TIME, Lineage, MAX_DECODED_BYTES, STARTS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes, full,
+    Context, LATEST_TIME, Lineage, MAX_DECODED_BYTES, STARTS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes,
     is_name, op_priority, start_of,
 };
 use loft_layout::{
-    Edit, Layout, MAX_EDIT_BYTES, MAX_LAYOUT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS, Op,
-    Priority, Reason, Ref, Refusal, Request, Sight, Writer,
+    Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS, Op, Priority, Reason,
+    Ref, Refusal, Request, Sight, Size, Writer,
 };
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
@@ -51,10 +51,9 @@ struct Draft<'a> {
     templates: FxHashMap<RelationId, u32>,
     changed: usize,
     moved: usize,
-    /// The size that the layout may end up with.
-    most_bytes: usize,
-    /// Whether it has been so far past that on the way that texts were left uncomputed.
-    has_overflowed: bool,
+    size_before: Size,
+    /// Its size on the way, if that was so far past the limit that texts were left uncomputed.
+    overflow: Option<Size>,
     /// If present, a batch goes on past a refused definition or check, whose refusal is put here. It is not to be kept.
     passed_over: Option<&'a mut Vec<Refusal>>,
 }
@@ -147,9 +146,9 @@ fn draft(
         return Err(Refusal::new(Reason::Limit, "the clock is past the latest time that an edit can have"));
     }
     layout.solve();
-    let most_bytes = layout.size_bytes().max(MAX_LAYOUT_BYTES);
+    let size_before = layout.size();
     let context = Context::new(Priority::new(time, writer.get(), 0));
-    let (ops, undo, templates, changed, moved, has_overflowed) = Default::default();
+    let (ops, undo, templates, changed, moved, overflow) = Default::default();
     let mut draft = Draft {
         exposed: Exposed::default(),
         sight,
@@ -160,8 +159,8 @@ fn draft(
         templates,
         changed,
         moved,
-        most_bytes,
-        has_overflowed,
+        size_before,
+        overflow,
         passed_over,
     };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
@@ -251,9 +250,7 @@ impl Draft<'_> {
     /// The priority of the next op, if there is room for it.
     #[inline]
     fn admit(&self, op: &Op) -> Result<Priority, Refusal> {
-        if self.has_overflowed {
-            return Err(full());
-        }
+        self.overflow.map_or(Ok(()), |size| Size::MOST_HERE.admit(self.size_before, size))?;
         if self.ops.len() == MAX_NEW_OPS {
             return Err(Refusal::new(Reason::Limit, TOO_MANY_PARTS));
         }
@@ -273,14 +270,18 @@ impl Draft<'_> {
 
     /// One small edit can lengthen any number of computed texts, so this gives up once the layout is far too large.
     fn solve(&mut self) {
-        let ceiling_bytes = self.most_bytes + MAX_LAYOUT_BYTES;
-        self.changed += self.layout.raw_mut().solve_within(ceiling_bytes);
-        self.has_overflowed |= self.layout.size_bytes() > ceiling_bytes;
+        let ceiling_bytes = self.size_before.computed_bytes + 2 * Size::MOST_HERE.computed_bytes;
+        let solver = self.layout.raw().solver();
+        let written_bytes = solver.size_bytes() - solver.computed_bytes();
+        self.changed += self.layout.raw_mut().solve_within(written_bytes + ceiling_bytes);
+        if self.layout.raw().solver().computed_bytes() > ceiling_bytes {
+            self.overflow = Some(self.layout.size());
+        }
     }
 
     fn check_growth(&mut self) -> Result<(), Refusal> {
         self.solve();
-        if self.has_overflowed || self.layout.size_bytes() > self.most_bytes { Err(full()) } else { Ok(()) }
+        Size::MOST_HERE.admit(self.size_before, self.overflow.unwrap_or_else(|| self.layout.size()))
     }
 
     fn shape(&self, name: &str) -> Result<u32, Refusal> {

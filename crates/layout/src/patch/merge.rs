@@ -7,18 +7,21 @@ use loft_solver::RelationId;
 use smallvec::SmallVec;
 
 use super::{Base, COLUMNS, Col, Header, MAGIC};
-use crate::checks::stored::StoredChecks;
+use crate::checks::stored::{CHECK_COLUMNS, StoredChecks};
 use crate::columns::Reader;
 use crate::edit::{LATEST_TIME, is_name, require};
+use crate::envelope::{BY_COLUMN, Stored, Unpacked};
 use crate::keeps::Slot;
+use crate::snapshot::SECTION_SHAPES;
+use crate::snapshot::further::{self, FurtherReader};
 use crate::verdicts::Fate;
 use crate::{DecodeError, Field, Id, Layout, Template, Value, WrittenBy, envelope};
 
-struct Merger<'a> {
-    layout: &'a mut Layout,
+struct Merger<'l, 'a> {
+    layout: &'l mut Layout,
     /// The other layout, without its shapes and constraints.
     other: Layout,
-    columns: Vec<Reader<'a>>,
+    columns: &'l mut [Reader<'a>],
     writers: Vec<u64>,
     /// Each holds a use of its template.
     relations: Vec<RelationId>,
@@ -39,6 +42,10 @@ impl Layout {
             latest_time <= LATEST_TIME && in_range(&writers, latest_time) && in_range(&base, LATEST_TIME),
             "a time is out of range",
         )?;
+        let (columns, sections) = columns.split_at(COLUMNS + CHECK_COLUMNS);
+        let is_whole =
+            version < BY_COLUMN || sections.len() == shapes.0.div_ceil(SECTION_SHAPES) * further::COLUMNS;
+        require(is_whole, "the patch is cut short")?;
         let other = Layout {
             writers: writers.0.iter().copied().collect(),
             unjudged,
@@ -52,9 +59,13 @@ impl Layout {
         self.merge_writers(&base);
         self.merge_verdicts(&other);
         self.removed.extend(removed);
-        let mut merger = Merger { layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };
-        let outcome = merger.merge(shapes, constraints);
-        merger.relations.into_iter().for_each(|relation| self.forms.release(&mut self.solver, relation));
+        let outcome = Unpacked::new(columns).read(|columns| {
+            let mut merger =
+                Merger { layout: self, other, columns, writers: Vec::new(), relations: Vec::new() };
+            let outcome = merger.merge(shapes, constraints, sections);
+            merger.relations.into_iter().for_each(|relation| self.forms.release(&mut self.solver, relation));
+            outcome
+        });
         self.merge_writers(&writers);
         outcome
     }
@@ -93,7 +104,7 @@ impl Layout {
     }
 }
 
-impl<'a> Merger<'a> {
+impl<'a> Merger<'_, 'a> {
     fn column(&mut self, column: Col) -> &mut Reader<'a> {
         &mut self.columns[column as usize]
     }
@@ -108,21 +119,43 @@ impl<'a> Merger<'a> {
         require(is_name(name), "an id is empty or too long").map(|()| name)
     }
 
-    fn merge(&mut self, shapes: (usize, usize), constraints: (usize, usize)) -> Result<(), DecodeError> {
+    fn merge(
+        &mut self,
+        shapes: (usize, usize),
+        constraints: (usize, usize),
+        sections: &[Stored],
+    ) -> Result<(), DecodeError> {
         let held = self.layout.constraints_in_order();
-        for con in self.removed(held, |layout, con| layout.solver.priority(con), constraints.0)? {
+        for con in self.removed(held, |layout, con| layout.solver.priority(con), constraints.0, drop)? {
             self.layout.drop_constraint(con, None);
         }
-        let held = self.layout.shapes.in_order();
-        for shape in self.removed(held, |layout, shape| layout.shapes.id(shape), shapes.0)? {
+        let (held, mut live) = (self.layout.shapes.in_order(), Vec::new());
+        for shape in
+            self.removed(held, |layout, shape| layout.shapes.id(shape), shapes.0, |id| live.push(id))?
+        {
             self.layout.removed.extend([self.layout.shapes.id(shape)]);
             self.layout.delete(self.layout.shapes.id(shape));
         }
         let (mut kinds, mut fields) = (Vec::new(), Vec::new());
         (0..shapes.1).try_for_each(|_| self.merge_shape(&mut kinds, &mut fields))?;
+        for (ids, columns) in live.chunks(SECTION_SHAPES).zip(sections.chunks(further::COLUMNS)) {
+            Unpacked::new(columns).read(|columns| self.merge_further(ids, columns))?;
+        }
         (0..constraints.1).try_for_each(|_| self.merge_constraint())?;
-        self.merge_checks()?;
-        require(self.columns.iter().all(|column| column.rest.is_empty()), "bytes follow the patch")
+        self.merge_checks()
+    }
+
+    fn merge_further(&mut self, ids: &[Id], columns: &mut [Reader]) -> Result<(), DecodeError> {
+        let (mut reader, latest_time) = (FurtherReader::default(), self.other.latest_time);
+        let check = |it: Id| require(it.time() <= latest_time, "a priority is in the future").map(|()| it);
+        while let Some(field) = reader.next_field(columns, ids, &mut self.layout.solver.texts, check)? {
+            for (&position, &(raw, priority)) in reader.positions.iter().zip(&reader.writes) {
+                if let Some(shape) = self.layout.shapes.find(ids[position as usize]) {
+                    self.layout.merge_raw(shape, &field, |_| raw, priority);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Those of `held` that the other layout has seen, and that are not among its next `count` identities.
@@ -131,10 +164,12 @@ impl<'a> Merger<'a> {
         held: Vec<T>,
         id_of: impl Fn(&Layout, T) -> Id,
         count: usize,
+        mut note: impl FnMut(Id),
     ) -> Result<Vec<T>, DecodeError> {
         let (mut held, mut removed) = (held.into_iter().peekable(), Vec::new());
         for _ in 0..count {
             let live = self.priority(Col::Live)?;
+            note(live);
             while let Some(next) = held.next_if(|&next| id_of(self.layout, next) <= live) {
                 removed.extend((id_of(self.layout, next) < live).then_some(next));
             }

@@ -4,6 +4,9 @@
 //! out of its [`patch`](Layout::patch) every shape, write, keep, constraint and check from an edit in that base. It lists
 //! the identities that it still has, which takes a byte each before compression, and so tells what was removed.
 //! Any layout that has all of the base can [`merge`](Layout::merge) the patch, whatever else it has.
+//!
+//! The writes to further attributes come last, by column, in sections of that list of shapes. Up to version 5 they
+//! were among the others.
 
 mod merge;
 
@@ -13,9 +16,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{Column, Dictionary};
+use crate::envelope::{pack, seal};
+use crate::snapshot::{SECTION_SHAPES, created_at};
+use crate::unwritten::FIRST_WRITTEN;
 use crate::verdicts::Definition;
 use crate::writers::Progress;
-use crate::{Field, Id, Layout, Priority, Rejection, Writer, WrittenBy};
+use crate::{Field, Layout, Priority, Rejection, Writer, WrittenBy};
 
 const MAGIC: &[u8] = b"LOFP";
 
@@ -64,9 +70,50 @@ enum Col {
 
 const COLUMNS: usize = Col::Gaps as usize + 1;
 
+/// Tells what a base may lack.
+#[derive(Clone, Copy)]
+struct News<'a> {
+    base: &'a FxHashMap<Writer, u64>,
+    /// The last edit that was asked about, and the answer.
+    last: Option<(Priority, bool)>,
+}
+
+impl News<'_> {
+    /// Whether the base may lack what has this priority. A correction is no writer's, so it always may.
+    #[inline]
+    fn is_new(&mut self, priority: Priority) -> bool {
+        let edit = priority.with_part(0);
+        match self.last {
+            Some((last, is_new)) if last == edit => is_new,
+            _ => {
+                self.last
+                    .insert((edit, self.base.get(&edit.writer()).is_none_or(|&time| edit.time() > time)))
+                    .1
+            }
+        }
+    }
+
+    /// Whether it may lack a shape, a write to one of its standard attributes, or one of its keeps.
+    fn touches(&mut self, layout: &Layout, shape: u32) -> bool {
+        self.is_new(layout.shapes.id(shape))
+            || layout.shapes.standard_attrs(shape).any(|(_, attr)| self.is_new(layout.solver.written(attr).1))
+            || layout.cells(shape).filter_map(|attr| layout.slot_version(attr)).any(|it| self.is_new(it))
+    }
+
+    /// Those of a section's shapes that it [touches](Self::touches), and the columns of their further attributes.
+    fn of_section(mut self, layout: &Layout, shapes: &[u32]) -> (Vec<u32>, Vec<Vec<u8>>) {
+        let mut of_shapes = self;
+        // After a fork, the base can seem to have a write to a shape that it lacks.
+        let is_wanted =
+            |id, priority| priority >= FIRST_WRITTEN && (self.is_new(priority) || of_shapes.is_new(id));
+        let further = layout.further_columns(shapes, is_wanted).iter().map(pack).collect();
+        (shapes.iter().copied().filter(|&shape| self.touches(layout, shape)).collect(), further)
+    }
+}
+
 struct Maker<'a> {
     layout: &'a Layout,
-    base: FxHashMap<Writer, u64>,
+    news: News<'a>,
     out: [Column; COLUMNS],
     writers: Dictionary<u64>,
     kinds: Dictionary<&'a str>,
@@ -83,21 +130,31 @@ impl Layout {
 
     /// What a layout that has all of `base` needs in order to have all of this one too.
     pub fn patch(&self, base: Base) -> Vec<u8> {
+        let times = base.0.iter().map(|(writer, last)| (*writer, last.time)).collect();
+        let (crew, news) = (self.crew(), News { base: &times, last: None });
         let mut maker = Maker {
             layout: self,
-            base: base.0.iter().map(|(writer, last)| (*writer, last.time)).collect(),
+            news,
             out: Default::default(),
             writers: Dictionary::new(),
             kinds: Dictionary::new(),
             fields: Dictionary::new(),
         };
-        let (shapes, mut constraints) = (self.shapes.in_order(), self.constraints_in_order());
-        constraints.iter().for_each(|&con| maker.put_priority(Col::Live, self.solver.priority(con)));
-        shapes.iter().for_each(|&shape| maker.put_priority(Col::Live, self.shapes.id(shape)));
+        let shapes = self.shapes.in_order();
+        let (sections, mut constraints) = crew.both(
+            || crew.map(shapes.chunks(SECTION_SHAPES), |shapes| news.of_section(self, shapes)),
+            || {
+                let constraints = self.constraints_in_order();
+                constraints.iter().for_each(|&con| maker.put_priority(Col::Live, self.solver.priority(con)));
+                shapes.iter().for_each(|&shape| maker.put_priority(Col::Live, self.shapes.id(shape)));
+                constraints
+            },
+        );
         let live_constraints = constraints.len();
-        let described_shapes = shapes.iter().filter(|&&shape| maker.put_shape(shape)).count();
+        let described = Vec::from_iter(sections.iter().flat_map(|section| &section.0).copied());
+        described.iter().for_each(|&shape| maker.put_shape(shape));
 
-        constraints.retain(|&con| maker.is_new(self.solver.priority(con)));
+        constraints.retain(|&con| maker.news.is_new(self.solver.priority(con)));
         let mut templates = Dictionary::new();
         for &con in &constraints {
             let (relation, gap) = self.solver.equation(con);
@@ -113,11 +170,13 @@ impl Layout {
             latest_time: self.latest_time,
             unjudged: self.unjudged.clone(),
             rejections: self.rejections.values().cloned().collect(),
-            shapes: (shapes.len(), described_shapes),
+            shapes: (shapes.len(), described.len()),
             constraints: (live_constraints, constraints.len()),
         };
-        let checks = self.check_columns(|id| maker.is_new(id));
-        crate::envelope::seal(MAGIC, &header, maker.out.into_iter().chain(checks), &self.removed.listed())
+        let checks = self.check_columns(|id| { news }.is_new(id));
+        let mut columns = crew.map(maker.out.iter().chain(&checks), pack);
+        columns.extend(sections.into_iter().flat_map(|section| section.1));
+        seal(MAGIC, &header, columns, &self.removed.listed())
     }
 }
 
@@ -130,29 +189,21 @@ impl Maker<'_> {
         self.out[column as usize].put_priority(priority, &mut self.writers);
     }
 
-    /// Whether the base may lack what has this priority. A correction is no writer's, so it always may.
-    fn is_new(&self, priority: Id) -> bool {
-        self.base.get(&priority.writer()).is_none_or(|&time| priority.time() > time)
-    }
-
-    /// Describes what is new about a shape. Returns whether anything is.
-    fn put_shape(&mut self, shape: u32) -> bool {
+    /// Describes what is new about a shape, but for the writes to its further attributes.
+    fn put_shape(&mut self, shape: u32) {
         let layout = self.layout;
         let (id, kind) = (layout.shapes.id(shape), layout.shapes.kind(shape));
-        let (is_new, standard) = (self.is_new(id), Field::standard(kind).len());
+        let (is_new, standard) = (self.news.is_new(id), Field::standard(kind).len());
         let mut news = Vec::new();
-        for (index, (field, attr)) in layout.attrs(shape).enumerate() {
+        for (index, attr) in layout.cells(shape).enumerate() {
             let (raw, priority) = layout.solver.written(attr);
-            let is_first = index < standard && priority == id.with_part(id.part() + index as u32);
-            // After a fork, the base can seem to have a write to a shape that it lacks.
-            let write = (!is_first && !layout.is_unwritten(attr) && (is_new || self.is_new(priority)))
+            let is_rewritten = index < standard && priority != created_at(id, index);
+            let write = (is_rewritten && (is_new || self.news.is_new(priority)))
                 .then(|| (priority, layout.typed(attr, raw)));
-            let slot = layout.slot(attr).filter(|slot| self.is_new(slot.version));
-            news.extend((write.is_some() || slot.is_some()).then_some((field, write, slot)));
+            let slot = layout.slot(attr).filter(|slot| self.news.is_new(slot.version));
+            news.extend((write.is_some() || slot.is_some()).then(|| (layout.place(attr).1, write, slot)));
         }
-        if !is_new && news.is_empty() {
-            return false;
-        }
+        news.sort_unstable_by_key(|it| it.0);
         self.put_priority(Col::Ids, id);
         self.column(Col::Flags).put(&(is_new, news.len()));
         if is_new {
@@ -171,6 +222,5 @@ impl Maker<'_> {
             }
             slot.into_iter().for_each(|slot| self.column(Col::Slots).put(&slot));
         }
-        true
     }
 }

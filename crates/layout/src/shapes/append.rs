@@ -4,6 +4,7 @@ use loft_solver::{Attr, Column};
 
 use super::Shapes;
 use crate::field::PIPE_KIND;
+use crate::unwritten::UNWRITTEN;
 use crate::{Field, Id, Layout, Priority};
 
 /// One use of a kind.
@@ -23,24 +24,13 @@ impl HeldKind {
     }
 }
 
-/// One use of a further field.
-pub(crate) struct HeldField {
-    slot: u32,
-    pub field: Field,
-}
-
 impl Shapes {
     pub fn hold_kind(&mut self, kind: &str) -> HeldKind {
         HeldKind { slot: self.kinds.acquire(kind, || kind.into()), is_pipe: kind == PIPE_KIND }
     }
 
-    pub fn hold_field(&mut self, field: Field) -> HeldField {
-        HeldField { slot: self.fields.acquire(&field, || field.clone()), field }
-    }
-
-    pub fn release(&mut self, kinds: Vec<HeldKind>, fields: Vec<HeldField>) {
+    pub fn release(&mut self, kinds: Vec<HeldKind>) {
         kinds.into_iter().for_each(|kind| self.kinds.release(kind.slot));
-        fields.into_iter().for_each(|field| self.fields.release(field.slot));
     }
 }
 
@@ -53,13 +43,28 @@ impl Layout {
         self.shapes.slab[shape].first
     }
 
-    /// Gives the last shape an attribute that it lacks.
-    #[inline]
-    pub(crate) fn append_further(&mut self, field: &HeldField, raw: i64, priority: Priority) -> Attr {
-        let shape = self.shapes.slab.slots() - 1;
-        let column = Column::new(field.slot, field.field.is_text());
-        self.shapes.fields.share(field.slot, 1);
-        let write = self.first_write(shape, &field.field, raw, priority);
-        self.solver.add_in_column(shape, column, write, |column| self.shapes.field(column))
+    /// Gives a field that they lack to the shapes at some rising distances from the first slot of a block.
+    pub(crate) fn append_column(
+        &mut self,
+        field: &Field,
+        first: u32,
+        positions: &[u32],
+        mut writes: &mut [(i64, Priority)],
+    ) {
+        let column = Column::new(self.shapes.fields.acquire(field, || field.clone()), field.is_text());
+        let is_origin = field.is_origin();
+        for run in positions.chunk_by(|one, other| one / u64::BITS == other / u64::BITS) {
+            let (own, mut present) = (writes.split_off_mut(..run.len()).expect("each has a write"), 0);
+            for (position, write) in run.iter().zip(&mut *own) {
+                present |= 1 << (position % u64::BITS);
+                if is_origin || write.1 == UNWRITTEN {
+                    *write = self.first_write(first + position, field, write.0, write.1);
+                }
+            }
+            let places = ((first + run[0]) / u64::BITS, present);
+            self.solver.fill_column(places, column, own, |column| self.shapes.field(column));
+        }
+        self.shapes.fields.share(column.number(), positions.len());
+        self.shapes.fields.release(column.number());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, Column};
+use loft_solver::{Attr, Column, Texts};
 use smallvec::SmallVec;
 
 use super::Shapes;
@@ -63,7 +63,7 @@ impl Layout {
         columns.map(move |column| (self.shapes.field(column), self.solver.columns().handle(shape, column)))
     }
 
-    /// Those that have cells, in no set order. No constraint or keep names any other.
+    /// Those that have cells: the standard ones in their order, and then some others. No constraint or keep names any other.
     #[inline]
     pub(crate) fn cells(&self, shape: u32) -> impl Iterator<Item = Attr> {
         self.shapes.standard_attrs(shape).map(|(_, attr)| attr).chain(self.solver.columns().moved(shape))
@@ -137,24 +137,36 @@ impl Layout {
 
     /// Takes a write if it outranks the attribute's, adding the attribute if need be. An origin never changes.
     pub(crate) fn merge_write(&mut self, shape: u32, field: &Field, value: &Value, priority: Priority) {
+        self.merge_raw(shape, field, |texts| value.to_raw(field.is_text(), texts), priority);
+    }
+
+    /// The same, given how to come by its raw value.
+    #[inline]
+    pub(crate) fn merge_raw(
+        &mut self,
+        shape: u32,
+        field: &Field,
+        raw: impl FnOnce(&mut Texts) -> i64,
+        priority: Priority,
+    ) {
         let attr = self.attr(shape, field);
         if attr.map_or_else(
             || self.shapes.column(field).is_some() || field.can_be_added(),
             |attr| priority > self.solver.written(attr).1 && !field.is_origin(),
         ) {
-            let raw = value.to_raw(field.is_text(), &mut self.solver.texts);
+            let raw = raw(&mut self.solver.texts);
             match attr {
                 Some(attr) => self.set_write(attr, raw, priority),
-                None => self.add_further(shape, field, raw, priority),
+                None => _ = self.add_further(shape, field, raw, priority),
             }
         }
     }
 
     /// Gives a shape an attribute that it lacks.
-    pub(crate) fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) {
+    pub(crate) fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) -> Attr {
         let column = Column::new(self.shapes.fields.acquire(field, || field.clone()), field.is_text());
         let write = self.first_write(shape, field, raw, priority);
-        self.solver.add_in_column(shape, column, write, |column| self.shapes.field(column));
+        self.solver.add_in_column(shape, column, write, |column| self.shapes.field(column))
     }
 
     /// The write that a further attribute is about to be added with. If it is an origin, that is noted.

@@ -4,11 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
-use loft_layout::MAX_LAYOUT_BYTES;
 use loft_node::{Checkup, NamedFork, NodeStatus};
 use loft_server::Status;
-
-const NEARLY_FULL_BYTES: u64 = MAX_LAYOUT_BYTES as u64 / 4 * 3;
 
 /// Each value is the command's exit status. 1 and 2 are for a command that could not run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,16 +100,13 @@ impl Survey<'_> {
             None => server.is_damaged.then_some("its live layout differs from its settled one"),
         };
         let unreached = self.unreached_by(node, server);
-        let fullness = |bytes: u64| {
-            let (size, limit) = (bytes >> 20, MAX_LAYOUT_BYTES >> 20);
-            format!("the layout has {size} of its {limit} MiB, past which edits that add to it are refused")
-        };
+        let fullness = |it| format!("the layout has {it}, past which edits that add to it are refused");
         joined([
             damage.map(String::from),
             (!unreached.is_empty()).then(|| format!("cut off from {}", unreached.join(", "))),
             server.awaits.clone(),
             server.over_budget.then(|| "its data folder is past its disk budget".into()),
-            status.layout_bytes.filter(|&bytes| bytes >= NEARLY_FULL_BYTES).map(fullness),
+            status.fullness.as_ref().map(fullness),
         ])
     }
 

@@ -107,10 +107,8 @@ impl Block {
     #[inline]
     pub fn visit(&self, among: u64, is_wanted: impl Fn(Column) -> bool, mut visit: impl FnMut(Key, At)) {
         for (index, strip) in self.strips.iter().enumerate().filter(|(_, strip)| is_wanted(strip.column)) {
-            for (rank, place) in places(strip.present).enumerate() {
-                if among >> place & 1 != 0 {
-                    visit((place as u8, strip.column), At::Strip(index, rank));
-                }
+            for place in places(strip.present & among).map(|place| place as u8) {
+                visit((place, strip.column), At::Strip(index, strip.rank(place)));
             }
         }
         let from_first = self.loose_from((among.trailing_zeros() as u8, Column(0)));

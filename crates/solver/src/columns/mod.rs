@@ -126,7 +126,7 @@ impl Columns {
         block.seek_moved(key).ok().map(|index| block.moved[index].1)
     }
 
-    /// The columns that an owner has, in the order of the keys by which they were [added](Self::add).
+    /// The columns that an owner has, in the order of the keys by which they were added.
     #[inline]
     pub fn of<K: Ord>(&self, owner: u32, key: impl Fn(Column) -> K) -> SmallVec<[Column; 24]> {
         let (block, (place, _)) = locate(owner, Column(0));
@@ -173,8 +173,14 @@ impl Columns {
         );
     }
 
+    /// Whether a block's columns are visited in the order of their keys, as they are unless it has very many.
+    #[inline]
+    pub fn visits_in_order(&self, block: u32) -> bool {
+        self.blocks.get(block as usize).is_none_or(|block| !block.has_loose())
+    }
+
     /// Gives some places of a block, which lack a column, a write each in it. `key` puts columns in order.
-    pub fn add<K: Ord>(
+    pub(crate) fn add<K: Ord>(
         &mut self,
         (block, present): (u32, u64),
         column: Column,

@@ -1,0 +1,197 @@
+//! The writes to further attributes in one section of shapes, field by field, for a snapshot or a patch.
+//!
+//! The fields that most shapes have come first. Each text is in full once for each field.
+
+use std::cmp::Reverse;
+
+use loft_solver::{ABSENT, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts};
+use rustc_hash::FxHashMap;
+
+use crate::columns::{Column, Dictionary, Reader};
+use crate::edit::require;
+use crate::unwritten::{FIRST_WRITTEN, UNWRITTEN};
+use crate::{DecodeError, Field, Id, Layout, Priority};
+
+/// The columns, in stored order.
+#[derive(Clone, Copy)]
+enum Col {
+    /// Each field, with the count of its writes.
+    Fields,
+    /// Unless every shape has one, how many shapes are passed over before each write.
+    Gaps,
+    Numbers,
+    Codes,
+    Texts,
+    /// How many parts after its shape's identity each write's priority is, or 0 if that is in the next column.
+    Parts,
+    Priorities,
+}
+
+pub(crate) const COLUMNS: usize = Col::Priorities as usize + 1;
+
+const ERROR_CODE: usize = 0;
+const ABSENT_CODE: usize = 1;
+/// The next text of those that are in full. Each higher code stands for one that has come before.
+const NEXT_CODE: usize = 2;
+
+/// Writes texts as codes, and then each of them once in full.
+#[derive(Default)]
+pub(super) struct TextWriter {
+    codes: FxHashMap<i64, u32>,
+    raws: Vec<i64>,
+}
+
+impl TextWriter {
+    #[inline]
+    pub fn put(&mut self, column: &mut Column, raw: i64) {
+        let code = match self.codes.get(&raw) {
+            Some(&code) => code as usize,
+            None if raw == ERROR => ERROR_CODE,
+            None if raw == ABSENT => ABSENT_CODE,
+            None => {
+                self.raws.push(raw);
+                self.codes.insert(raw, (NEXT_CODE + self.raws.len()) as u32);
+                NEXT_CODE
+            }
+        };
+        column.put_unsigned(code as u64);
+    }
+
+    pub fn finish(self, column: &mut Column, texts: &Texts) {
+        self.raws.into_iter().for_each(|raw| column.put_str(texts.get(raw).expect("it is no error")));
+    }
+}
+
+/// Reads what a [`TextWriter`] wrote.
+#[derive(Default)]
+pub(super) struct TextReader(Vec<i64>);
+
+impl TextReader {
+    #[inline]
+    pub fn raw(&mut self, code: usize, in_full: &mut Reader, texts: &mut Texts) -> Result<i64, DecodeError> {
+        match code {
+            ERROR_CODE => Ok(ERROR),
+            ABSENT_CODE => Ok(ABSENT),
+            NEXT_CODE => {
+                let text = in_full.take_str()?;
+                require(text.len() <= MAX_TEXT_BYTES, "a text is too long")?;
+                let raw = texts.intern(text);
+                self.0.push(raw);
+                Ok(raw)
+            }
+            _ => self
+                .0
+                .get(code.wrapping_sub(NEXT_CODE + 1))
+                .copied()
+                .ok_or(DecodeError::Invalid("a text is missing")),
+        }
+    }
+}
+
+#[inline]
+pub(super) fn checked_number(raw: i64) -> Result<i64, DecodeError> {
+    require(raw == ERROR || raw == ABSENT || raw.abs() <= MAX_RAW, "a number is out of range").map(|()| raw)
+}
+
+impl Layout {
+    /// The columns for those writes that are wanted, which is asked with the shape's identity and the write's priority.
+    pub(crate) fn further_columns(
+        &self,
+        shapes: &[u32],
+        mut is_wanted: impl FnMut(Id, Priority) -> bool,
+    ) -> [Column; COLUMNS] {
+        let ids = Vec::from_iter(shapes.iter().map(|&shape| self.shapes.id(shape)));
+        let (mut lists, mut numbers) = (Vec::<(_, Vec<(usize, i64, Priority)>)>::new(), FxHashMap::default());
+        let mut current = 0;
+        self.visit_further(shapes, |position, entry| {
+            let (raw, priority) = self.write_of(entry);
+            if is_wanted(ids[position], priority) {
+                if lists.get(current).is_none_or(|list| list.0 != entry.column) {
+                    current = *numbers.entry(entry.column).or_insert(lists.len());
+                    lists.extend((current == lists.len()).then(|| (entry.column, Vec::new())));
+                }
+                lists[current].1.push((position, raw, priority));
+            }
+        });
+        lists.sort_unstable_by_key(|(column, writes)| (Reverse(writes.len()), self.shapes.field(*column)));
+
+        let (mut out, mut writers): ([Column; COLUMNS], _) = (Default::default(), Dictionary::new());
+        for (column, mut writes) in lists {
+            writes.sort_unstable_by_key(|write| write.0);
+            out[Col::Fields as usize].put(&(self.shapes.field(column), writes.len()));
+            let (mut texts, mut next) = (TextWriter::default(), 0);
+            for &(position, raw, priority) in &writes {
+                if writes.len() < shapes.len() {
+                    out[Col::Gaps as usize].put_unsigned((position - next) as u64);
+                    next = position + 1;
+                }
+                if column.is_text() {
+                    texts.put(&mut out[Col::Codes as usize], raw);
+                } else {
+                    out[Col::Numbers as usize].put_signed(raw);
+                }
+                let id = ids[position];
+                if priority.with_part(0) == id.with_part(0) && priority.part() > id.part() {
+                    out[Col::Parts as usize].put_unsigned((priority.part() - id.part()).into());
+                } else {
+                    out[Col::Parts as usize].put_unsigned(0);
+                    let priority = if priority < FIRST_WRITTEN { UNWRITTEN } else { priority };
+                    out[Col::Priorities as usize].put_priority(priority, &mut writers);
+                }
+            }
+            texts.finish(&mut out[Col::Texts as usize], &self.solver.texts);
+        }
+        out
+    }
+}
+
+/// Reads those columns, a field at a time.
+#[derive(Default)]
+pub(crate) struct FurtherReader {
+    writers: Vec<u64>,
+    /// Of the last field: the places in the section of the shapes that have writes, in order, and those writes.
+    pub positions: Vec<u32>,
+    pub writes: Vec<(i64, Priority)>,
+}
+
+impl FurtherReader {
+    /// Reads the next field, if there is one. `check` is given each priority that is not of its shape's own edit.
+    pub fn next_field(
+        &mut self,
+        columns: &mut [Reader],
+        ids: &[Id],
+        texts: &mut Texts,
+        mut check: impl FnMut(Priority) -> Result<Priority, DecodeError>,
+    ) -> Result<Option<Field>, DecodeError> {
+        let [fields, gaps, numbers, codes, in_full, parts, priorities] = columns else {
+            return Err(DecodeError::Invalid("a column is missing"));
+        };
+        if fields.rest.is_empty() {
+            return Ok(None);
+        }
+        let (field, count): (Field, usize) = fields.take()?;
+        require(field.can_be_added(), "a field is reserved")?;
+        let (is_text, mut known, mut next) = (field.is_text(), TextReader::default(), 0usize);
+        self.positions.clear();
+        self.writes.clear();
+        for _ in 0..count {
+            let position = if count < ids.len() { next.saturating_add(gaps.take_count()?) } else { next };
+            let id = *ids.get(position).ok_or(DecodeError::Invalid("an attribute has no shape"))?;
+            next = position + 1;
+            let raw = match is_text {
+                true => known.raw(codes.take_count()?, in_full, texts)?,
+                false => checked_number(numbers.take_signed()?)?,
+            };
+            let priority = match parts.take_unsigned()? {
+                0 => check(priorities.take_priority(&mut self.writers)?)?,
+                step if step <= (Priority::MAX_PART - id.part()).into() => {
+                    id.with_part(id.part() + step as u32)
+                }
+                _ => return Err(DecodeError::Invalid("a priority is out of range")),
+            };
+            self.positions.push(position as u32);
+            self.writes.push((raw, priority));
+        }
+        Ok(Some(field))
+    }
+}
