@@ -97,7 +97,7 @@ impl LocalCopy {
     pub(crate) fn end_trial(&mut self, now_us: u64) {
         let Some(makers) = self.trial.makers.take() else { return };
         let mut made = Made::default();
-        // An attribute is also absent once the formula that gave it is rejected.
+        // An edit from before release 0.4.0 does not say which inputs a formula gave, and that may have been rejected.
         let may_lack_inputs =
             !self.trial.has_all || self.outbox.edits().iter().any(|edit| edit.fate == Fate::Unconfirmed);
         self.give_up(now_us, |copy, edit, is_queued| {

@@ -330,7 +330,8 @@ impl Rows {
                 | Op::Start { .. }
                 | Op::Gesture(_)
                 | Op::Names(_)
-                | Op::Close { .. } => {}
+                | Op::Close { .. }
+                | Op::Given { .. } => {}
             }
         }
         for run in edit.named().filter(|run| run.start().with_part(0) != here) {

@@ -161,7 +161,12 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
-            Op::Saw { .. } | Op::Gesture(_) | Op::Names(_) | Op::Close { .. } | Op::Incidental => {}
+            Op::Saw { .. }
+            | Op::Gesture(_)
+            | Op::Names(_)
+            | Op::Close { .. }
+            | Op::Incidental
+            | Op::Given { .. } => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }
     }

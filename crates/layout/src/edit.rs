@@ -136,6 +136,8 @@ pub enum Op {
     /// Says that the writes after it are no change that its author means for their shapes. An undo makes such writes to
     /// turn constraints back the way that they flowed. Only the history reads this.
     Incidental,
+    /// Says that the edit reads an attribute which nobody had written, and which its author had only by a constraint.
+    Given { shape: Ref, field: Field, by: Ref },
 }
 
 impl Op {
@@ -158,6 +160,7 @@ impl Op {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
             Self::Close { .. } | Self::Incidental => true,
+            Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -226,9 +229,10 @@ impl Edit {
     pub(crate) fn names(&self) -> impl Iterator<Item = Id> {
         let refs = self.ops.iter().flat_map(|op| {
             let (one, more): (_, &[Ref]) = match op {
-                Op::Write { shape: one, .. } | Op::Delete { shape: one } | Op::Uncheck { check: one } => {
-                    (Some(one), &[])
-                }
+                Op::Write { shape: one, .. }
+                | Op::Delete { shape: one }
+                | Op::Uncheck { check: one }
+                | Op::Given { by: one, .. } => (Some(one), &[]),
                 Op::Define { shapes, .. } | Op::Check { shapes, .. } => (None, shapes),
                 Op::Remove { constraint, keep } => {
                     (keep.as_ref().map(|keep| &keep.shape), std::slice::from_ref(constraint))

@@ -27,6 +27,8 @@ impl Layout {
 
     /// Whether a definition or a check of an edit reads an attribute that its shape lacks, both here and in what is
     /// `made` before it. If none does, what the edit makes is added to that.
+    ///
+    /// One that was [given](Op::Given) by a constraint does not count. The edit names that, which may have been rejected.
     pub fn lacks_input_of(&self, edit: &Edit, made: &mut Made) -> bool {
         let (mut own, mut forms) = (Made::default(), Vec::<Option<Form>>::new());
         let place = |shapes: &[Ref], (slot, field): &(usize, Field)| {
@@ -39,7 +41,7 @@ impl Layout {
                     own.shapes.insert(id);
                     own.attributes.extend(Field::standard(kind).iter().map(|field| (id, field.clone())));
                 }
-                Op::Write { shape, field, .. } => {
+                Op::Write { shape, field, .. } | Op::Given { shape, field, .. } => {
                     own.attributes.insert((shape.resolve(edit.priority()), field.clone()));
                 }
                 Op::Template(template) => forms.push(compile(template).ok()),

@@ -262,7 +262,8 @@ impl Model {
                 | Op::Gesture(_)
                 | Op::Names(_)
                 | Op::Close { .. }
-                | Op::Incidental => {}
+                | Op::Incidental
+                | Op::Given { .. } => {}
             }
         }
     }

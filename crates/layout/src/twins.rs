@@ -139,7 +139,8 @@ impl Layout {
             | Op::Gesture(_)
             | Op::Names(_)
             | Op::Close { .. }
-            | Op::Incidental => Trace::Outranked,
+            | Op::Incidental
+            | Op::Given { .. } => Trace::Outranked,
             Op::Check { name, shapes, .. } if shape.is_none() && constraint.is_none() => match check {
                 Some(check) => found_if(self.checks.given_name(check) == &**name),
                 None => gone_from(shapes),
@@ -288,6 +289,7 @@ impl Edit {
                     rename(constraint);
                     keep.iter_mut().flat_map(|keep| [&mut keep.shape, &mut keep.above]).for_each(&mut rename);
                 }
+                Op::Given { shape, by, .. } => [shape, by].into_iter().for_each(&mut rename),
                 // What it names of other edits is nothing that it depends on.
                 Op::Names(runs) => {
                     let own = runs.iter_mut().filter(|run| run.first.resolve(edit).with_part(0) == edit);

@@ -12,8 +12,11 @@ impl Draft<'_> {
         if self.layout.raw().check_named(name).is_some() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a check {name} already")));
         }
-        let op = Statement::new(rule).and_then(|statement| self.bind_check(name, &statement));
-        self.push(op.map_err(|refusal| refusal.within(name, rule))?)
+        let explain = |refusal: Refusal| refusal.within(name, rule);
+        let statement = Statement::new(rule).map_err(explain)?;
+        let op = self.bind_check(name, &statement).map_err(explain)?;
+        self.note_given(&statement)?;
+        self.push(op)
     }
 
     pub(super) fn bind_check(&self, name: &str, statement: &Statement) -> Result<Op, Refusal> {

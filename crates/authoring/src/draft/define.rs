@@ -52,6 +52,7 @@ impl Draft<'_> {
             if is_rule { refusal.offering(statement.as_rule()) } else { refusal }
         })?;
 
+        self.note_given(statement)?;
         let id = self.next_priority();
         self.push(op)?;
         let cause = "two of its shapes have one identity, until a fork is mended";
@@ -136,6 +137,26 @@ impl Draft<'_> {
         self.check_room(shape, &field)?;
         self.layout.raw_mut().attr_or_unwritten(shape, &field);
         self.undo.push(Undo::DropUnheld(self.layout.raw().shape_id(shape), field.into()));
+        Ok(())
+    }
+
+    /// Says which constraint of another edit has [given](Op::Given) each unwritten attribute that a statement names.
+    pub(super) fn note_given(&mut self, statement: &Statement) -> Result<(), Refusal> {
+        let is_further =
+            |name: &str| shorthand(name).is_none() && matches!(Field::named(name, true), Field::Text(_));
+        for (shape, name) in statement.attributes().filter(|(_, name)| is_further(name)) {
+            let (raw, shape, edit) = (self.layout.raw(), self.shape(shape)?, self.context.edit);
+            if let Some((field, attr)) = raw.attr_named(shape, name).filter(|it| raw.is_unwritten(it.1))
+                && let Some(by) = raw.solver().constraints_at(attr).map(|con| raw.constraint_id(con)).min()
+                && by.with_part(0) != edit
+            {
+                self.push(Op::Given {
+                    shape: self.shape_ref(shape),
+                    field: field.clone(),
+                    by: Ref::new(by, edit),
+                })?;
+            }
+        }
         Ok(())
     }
 

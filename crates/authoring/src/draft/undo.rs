@@ -62,7 +62,8 @@ impl Draft<'_> {
             | Op::Gesture(_)
             | Op::Names(_)
             | Op::Close { .. }
-            | Op::Incidental => {}
+            | Op::Incidental
+            | Op::Given { .. } => {}
         }
     }
 

@@ -181,9 +181,7 @@ fn one_that_reads_what_a_rejected_formula_gave_is_delivered_if_nothing_is_lost()
     assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "saved #2", "saved #3"]);
 }
 
-/// A known issue. Nothing tells that attribute from one that was lost.
 #[test]
-#[should_panic(expected = "it is handed back")]
 fn one_that_reads_what_a_rejected_formula_gave_is_delivered_if_only_something_else_is_lost() {
     let mut script = Script::open(|config| config.journal = true);
     let feed = script.colleague(&define("f", "A.depth := 1"));
@@ -194,7 +192,13 @@ fn one_that_reads_what_a_rejected_formula_gave_is_delivered_if_only_something_el
     let formula = script.saved.constraint("f").unwrap().id();
     verdicts.rejected.push(Rejection::forgotten(formula, "f".into()));
     script.rule(Ruling { verdicts, ..Ruling::default() });
-    let fates = fates_after_the_loss(&mut script);
-    assert_ne!(fates, ["saved #1", "unconfirmed #2"], "it is handed back");
-    assert_eq!(fates, ["saved #1", "saved #2"]);
+    assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "saved #2"]);
+}
+
+#[test]
+fn one_that_reads_what_a_lost_formula_gave_is_handed_back() {
+    let script = Script::open(|config| config.journal = true);
+    let unsaved = [set("A.y", 1), define("g", "B.w := A.depth")];
+    let (mut script, _) = opened_without(script, &define("f", "A.depth := 1"), &unsaved);
+    assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "unconfirmed #2"]);
 }

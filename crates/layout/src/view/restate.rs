@@ -94,7 +94,8 @@ impl Layout {
                 | Op::Gesture(_)
                 | Op::Names(_)
                 | Op::Close { .. }
-                | Op::Incidental => None,
+                | Op::Incidental
+                | Op::Given { .. } => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {
                 made.insert(id, name.to_string());
