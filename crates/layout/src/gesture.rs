@@ -43,7 +43,24 @@ impl Role {
     }
 }
 
+/// An undo, or the cancelling of a drag, [numbers](Op::Start) its ops from this on, and no other edit gets so far. So a layout
+/// shows which of its writes nobody chose, however it came by them.
+pub const FIRST_OP_TAKING_BACK: u32 = 1 << 23;
+
+/// Whether an op is part of an undo, or of the cancelling of a drag.
+pub fn takes_back(op: crate::Priority) -> bool {
+    op.part() / crate::Priority::PARTS_PER_OP >= FIRST_OP_TAKING_BACK
+}
+
 impl Request {
+    /// Whether it says that it is an undo, or the cancelling of a drag.
+    pub fn takes_back(&self) -> bool {
+        match self {
+            Self::Batch(items) => items.iter().any(Self::takes_back),
+            _ => matches!(self, Self::Gesture(Gesture { role: Role::Undo | Role::Cancel, .. })),
+        }
+    }
+
     /// The same as a batch that says which gesture it belongs to. The items of a batch keep their places.
     pub fn in_gesture(self, gesture: Gesture) -> Self {
         let mut items = if let Self::Batch(items) = self { items } else { vec![self] };

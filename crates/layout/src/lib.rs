@@ -68,7 +68,7 @@ pub use equation::{
 };
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
-pub use gesture::{Gesture, Role};
+pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
 pub use loft_solver::{
     BLOCK_SLOTS, Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, places,

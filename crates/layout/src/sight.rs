@@ -1,26 +1,25 @@
 //! What an author has seen, where that is less than its layout holds.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
 use crate::forgotten::Forgotten;
-use crate::{Layout, Overheard, Priority, Writer, WrittenBy};
+use crate::{Layout, Priority, Writer, WrittenBy, takes_back};
 
 /// The edits that a layout had applied at some moment.
 #[derive(Clone, Debug, Default)]
 pub struct Sight {
     times: Arc<FxHashMap<Writer, u64>>,
     forgotten: Forgotten,
-    /// Later edits that count as seen: all of some writers, and some others.
-    also: (Vec<Writer>, Arc<BTreeSet<Priority>>),
+    /// If it is [widened](Self::widened), its user's writers.
+    own: Option<Vec<Writer>>,
 }
 
 impl Sight {
     /// For an undo, which has also seen all that its user has done, and the undos by which colleagues have made way.
-    pub fn widened(self, own: &[Writer], overheard: &Overheard) -> Self {
-        Self { also: (own.into(), overheard.undos.clone()), ..self }
+    pub fn widened(self, own: &[Writer]) -> Self {
+        Self { own: Some(own.into()), ..self }
     }
 
     /// Whether it had an edit that `layout` has now, even if its writer was retired then, or is now. A correction is no
@@ -29,7 +28,11 @@ impl Sight {
         let is_edit =
             || layout.writers.contains_key(&priority.writer()) || layout.forgotten.includes(priority);
         match self.times.get(&priority.writer()) {
-            _ if self.also.0.contains(&priority.writer()) || self.also.1.contains(&priority.with_part(0)) => {
+            _ if self
+                .own
+                .as_ref()
+                .is_some_and(|own| own.contains(&priority.writer()) || takes_back(priority)) =>
+            {
                 true
             }
             Some(&time) => priority.time() <= time,

@@ -17,8 +17,8 @@ use loft_layout::raw::{
     is_name, op_priority, start_of,
 };
 use loft_layout::{
-    Edit, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS, Op, Priority, Reason,
-    Ref, Refusal, Request, Sight, Size, Writer,
+    Edit, FIRST_OP_TAKING_BACK, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS,
+    Op, Priority, Reason, Ref, Refusal, Request, Sight, Size, Writer,
 };
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
@@ -37,7 +37,8 @@ pub struct Authored {
     pub moved: usize,
 }
 
-const _: () = assert!(MAX_NEW_OPS + STARTS.end as usize <= MAX_OPS);
+const _: () = assert!(MAX_NEW_OPS + (STARTS.end as usize) < FIRST_OP_TAKING_BACK as usize);
+const _: () = assert!(2 * FIRST_OP_TAKING_BACK as usize - 1 <= MAX_OPS);
 
 struct Draft<'a> {
     layout: &'a mut Layout,
@@ -163,6 +164,7 @@ fn draft(
         overflow,
         passed_over,
     };
+    let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.request(request, 0));
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());

@@ -14,7 +14,7 @@
 use loft_authoring::{Fit, Refitter};
 use loft_layout::{
     AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
-    attribute_name, shown_values,
+    attribute_name, shown_values, takes_back,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -142,8 +142,8 @@ impl<'a> Case<'a> {
         let (written, shape) = (attribute.written(), attribute.shape());
         // Nobody chooses the values that a shape comes back with, or the one that their undo returns to its author.
         let is_put_back = (attribute.has_first_value() && !self.is_news(shape.origin()))
-            || self.overheard.only_follows(written)
-            || (own_write.is_some() && self.overheard.takes_back(written));
+            || self.overheard.only_follows(attribute)
+            || (own_write.is_some() && takes_back(written));
         let is_chosen = attribute.shows_its_write() && self.is_news(written) && !is_put_back;
         let is_kept = |keep: Id| {
             attribute.is_source() && attribute.shows_its_write() && written.writer() == keep.writer()

@@ -98,7 +98,8 @@ impl Case<'_> {
             let is_source = attribute.is_source();
             let is_turned = !is_source
                 && attribute.shows_its_write()
-                && !self.overheard.only_follows(attribute.written())
+                && (self.own.contains(&attribute.written().writer())
+                    || !self.overheard.only_follows(attribute))
                 && (turned.contains(&attribute.written())
                     || (!attribute.has_first_value() && !self.is_own(attribute)));
             if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))

@@ -545,3 +545,33 @@ fn undoing_a_rejected_constraint_says_that_nothing_is_left_and_undoes_nothing_el
     assert_eq!(ana.run("undo"), "There was nothing left to undo of that: its constraint was rejected.");
     assert_eq!((ana.host.edits.len(), ana.run("panel")["undo"].take()), (0, json!("Move")));
 }
+
+#[test]
+fn a_colleagues_undo_makes_way_though_it_comes_inside_a_snapshot_and_their_typing_does_not() {
+    for (is_undone, x) in [(true, 0.0), (false, 10.0)] {
+        let (mut ana, mut ben) = pair(&["B.x = A.x + 300"]);
+        ana.set("A", "x", "10");
+        ana.exchange(&mut ben);
+        ben.set("A", "x", "20");
+        match is_undone {
+            true => assert_eq!(ben.run("undo"), Json::Null),
+            false => assert!(ben.set("A", "x", "10")),
+        }
+        ana.host.layout = Layout::load(&ben.host.layout.snapshot()).unwrap();
+        ana.receive(&[]);
+        assert_eq!(ana.run("undo").is_null(), is_undone);
+        assert_eq!(ana.mm(["A.x", "B.x"]), [x, x + 300.0]);
+    }
+}
+
+#[test]
+fn so_does_their_undo_of_a_drag_of_several_linked_shapes() {
+    let (mut ana, mut ben) = pair(&["B.x = A.x + 300", "C.x = B.x + 300"]);
+    ana.set("A", "x", "10");
+    ana.exchange(&mut ben);
+    ben.drag(&["A", "C"], [500.0, 0.0]);
+    assert_eq!(ben.run("undo"), Json::Null);
+    ana.host.layout = Layout::load(&ben.host.layout.snapshot()).unwrap();
+    ana.receive(&[]);
+    assert_eq!((ana.run("undo"), ana.mm(["A.x", "C.x"])), (Json::Null, [0.0, 600.0]));
+}
