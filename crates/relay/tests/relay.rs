@@ -397,7 +397,7 @@ fn a_patch_is_kept_from_the_copy_of_a_writer_whose_fork_is_not_mended() {
     let tally = loft_wire::Tally { vector: vector_after(&[batch(0, 9, &[])]), ..Default::default() };
     let patch = FeedItem::Patch { tally: tally.into(), retires: false, patch: "patch".into() };
     bench.hear([
-        ToCopy::Relay(ToRelay::Unmended([(1, loft_wire::Suspicion::Unproven)].into())),
+        ToCopy::Relay(ToRelay::Unmended([(1, loft_wire::Suspicion::Moot)].into())),
         feed(std::slice::from_ref(&patch)),
     ]);
     assert_eq!((bench.told(1), bench.told(2)), (vec![], vec![ToCopy::Feed(vec![patch])]));

@@ -25,10 +25,10 @@ pub struct Forked {
 /// What a server knows of a writer whose saved edits its layout may lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Suspicion {
-    /// It may only have sent its edits by two ways.
-    Unproven,
-    /// It has forked.
-    Proven,
+    /// It may only have sent its edits by two ways, and the server cannot reach the logs that would tell.
+    Moot,
+    /// It has forked, or the server is finding out.
+    Standing,
 }
 
 /// Such writers.

@@ -2,7 +2,7 @@
 //!
 //! A clone that took a snapshot or a patch of that layout would lose sight of its own saved work. So a copy that names such a
 //! writer in its hello is given neither. It keeps what it has, and loads a snapshot once the layout is mended. One that has yet
-//! to open waits only for a fork that is proven, since it can do nothing meanwhile.
+//! to open can do nothing meanwhile, so it is let in on a suspicion that the server has no way to test.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ impl Unmended {
     /// Whether a session must wait for its snapshot.
     pub fn holds(&self, session: &Session) -> bool {
         let is_held = |(&writer, &suspicion)| {
-            session.names(writer) && (session.is_open || suspicion == Suspicion::Proven)
+            session.names(writer) && (session.is_open || suspicion == Suspicion::Standing)
         };
         self.writers.iter().any(is_held)
     }

@@ -219,6 +219,10 @@ impl Audit {
             }
             _ => {}
         }
+        cx.replica.doubts_mut().is_stuck = match &self.stage {
+            Stage::Rebuilding(_, rebuild) => rebuild.is_stuck(cx),
+            _ => sources.settlement.is_hopeless(cx),
+        };
         self.orphans.watch(cx);
         if matches!(self.stage, Stage::Idle) && self.orphans.adopt(cx) {
             owe_reload(cx);

@@ -53,6 +53,9 @@ pub(crate) struct Doubts {
     /// The last doubt that the live layout has had every side of, whether or not that was settled.
     #[serde(skip)]
     pub rebuilt_for: Option<Span>,
+    /// The audit needs something that no server in reach has.
+    #[serde(skip)]
+    pub is_stuck: bool,
     /// How many audits have ended in this run.
     #[serde(skip)]
     pub audits: u64,
@@ -162,8 +165,9 @@ impl Doubts {
         if !self.is_open || self.rebuilt_for.as_ref() == Some(&self.raised) {
             return Suspects::new();
         }
-        let recorded = Forks::of(register).latest.into_iter().map(|fork| (fork.writer, Suspicion::Proven));
-        let suspicion = |sign: &Sign| if sign.is_proof { Suspicion::Proven } else { Suspicion::Unproven };
+        let recorded = Forks::of(register).latest.into_iter().map(|fork| (fork.writer, Suspicion::Standing));
+        let suspicion =
+            |sign: &Sign| if sign.is_proof || !self.is_stuck { Suspicion::Standing } else { Suspicion::Moot };
         self.suspects.iter().map(|(&writer, sign)| (writer, suspicion(sign))).chain(recorded).collect()
     }
 

@@ -572,6 +572,14 @@ fn so_does_one_whose_server_merges_a_patch_from_its_twins_side_whether_it_is_con
         if is_away {
             cluster.connect(twins[0], 0);
         }
+        let next_run = cluster.copies.len();
+        cluster.copies.push(Copy::new(FORKER));
+        cluster.connect(next_run, 0);
+        cluster.until("a run on its folder opens", |it| {
+            assert_eq!(it.copies[twins[0]].get("West.x"), Some(1));
+            it.copies[next_run].is_caught_up
+        });
+        assert_eq!(cluster.copies[next_run].get("West.x"), Some(1));
         watch_the_mending(&mut cluster, twins[0]);
     }
 }
