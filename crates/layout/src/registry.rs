@@ -33,7 +33,7 @@ pub fn parse_identity(text: &str) -> Option<Id> {
 }
 
 /// The ids that were given, by slot.
-pub(crate) type Names = Arena<NAMES_A_PAGE>;
+pub(crate) type Names = Arena<u16, NAMES_A_PAGE>;
 
 /// See [`Identities`] for `HASH_ALL`.
 #[derive(Clone, Default)]

@@ -66,6 +66,11 @@ impl Shapes {
     }
 
     #[inline]
+    fn register(&mut self, shape: u32) {
+        self.registry.insert_identity(shape, |slot| self.ids.get(self.slab[slot].id));
+    }
+
+    #[inline]
     pub fn id(&self, shape: u32) -> Id {
         self.ids.get(self.slab[shape].id)
     }
@@ -107,15 +112,13 @@ impl Shapes {
 }
 
 impl Layout {
-    /// Adds a shape, all but its id. It takes over one use of its kind.
+    /// Adds a shape, but not to the registry. It takes over one use of its kind.
     #[inline]
     fn insert_shape(&mut self, id: Id, kind: &HeldKind, values: &[(i64, bool)]) -> u32 {
         let shapes = &mut self.shapes;
         let first = self.solver.add_attributes(shapes.slab.vacancy(), id, values);
         let tag = kind.slot | if kind.is_pipe { PIPE } else { 0 };
-        let shape = shapes.slab.insert(Shape { id: shapes.ids.acquire(id), tag, first });
-        shapes.registry.insert_identity(shape, |slot| shapes.ids.get(shapes.slab[slot].id));
-        shape
+        shapes.slab.insert(Shape { id: shapes.ids.acquire(id), tag, first })
     }
 
     pub(crate) fn create_shape<'a>(
@@ -131,6 +134,7 @@ impl Layout {
         let raw: SmallVec<[_; 8]> =
             values.map(|(text, value)| (value.to_raw(text, &mut self.solver.texts), text)).collect();
         let shape = self.insert_shape(id, &kind, &raw);
+        self.shapes.register(shape);
         self.shapes.registry.insert_name(shape, name);
         shape
     }

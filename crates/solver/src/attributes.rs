@@ -78,11 +78,17 @@ impl Solver {
         key: impl Fn(Column) -> K,
     ) -> Attr {
         self.bodies.log.owner(owner);
+        self.count_filled_texts(self.text_bytes(column.is_text(), write.0));
         self.fill_column((owner / u64::BITS, 1 << (owner % u64::BITS)), column, &[write], key);
         Attr(owner, column.0)
     }
 
-    /// The same for some places of a block, in a solver whose changes nobody has taken yet.
+    /// Counts the length of texts that columns are [filled](Self::fill_column) with, which the caller knows sooner.
+    pub fn count_filled_texts(&mut self, bytes: usize) {
+        self.wish_bytes += bytes;
+    }
+
+    /// Gives some places of a block a column that they lack, in a solver whose changes nobody has taken yet.
     pub fn fill_column<K: Ord>(
         &mut self,
         places: (u32, u64),
@@ -91,8 +97,7 @@ impl Solver {
         key: impl Fn(Column) -> K,
     ) {
         self.changed += writes.len();
-        self.wish_bytes +=
-            writes.iter().map(|it| WRITE_BYTES + self.text_bytes(column.is_text(), it.0)).sum::<usize>();
+        self.wish_bytes += writes.len() * WRITE_BYTES;
         self.graph.attributes.columns.add(places, column, writes, key);
     }
 

@@ -15,7 +15,7 @@ pub fn try_in_batches<T, E>(
 }
 
 /// As [`Iterator::for_each`].
-pub(crate) fn in_batches<T>(items: impl Iterator<Item = T>, mut body: impl FnMut(T)) {
+pub fn in_batches<T>(items: impl Iterator<Item = T>, mut body: impl FnMut(T)) {
     let Ok(()) = try_in_batches(items, |item| {
         body(item);
         Ok::<_, std::convert::Infallible>(())

@@ -84,7 +84,7 @@ mod walk;
 mod walk_tests;
 
 pub use attributes::{Attr, Keep};
-pub use batches::try_in_batches;
+pub use batches::{in_batches, try_in_batches};
 pub use blame::{Bond, Clash, ClashKind, Naming};
 pub use columns::{BLOCK_SLOTS, Column, Columns, Entry, places};
 pub use constraints::{Con, Misfit, RelationId};

@@ -5,7 +5,7 @@
 
 use crate::{Priority, Slab};
 
-const OP_BITS: u32 = 6;
+const OP_BITS: u32 = 7;
 /// The most stamps that can be in use, if no two share an entry.
 pub const MAX_STAMPS: usize = 1 << (u32::BITS - OP_BITS);
 
@@ -30,7 +30,7 @@ impl Stamps {
         let first = priority.with_part(priority.part() - ops * Priority::PARTS_PER_OP);
         let entry = self.last.filter(|&last| self.entries[last].0 == first);
         let entry = entry.unwrap_or_else(|| self.entries.insert((first, 0)));
-        assert!((entry as usize) < MAX_STAMPS, "fewer than 2^26 edits have made what is live");
+        assert!((entry as usize) < MAX_STAMPS, "fewer than 2^25 edits have made what is live");
         self.entries[entry].1 += 1;
         self.last = Some(entry);
         Stamp(entry << OP_BITS | ops)

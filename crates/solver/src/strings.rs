@@ -10,42 +10,55 @@ use std::ops::Range;
 use hashbrown::hash_table::{Entry, HashTable};
 use rustc_hash::FxBuildHasher;
 
+use crate::Slab;
 use crate::pile::Pile;
-use crate::{MAX_TEXT_BYTES, Slab};
+
+/// A place in a page's text.
+pub trait End: Copy + Default + Into<u32> + TryFrom<usize> {}
+
+impl End for u16 {}
+impl End for u32 {}
+
+#[inline]
+fn wide(end: impl End) -> usize {
+    end.into() as usize
+}
+
+#[inline]
+fn narrow<E: End>(end: usize) -> E {
+    end.try_into().ok().expect("a page has room for its strings")
+}
 
 #[derive(Clone)]
-struct Page<const SLOTS: usize> {
+struct Page<E, const SLOTS: usize> {
     text: String,
     /// Those past the first `filled` mean nothing: their slots are empty.
-    ends: [u16; SLOTS],
+    ends: [E; SLOTS],
     filled: u16,
 }
 
-impl<const SLOTS: usize> Page<SLOTS> {
+impl<E: End, const SLOTS: usize> Page<E, SLOTS> {
     #[inline]
     fn span(&self, place: usize) -> Range<usize> {
         if place >= self.filled.into() {
             return self.text.len()..self.text.len();
         }
-        place.checked_sub(1).map_or(0, |before| self.ends[before].into())..self.ends[place].into()
+        place.checked_sub(1).map_or(0, |before| wide(self.ends[before]))..wide(self.ends[place])
     }
 
     #[inline]
     fn replace(&mut self, place: usize, text: &str) {
         let (span, filled) = (self.span(place), self.filled.into());
-        assert!(
-            self.text.len() - span.len() + text.len() <= u16::MAX.into(),
-            "a page has room for its strings"
-        );
         if place >= filled {
-            self.ends[filled..place].fill(span.end as u16);
+            self.ends[filled..place].fill(narrow(span.end));
             self.text.push_str(text);
-            (self.ends[place], self.filled) = (self.text.len() as u16, place as u16 + 1);
+            (self.ends[place], self.filled) = (narrow(self.text.len()), place as u16 + 1);
         } else {
             self.text.reserve_exact(text.len().saturating_sub(span.len()));
-            let growth = (text.len() as u16).wrapping_sub(span.len() as u16);
+            self.ends[place..filled]
+                .iter_mut()
+                .for_each(|end| *end = narrow(wide(*end) + text.len() - span.len()));
             self.text.replace_range(span, text);
-            self.ends[place..filled].iter_mut().for_each(|end| *end = end.wrapping_add(growth));
         }
         if place == SLOTS - 1 || self.text.len() < self.text.capacity() / 4 && text.is_empty() {
             self.text.shrink_to_fit();
@@ -55,10 +68,10 @@ impl<const SLOTS: usize> Page<SLOTS> {
 
 /// Strings under slots of the caller's choosing, searchable by content. Two slots may hold equal strings.
 ///
-/// `SLOTS` of the longest must fit in 65,535 bytes.
+/// `SLOTS` of the longest must end within the range of `E`.
 #[derive(Clone, Default)]
-pub struct Arena<const SLOTS: usize> {
-    pages: Pile<Page<SLOTS>>,
+pub struct Arena<E, const SLOTS: usize> {
+    pages: Pile<Page<E, SLOTS>>,
     index: HashTable<u32>,
     /// By hash, the slots whose strings were in the index already. There each would have to pass all the others.
     repeats: BTreeSet<(u64, u32)>,
@@ -81,12 +94,12 @@ fn hash_of(text: &str) -> u64 {
 }
 
 #[inline]
-fn text_at<const SLOTS: usize>(pages: &Pile<Page<SLOTS>>, slot: u32) -> &str {
+fn text_at<E: End, const SLOTS: usize>(pages: &Pile<Page<E, SLOTS>>, slot: u32) -> &str {
     let page = &pages[slot / SLOTS as u32];
     &page.text[page.span(slot as usize % SLOTS)]
 }
 
-impl<const SLOTS: usize> Arena<SLOTS> {
+impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     /// The string in a slot.
     #[inline]
     pub fn get(&self, slot: u32) -> &str {
@@ -123,7 +136,11 @@ impl<const SLOTS: usize> Arena<SLOTS> {
         while self.pages.len() <= slot / SLOTS as u32 {
             // A page is likely to take about as much as the one before it.
             let likely = self.pages.len().checked_sub(1).map_or(0, |last| self.pages[last].text.len());
-            self.pages.push(Page { text: String::with_capacity(likely), ends: [0; SLOTS], filled: 0 });
+            self.pages.push(Page {
+                text: String::with_capacity(likely),
+                ends: [E::default(); SLOTS],
+                filled: 0,
+            });
         }
         self.pages[slot / SLOTS as u32].replace(slot as usize % SLOTS, text);
         self.size_bytes += text.len();
@@ -149,14 +166,14 @@ impl<const SLOTS: usize> Arena<SLOTS> {
 /// The strings that text values stand for. Equal strings have equal values, and the empty string is 0.
 #[derive(Clone, Default)]
 pub struct Texts {
-    arena: Arena<{ u16::MAX as usize / MAX_TEXT_BYTES }>,
+    arena: Arena<u32, 16>,
     slots: Slab<()>,
     /// A long string counts as several.
     added_since_sweep: usize,
 }
 
 impl Texts {
-    /// The value that stands for `text`, which is at most [`MAX_TEXT_BYTES`] long.
+    /// The value that stands for `text`, which is at most [`MAX_TEXT_BYTES`](crate::MAX_TEXT_BYTES) long.
     pub fn intern(&mut self, text: &str) -> i64 {
         if text.is_empty() {
             return 0;
@@ -169,6 +186,26 @@ impl Texts {
             slot
         });
         i64::from(slot) + 1
+    }
+
+    /// Makes room for more strings.
+    pub fn reserve(&mut self, more: usize) {
+        self.arena.index.reserve(more, |&slot| hash_of(text_at(&self.arena.pages, slot)));
+    }
+
+    /// The values of many texts that are about to be used, and so are no reason to look for unused ones.
+    pub fn intern_all(&mut self, texts: &[&str]) -> Vec<i64> {
+        let (added, mut values) = (self.added_since_sweep, Vec::with_capacity(texts.len()));
+        for texts in texts.chunks(64) {
+            // Each look in a large table is a wait for memory, and these overlap.
+            let hashes = smallvec::SmallVec::<[u64; 64]>::from_iter(texts.iter().map(|text| hash_of(text)));
+            std::hint::black_box(
+                hashes.iter().filter(|&&hash| self.arena.index.find(hash, |_| true).is_some()).count(),
+            );
+            values.extend(texts.iter().map(|text| self.intern(text)));
+        }
+        self.added_since_sweep = added;
+        values
     }
 
     /// The string for a text value, or `None` for the error value.
@@ -207,7 +244,7 @@ mod tests {
 
     #[test]
     fn equal_strings_do_not_queue_in_the_table() {
-        let mut arena = Arena::<64>::default();
+        let mut arena = Arena::<u16, 64>::default();
         (0..1_000).for_each(|slot| arena.insert(slot, "V1"));
         assert_eq!((arena.index.len(), arena.find("V1").count()), (1, 1_000));
     }
@@ -215,13 +252,13 @@ mod tests {
     #[test]
     fn an_arena_agrees_with_a_list_whatever_the_order_of_its_slots() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut arena, mut list) = (Arena::<3>::default(), vec![String::new(); 20]);
+        let (mut arena, mut list) = (Arena::<u16, 3>::default(), vec![String::new(); 20]);
         arena.insert(19, "last");
         list[19] = "last".into();
         for _ in 0..2_000 {
             let slot = random.random_range(0..list.len());
             if std::mem::take(&mut list[slot]).is_empty() {
-                list[slot] = "é".repeat(*[1, 2, 7, MAX_TEXT_BYTES / 2].choose(&mut random).unwrap());
+                list[slot] = "é".repeat(*[1, 2, 7, crate::MAX_TEXT_BYTES / 2].choose(&mut random).unwrap());
                 arena.insert(slot as u32, &list[slot]);
             } else {
                 arena.remove(slot as u32);

@@ -146,9 +146,11 @@ impl<'a> Merger<'_, 'a> {
     }
 
     fn merge_further(&mut self, ids: &[Id], columns: &mut [Reader]) -> Result<(), DecodeError> {
-        let (mut reader, latest_time) = (FurtherReader::default(), self.other.latest_time);
+        let intern =
+            |texts: &[&str]| texts.iter().map(|text| self.layout.solver.texts.intern(text)).collect();
+        let (mut reader, latest_time) = (FurtherReader::new(columns, intern)?, self.other.latest_time);
         let check = |it: Id| require(it.time() <= latest_time, "a priority is in the future").map(|()| it);
-        while let Some(field) = reader.next_field(columns, ids, &mut self.layout.solver.texts, check)? {
+        while let Some(field) = reader.next_field(columns, ids, check)? {
             for (&position, &(raw, priority)) in reader.positions.iter().zip(&reader.writes) {
                 if let Some(shape) = self.layout.shapes.find(ids[position as usize]) {
                     self.layout.merge_raw(shape, &field, |_| raw, priority);

@@ -1,6 +1,6 @@
 //! Filling an empty layout with shapes, in order, without looking up a kind or a field for each.
 
-use loft_solver::{Attr, Column};
+use loft_solver::{Attr, Column, in_batches};
 
 use super::Shapes;
 use crate::field::PIPE_KIND;
@@ -29,13 +29,18 @@ impl Shapes {
         HeldKind { slot: self.kinds.acquire(kind, || kind.into()), is_pipe: kind == PIPE_KIND }
     }
 
+    /// Lets them all be found by identity. Done together, the waits for memory overlap.
+    pub fn register_appended(&mut self) {
+        in_batches(0..self.slab.slots(), |shape| self.register(shape));
+    }
+
     pub fn release(&mut self, kinds: Vec<HeldKind>) {
         kinds.into_iter().for_each(|kind| self.kinds.release(kind.slot));
     }
 }
 
 impl Layout {
-    /// Adds a shape whose id the registry has already. Returns its first attribute.
+    /// Adds a shape, but not to the registry. Returns its first attribute.
     #[inline]
     pub(crate) fn append_shape(&mut self, id: Id, kind: &HeldKind, values: &[(i64, bool)]) -> Attr {
         self.shapes.kinds.share(kind.slot, 1);

@@ -47,6 +47,7 @@ impl Loader {
             self.load_further(columns, id, kind, &mut fields)
         })?;
         self.layout.shapes.release(kinds);
+        self.layout.shapes.register_appended();
         self.load_constraints(
             constraints,
             pick(columns, [Col::Ids, Col::Templates, Col::Shapes, Col::Gaps]),

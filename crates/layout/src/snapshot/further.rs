@@ -3,8 +3,9 @@
 //! The fields that most shapes have come first. Each text is in full once for each field.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
-use loft_solver::{ABSENT, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts};
+use loft_solver::{ABSENT, ERROR, MAX_RAW, MAX_TEXT_BYTES, Texts, try_in_batches};
 use rustc_hash::FxHashMap;
 
 use crate::columns::{Column, Dictionary, Reader};
@@ -28,6 +29,7 @@ enum Col {
 }
 
 pub(crate) const COLUMNS: usize = Col::Priorities as usize + 1;
+pub(super) const TEXTS: usize = Col::Texts as usize;
 
 const ERROR_CODE: usize = 0;
 const ABSENT_CODE: usize = 1;
@@ -62,29 +64,47 @@ impl TextWriter {
     }
 }
 
-/// Reads what a [`TextWriter`] wrote.
-#[derive(Default)]
-pub(super) struct TextReader(Vec<i64>);
+/// Reads what one [`TextWriter`] after another wrote.
+pub(super) struct TextReader {
+    /// The raw value and the length of each text that is in full.
+    all: Vec<(i64, usize)>,
+    /// Those that the present writer has stated so far.
+    stated: Range<usize>,
+    /// The length of all that has been read.
+    pub read_bytes: usize,
+}
 
 impl TextReader {
-    #[inline]
-    pub fn raw(&mut self, code: usize, in_full: &mut Reader, texts: &mut Texts) -> Result<i64, DecodeError> {
-        match code {
-            ERROR_CODE => Ok(ERROR),
-            ABSENT_CODE => Ok(ABSENT),
+    pub fn new(in_full: &mut Reader, intern: impl FnOnce(&[&str]) -> Vec<i64>) -> Result<Self, DecodeError> {
+        let mut texts = Vec::new();
+        try_in_batches(
+            std::iter::from_fn(|| (!in_full.rest.is_empty()).then(|| in_full.take_str())),
+            |text| {
+                text.and_then(|text| {
+                    require(text.len() <= MAX_TEXT_BYTES, "a text is too long").map(|()| texts.push(text))
+                })
+            },
+        )?;
+        let all = intern(&texts).into_iter().zip(texts.iter().map(|text| text.len())).collect();
+        Ok(Self { all, stated: 0..0, read_bytes: 0 })
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, codes: &mut Reader) -> Result<i64, DecodeError> {
+        let index = match codes.take_count()? {
+            ERROR_CODE => return Ok(ERROR),
+            ABSENT_CODE => return Ok(ABSENT),
             NEXT_CODE => {
-                let text = in_full.take_str()?;
-                require(text.len() <= MAX_TEXT_BYTES, "a text is too long")?;
-                let raw = texts.intern(text);
-                self.0.push(raw);
-                Ok(raw)
+                self.stated.end += 1;
+                self.stated.end - 1
             }
-            _ => self
-                .0
-                .get(code.wrapping_sub(NEXT_CODE + 1))
-                .copied()
-                .ok_or(DecodeError::Invalid("a text is missing")),
-        }
+            code => self.stated.start.saturating_add(code - NEXT_CODE - 1),
+        };
+        let Some(&(raw, bytes)) = self.all.get(index) else {
+            return Err(DecodeError::Invalid("a text is missing"));
+        };
+        self.read_bytes = self.read_bytes.saturating_add(bytes);
+        Ok(raw)
     }
 }
 
@@ -146,8 +166,8 @@ impl Layout {
 }
 
 /// Reads those columns, a field at a time.
-#[derive(Default)]
 pub(crate) struct FurtherReader {
+    texts: TextReader,
     writers: Vec<u64>,
     /// Of the last field: the places in the section of the shapes that have writes, in order, and those writes.
     pub positions: Vec<u32>,
@@ -155,15 +175,32 @@ pub(crate) struct FurtherReader {
 }
 
 impl FurtherReader {
+    pub fn new(
+        columns: &mut [Reader],
+        intern: impl FnOnce(&[&str]) -> Vec<i64>,
+    ) -> Result<Self, DecodeError> {
+        let (writers, positions, writes) = Default::default();
+        Ok(Self {
+            texts: TextReader::new(&mut columns[Col::Texts as usize], intern)?,
+            writers,
+            positions,
+            writes,
+        })
+    }
+
+    /// The length of the last field's texts.
+    pub fn text_bytes(&self) -> usize {
+        self.texts.read_bytes
+    }
+
     /// Reads the next field, if there is one. `check` is given each priority that is not of its shape's own edit.
     pub fn next_field(
         &mut self,
         columns: &mut [Reader],
         ids: &[Id],
-        texts: &mut Texts,
         mut check: impl FnMut(Priority) -> Result<Priority, DecodeError>,
     ) -> Result<Option<Field>, DecodeError> {
-        let [fields, gaps, numbers, codes, in_full, parts, priorities] = columns else {
+        let [fields, gaps, numbers, codes, _, parts, priorities] = columns else {
             return Err(DecodeError::Invalid("a column is missing"));
         };
         if fields.rest.is_empty() {
@@ -171,15 +208,17 @@ impl FurtherReader {
         }
         let (field, count): (Field, usize) = fields.take()?;
         require(field.can_be_added(), "a field is reserved")?;
-        let (is_text, mut known, mut next) = (field.is_text(), TextReader::default(), 0usize);
+        let (is_text, mut next) = (field.is_text(), 0usize);
+        (self.texts.stated.start, self.texts.read_bytes) = (self.texts.stated.end, 0);
         self.positions.clear();
         self.writes.clear();
         for _ in 0..count {
             let position = if count < ids.len() { next.saturating_add(gaps.take_count()?) } else { next };
-            let id = *ids.get(position).ok_or(DecodeError::Invalid("an attribute has no shape"))?;
+            require(position < ids.len(), "an attribute has no shape")?;
+            let id = ids[position];
             next = position + 1;
             let raw = match is_text {
-                true => known.raw(codes.take_count()?, in_full, texts)?,
+                true => self.texts.take(codes)?,
                 false => checked_number(numbers.take_signed()?)?,
             };
             let priority = match parts.take_unsigned()? {

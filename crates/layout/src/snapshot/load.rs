@@ -4,7 +4,7 @@
 
 use loft_solver::try_in_batches;
 
-use super::further::{FurtherReader, TextReader, checked_number};
+use super::further::{self, FurtherReader, TextReader, checked_number};
 use super::loader::{Loader, load_names};
 use super::{
     CONSTRAINT_COLUMNS, COUNTS, Counts, FIRST_COLUMNS, MAGIC, OfShapes, SECTION_CONSTRAINTS, SECTION_SHAPES,
@@ -18,6 +18,10 @@ use crate::keeps::Slot;
 use crate::parallel::Crew;
 use crate::registry::Names;
 use crate::{DecodeError, Field, Layout, digest};
+
+/// Room is made for as many texts as would have this length, up to so many for each shape.
+const USUAL_TEXT_BYTES: usize = 16;
+const MOST_RESERVED_TEXTS: usize = 3;
 
 impl Layout {
     /// Reads a snapshot or checkpoint, and solves it.
@@ -105,12 +109,21 @@ impl Loader {
         require(rest.is_empty(), "bytes follow the snapshot")?;
         let name_bytes = shapes.each().chain(constraints.each()).map(|(_, names, _)| names.plain_bytes());
         self.reserve(counts, name_bytes.fold(0, usize::saturating_add))?;
+        let in_full = [OfShapes::Texts as usize, OfShapes::Further as usize + further::TEXTS];
+        let text_bytes =
+            shapes.each().flat_map(|(_, _, columns)| in_full.map(|it| columns[it].plain_bytes()));
+        let most_texts = MOST_RESERVED_TEXTS * counts.shapes;
+        self.layout
+            .solver
+            .texts
+            .reserve(most_texts.min(text_bytes.fold(0, usize::saturating_add) / USUAL_TEXT_BYTES));
 
         let crew = Crew::for_items(counts.shapes + counts.constraints);
         let (names, loaded) = crew.both(
             || crew.both(|| shapes.names(), || constraints.names()),
             || {
                 shapes.read(crew, |count, columns| self.load_shapes(count, columns))?;
+                self.layout.shapes.register_appended();
                 Unpacked::new(&[first[SLOTS]]).read(|columns| self.load_slots(&mut columns[0]))?;
                 constraints.read(crew, |count, columns| {
                     self.writers.clear();
@@ -130,7 +143,8 @@ impl Loader {
             unreachable!("a section has all its columns")
         };
         let (first_slot, mut ids) = (self.layout.shape_slots(), Vec::with_capacity(count));
-        let (mut held, mut values, mut known) = (Vec::new(), Vec::new(), TextReader::default());
+        let (mut held, mut values) = (Vec::new(), Vec::new());
+        let mut texts = TextReader::new(in_full, |all| self.layout.solver.texts.intern_all(all))?;
         self.writers.clear();
         try_in_batches(0..count, |_| {
             let (id, kind) = self.next_shape([identities, kinds], &mut held)?;
@@ -139,7 +153,7 @@ impl Loader {
                 values.push((checked_number(column.take_near()?)?, false));
             }
             for codes in [&mut *labels, parts] {
-                values.push((known.raw(codes.take_count()?, in_full, &mut self.layout.solver.texts)?, true));
+                values.push((texts.take(codes)?, true));
             }
             ids.push(id);
             let first = self.layout.append_shape(id, kind, &values);
@@ -150,16 +164,15 @@ impl Loader {
         })?;
         self.layout.shapes.release(held);
 
-        let mut reader = FurtherReader::default();
+        let mut reader = FurtherReader::new(further, |all| self.layout.solver.texts.intern_all(all))?;
         let mut fields = rustc_hash::FxHashSet::default();
-        while let Some(field) =
-            reader.next_field(further, &ids, &mut self.layout.solver.texts, |it| self.lasts.checked(it))?
-        {
+        while let Some(field) = reader.next_field(further, &ids, |it| self.lasts.checked(it))? {
             let is_standard =
                 |&position: &u32| self.layout.shapes.standard(first_slot + position).contains(&field);
             let is_further = matches!(field, Field::Number(_) | Field::Text(_))
                 || !reader.positions.iter().any(is_standard);
             require(is_further && fields.insert(field.clone()), "a shape has a field twice")?;
+            self.layout.solver.count_filled_texts(reader.text_bytes());
             self.layout.append_column(&field, first_slot, &reader.positions, &mut reader.writes);
         }
         Ok(())
