@@ -12,6 +12,7 @@ mod outside;
 mod places;
 mod prompt;
 mod quic;
+mod roaming;
 mod scope;
 mod sparing;
 mod strangers;

@@ -28,6 +28,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::either::Either;
 
 use crate::prompt::make_prompt;
+use crate::roaming::Roaming;
 use crate::sparing::warn_sparingly;
 use crate::strangers::{Evictable, Eviction, MAX_STRANGERS, Stranger, Strangers};
 use crate::tls::Acceptor;
@@ -209,7 +210,7 @@ async fn converse(
                     stream.write_all(USE_TLS).await?;
                     bail!("it spoke in the clear");
                 }
-                configs.accept(stream).await
+                configs.accept(Roaming::new(stream)).await
             };
             let (stream, node) = timeout(HEADER_TIMEOUT, handshake).await.context("it was too slow")??;
             caller.node = node.map(Arc::from);
@@ -218,7 +219,7 @@ async fn converse(
             }
             Either::Right(Box::new(stream))
         }
-        None => Either::Left(stream),
+        None => Either::Left(Roaming::new(stream)),
     };
     // A WebSocket outlives this task.
     let mut stream = TimeoutWriter::new(Evictable(stream, caller.seat.eviction.clone()));

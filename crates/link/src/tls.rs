@@ -19,12 +19,12 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use x509_parser::prelude::{FromDer, X509Certificate};
 
 use crate::early::NeverEarly;
+use crate::roaming::Roaming;
 
 const HTTP: &[u8] = b"http/1.1";
 const CLIENT: &[u8] = b"loft-client";
@@ -181,7 +181,7 @@ impl Acceptor {
 
 impl Configs {
     /// Shakes hands. If the caller is a node, its name comes back too.
-    pub async fn accept(&self, stream: TcpStream) -> Result<(TlsStream<TcpStream>, Option<String>)> {
+    pub async fn accept(&self, stream: Roaming) -> Result<(TlsStream<Roaming>, Option<String>)> {
         let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
         let offers = |kind| start.client_hello().alpn().is_some_and(|mut all| all.any(|one| one == kind));
         let config = match (offers(NODE), offers(CLIENT)) {

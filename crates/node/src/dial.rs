@@ -36,7 +36,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The engine's end of all links. A peer is dialled once there is something to send to it.
 pub struct Links {
     node: Arc<Node>,
-    runtime: Handle,
+    pool: Handle,
     peers: BTreeMap<usize, PeerLinks>,
 }
 
@@ -51,21 +51,22 @@ struct PeerLinks {
 
 impl Links {
     pub fn new(node: &Arc<Node>) -> Self {
-        Self { node: node.clone(), runtime: Handle::current(), peers: BTreeMap::new() }
+        Self { node: node.clone(), pool: Handle::current(), peers: BTreeMap::new() }
     }
 
     /// Drops the message if its link is down or too far behind. The peer asks for what it misses.
     pub fn send(&mut self, to: usize, message: PeerMessage) {
         let links = self.peers.entry(to).or_insert_with(|| {
             let (mut tasks, express) = (JoinSet::new(), Express::default());
-            let mut start = |traffic, limit_bytes| {
+            let mut start = |traffic, limit_bytes, runtime| {
                 let (outbox, drain) = outbox(limit_bytes);
-                tasks
-                    .spawn_on(keep_up(self.node.clone(), to, traffic, drain, express.clone()), &self.runtime);
+                tasks.spawn_on(keep_up(self.node.clone(), to, traffic, drain, express.clone()), runtime);
                 outbox
             };
-            let (small, large) =
-                (start(Traffic::Small, SMALL_OUTBOX_BYTES), start(Traffic::Large, LARGE_OUTBOX_BYTES));
+            let (small, large) = (
+                start(Traffic::Small, SMALL_OUTBOX_BYTES, &self.node.engine_thread.runtime),
+                start(Traffic::Large, LARGE_OUTBOX_BYTES, &self.pool),
+            );
             PeerLinks { express, small, large, _tasks: tasks, used: Instant::now() }
         });
         links.used = Instant::now();

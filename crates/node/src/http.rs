@@ -69,7 +69,9 @@ async fn copy(
     upgrade: WebSocketUpgrade,
 ) -> Response {
     let bundles = query.as_deref() == Some(loft_wire::BUNDLES_QUERY);
-    socket::bounded(upgrade).on_upgrade(move |socket| copies::serve(node, caller, layout, bundles, socket))
+    let thread = node.engine_thread.clone();
+    socket::bounded(upgrade)
+        .on_upgrade(move |socket| thread.converse(copies::serve(node, caller, layout, bundles, socket)))
 }
 
 async fn peer(
@@ -78,5 +80,6 @@ async fn peer(
     Path(layout): Path<String>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
-    socket::bounded(upgrade).on_upgrade(|socket| peers::serve(node, caller, layout, socket))
+    let thread = node.engine_thread.clone();
+    socket::bounded(upgrade).on_upgrade(|socket| thread.converse(peers::serve(node, caller, layout, socket)))
 }

@@ -1,7 +1,7 @@
 //! A thread for each of the server's workers. It does the server's jobs, and routes' visits, in the order given.
 
 use std::sync::mpsc::{self, Sender};
-use std::thread::{self, Scope};
+use std::thread::{self, Scope, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,8 +11,8 @@ use crate::inbox::Input;
 use crate::metrics::ACTIVITY;
 use crate::process::Node;
 
-/// The live lane gets a job for every batch, and no edit waits for it. So it wakes at most this often.
-const LIVE_INTERVAL: Duration = Duration::from_millis(2);
+/// The live lane gets a job for every batch, and nothing waits for those. So it wakes for them at most this often.
+const LIVE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Looks at a worker that has done all the jobs that its server had given when it had this status.
 pub type Visit = Box<dyn FnOnce(&mut Worker, Status) + Send>;
@@ -22,16 +22,33 @@ pub enum Work {
     Visit(Visit, Box<Status>),
 }
 
+/// The engine's end of a lane.
+pub struct Queue {
+    sender: Sender<Work>,
+    thread: Thread,
+}
+
+impl Queue {
+    pub fn send(&self, work: Work) {
+        let is_awaited = !matches!(&work, Work::Job(job) if job.can_wait());
+        // It fails only once the worker has.
+        _ = self.sender.send(work);
+        if is_awaited {
+            self.thread.unpark();
+        }
+    }
+}
+
 /// Starts a worker's thread, which ends when the returned queue is dropped.
 pub fn spawn<'scope>(
     scope: &'scope Scope<'scope, '_>,
     node: &'scope Node,
     lane: Lane,
     mut worker: Worker,
-) -> Result<Sender<Work>> {
-    let (queue, queued) = mpsc::channel();
+) -> Result<Queue> {
+    let (sender, queued) = mpsc::channel();
     let durations = ACTIVITY.work_seconds.with_label_values(&[lane.name()]);
-    thread::Builder::new().name(lane.name().into()).spawn_scoped(scope, move || {
+    let worker = thread::Builder::new().name(lane.name().into()).spawn_scoped(scope, move || {
         while let Ok(first) = queued.recv() {
             let started = Instant::now();
             let (mut jobs, mut visit) = (Vec::new(), None);
@@ -63,9 +80,9 @@ pub fn spawn<'scope>(
             }
             durations.observe(started.elapsed().as_secs_f64());
             if may_rest {
-                thread::sleep(LIVE_INTERVAL.saturating_sub(started.elapsed()));
+                thread::park_timeout(LIVE_INTERVAL.saturating_sub(started.elapsed()));
             }
         }
     })?;
-    Ok(queue)
+    Ok(Queue { sender, thread: worker.thread().clone() })
 }

@@ -11,6 +11,7 @@
 
 mod access;
 mod ailments;
+mod alarm;
 mod changes;
 mod checkups;
 mod copies;
@@ -20,6 +21,7 @@ mod dial;
 mod digest;
 mod directory;
 mod engine;
+mod engine_thread;
 mod express;
 mod gauges;
 mod http;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -19,9 +19,11 @@ use tokio::sync::{Semaphore, oneshot, watch};
 use crate::ailments::{Ailments, watch_temporary_folder};
 use crate::cuts::{self, Cuts};
 use crate::dial::Links;
+use crate::engine::Ends;
+use crate::engine_thread::EngineThread;
 use crate::http;
 use crate::in_use::once_released;
-use crate::inbox::{Inbox, Input};
+use crate::inbox::{Inbox, Input, inbox};
 use crate::listing::Listing;
 use crate::machine::{Machine, MachineOptions, Resident, brief};
 use crate::members::{check_cluster, create_folder, index_of, port_of};
@@ -95,6 +97,7 @@ pub(crate) struct Node {
     /// A server's UDP port, if the cluster has certificates.
     pub quic: Option<Quic>,
     pub started: Instant,
+    pub engine_thread: EngineThread,
     pub inbox: Inbox,
     pub register: RegisterHandle,
     pub office: crate::directory::Office,
@@ -198,14 +201,20 @@ async fn serve(options: Options) -> Result<Ending> {
         once_released(listen, || UdpSocket::bind(listen))
             .with_context(|| format!("cannot listen for UDP on {listen}"))
     };
-    let quic = if dir.is_some() && has_port { Quic::start(&acceptor, &connector, bind_udp)? } else { None };
+    let engine_thread = EngineThread::start()?;
+    let ((inbox, inputs), quic) = {
+        let _runtime = engine_thread.runtime.enter();
+        (
+            inbox()?,
+            if dir.is_some() && has_port { Quic::start(&acceptor, &connector, bind_udp)? } else { None },
+        )
+    };
     if let Some(dir) = dir.as_ref().filter(|_| create) {
         create_folder(&cluster, &name, dir).context("--new is for a server's very first start")?;
     }
     let port = if has_port { listen.to_string() } else { "its machine's port".into() };
     tracing::info!("{name} (version {}) listens on {port}", env!("CARGO_PKG_VERSION"));
 
-    let (inbox, inputs) = mpsc::channel();
     let node = Arc::new(Node {
         gate,
         origins,
@@ -221,6 +230,7 @@ async fn serve(options: Options) -> Result<Ending> {
         register: RegisterHandle::new(inbox.clone()),
         inbox,
         office: Default::default(),
+        engine_thread,
         past: Default::default(),
         live: OnceLock::new(),
         checkups: Default::default(),
@@ -236,16 +246,16 @@ async fn serve(options: Options) -> Result<Ending> {
         cuts::watch(node.clone(), path)?;
     }
     if let Some(quic) = node.quic.clone() {
-        let node = node.clone();
-        tokio::spawn(
+        let (runtime, node) = (&node.engine_thread.runtime, node.clone());
+        runtime.spawn(
             quic.serve(move |caller, connection| crate::express::serve(node.clone(), caller, connection)),
         );
     }
     let (give_up, gave_up) = oneshot::channel();
     let router = if let Some(dir) = dir.clone() {
-        let peers = Links::new(&node);
-        let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, inputs, peers };
-        std::thread::Builder::new().name("engine".into()).spawn(|| give_up.send(supervisor.run()))?;
+        let ends = Arc::new(Ends { inputs, peers: Links::new(&node) }.into());
+        let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, ends };
+        std::thread::Builder::new().name("supervisor".into()).spawn(|| give_up.send(supervisor.run()))?;
         let ailment = node.ailments.temporary_folder.clone();
         std::thread::Builder::new()
             .name("temporary".into())

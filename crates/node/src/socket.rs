@@ -17,6 +17,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::engine_thread::make_way_for;
+
 pub const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other end may take no bytes, or send none in the middle of a message.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -80,7 +82,10 @@ async fn next_frame(
 ) -> Result<Option<Bytes>> {
     loop {
         match source.next().await.transpose()? {
-            Some(Message::Binary(frame)) => return Ok(Some(frame)),
+            Some(Message::Binary(frame)) => {
+                make_way_for(frame.len()).await;
+                return Ok(Some(frame));
+            }
             Some(Message::Text(_)) => bail!("a text frame, where all are binary"),
             Some(Message::Ping(_) | Message::Pong(_)) => sleep(PING_INTERVAL).await,
             Some(Message::Close(_)) | None => return Ok(None),
@@ -126,6 +131,7 @@ pub async fn feed<M: From<Bytes>>(
     frames: impl IntoIterator<Item = Bytes>,
 ) -> Result<()> {
     for frame in frames {
+        make_way_for(frame.len()).await;
         unless_stalled(sink.feed(frame.into())).await??;
     }
     Ok(())

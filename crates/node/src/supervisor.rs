@@ -6,17 +6,15 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
 use loft_server::Config;
 use loft_store::{Folder, Store};
+use tokio::sync::Mutex;
 
-use crate::dial::Links;
-use crate::engine::Engine;
+use crate::engine::{Ends, Engine};
 use crate::in_use::once_released;
-use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
 use crate::watchdog::Watchdog;
@@ -32,13 +30,13 @@ pub struct Supervisor {
     pub node: Arc<Node>,
     pub dir: PathBuf,
     pub disk_budget_bytes: Option<u64>,
-    pub inputs: Receiver<Input>,
-    pub peers: Links,
+    /// Each run of the server holds them while it lasts.
+    pub ends: Arc<Mutex<Ends>>,
 }
 
 impl Supervisor {
     /// Returns only if the first server cannot start.
-    pub fn run(mut self) -> Error {
+    pub fn run(self) -> Error {
         let mut failure = match self.serve() {
             Ok(failure) => failure,
             Err(error) => return error,
@@ -52,8 +50,10 @@ impl Supervisor {
             self.node.gate.set_outage(Some(&failure));
             self.node.outage.send_replace(Some(failure));
             let resume = Instant::now() + pause;
-            while let Some(left) = resume.checked_duration_since(Instant::now()) {
-                drop(self.inputs.recv_timeout(left));
+            while Instant::now() < resume {
+                drop(
+                    self.node.engine_thread.runtime.block_on(self.ends.blocking_lock().inputs.until(resume)),
+                );
             }
             failure = self.serve().unwrap_or_else(|error| format!("{error:#}"));
             pause = if resume.elapsed() > LONGEST_PAUSE { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
@@ -61,8 +61,8 @@ impl Supervisor {
     }
 
     /// Runs one server until it fails, and returns the cause.
-    fn serve(&mut self) -> Result<String> {
-        let node = &*self.node;
+    fn serve(&self) -> Result<String> {
+        let node = &self.node;
         let context = || format!("cannot open the data folder {}", self.dir.display());
         let folder = once_released(self.dir.display(), || Folder::lock(&self.dir)).with_context(context)?;
         let watchdog = Watchdog::new(node.cuts.disk.clone(), node.ailments.slow_disk.clone());
@@ -77,6 +77,7 @@ impl Supervisor {
         config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;
         node.past.open(&self.dir, free_bytes, &mut config).with_context(context)?;
-        Engine::run(node, config, store, watchdog, &self.inputs, &mut self.peers).with_context(context)
+        Engine::run(node, config, store, watchdog, self.ends.clone().blocking_lock_owned())
+            .with_context(context)
     }
 }

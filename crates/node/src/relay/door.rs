@@ -78,8 +78,11 @@ async fn upgrade(
             tokio::time::sleep(NOTICE).await;
         });
         if let Some(hello) = hello {
+            let thread = node.engine_thread.clone();
+            let feed =
+                async move { copies::converse(&node, &caller, Guest::Relay(name), hello, socket).await };
             return tokio::select! {
-                () = copies::converse(&node, &caller, Guest::Relay(name), hello, socket) => {}
+                () = thread.converse(feed) => {}
                 () = removed => {}
             };
         }

@@ -1,20 +1,17 @@
-//! The thread that owns the relay. Like a server's, it hands over every input that is ready and polls once.
+//! The task that owns the relay. Like a server's, it hands over every input that is ready and polls once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use loft_cluster::Node as Member;
 use loft_relay::{Action, Config, CopyId, Link, Notice, Relay, Status, Vetted};
-use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use super::uplink::Uplink;
 use crate::copy_links::CopyLinks;
-use crate::engine::INPUTS_PER_POLL;
-use crate::inbox::Input;
+use crate::inbox::{Input, Inputs};
 use crate::listing::Listing;
 use crate::metrics::ACTIVITY;
 use crate::process::{Ending, Node};
@@ -29,7 +26,6 @@ pub enum RelayInput {
 
 pub struct Engine {
     node: Arc<Node>,
-    runtime: Handle,
     relay: Relay,
     /// The site's servers, as the relay numbers them. Retired ones keep their numbers.
     servers: Vec<Member>,
@@ -49,7 +45,6 @@ impl Engine {
             relay: Relay::new(config, now_us(&node)),
             listing: node.listing.subscribe(),
             node,
-            runtime: Handle::current(),
             servers,
             chosen,
             uplinks: BTreeMap::new(),
@@ -58,15 +53,14 @@ impl Engine {
         }
     }
 
-    pub fn run(mut self, inputs: &Receiver<Input>) {
+    pub async fn run(mut self, mut inputs: Inputs) {
         loop {
             if self.listing.has_changed().unwrap_or_default() {
                 self.follow_listing();
             }
             self.poll();
             let deadline = self.node.started + Duration::from_micros(self.relay.next_deadline_us());
-            let first = inputs.recv_timeout(deadline.saturating_duration_since(Instant::now()));
-            for input in first.into_iter().chain(inputs.try_iter()).take(INPUTS_PER_POLL) {
+            for input in inputs.until(deadline).await {
                 self.handle(input);
             }
         }
@@ -124,10 +118,9 @@ impl Engine {
                     let node = self.node.clone();
                     let vet =
                         move || node.send(Input::Relay(RelayInput::Vetted(copy, loft_relay::vet(edits))));
-                    self.runtime.spawn_blocking(vet);
+                    tokio::task::spawn_blocking(vet);
                 }
                 Action::Connect { link, server, purpose, hello } => {
-                    let _runtime = self.runtime.enter();
                     let uplink = Uplink::dial(&self.node, link, &self.servers[server].address, purpose);
                     uplink.send(hello);
                     self.uplinks.insert(link, uplink);

@@ -17,7 +17,6 @@ pub mod side;
 mod uplink;
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use axum::Router;
@@ -25,7 +24,7 @@ use tokio::sync::watch;
 
 pub use self::engine::RelayInput;
 pub use self::forward::end_to_end;
-use crate::inbox::Input;
+use crate::inbox::Inputs;
 use crate::process::Node;
 use crate::{access, http, presence};
 
@@ -33,11 +32,11 @@ use crate::{access, http, presence};
 pub type Upstream = watch::Receiver<Option<String>>;
 
 /// Starts a relay's threads and tasks, and returns its routes.
-pub fn start(node: &Arc<Node>, inputs: Receiver<Input>) -> Result<Router> {
+pub fn start(node: &Arc<Node>, inputs: Inputs) -> Result<Router> {
     let (chosen, upstream) = watch::channel(None);
     let engine = engine::Engine::new(node.clone(), chosen);
     node.outage.send_replace(None);
-    std::thread::Builder::new().name("engine".into()).spawn(move || engine.run(&inputs))?;
+    node.engine_thread.runtime.spawn(engine.run(inputs));
     tokio::spawn(side::mirror_register(node.clone(), upstream.clone()));
     tokio::spawn(crate::listing::follow_register(node.clone()));
     let presence = presence::start(node)?;

@@ -107,6 +107,11 @@ impl Job {
         matches!(self.task, Task::Archive(ArchiveTask::Save(_)))
     }
 
+    /// Whether nothing waits for it but later jobs, so that a driver may let a few gather.
+    pub fn can_wait(&self) -> bool {
+        matches!(self.task, Task::Live(LiveTask::Apply(_)))
+    }
+
     /// Whether it makes a snapshot of the live layout for copies.
     pub fn is_snapshot(&self) -> bool {
         matches!(self.task, Task::Live(LiveTask::Snapshot { .. }))

@@ -1,0 +1,81 @@
+//! A TCP connection that goes with its task from one runtime to another.
+
+use std::io::{ErrorKind, IoSlice, Result};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{Handle, Id};
+
+/// It is watched by the runtime that last used it, so its packets wake no other thread.
+pub(crate) struct Roaming {
+    /// Gone if a move has failed.
+    stream: Option<TcpStream>,
+    runtime: Id,
+}
+
+impl Roaming {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream: Some(stream), runtime: Handle::current().id() }
+    }
+
+    fn here(&mut self) -> Result<Pin<&mut TcpStream>> {
+        let runtime = Handle::current().id();
+        if let Some(stream) = self.stream.take_if(|_| runtime != self.runtime) {
+            (self.stream, self.runtime) = (Some(TcpStream::from_std(stream.into_std()?)?), runtime);
+        }
+        self.stream.as_mut().map(Pin::new).ok_or(ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Roaming {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<Result<()>> {
+        self.here()?.poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Roaming {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
+        self.here()?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        all: &[IoSlice],
+    ) -> Poll<Result<usize>> {
+        self.here()?.poll_write_vectored(cx, all)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<()>> {
+        self.here()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<()>> {
+        self.here()?.poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[test]
+    fn it_is_read_while_its_first_runtime_stands_still() {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let (listener, first) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), runtime());
+        let address = listener.local_addr().unwrap();
+        let mut stream = first.block_on(async { Roaming::new(TcpStream::connect(address).await.unwrap()) });
+        listener.accept().unwrap().0.write_all(&[7]).unwrap();
+        assert_eq!(runtime().block_on(stream.read_u8()).unwrap(), 7);
+    }
+}
