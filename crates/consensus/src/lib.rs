@@ -37,7 +37,7 @@ mod translate;
 use bytes::Bytes;
 
 pub use lobby::Lobby;
-pub use machine::Consensus;
+pub use machine::{Consensus, LONGEST_TICK_US};
 pub use message::Message;
 
 /// Who the servers are. They are numbered from 0, in the same order everywhere.

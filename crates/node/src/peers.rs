@@ -112,7 +112,7 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
     let reader = Reader::from_node(source, ALLOWANCE_BYTES);
     let outcome = tokio::select! {
         outcome = read(&node, &hello, reader) => outcome,
-        outcome = beat(sink) => outcome,
+        outcome = beat(&node, sink) => outcome,
         _ = redialled.changed() => Ok(()),
     };
     socket::log_end(&hello.sender.name, &outcome);
@@ -139,9 +139,12 @@ async fn read(
     Ok(())
 }
 
-async fn beat(mut sink: SplitSink<WebSocket, Message>) -> Result<()> {
+/// All of a node's links beat together, so that it wakes once for them.
+async fn beat(node: &Node, mut sink: SplitSink<WebSocket, Message>) -> Result<()> {
+    let mut beats = tokio::time::interval_at(node.started.into(), BEAT_INTERVAL);
+    beats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     loop {
+        beats.tick().await;
         sink.send(Message::Binary(Bytes::new())).await?;
-        tokio::time::sleep(BEAT_INTERVAL).await;
     }
 }

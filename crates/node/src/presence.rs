@@ -35,14 +35,20 @@ pub struct Presence {
     node: Arc<Node>,
     /// Locked only on the presence thread.
     hub: Mutex<Hub>,
+    /// Signals that the hub may no longer be deserted.
+    arrivals: tokio::sync::Notify,
     thread: Handle,
 }
 
 /// Starts the presence thread.
 pub fn start(node: &Arc<Node>) -> Result<Arc<Presence>> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    let presence =
-        Arc::new(Presence { node: node.clone(), hub: Mutex::default(), thread: runtime.handle().clone() });
+    let presence = Arc::new(Presence {
+        node: node.clone(),
+        hub: Mutex::default(),
+        arrivals: Default::default(),
+        thread: runtime.handle().clone(),
+    });
     let run = move || runtime.block_on(std::future::pending::<()>());
     std::thread::Builder::new().name("presence".into()).spawn(run)?;
     Ok(presence)
@@ -111,6 +117,7 @@ impl Presence {
         let serve = thread.spawn(async move {
             let connection = self.hub().admit_relay();
             let hear = |news: String| {
+                self.arrivals.notify_waiters();
                 self.hub().hear_relay(connection, serde_json::from_str(&news)?).map_err(Error::msg)
             };
             let ended = side::exchange(sink, source, || self.news_for_node(connection), hear).await;
@@ -176,6 +183,7 @@ impl Presence {
                 };
                 let id = gate.own_number(&pass.user, id);
                 let card = Card { id, visit, name, writer, tint, site: cluster.nodes[*me].site.clone() };
+                self.arrivals.notify_waiters();
                 self.hub().admit_person(card).map_err(Error::msg)?
             }
         };
@@ -208,7 +216,11 @@ impl Presence {
                 timeout(SILENCE_TIMEOUT, sink.send(encode(&news).into())).await??;
                 beat_due = Instant::now() + BEAT_INTERVAL;
             }
-            sleep(SEND_INTERVAL).await;
+            if news.is_empty() && self.hub().is_deserted() {
+                _ = tokio::time::timeout_at(beat_due, self.arrivals.notified()).await;
+            } else {
+                sleep(SEND_INTERVAL).await;
+            }
         }
     }
 

@@ -112,6 +112,11 @@ impl Hub {
         self.remote.remove(&server);
     }
 
+    /// Whether nobody is connected to this server or its relays.
+    pub fn is_deserted(&self) -> bool {
+        self.local.people.is_empty() && self.relayed.values().all(|room| room.people.is_empty())
+    }
+
     /// What to tell a connection now. The hub takes it as told.
     pub fn news(&mut self, connection: Connection) -> Result<News, String> {
         let watcher = self.watchers.get_mut(&connection).ok_or(REPLACED)?;

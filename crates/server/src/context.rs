@@ -3,6 +3,7 @@
 use loft_roster::MAX_SITE_SERVERS;
 use loft_wire::{StreamId, Vector};
 
+use crate::crossing::Handouts;
 use crate::item::{BySource, Source};
 use crate::members::Members;
 use crate::message::{Message, Standing};
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub arbiter_known_us: u64,
     pub members: Members,
     pub replica: Replica,
+    pub handouts: Handouts,
     /// By server index. This server's own entry is unused.
     pub peers: Vec<Peer>,
     /// The size of what workers have been given and have not finished.

@@ -6,12 +6,28 @@
 
 use std::sync::Arc;
 
+use crate::Action;
 use crate::context::Context;
 use crate::item::{Item, Source};
 use crate::message::Message;
 
 /// Between sites with fewer servers than this at work, every server sends to every other.
 const PATHS: usize = 3;
+/// Items from another site are handed round this one at most this often, but with any other message.
+const HANDOUT_INTERVAL_US: u64 = 2_000;
+
+/// Items to be handed round the site. Its other servers nearly always have them, so under load they get no packet of their own.
+#[derive(Default)]
+pub(crate) struct Handouts {
+    items: Vec<Arc<Item>>,
+    next_us: u64,
+}
+
+impl Handouts {
+    pub fn deadline_us(&self) -> Option<u64> {
+        (!self.items.is_empty()).then_some(self.next_us)
+    }
+}
 
 impl Context {
     /// Sends items that have become visible here to the other sites.
@@ -45,9 +61,25 @@ impl Context {
 
     /// Hands items that have come from another site to the rest of this one, unless they have come before.
     pub fn hand_round(&mut self, items: &[Arc<Item>]) {
-        let new: Vec<_> = items.iter().filter(|item| !self.replica.has(item)).cloned().collect();
-        if !new.is_empty() {
-            self.send_each(|config, peer| config.is_near(peer), &Message::Push(new));
+        self.handouts.items.extend(items.iter().filter(|item| !self.replica.has(item)).cloned());
+    }
+
+    /// Sends those that a neighbour may still lack, if this poll sends anything within the site or they are due.
+    pub fn poll_handouts(&mut self) {
+        let Some(due_us) = self.handouts.deadline_us() else { return };
+        let goes_near =
+            |action: &Action| matches!(action, Action::ToPeer { to, .. } if self.config.is_near(*to));
+        if self.now_us() < due_us && !self.actions.iter().any(goes_near) {
+            return;
+        }
+        let items = std::mem::take(&mut self.handouts.items);
+        self.handouts.next_us = self.now_us() + HANDOUT_INTERVAL_US;
+        for peer in Vec::from_iter(self.config.peers().filter(|&peer| self.config.is_near(peer))) {
+            let lacking =
+                Vec::from_iter(items.iter().filter(|it| !it.is_in(&self.peers[peer].accepted)).cloned());
+            if !lacking.is_empty() {
+                self.send(peer, Message::Push(lacking));
+            }
         }
     }
 

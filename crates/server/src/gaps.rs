@@ -75,6 +75,12 @@ impl Gaps {
         self.far.answered(peer, Some(id));
     }
 
+    /// Whether something that a peer offers should have arrived by now.
+    pub fn has_old_debt(&self, cx: &Context) -> bool {
+        let debt = |peer: usize| self.debts.get(peer)?.as_ref();
+        cx.linked().filter_map(debt).any(|debt| cx.since(debt.since_us) >= cx.config.gap_us)
+    }
+
     pub fn patch_came(&mut self, peer: usize) {
         self.patch.answered(peer, None);
     }

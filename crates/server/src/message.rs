@@ -159,6 +159,8 @@ pub(crate) struct Report {
     pub unlinked: Vec<usize>,
     pub hears_directly: bool,
     pub has_arbiter: bool,
+    /// It would like a report in answer.
+    pub is_alert: bool,
     pub edition: Edition,
     /// The sender's monotonic clock, to be echoed.
     pub sent_us: u64,

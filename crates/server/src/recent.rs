@@ -3,7 +3,6 @@
 //! It has every accepted item after `base`. Only items that are on disk are dropped.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use loft_wire::Vector;
@@ -14,8 +13,8 @@ use crate::item::{BySource, Item, Source};
 pub(crate) struct Recent {
     base: Vector,
     items: VecDeque<Arc<Item>>,
-    /// Each item's place in the log's order, counting those dropped.
-    places: BTreeMap<(Source, u64), usize>,
+    /// Each item's number, and its place in the log's order, counting those dropped.
+    places: BTreeMap<Source, VecDeque<(u64, usize)>>,
     dropped: usize,
     size_bytes: usize,
 }
@@ -26,7 +25,10 @@ impl Recent {
     }
 
     pub fn push(&mut self, item: Arc<Item>) {
-        self.places.insert((item.source(), item.seq()), self.dropped + self.items.len());
+        self.places
+            .entry(item.source())
+            .or_default()
+            .push_back((item.seq(), self.dropped + self.items.len()));
         self.size_bytes += item.size_bytes();
         self.items.push_back(item);
     }
@@ -40,7 +42,11 @@ impl Recent {
         while self.size_bytes > limit_bytes
             && let Some(item) = self.items.pop_front_if(|item| item.is_in(held))
         {
-            self.places.remove(&(item.source(), item.seq()));
+            let places = self.places.get_mut(&item.source()).expect("every item has a place");
+            places.pop_front();
+            if places.is_empty() {
+                self.places.remove(&item.source());
+            }
             self.base.raise(item.source(), item.seq());
             self.size_bytes -= item.size_bytes();
             self.dropped += 1;
@@ -54,8 +60,10 @@ impl Recent {
         }
         let mut places = Vec::new();
         for (source, last) in upto.beyond(after).entries() {
-            let range = (Excluded((source, after.at(source))), Included((source, last)));
-            places.extend(self.places.range(range).map(|(_, place)| place - self.dropped));
+            let Some(all) = self.places.get(&source) else { continue };
+            let [start, end] =
+                [after.at(source), last].map(|bound| all.partition_point(|&(seq, _)| seq <= bound));
+            places.extend(all.range(start..end).map(|(_, place)| place - self.dropped));
         }
         places.sort_unstable();
         let mut size_bytes = 0;

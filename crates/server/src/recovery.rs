@@ -88,6 +88,7 @@ pub fn start(
     let condition = store.condition();
     let cx = Context {
         now,
+        handouts: Default::default(),
         stream: StreamId { server: config.me as u16, run: config.seed },
         standing: match condition {
             Condition::Fresh | Condition::Intact => Standing::Sound,

@@ -135,6 +135,12 @@ impl Replica {
         })
     }
 
+    /// The first item that waits to be saved, and the first that waits for another.
+    pub fn first_unshown(&self) -> [Option<(Source, u64)>; 2] {
+        let firsts = [self.pending.first(), self.early.values().flat_map(BTreeMap::values).next()];
+        firsts.map(|item| item.map(|it| (it.source(), it.seq())))
+    }
+
     pub fn pending_bytes(&self) -> usize {
         self.pending_bytes
     }

@@ -20,6 +20,8 @@ use crate::{Config, Disk, Message, Output, Refused, StartError};
 
 /// Time beyond this between two calls of `tick` is a stall of our own, and says nothing about the peers.
 const MAX_TICKS_AT_ONCE: u64 = 10;
+/// The longest that a caller may leave between two calls of [`Consensus::tick`].
+pub const LONGEST_TICK_US: u64 = MAX_TICKS_AT_ONCE * TICK_US;
 /// A new leader is not checked for a majority at first, so that one can be elected over a slow network too.
 const NEW_LEADER_GRACE_TICKS: u64 = 100;
 /// A leader whose disk completes nothing for this long makes way for another.
@@ -120,7 +122,7 @@ impl Consensus {
         self.count_holders();
     }
 
-    /// Tells the monotonic time. Call it at least every 50 ms.
+    /// Tells the monotonic time. Call it at least every [`LONGEST_TICK_US`]. A leader sends its heartbeats then.
     pub fn tick(&mut self, now_us: u64) {
         let due = now_us.saturating_sub(self.ticked_us) / TICK_US;
         self.ticked_us += due * TICK_US;

@@ -159,6 +159,8 @@ impl Chain {
     pub fn handle(&mut self, cx: &mut Context, from: usize, panel: u64, message: loft_consensus::Message) {
         if let Some(from) = self.panel.place_of(from).filter(|_| panel == self.panel.number) {
             let message = self.lobby.pass(from, message, |data| is_ready(cx, data));
+            // Time that passed before a heartbeat is no silence after it.
+            self.with(|consensus| consensus.tick(cx.now_us()));
             self.with(|consensus| consensus.handle(from, message));
         }
     }

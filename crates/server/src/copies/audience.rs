@@ -76,6 +76,11 @@ impl Audience {
         self.sessions.contains_key(&copy)
     }
 
+    /// Whether any is.
+    pub(super) fn has_any(&self) -> bool {
+        !self.sessions.is_empty()
+    }
+
     /// Whether a connection has caught up.
     pub fn is_live(&self, copy: CopyId) -> bool {
         self.sessions.get(&copy).is_some_and(Session::is_live)

@@ -14,10 +14,12 @@ use crate::item::{BySource, ENTRY_BYTES, Source};
 
 /// What an item takes in memory besides its contents, roughly.
 const ITEM_BYTES: usize = 96;
-/// A chunk, and a message, holds items that take about this much memory when they are not packed.
-const CHUNK_BYTES: usize = 1 << 20;
-/// A copy that comes from another node of the site splits a chunk or two.
-const FREELY_REPACKED_BYTES: usize = 5 * CHUNK_BYTES / 2;
+/// A message holds items that take about this much memory when they are not packed.
+const MESSAGE_BYTES: usize = 1 << 20;
+/// The same for a chunk. Edits wait while one is packed, and all servers do that at about the same moment.
+const CHUNK_BYTES: usize = 128 << 10;
+/// A copy that comes from another node splits a few chunks.
+const FREELY_REPACKED_BYTES: usize = 5 * MESSAGE_BYTES / 2;
 /// A few hundredths of what the thread could do.
 const REPACKED_BYTES_PER_US: usize = 8;
 
@@ -203,7 +205,7 @@ fn frames<'a>(packer: &mut Packer, items: impl Iterator<Item = &'a FeedItem>) ->
     while items.peek().is_some() {
         let mut size_bytes = 0;
         let message = std::iter::from_fn(|| {
-            items.next_if(|_| size_bytes < CHUNK_BYTES).inspect(|item| size_bytes += feed_item_bytes(item))
+            items.next_if(|_| size_bytes < MESSAGE_BYTES).inspect(|item| size_bytes += feed_item_bytes(item))
         });
         frames.extend(loft_wire::encode(&ToCopy::Packed(packer.pack(message))));
     }
@@ -221,7 +223,7 @@ mod tests {
         let (mut feed, stream) = (Feed::default(), StreamId { server: 0, run: 1 });
         for seq in 1..=8 {
             feed.push(FeedItem::Ruling { number: seq, ruling: Bytes::new(), sealed: Vec::new() }, false);
-            feed.push(FeedItem::Batch { stream, seq, edits: vec![vec![0; CHUNK_BYTES].into()] }, false);
+            feed.push(FeedItem::Batch { stream, seq, edits: vec![vec![0; MESSAGE_BYTES].into()] }, false);
             feed.take_unsent(false);
             feed.shrink(24 << 20);
         }

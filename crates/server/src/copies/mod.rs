@@ -69,6 +69,14 @@ impl Copies {
         self.audience.count()
     }
 
+    pub fn has_connections(&self) -> bool {
+        self.audience.has_any()
+    }
+
+    pub fn has_syncs(&self) -> bool {
+        !self.duties.syncs.is_empty()
+    }
+
     /// How busy its sessions keep it, in copies.
     pub fn load(&self) -> usize {
         self.len() + self.first_relays() * (spread::RELAY_WEIGHT - 1)

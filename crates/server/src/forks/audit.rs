@@ -140,6 +140,10 @@ impl Audit {
         }
     }
 
+    pub fn is_at_work(&self) -> bool {
+        self.asked_checkup.is_some() || !matches!(self.stage, Stage::Idle)
+    }
+
     /// Whether the live lane may have a layout that the ledger does not know to be mended.
     pub fn is_comparing(&self) -> bool {
         matches!(self.stage, Stage::Comparing(_))

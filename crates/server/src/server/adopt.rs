@@ -50,7 +50,7 @@ impl Server {
                 cx.inform(server);
             }
         }
-        self.next_report_us = 0;
+        self.reported_us = None;
         if is_new_roster {
             cx.notice(Notice::Roster(next.roster.clone()));
         }

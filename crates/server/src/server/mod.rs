@@ -9,6 +9,7 @@ mod poll;
 mod reports;
 mod room;
 mod standing;
+mod tempo;
 mod whole;
 
 use bytes::Bytes;
@@ -82,7 +83,13 @@ pub struct Server {
     told_arbiter: Vector,
     next_tell_us: u64,
     next_tick_us: u64,
-    next_report_us: u64,
+    tempo: tempo::Tempo,
+    signs: tempo::Signs,
+    /// When it last reported to its peers, unless it must do so at the next tick.
+    reported_us: Option<u64>,
+    reported_near_us: u64,
+    /// The peers whose reports are to be answered in this poll.
+    askers: Vec<usize>,
     /// When it last checked its live layout of its own accord.
     checked_us: u64,
     /// Until copies have reloaded, if an earlier run ended with damaged memory.
@@ -140,7 +147,11 @@ impl Server {
             told_arbiter: Vector::default(),
             next_tell_us: 0,
             next_tick_us: cx.now_us(),
-            next_report_us: 0,
+            tempo: Default::default(),
+            signs: Default::default(),
+            reported_us: None,
+            reported_near_us: 0,
+            askers: Vec::new(),
             checked_us: cx.now_us(),
             damage: None,
             reports_made: 0,
@@ -198,7 +209,7 @@ impl Server {
         if self.is_peer(peer) {
             self.chain.link_up(peer);
             self.cx.peers[peer].informed_us = None;
-            self.next_report_us = 0;
+            self.reported_us = None;
         }
     }
 

@@ -9,6 +9,7 @@ use loft_consensus::Disk;
 use loft_wire::{Position, Vector};
 
 use super::Server;
+use super::tempo::Tempo;
 use crate::arbiter::{Event, Office};
 use crate::clock::Clock;
 use crate::context::Context;
@@ -40,15 +41,17 @@ impl Server {
         let hearing_us = self.office.as_ref().and_then(|office| office.deadline_us(&self.cx));
         match self.failure {
             Some(_) => u64::MAX,
-            None => self.copies.deadline_us().into_iter().chain(hearing_us).fold(self.next_tick_us, u64::min),
+            None => [self.copies.deadline_us(), self.cx.handouts.deadline_us(), hearing_us]
+                .into_iter()
+                .flatten()
+                .fold(self.next_tick_us, u64::min),
         }
     }
 
     fn advance(&mut self) -> Result<(), String> {
         let now_us = self.cx.now_us();
-        let is_tick = now_us >= self.next_tick_us;
+        let is_tick = now_us >= self.next_tick_us || self.tempo == Tempo::Resting && self.is_stirred();
         if is_tick {
-            self.next_tick_us = now_us + self.cx.config.tick_us;
             self.chain.with(|consensus| consensus.tick(now_us));
         }
         if self
@@ -82,6 +85,8 @@ impl Server {
         } else if self.is_rebuild_due {
             self.tick_audit();
         }
+        self.answer_reports();
+        self.cx.poll_handouts();
         self.write_log();
         Ok(())
     }
@@ -96,7 +101,7 @@ impl Server {
         self.cx.standing = Standing::Member;
         self.log.condition = Some(Condition::CaughtUp);
         self.cx.arbiter_known_us = self.cx.now_us();
-        self.next_report_us = 0;
+        self.reported_us = None;
         self.clock.resume(&self.cx);
         self.cx.notice(Notice::Serving);
         Ok(())
@@ -283,10 +288,9 @@ impl Server {
             self.log.first_kept = Some(first_kept);
         }
         self.chain.compact(cx);
-        if cx.now_us() >= self.next_report_us {
-            self.next_report_us = cx.now_us() + cx.config.report_interval_us;
-            self.report();
-        }
+        self.choose_tempo();
+        self.next_tick_us = self.cx.now_us() + self.tempo.tick_us(&self.cx.config);
+        self.report_if_due();
     }
 
     fn write_log(&mut self) {

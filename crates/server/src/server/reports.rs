@@ -3,6 +3,7 @@
 use loft_wire::StreamId;
 
 use super::Server;
+use super::tempo::Tempo;
 use crate::message::{Message, Report};
 use crate::supply::send_stock;
 use crate::workers::Condition;
@@ -12,7 +13,32 @@ use crate::workers::Condition;
 const FAR_REPORTS: usize = 6;
 
 impl Server {
-    pub(super) fn report(&mut self) {
+    pub(super) fn report_if_due(&mut self) {
+        let (cx, interval_us) = (&self.cx, self.tempo.report_interval_us(&self.cx.config));
+        let (near, far): (Vec<usize>, Vec<usize>) = cx.config.peers().partition(|&to| cx.config.is_near(to));
+        if self.reported_us.is_some_and(|at_us| cx.since(at_us) < interval_us) {
+            if cx.since(self.reported_near_us) >= self.tempo.near_interval_us(&cx.config) {
+                self.reported_near_us = cx.now_us();
+                self.report(near);
+            }
+            return;
+        }
+        (self.reported_us, self.reported_near_us) = (Some(cx.now_us()), cx.now_us());
+        self.reports_made += 1;
+        let most_turns = cx.config.silence_us / 4 / interval_us.max(1);
+        let turns = (far.len() / FAR_REPORTS).min(most_turns as usize).max(1);
+        self.report(near.into_iter().chain(far.into_iter().skip(self.reports_made % turns).step_by(turns)));
+    }
+
+    /// One that is alert itself does not answer, so no answer is answered.
+    pub(super) fn answer_reports(&mut self) {
+        let askers = std::mem::take(&mut self.askers);
+        if !askers.is_empty() && self.tempo != Tempo::Alert {
+            self.report(askers);
+        }
+    }
+
+    fn report(&mut self, receivers: impl IntoIterator<Item = usize>) {
         let (whole, has_arbiter) = (self.whole().ok(), self.known_arbiter().is_some());
         let cx = &mut self.cx;
         let unlinked = cx.find_routes();
@@ -24,6 +50,7 @@ impl Server {
             is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
             has_arbiter,
+            is_alert: self.tempo == Tempo::Alert,
             unlinked,
             hears_directly: false,
             edition: cx.edition(),
@@ -47,11 +74,7 @@ impl Server {
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),
         };
-        self.reports_made += 1;
-        let (near, far): (Vec<usize>, Vec<usize>) = cx.config.peers().partition(|&to| cx.config.is_near(to));
-        let most_turns = cx.config.silence_us / 4 / cx.config.report_interval_us.max(1);
-        let turns = (far.len() / FAR_REPORTS).min(most_turns as usize).max(1);
-        for to in near.into_iter().chain(far.into_iter().skip(self.reports_made % turns).step_by(turns)) {
+        for to in receivers {
             cx.inform(to);
             let (peer, hears_directly) = (&cx.peers[to], cx.hears_directly(to));
             let echo = peer.run.map(|run| (run, peer.sent_us));
@@ -80,6 +103,9 @@ impl Server {
             cx.peers[from].link.take_report(report, now_us);
         }
         cx.replica.learn_saved(&cx.peers[from].visible);
+        if report.is_alert && !self.askers.contains(&from) {
+            self.askers.push(from);
+        }
         if report.awaits_bulk {
             cx.note_awaiting(from);
         }

@@ -28,7 +28,7 @@ impl Server {
     pub(super) fn tick_standing(&mut self) {
         let cx = &mut self.cx;
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
-            (cx.is_witness, self.next_report_us) = (true, 0);
+            (cx.is_witness, self.reported_us) = (true, None);
         }
         let own = self.settlement.place().done.rulings;
         let is_ahead = |peer: usize| !cx.peers[peer].is_hung && cx.peers[peer].trailing_rulings > own;

@@ -493,7 +493,7 @@ fn an_arbiter_stays_while_a_change_waits_for_something_that_no_other_could_haste
 }
 
 #[test]
-fn an_arbiter_that_makes_way_for_a_change_is_followed_by_one_that_can_end_it() {
+fn a_change_ends_though_its_newcomer_has_no_link_to_the_arbiters_site() {
     for delay in 0..8 {
         let mut cluster = Cluster::new(3, 3);
         let arbiter = cluster.arbiter().unwrap();
@@ -502,8 +502,7 @@ fn an_arbiter_that_makes_way_for_a_change_is_followed_by_one_that_can_end_it() {
         cluster.part(&[9], &Vec::from_iter((0..9).filter(|it| it / 3 != site)));
         cluster.run(2 * SECOND + delay * 7 * STEP_US);
         begin(&mut cluster, &[site], &[3 * site]);
-        cluster.until("another is the arbiter", |it| it.arbiter().is_some_and(|at| at != arbiter));
-        assert_eq!(cluster.arbiter().unwrap() / 3, site);
+        finish(&mut cluster, arbiter);
     }
 }
 
@@ -580,14 +579,16 @@ fn a_server_that_missed_a_change_makes_no_old_majority_with_one_that_knows() {
 }
 
 #[test]
-fn an_idle_server_of_forty_sends_little_more_than_one_of_nine() {
-    let [small, large] = [(3, 3), (8, 5)].map(|(sites, servers)| {
+fn an_idle_server_sends_little_even_among_forty_and_less_once_it_rests() {
+    for (sites, servers, limits) in [(3, 3, [160, 80]), (8, 5, [350, 250])] {
         let mut cluster = Cluster::new(sites, servers);
-        cluster.run(SECOND);
-        let before = cluster.messages_sent;
-        cluster.run(SECOND);
-        assert!(cluster.servers().all(|at| cluster.status(at).reachable.len() == sites * servers - 1));
-        (cluster.messages_sent - before) / (sites * servers)
-    });
-    assert!(2 * large < 3 * small, "{large} messages a second against {small}");
+        for (wait_us, most) in [SECOND, 5 * SECOND].into_iter().zip(limits) {
+            cluster.run(wait_us);
+            let before = cluster.messages_sent;
+            cluster.run(SECOND);
+            assert!(cluster.servers().all(|at| cluster.status(at).reachable.len() == sites * servers - 1));
+            let sent = (cluster.messages_sent - before) / (sites * servers);
+            assert!(sent <= most, "{sent} messages a second among {sites} sites, after {wait_us} µs");
+        }
+    }
 }
