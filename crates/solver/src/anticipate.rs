@@ -8,8 +8,8 @@ use std::hint::black_box;
 use crate::slab::NONE;
 use crate::{Attr, Solver};
 
-/// A write that upsets more constraints than this has its first few fetched.
-const MOST_PORTS: usize = 12;
+/// A passive attribute with more constraints than this has its first few fetched.
+const MOST_PORTS: usize = 6;
 
 /// One step of many chains.
 #[inline(always)]
@@ -36,14 +36,13 @@ impl Solver {
         let nodes = step(attrs, |attr| self.node_of(attr));
         fetch(attrs, |attr| self.written(attr).1.part());
         let moved = self.fetch_nodes(&nodes);
-        let convoys = step(&moved, |body| some(bodies.slab[body].convoy));
-        let lists = step(&convoys, |convoy| [&bodies.convoys[convoy].ports[..]]);
-        let mut ports = step(&lists, |ports| ports.iter().copied().take(MOST_PORTS));
+        fetch(&moved, |body| bodies.origin(body) as u32);
+        let mut ports = Vec::new();
 
         let mut readers = step(attrs, |attr| {
             self.node_of(attr).is_none().then(|| graph.attributes.first_term(attr)).and_then(some)
         });
-        for _ in 0..MOST_PORTS / 2 {
+        for _ in 0..MOST_PORTS {
             ports.extend(readers.iter().map(|&term| graph.constraint_of(term)));
             readers = step(&readers, |term| some(graph.terms[term].next));
         }

@@ -1,21 +1,20 @@
 //! Bodies: the parts of a group that rigid constraints hold together.
 //!
-//! - A node's value is its own offset plus its body's base and anchor, in wrapping arithmetic. So dragging a body
+//! - A node's value is its own offset plus its body's base and slot, in wrapping arithmetic. So dragging a body
 //!   from any node changes one number.
 //! - Flow enters a body at one node, its *entry*, and every rigid constraint computes its end further from
 //!   there. The `up` links form a tree whose root may lag behind the entry until [`reroot`] is called.
 //! - Unless a body is `wild`, its base and offsets are within [`TAME`], so their sums are exact.
 //! - A text's value is an index, of which a sum means nothing. So a body of texts is always `wild`: it is never shifted,
-//!   and is in no convoy and on no page. Each of its nodes holds a real text at every moment.
+//!   and rides on nothing. Each of its nodes holds a real text at every moment.
 //! - A rigid constraint with [`large_body`](crate::Tuning) nodes on each side is left *loose*: it links two bodies as any other
 //!   constraint does. A drag then costs one step for each of them, and a cut only the body that it falls in.
 
-use std::collections::VecDeque;
+use fixedbitset::FixedBitSet;
 
-use crate::convoys::{Convoy, Hauls};
 use crate::graph::{Constraint, Graph, Node, PASSIVE};
+use crate::lines::{Lines, STILL};
 use crate::log::Log;
-use crate::pages::Pages;
 use crate::slab::NONE;
 use crate::{Attr, Slab, Solver};
 
@@ -26,6 +25,18 @@ pub(crate) fn is_tame(number: i64) -> bool {
     number.unsigned_abs() < TAME
 }
 
+/// How a body [moves](crate::roles).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Still,
+    /// With another's slot, so many constraints behind that one.
+    Rider {
+        depth: u8,
+    },
+    /// With a slot of its own.
+    Carrier,
+}
+
 #[derive(Clone)]
 #[repr(Rust, packed(4))]
 pub(crate) struct Body {
@@ -34,61 +45,41 @@ pub(crate) struct Body {
     /// The constraint that computes the entry, or `NONE` if the entry is a source.
     pub driver: u32,
     pub size: u32,
-    /// What its base is relative to: the body whose convoy it rides in, its slot on a page, or `NONE`.
-    pub anchor: u32,
-    /// The convoy that it carries, or `NONE`.
-    pub convoy: u32,
-    pub hauls: Hauls,
-    /// It must be evaluated at the next solve.
+    /// What its base is relative to.
+    pub slot: u32,
+    pub role: Role,
+    /// It must be settled at the next solve.
     pub dirty: bool,
-    /// It must be evaluated node by node: it is new, or it holds texts, an error or a huge value.
+    /// It must be evaluated node by node: it is bent, or it holds texts, an error or a huge value.
     pub wild: bool,
-    /// The solve in progress has it on its agenda.
-    pub scheduled: bool,
-}
-
-/// Marks an anchor that is a slot.
-const SLOT: u32 = 1 << 31;
-
-impl Body {
-    #[inline]
-    pub fn carrier(&self) -> Option<u32> {
-        (self.anchor < SLOT).then_some(self.anchor)
-    }
-
-    #[inline]
-    pub fn slot(&self) -> Option<u32> {
-        (SLOT..NONE).contains(&self.anchor).then_some(self.anchor & !SLOT)
-    }
-
-    pub fn set_slot(&mut self, slot: u32) {
-        self.anchor = SLOT | slot;
-    }
+    /// Its rigid constraints may not hold, and those who read it may not know that it is wild. It is dirty too.
+    pub is_bent: bool,
+    /// One of its rigid constraints reads a slot. It is dirty too.
+    pub is_frayed: bool,
+    /// How often a side of it has been shifted since it was settled.
+    pub shifts: u8,
 }
 
 #[derive(Clone)]
 pub(crate) struct Bodies {
     pub slab: Slab<Body>,
-    /// Every dirty body, and perhaps some slots that no longer are.
+    /// Every dirty body, and perhaps some that no longer are.
     pub dirty: Vec<u32>,
-    /// Constraints that the values may not satisfy yet.
-    pub upset: Vec<u32>,
-    pub convoys: Slab<Convoy>,
-    /// New bodies that a large ripple could go through, and perhaps some slots that no longer are.
+    /// The [stale](crate::propagate) constraints, and those of them that have not been looked at.
+    pub is_stale: FixedBitSet,
+    pub stale: Vec<u32>,
+    /// New bodies that a large ripple could go through, and perhaps some that have gone.
     pub rebuilt: Vec<u32>,
     /// A node of each large body that has doubled since the last solve.
     pub overgrown: Vec<u32>,
-    pub pages: Pages,
-    /// The bodies that haul for now, and some that did, in the order that they began.
-    pub dragged: VecDeque<u32>,
+    pub lines: Lines,
     pub log: Log,
 }
 
 impl Default for Bodies {
     fn default() -> Self {
-        let (slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged) = Default::default();
-        let mut bodies =
-            Self { slab, dirty, upset, convoys, rebuilt, overgrown, pages, dragged, log: Log::default() };
+        let (slab, dirty, is_stale, stale, rebuilt, overgrown, lines, log) = Default::default();
+        let mut bodies = Self { slab, dirty, is_stale, stale, rebuilt, overgrown, lines, log };
         let passive = bodies.add_empty(NONE);
         debug_assert_eq!(passive, PASSIVE);
         bodies
@@ -98,8 +89,7 @@ impl Default for Bodies {
 impl Bodies {
     #[inline]
     pub fn value(&self, node: &Node) -> i64 {
-        let body = &self.slab[node.body];
-        self.carried(body).wrapping_add(body.base).wrapping_add(node.offset)
+        self.origin(node.body).wrapping_add(node.offset)
     }
 
     #[inline(always)]
@@ -120,21 +110,11 @@ impl Bodies {
         }
     }
 
-    /// What a body's anchor adds to its values.
-    #[inline]
-    pub fn carried(&self, body: &Body) -> i64 {
-        body.carrier().map_or_else(|| self.in_slot(body), |carrier| self.origin(carrier))
-    }
-
-    /// What the offsets of a body that is not a rider count from, and its riders' bases.
+    /// What a body's offsets count from.
     #[inline]
     pub fn origin(&self, body: u32) -> i64 {
-        self.slab[body].base.wrapping_add(self.in_slot(&self.slab[body]))
-    }
-
-    #[inline]
-    fn in_slot(&self, body: &Body) -> i64 {
-        body.slot().map_or(0, |slot| self.pages.slots[slot as usize])
+        let body = &self.slab[body];
+        body.base.wrapping_add(self.lines.slots.distance(body.slot))
     }
 
     /// A body with no nodes yet, whose offsets are whole values.
@@ -144,40 +124,82 @@ impl Bodies {
             entry,
             driver: NONE,
             size: 0,
-            anchor: NONE,
-            convoy: NONE,
-            hauls: Hauls::No,
+            slot: STILL,
+            role: Role::Still,
             dirty: false,
             wild: true,
-            scheduled: false,
+            is_bent: false,
+            is_frayed: false,
+            shifts: 0,
         })
     }
 
+    /// A body for some nodes of another, with which it moves until it is settled.
+    pub fn add_piece(&mut self, whole: u32, entry: u32, driver: u32) -> u32 {
+        let mut piece = Body { entry, driver, size: 0, dirty: false, ..self.slab[whole] };
+        if piece.wild {
+            (piece.base, piece.slot, piece.role, piece.is_bent) = (0, STILL, Role::Still, true);
+        } else if piece.role == Role::Carrier {
+            piece.role = Role::Rider { depth: 0 };
+        }
+        self.slab.insert(piece)
+    }
+
+    /// Has a body move with another slot, without changing a value.
+    #[inline]
+    pub fn set_slot(&mut self, handle: u32, slot: u32, role: Role) {
+        let base = self.origin(handle).wrapping_sub(self.lines.slots.distance(slot));
+        let body = &mut self.slab[handle];
+        *self.lines.slots.nodes(body.slot) -= body.size;
+        *self.lines.slots.nodes(slot) += body.size;
+        (body.base, body.slot, body.role) = (base, slot, role);
+        self.log.reshaped(handle);
+    }
+
+    #[inline]
     pub fn mark_dirty(&mut self, body: u32) {
         if !std::mem::replace(&mut self.slab[body].dirty, true) {
             self.dirty.push(body);
         }
     }
 
-    /// Counts one node out of a body, which is freed with its last.
-    pub fn release(&mut self, body: u32) {
-        if body == PASSIVE {
-            return;
-        }
-        self.slab[body].size -= 1;
-        if self.slab[body].size == 0 {
-            self.disband(body);
-            self.vacate(body);
-            self.slab[body].dirty = false;
-            self.slab.remove(body);
+    /// Has a body evaluated afresh, node by node.
+    pub fn bend(&mut self, body: u32) {
+        (self.slab[body].wild, self.slab[body].is_bent) = (true, true);
+        self.mark_dirty(body);
+    }
+
+    #[inline]
+    pub fn make_stale(&mut self, constraint: u32) {
+        self.is_stale.grow(constraint as usize + 1);
+        if !self.is_stale.put(constraint as usize) {
+            self.stale.push(constraint);
         }
     }
 
-    /// Moves a node to another body, which is not a rider, without changing its value.
+    /// Counts one node out of a body, which is freed with its last.
+    pub fn release(&mut self, handle: u32) {
+        if handle == PASSIVE {
+            return;
+        }
+        let body = &mut self.slab[handle];
+        body.size -= 1;
+        *self.lines.slots.nodes(body.slot) -= 1;
+        if body.size == 0 {
+            if body.role == Role::Carrier {
+                self.lines.slots.release(body.slot);
+            }
+            (body.dirty, body.slot) = (false, STILL);
+            self.slab.remove(handle);
+        }
+    }
+
+    /// Moves a node to another body, without changing its value.
     pub fn transfer(&mut self, node: &mut Node, body: u32) {
         node.offset = self.value(node).wrapping_sub(self.origin(body));
         self.log.changed(node.attr());
         self.slab[body].size += 1;
+        *self.lines.slots.nodes(self.slab[body].slot) += 1;
         self.slab[body].wild |= !is_tame(node.offset);
         self.release(std::mem::replace(&mut node.body, body));
     }
@@ -202,6 +224,31 @@ impl Solver {
     #[inline]
     pub(crate) fn holds_text(&self, node: u32) -> bool {
         self.is_text(self.graph.nodes[node].attr())
+    }
+
+    #[inline]
+    pub(crate) fn make_ports_stale(&mut self, node: u32) {
+        self.graph.ports_at(node).for_each(|port| self.bodies.make_stale(port));
+    }
+
+    /// Lists a body's nodes, and the ports at each, in one walk.
+    #[inline]
+    pub(crate) fn list_ports(&self, body: u32, members: &mut Vec<(u32, u32)>, ports: &mut Vec<u32>) {
+        let graph = &self.graph;
+        ports.clear();
+        members.clear();
+        members.push((self.bodies.slab[body].entry, NONE));
+        let mut done = 0;
+        while let Some(&(node, via)) = members.get(done) {
+            for (term, constraint) in graph.terms_at(node).filter(|&(_, constraint)| constraint != via) {
+                if graph.is_rigid_end(term, constraint) {
+                    members.push((graph.across(constraint, node), constraint));
+                } else {
+                    ports.push(constraint);
+                }
+            }
+            done += 1;
+        }
     }
 
     /// Lists a body's nodes outwards from its entry, each with the rigid constraint that computes it.

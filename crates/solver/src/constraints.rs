@@ -26,6 +26,7 @@ impl Solver {
     pub fn remove_relation(&mut self, relation: RelationId) {
         self.relations[relation.0] = None;
         self.relations.remove(relation.0);
+        self.bodies.lines.programs.forget(relation.0);
     }
 
     /// Stores an inactive constraint, with one attribute for each term of its relation.
@@ -59,7 +60,6 @@ impl Solver {
     }
 
     pub(crate) fn attach(&mut self, con: Con) -> Result<(), Misfit> {
-        self.bodies.pages.reorder();
         let is_conflict = self.graph.adjustable(con.0).all(|node| self.is_locked_node(node));
         let only_takes_a_source = self.only_takes_a_source(con.0);
         self.graph.constraints[con.0].set_rigid(false);
@@ -71,7 +71,6 @@ impl Solver {
         if only_takes_a_source {
             self.take_source(con.0);
         }
-        self.add_port(con.0);
         Ok(())
     }
 
@@ -83,9 +82,7 @@ impl Solver {
 
     fn detach(&mut self, con: Con) {
         let freed = self.settled_output(con.0);
-        if self.adjustable(con) == 1 || self.graph.constraints[con.0].is_rigid() {
-            self.leave_convoy(self.graph.node(con.0, 0));
-        }
+        self.bodies.lines.remove(&mut self.graph.constraints[con.0]);
         self.groups.parts.unlock(&mut self.graph, con.0);
         self.groups.detach(&mut self.graph, con.0);
         self.part_bodies(con.0);

@@ -18,7 +18,7 @@ pub struct Fraction {
 
 /// Most factors fit in 64 bits, and then need one instruction and no check.
 #[inline]
-fn multiply(first: i128, second: i128) -> Option<i128> {
+pub(crate) fn multiply(first: i128, second: i128) -> Option<i128> {
     match (i64::try_from(first), i64::try_from(second)) {
         (Ok(first), Ok(second)) => Some(i128::from(first) * i128::from(second)),
         _ => first.checked_mul(second),

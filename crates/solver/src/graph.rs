@@ -85,6 +85,8 @@ pub(crate) struct Constraint {
     /// Its relation, below the `RIGID` flag and its lock.
     tag: u32,
     pub first_term: u32,
+    /// The place of its live [line](crate::lines), or `NONE`.
+    pub line: u32,
     pub terms: u8,
     pub adjustable: u8,
     pub attached: u8,
@@ -101,6 +103,11 @@ impl Constraint {
     #[inline]
     pub fn relation(&self) -> u32 {
         self.tag & HANDLE
+    }
+
+    #[inline]
+    pub fn has_line(&self) -> bool {
+        self.line != NONE
     }
 
     /// Whether it holds a body together. Planning decides this, among the constraints that could.
@@ -154,6 +161,7 @@ impl Graph {
         for handle in 0..self.constraints.len() {
             let constraint = &mut self.constraints[handle];
             (constraint.tag, constraint.attached, constraint.output) = (constraint.relation(), 0, 0);
+            constraint.line = NONE;
         }
         for attr in (0..self.attributes.slots()).map(Attr::of_cell) {
             match self.attributes.node(attr) {
@@ -187,6 +195,7 @@ impl Graph {
             gap: gap.try_into().unwrap_or(WIDE_GAP),
             tag: relation,
             first_term,
+            line: NONE,
             terms: attrs.len() as u8,
             adjustable: adjustable as u8,
             attached: 0,

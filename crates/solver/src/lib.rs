@@ -31,7 +31,7 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `blame` | does this constraint fit, and why not? |
 //! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
-//! | values | `propagate`, `evaluate`, `convoys`, `pages`, `loosen` | what is each attribute's value? |
+//! | values | `propagate`, `roles`, `strain`, `evaluate`, `lines` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
 //! three at once, and `recovery` builds them again after a panic.
@@ -47,17 +47,17 @@ mod cells;
 mod claim;
 mod columns;
 mod constraints;
-mod convoys;
+#[cfg(test)]
+mod effort_tests;
 mod evaluate;
 mod flow;
 mod fraction;
 mod graph;
 mod groups;
+mod lines;
 mod lists;
 mod log;
-mod loosen;
 mod number;
-mod pages;
 mod parts;
 mod pile;
 mod plan;
@@ -69,10 +69,12 @@ mod relation;
 mod reorder;
 mod reshape;
 mod risen;
+mod roles;
 mod runs;
 mod self_check;
 mod slab;
 mod stamps;
+mod strain;
 mod strings;
 mod text_bytes;
 mod together;
@@ -112,7 +114,6 @@ pub struct Solver {
     newest: risen::Newest,
     bodies: bodies::Bodies,
     agenda: propagate::Agenda,
-    strains: loosen::Strains,
     /// Attributes that have changed since the last solve.
     changed: usize,
     effort: u64,

@@ -10,7 +10,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
-use crate::graph::PASSIVE;
+use crate::lines::STILL;
 use crate::{Attr, Solver};
 
 /// Past this many notes the log turns itself off, since reading everything again is about as quick.
@@ -50,10 +50,10 @@ impl Clone for Log {
 }
 
 impl Log {
-    /// Notes that a body which is not a rider has a new origin.
+    /// Notes that a slot has moved.
     #[inline]
-    pub fn moved(&mut self, body: u32) {
-        self.note(Note::Moved(body));
+    pub fn moved(&mut self, slot: u32) {
+        self.note(Note::Moved(slot));
     }
 
     /// Notes that all of a body's nodes have a new mover, or lie differently from it.
@@ -102,7 +102,7 @@ impl Solver {
         let (mut changes, mut reshaped) = (Changes::default(), Vec::new());
         for note in notes {
             match note {
-                Note::Moved(body) => changes.movers.push(Mover(body)),
+                Note::Moved(slot) => changes.movers.push(Mover(slot)),
                 Note::Reshaped(body) => reshaped.push(body),
                 Note::Changed(attr) => changes.owners.push(self.owner(attr)),
                 Note::Owner(owner) => changes.owners.push(owner),
@@ -117,19 +117,19 @@ impl Solver {
     /// What an attribute moves with, if anything.
     #[inline]
     pub fn mover(&self, attr: Attr) -> Option<Mover> {
-        let body = self.graph.nodes[self.node_of(attr)?].body;
-        (body != PASSIVE).then_some(Mover(self.bodies.slab[body].carrier().unwrap_or(body)))
+        let slot = self.bodies.slab[self.graph.nodes[self.node_of(attr)?].body].slot;
+        (slot != STILL).then_some(Mover(slot))
     }
 
     /// The number that a mover's values count from, in wrapping arithmetic.
     #[inline]
-    pub fn origin(&self, Mover(body): Mover) -> i64 {
-        self.bodies.origin(body)
+    pub fn origin(&self, Mover(slot): Mover) -> i64 {
+        self.bodies.lines.slots.distance(slot)
     }
 
     /// Adds the owner of each attribute that has a mover to a list.
-    pub fn list_moved_by(&self, Mover(body): Mover, owners: &mut Vec<u32>) {
-        self.list_owners(self.bodies.riders(body).chain([body]), owners);
+    pub fn list_moved_by(&self, Mover(slot): Mover, owners: &mut Vec<u32>) {
+        self.list_owners(self.bodies_on(slot).into_iter(), owners);
     }
 
     /// Some of the bodies may have been freed.

@@ -1,7 +1,5 @@
 //! Raw values. A number is a count of micrometres, and a text is an index into [`crate::Texts`].
 
-use num_integer::Integer;
-
 /// The one error value, for numbers and text alike.
 pub const ERROR: i64 = i64::MIN;
 
@@ -43,8 +41,8 @@ pub(crate) fn round(numerator: i128, denominator: i128) -> i128 {
             ((numerator + denominator / 2) as i64).div_euclid(denominator as i64).into()
         }
         _ => {
-            let (quotient, rest) = numerator.div_mod_floor(&denominator);
-            quotient + i128::from(rest >= denominator - rest)
+            let half = (denominator as u128 - u128::from(numerator < 0)) / 2;
+            ((numerator.unsigned_abs() + half) / denominator as u128) as i128 * numerator.signum()
         }
     }
 }

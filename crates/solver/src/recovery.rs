@@ -37,7 +37,7 @@ impl Solver {
     fn start_afresh(&mut self, subject: Option<(Con, bool)>) {
         let is_active = |&con: &Con| subject.filter(|it| it.0 == con).map_or(self.is_active(con), |it| it.1);
         let active: Vec<Con> = (0..self.graph.constraints.len()).map(Con).filter(is_active).collect();
-        (self.groups, self.bodies, self.agenda, self.strains) = Default::default();
+        (self.groups, self.bodies, self.agenda) = Default::default();
         self.graph.detach_all();
         for attr in (0..self.graph.attributes.slots()).map(Attr::of_cell) {
             self.node_of(attr).into_iter().for_each(|node| self.house(node));

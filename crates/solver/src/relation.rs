@@ -145,20 +145,20 @@ impl Relation {
     ) -> Option<Outcome> {
         match &self.kind {
             Kind::Formula { steps, text } => run(steps, *text, gap, term, texts),
-            Kind::Linear { coefficients, .. } => {
-                let mut rest = self.right_side(gap)?;
-                for (index, &coefficient) in coefficients.iter().enumerate().filter(|&(i, _)| i != output) {
-                    let value = term(index);
-                    if value == ERROR {
-                        return None;
-                    }
-                    rest -= i128::from(coefficient) * i128::from(value);
-                }
-                let own = coefficients[output];
-                let value = round(rest, own.abs().into()) * i128::from(own.signum());
-                (value.abs() <= MAX_RAW.into()).then_some(Outcome::Raw(value as i64))
-            }
+            Kind::Linear { .. } => self.balance(output, gap, term).map(Outcome::Raw),
         }
+    }
+
+    /// The value of term `output`, if it is linear and that is not the error value.
+    #[inline]
+    pub(crate) fn balance(&self, output: usize, gap: i64, term: impl Fn(usize) -> i64) -> Option<i64> {
+        let (coefficients, mut rest) = (self.coefficients()?, self.right_side(gap)?);
+        for (index, &coefficient) in coefficients.iter().enumerate().filter(|&(i, _)| i != output) {
+            rest -= i128::from(coefficient) * i128::from(Some(term(index)).filter(|&value| value != ERROR)?);
+        }
+        let own = coefficients[output];
+        let value = round(rest, own.abs().into()) * i128::from(own.signum());
+        (value.abs() <= MAX_RAW.into()).then_some(value as i64)
     }
 }
 

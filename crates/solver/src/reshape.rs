@@ -4,8 +4,8 @@
 
 use crate::Solver;
 use crate::bodies::{Body, reroot};
-use crate::convoys::Hauls;
 use crate::graph::PASSIVE;
+use crate::lines::STILL;
 use crate::slab::NONE;
 use crate::tree::Tree;
 use crate::walk::Reach;
@@ -18,8 +18,8 @@ impl Solver {
 
     /// Joins the bodies at a constraint that has just been attached, if it is rigid and one of them is small.
     pub(crate) fn join_bodies(&mut self, constraint: u32) {
-        self.bodies.upset.push(constraint);
-        if !self.could_be_rigid(constraint) {
+        self.bodies.make_stale(constraint);
+        if !self.could_be_rigid(constraint) || self.reads_a_slot(constraint, 2) {
             return;
         }
         let mut nodes = [0, 1].map(|index| self.graph.node(constraint, index));
@@ -29,10 +29,8 @@ impl Solver {
         if sizes[0] >= self.graph.tuning.large_body {
             return;
         }
-        nodes.into_iter().for_each(|node| self.leave_convoy(node));
         let [gone, handle] = nodes.map(|node| self.graph.nodes[node].body);
-        self.bodies.disband(gone);
-        let Body { entry, driver, wild, .. } = self.bodies.slab[gone];
+        let Body { entry, driver, wild, slot, is_frayed, .. } = self.bodies.slab[gone];
         match driver {
             NONE => self.groups.parts.touch(&self.graph, entry),
             _ => self.groups.parts.touch_constraint(&self.graph, driver),
@@ -43,11 +41,24 @@ impl Solver {
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], handle));
         self.graph.nodes[small].up = constraint;
         self.bodies.slab[handle].wild |= wild;
-        self.bodies.mark_dirty(handle);
-        self.patch_convoy(handle, moved);
+        self.bodies.slab[handle].is_frayed |= is_frayed;
+        self.follow_transfer(&moved, slot, handle);
         let total = sizes[0] + sizes[1];
         if total >= 2 * self.graph.tuning.large_body && total.ilog2() > sizes[1].ilog2() {
             self.bodies.overgrown.push(large);
+        }
+    }
+
+    /// Follows up some nodes that have left a slot for a body.
+    fn follow_transfer(&mut self, nodes: &[u32], left: u32, handle: u32) {
+        let Body { slot, wild, .. } = self.bodies.slab[handle];
+        if wild {
+            self.bodies.bend(handle)
+        } else {
+            self.bodies.mark_dirty(handle)
+        }
+        if left != STILL || slot != STILL {
+            nodes.iter().for_each(|&node| self.make_ports_stale(node));
         }
     }
 
@@ -70,27 +81,13 @@ impl Solver {
         let lower = nodes[usize::from(self.graph.nodes[nodes[0]].up != constraint)];
         self.graph.nodes[lower].up = NONE;
         let handle = self.graph.nodes[lower].body;
-        let Body { dirty, entry, driver, .. } = self.bodies.slab[handle];
-        let new = Body {
-            size: 0,
-            anchor: NONE,
-            convoy: NONE,
-            hauls: Hauls::No,
-            dirty: false,
-            ..self.bodies.slab[handle]
-        };
-        let new = self.bodies.slab.insert(new);
+        let Body { entry, driver, slot, .. } = self.bodies.slab[handle];
+        let new = self.bodies.add_piece(handle, entry, driver);
         let moved = self.graph.smaller_side(nodes[0], nodes[1], Reach::Body);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], new));
         let freed = nodes[usize::from(self.graph.nodes[nodes[0]].body == self.graph.nodes[entry].body)];
         self.make_source(freed);
-        if driver != NONE {
-            self.bodies.pages.rewire(driver);
-        }
-        self.patch_convoy(handle, moved);
-        if dirty {
-            self.bodies.mark_dirty(new);
-        }
+        self.follow_transfer(&moved, slot, new);
     }
 
     /// Divides the bodies that have doubled, where they can be. The plan must be current.
@@ -120,10 +117,12 @@ impl Solver {
         if loose.is_empty() {
             return;
         }
-        self.bodies.disband(handle);
-        self.bodies.vacate(handle);
         self.rebuild_bodies(&tree);
+        tree.members.iter().for_each(|member| self.bodies.bend(self.graph.nodes[member.node].body));
         self.bodies.slab[self.graph.nodes[entry].body].driver = driver;
+        if driver != NONE {
+            self.bodies.make_stale(driver);
+        }
         for (constraint, node) in loose {
             self.groups.parts.touch_constraint(&self.graph, constraint);
             self.turn_link(constraint, node);
@@ -142,7 +141,6 @@ impl Solver {
 
     /// Gives a tree's nodes new bodies, which are wild and dirty, and have their top nodes as sources.
     pub(crate) fn rebuild_bodies(&mut self, Tree { members, branches }: &Tree) {
-        members.iter().for_each(|member| self.bodies.disband(self.graph.nodes[member.node].body));
         self.start_body(members[0].node);
         for branch in branches {
             if self.graph.constraints[branch.constraint].is_rigid() {

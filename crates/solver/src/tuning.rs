@@ -5,8 +5,6 @@
 
 use std::cell::Cell;
 
-use crate::pages::PAGE_SLOTS;
-
 /// With this set to `small`, threads start with [`Tuning::SMALL`].
 const VARIABLE: &str = "LOFT_TUNING";
 
@@ -19,24 +17,16 @@ pub struct Tuning {
     pub(crate) large_body: u32,
     /// A part with more edges is carved into parts of about half as many.
     pub(crate) part_edges: u16,
-    /// A body has a convoy for good from the time that it is larger than this, or has followers and moves in a solve that is.
-    pub(crate) convoy_from: usize,
-    /// How many small bodies may have convoys: several for each of a few hundred people who are dragging.
-    pub(crate) most_dragged: usize,
+    /// With more constraints on it, an attribute or a body gets a slot of its own when it moves.
+    pub(crate) most_ports: usize,
     /// A term that is further down its list has the list's predecessors noted.
     pub(crate) longest_search: usize,
-    /// A body is loosened by the second large ripple that strains it within about so many solves. A single change, such
-    /// as a typed width, leaves it rigid.
-    pub(crate) lately_solves_log2: u8,
-    /// A solve is a large ripple if it upsets this many constraints, and `spread` more for each change that led to it.
-    pub(crate) ripple_from: usize,
-    pub(crate) spread: usize,
-    /// How many of a page's seats are used.
-    pub(crate) filled_seats: usize,
-    /// A page that has not run for so many solves gives its memory back: at least 20 minutes at 3,000 edits a second.
-    pub(crate) most_idle_solves: u64,
-    /// One page is looked at in so many solves.
-    pub(crate) solves_to_a_look_log2: u8,
+    /// Lines are put in a better order only once the one that they have has cost so many needless runs.
+    pub(crate) most_waste: i64,
+    /// With fewer lines of a word dirty or changed, it is no ripple.
+    pub(crate) dense_from: u32,
+    /// How many places a solve goes through while the lines are being closed up.
+    pub(crate) closing_step: usize,
     /// A full array of fewer bytes is moved, and not given an annex.
     pub(crate) annex_from_bytes: usize,
     /// How many slots share an entry in the layout's index of identities.
@@ -56,15 +46,11 @@ impl Tuning {
     pub const SHIPPED: Self = Self {
         large_body: 512,
         part_edges: 128,
-        convoy_from: 64,
-        most_dragged: 2_048,
+        most_ports: 32,
         longest_search: 32,
-        lately_solves_log2: 12,
-        ripple_from: 128,
-        spread: 16,
-        filled_seats: PAGE_SLOTS as usize,
-        most_idle_solves: 1 << 22,
-        solves_to_a_look_log2: 8,
+        most_waste: 1 << 12,
+        dense_from: 12,
+        closing_step: 256,
         annex_from_bytes: 2 << 20,
         block_slots_log2: 5,
         basin_from_attributes: 256,
@@ -77,15 +63,11 @@ impl Tuning {
     pub const SMALL: Self = Self {
         large_body: 5,
         part_edges: 5,
-        convoy_from: 3,
-        most_dragged: 3,
+        most_ports: 4,
         longest_search: 2,
-        lately_solves_log2: 3,
-        ripple_from: 2,
-        spread: 1,
-        filled_seats: 5,
-        most_idle_solves: 40,
-        solves_to_a_look_log2: 0,
+        most_waste: 0,
+        dense_from: 1,
+        closing_step: 3,
         annex_from_bytes: 256,
         block_slots_log2: 1,
         basin_from_attributes: 3,
@@ -112,7 +94,7 @@ impl Tuning {
         if std::env::var_os(VARIABLE).is_some_and(|it| it == "small") { Self::SMALL } else { Self::SHIPPED }
     }
 
-    /// So many nodes get their convoys and pages as soon as their bodies are built.
+    /// So many nodes get their lines as soon as their bodies are built.
     pub(crate) fn large_group(&self) -> usize {
         8 * self.large_body as usize
     }

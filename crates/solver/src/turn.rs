@@ -1,37 +1,20 @@
 //! Giving bodies the entries and drivers that the plan has chosen, and telling evaluation what that changes.
 
+use crate::Solver;
 use crate::bodies::{Bodies, reroot};
 use crate::graph::Graph;
 use crate::parts::Link;
 use crate::slab::NONE;
-use crate::{Relation, Slab, Solver};
 
-/// Has a link compute its node on one side in place of the other. If it rounds alike both ways, it still holds.
+/// Has a link compute its node on one side in place of the other.
 #[inline(always)]
-fn turn(
-    graph: &mut Graph,
-    bodies: &mut Bodies,
-    relations: &Slab<Option<Relation>>,
-    link: &Link,
-    side: usize,
-) {
+fn turn(graph: &mut Graph, bodies: &mut Bodies, link: &Link, side: usize) {
     let (node, stored) = (link.nodes[side], &mut graph.constraints[link.constraint]);
     stored.output = link.terms[side];
-    let [handle, left] = [node, link.nodes[1 - side]].map(|node| graph.nodes[node].body);
-    let body = &mut bodies.slab[handle];
-    let former = body.driver;
+    let body = &mut bodies.slab[graph.nodes[node].body];
     (body.entry, body.driver) = (node, link.constraint);
-    if let Some(slot) = body.slot().filter(|_| !body.wild) {
-        return bodies.pages.turn(slot, link.constraint, former, bodies.slab[left].slot());
-    }
-    bodies.pages.rewire(link.constraint);
-    let coefficients = relations[stored.relation()].as_ref().and_then(Relation::coefficients);
-    let sizes = coefficients.map(|all| link.terms.map(|it| all[usize::from(it)].abs()));
-    let holds = link.terms[0] != link.terms[1]
-        && sizes.is_some_and(|sizes| sizes[0] == sizes[1])
-        && [handle, left].iter().all(|&body| !bodies.slab[body].wild);
-    if !holds {
-        bodies.mark_dirty(handle);
+    if !bodies.lines.turn(stored) {
+        bodies.make_stale(link.constraint);
     }
 }
 
@@ -52,14 +35,14 @@ impl Solver {
         if (body.entry, body.driver) != (node, constraint) {
             let terms = [self.graph.constraints[constraint].output, self.graph.index_of(constraint, node)];
             let nodes = [self.graph.node(constraint, terms[0].into()), node];
-            turn(&mut self.graph, &mut self.bodies, &self.relations, &Link { constraint, nodes, terms }, 1);
+            turn(&mut self.graph, &mut self.bodies, &Link { constraint, nodes, terms }, 1);
         }
     }
 
     /// Turns round every link of the bypass at an end.
     pub(crate) fn turn_spine(&mut self, end: u32) {
         let (spine, side) = self.groups.parts.spine(end);
-        spine.iter().for_each(|link| turn(&mut self.graph, &mut self.bodies, &self.relations, link, side));
+        spine.iter().for_each(|link| turn(&mut self.graph, &mut self.bodies, link, side));
     }
 
     /// The node that a constraint computes. If it is rigid, its body is left rooted at its entry.

@@ -367,7 +367,7 @@ fn every_change_leaves_the_reference_solution() {
     assert!(clashes > seeds as usize, "the runs reach cycles and conflicts");
 }
 
-/// Convoys and pages form when one place is dragged again and again, and go wrong only if it is dragged once more
+/// Riders and lines form when a place is dragged, and go wrong only if it is dragged once more
 /// after a change. Every hundredth layout is large enough to have them in a release build too.
 #[test]
 fn a_drag_that_goes_on_through_other_changes_leaves_the_reference_solution() {
@@ -376,7 +376,7 @@ fn a_drag_that_goes_on_through_other_changes_leaves_the_reference_solution() {
         let size = if seed % 100 == 0 { 600 } else { run.random.random_range(3..25) };
         let root = run.add_attr();
         let group = run.grow_group(root, size, [0, 30, 100][seed as usize % 3]);
-        // A second group hangs on the first, so that a body can both ride in a convoy and lead a ripple.
+        // A second group hangs on the first, so that a body can both ride and lead a ripple.
         let follower = run.grow(&[1, -1, -1], 1, &group[size..]);
         let rigid_percent = *[0, 30, 100].choose(&mut run.random).unwrap();
         run.grow_group(follower, size, rigid_percent);

@@ -81,7 +81,8 @@ impl Solver {
             }
             if next == order.len() || trains[next] {
                 let train = std::mem::replace(&mut first_body, self.bodies.slab.slots())..first_body;
-                if train.len() >= self.graph.tuning.large_group() {
+                let nodes = train.clone().map(|body| self.bodies.slab[body].size as usize);
+                if nodes.sum::<usize>() >= self.graph.tuning.large_group() {
                     self.bodies.rebuilt.extend(train);
                 }
             }

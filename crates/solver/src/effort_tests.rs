@@ -1,0 +1,124 @@
+//! A solve's work is in proportion to what it changes, by a count that no clock disturbs.
+
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Attr, Con, Priority, Relation, Solver, Step, Tuning};
+
+struct Bench {
+    solver: Solver,
+    clock: u64,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let mut solver = Solver::default();
+        solver.graph.tuning = Tuning::SHIPPED;
+        Self { solver, clock: 0 }
+    }
+
+    fn priority(&mut self) -> Priority {
+        self.clock += 1;
+        Priority::new(self.clock, 1, 0)
+    }
+
+    fn number(&mut self) -> Attr {
+        let priority = self.priority();
+        self.solver.add_attributes(0, priority, &[(0, false)])
+    }
+
+    fn define(&mut self, relation: Relation, attrs: &[Attr]) -> Con {
+        let (priority, relation) = (self.priority(), self.solver.add_relation(relation));
+        let con = self.solver.add_constraint(priority, relation, 0, attrs);
+        self.solver.activate(con).unwrap();
+        con
+    }
+
+    fn follower(&mut self, relation: Relation, inputs: &[Attr]) -> Attr {
+        let follower = self.number();
+        self.define(relation, &[&[follower], inputs].concat());
+        follower
+    }
+
+    /// The effort of one step of a drag.
+    fn drag(&mut self, attr: Attr) -> u64 {
+        self.solver.solve();
+        let (before, priority) = (self.solver.effort(), self.priority());
+        self.solver.write(attr, self.clock as i64, priority);
+        self.solver.solve();
+        self.solver.effort() - before
+    }
+}
+
+fn linear(coefficients: &[i64], adjustable: usize) -> Relation {
+    Relation::linear(coefficients.to_vec(), adjustable, 0, 1)
+}
+
+#[test]
+fn a_small_edit_under_a_tree_of_formulas_costs_its_depth_even_after_a_wide_ripple() {
+    let mut bench = Bench::new();
+    let sum = || Relation::formula(vec![Step::Term(1), Step::Term(2), Step::Add], false);
+    let (datum, leaves) = (bench.number(), Vec::from_iter((0..1_024).map(|_| bench.number())));
+    let mut level = Vec::from_iter(leaves.iter().map(|&leaf| bench.follower(sum(), &[leaf, datum])));
+    while level.len() > 1 {
+        level = level.chunks(2).map(|pair| bench.follower(sum(), pair)).collect();
+    }
+    for &leaf in leaves.iter().step_by(100) {
+        assert!(bench.drag(datum) > 2_047);
+        assert!(bench.drag(leaf) <= 12);
+    }
+    bench.solver.self_check().unwrap();
+}
+
+#[test]
+fn labels_cost_a_drag_nothing_even_after_their_run_is_cut_and_joined() {
+    let mut bench = Bench::new();
+    let (first, mut links) = (bench.number(), Vec::new());
+    (0..300).fold(first, |before, _| {
+        let pipe = bench.number();
+        links.push(bench.define(linear(&[1, -1], 2), &[pipe, before]));
+        let valve = bench.follower(linear(&[2, -1, -1], 1), &[before, pipe]);
+        bench.follower(linear(&[1, -1], 1), &[valve]);
+        pipe
+    });
+    bench.drag(first);
+    assert_eq!(bench.drag(first), 2);
+    bench.solver.deactivate(links[100], None);
+    bench.drag(first);
+    bench.solver.activate(links[100]).unwrap();
+    assert!(bench.drag(first) <= 3);
+    bench.solver.self_check().unwrap();
+}
+
+#[test]
+fn a_chain_that_turns_to_and_fro_comes_to_run_each_line_about_once() {
+    const LINKS: u64 = 2_000;
+    let (mut bench, mut random) = (Bench::new(), ChaCha8Rng::seed_from_u64(1));
+    let (datum, mut chain) = (bench.number(), vec![bench.number()]);
+    (0..LINKS as usize)
+        .for_each(|at| chain.push(bench.follower(linear(&[1, -1, -1], 2), &[chain[at], datum])));
+    let mut round = || bench.drag(*chain.choose(&mut random).unwrap()) + bench.drag(datum);
+    let efforts = Vec::from_iter((0..300).map(|_| round()));
+    assert!(efforts.iter().all(|&effort| effort < 50 * LINKS), "{efforts:?}");
+    assert!(efforts[200..].iter().sum::<u64>() < 100 * 3 * LINKS, "{efforts:?}");
+    bench.solver.self_check().unwrap();
+}
+
+#[test]
+fn a_grid_that_is_linked_in_any_order_while_it_moves_comes_to_run_each_line_about_once() {
+    const SIDE: usize = 40;
+    let mut bench = Bench::new();
+    let cells = Vec::from_iter((0..SIDE * SIDE).map(|_| bench.number()));
+    let mut order = Vec::from_iter(1..cells.len());
+    order.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
+    for at in order {
+        match at.checked_sub(SIDE) {
+            Some(above) => bench.define(linear(&[2, -1, -1], 1), &[cells[at], cells[at - 1], cells[above]]),
+            None => bench.define(linear(&[1, -1], 1), &[cells[at], cells[at - 1]]),
+        };
+        bench.drag(cells[at - 1]);
+    }
+    let last = (0..100).map(|_| bench.drag(cells[0])).fold(0, |_, effort| effort);
+    assert!(last <= cells.len() as u64 * 11 / 10, "{last}");
+    bench.solver.self_check().unwrap();
+}
