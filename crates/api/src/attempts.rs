@@ -4,14 +4,18 @@
 //! try may be on its way to being saved where this server cannot see it. So each try is recorded in the register
 //! before it is sent, and a later one sends the very same edit. If it cannot make that edit again, it waits until the
 //! edit arrives, or until every server has said that it neither has it nor is about to send it.
+//!
+//! Of a large import, that edit only lowers the curtain. A later try waits until this is raised or abandoned.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use loft_authoring::Delivery;
 use loft_layout::{Edit, Reason, Writer};
 use serde::{Deserialize, Serialize};
+use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -107,8 +111,14 @@ impl Import {
         attempts(live.record(IMPORTS_KEY).as_deref()).iter().any(|it| it.request == shortened(self.request))
     }
 
-    /// Carries out this try, or finishes an earlier one.
-    pub async fn run(&self, live: &Live, call: &Call, intent: Intent<'_>) -> Result<Outcome, Problem> {
+    /// Carries out this try, or finishes an earlier one. A large import has a `delivery`, which keeps its `room`.
+    pub async fn run(
+        &self,
+        live: &Live,
+        call: &Call,
+        intent: Intent<'_>,
+        (delivery, room): (Option<Delivery>, SemaphorePermit<'static>),
+    ) -> Result<Outcome, Problem> {
         let awaited = "an earlier try of this import, which may yet be saved. Repeat the request when all \
                        servers are running, or use a new `key` to import the file whatever becomes of that try";
         let mut claim =
@@ -117,13 +127,23 @@ impl Import {
             let earlier = match claim {
                 Claim::Send { draft, _note } => {
                     let saving = "the import to be saved. It may yet be: repeat the request";
-                    return call.in_time(saving, live.save(&draft)).await.map(|()| Outcome::Saved(draft));
+                    call.in_time(saving, live.save(&draft)).await?;
+                    if let Some(delivery) = delivery {
+                        // It goes on if the caller does not wait, or no repeat with the same patience could finish it.
+                        let (live, writer) = (live.clone(), draft.writer());
+                        let task =
+                            tokio::spawn(async move { (live.deliver(writer, delivery).await, room).0 });
+                        call.in_time(saving, async { task.await.expect("a panic ends the process") }).await?;
+                    }
+                    return Ok(Outcome::Saved(draft));
                 }
                 Claim::Free => return Ok(Outcome::Unsent),
-                Claim::Done(edit) => return Ok(Outcome::Repeated(edit)),
-                Claim::Await(earlier) => earlier,
+                Claim::Done(None) => return Ok(Outcome::Repeated(None)),
+                Claim::Done(Some(earlier)) | Claim::Await(earlier) => earlier,
             };
-            if !call.in_time(awaited, live.is_lost(earlier.writer)).await? {
+            let has_failed =
+                async { Ok(live.is_lost(earlier.writer).await? || live.is_abandoned(earlier.writer).await?) };
+            if !call.in_time(awaited, has_failed).await? {
                 return Ok(Outcome::Repeated(Some(earlier)));
             }
             claim = call.in_time(awaited, self.claim(live, call, intent, Some(earlier))).await?;

@@ -16,6 +16,8 @@ use crate::{Place, Problem};
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 const MAX_TIMEOUT_MS: u64 = 60_000;
+/// No file is moved or converted slower than this, unless something is wrong.
+const SLOWEST_BYTES_PER_MS: u64 = 500;
 
 pub type Answer = Result<Json, Problem>;
 
@@ -26,6 +28,7 @@ pub struct Call {
     /// The parameters that have not been taken yet.
     query: Vec<(String, String)>,
     deadline: Instant,
+    has_stated_deadline: bool,
 }
 
 impl<S: Sync> FromRequestParts<S> for Call {
@@ -34,9 +37,15 @@ impl<S: Sync> FromRequestParts<S> for Call {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let user = User::from_request_parts(parts, state).await?;
         let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
-        let mut call = Self { user, query: query.into_owned().collect(), deadline: Instant::now() };
+        let mut call = Self {
+            user,
+            query: query.into_owned().collect(),
+            deadline: Instant::now(),
+            has_stated_deadline: false,
+        };
         let timeout_ms = call.take_number("timeout_ms", 1..=MAX_TIMEOUT_MS)?;
         call.deadline += Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
+        call.has_stated_deadline = timeout_ms.is_some();
         let added = "the router adds it";
         let (users, gate): (_, &Gate) =
             (parts.extensions.get().expect(added), parts.extensions.get().expect(added));
@@ -106,6 +115,13 @@ impl Call {
         let unknown =
             |(name, _): &(String, _)| Err(Problem::malformed(format!("unknown parameter \"{name:.60}\"")));
         self.query.first().map_or(Ok(()), unknown)
+    }
+
+    /// Allows time for so many bytes of a file, unless the request states its own limit.
+    pub fn allow_for(&mut self, size_bytes: u64) {
+        if !self.has_stated_deadline {
+            self.deadline += Duration::from_micros(size_bytes * 1000 / SLOWEST_BYTES_PER_MS);
+        }
     }
 
     /// Gives up on `work` at the request's deadline, with a message that says what was awaited.

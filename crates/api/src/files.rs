@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Choices, Exported, Format, ImportOptions, Incoming, Plan};
+use loft_exchange::{Choices, Exported, Format, ImportOptions, Incoming, MAX_FILE_BYTES, Report};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection};
 use loft_query::Query;
@@ -23,11 +23,12 @@ use tokio_util::io::ReaderStream;
 
 use crate::attempts::{Import, Intent, Outcome, repeated};
 use crate::call::{Answer, Call};
+use crate::live::Rest;
 use crate::problem::Json;
 use crate::reads::{catch_up, catch_up_by_default};
 use crate::{Draft, Live, Problem};
 
-const MAX_UPLOAD_BYTES: usize = 128 << 20;
+const MAX_UPLOAD_BYTES: usize = MAX_FILE_BYTES as usize;
 const MOST_PARTS_RETURNED: u64 = 50_000;
 /// The edit of a file that is larger than this is never returned.
 const MOST_BYTES_RETURNED: u64 = 8 << 20;
@@ -90,6 +91,7 @@ fn body_of(file: std::fs::File) -> Body {
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
     let is_synced = catch_up_by_default(&live, &mut call, true).await?;
+    call.allow_for(live.read(Layout::size_bytes).await? as u64);
     let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref());
     // The check replays all that is unsettled, which in a partition has no bound.
     let writing =
@@ -134,13 +136,13 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     if declare_open {
         request.update(b"declare_open");
     }
-    let (file, size_bytes) =
-        call.in_time("the request's body", receive(&headers, body, &mut request)).await?;
+    let (file, size_bytes) = receive(&mut call, &headers, body, &mut request).await?;
 
     let fingerprint = expected.as_deref().and_then(|it| it.split('-').next());
     // Without the preview, nothing says which values have changed since.
     let shown = fingerprint.filter(|_| is_partial).and_then(|it| live.previews().get(it));
     let fingerprint = fingerprint.filter(|_| shown.is_none());
+    let most_returned = if size_bytes <= MOST_BYTES_RETURNED { most_returned } else { 0 };
     let drafting = async {
         let turn = IMPORT_TURN.acquire().await;
         let read = move || (Incoming::read(name.as_ref(), size_bytes, file, options), turn);
@@ -151,26 +153,34 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
             .draft_import(
                 call.user.author,
                 incoming?.choosing(choices).within(shown).declaring_open(declare_open),
+                most_returned,
             )
             .await?;
         let draft = fitted.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
-        let room = WAITING_ROOM.acquire_many(draft.map_or(0, |it| it.edit.len().min(WAITING_BYTES)) as u32);
-        let room = room.await;
+        let waiting_bytes = draft.map_or(0, |(draft, rest)| match rest {
+            Rest::Nothing(_) => draft.edit.len().min(WAITING_BYTES),
+            // That leaves room for small imports, and none for another as large.
+            Rest::Delivery(delivery) => delivery.size_bytes().min(WAITING_BYTES * 3 / 4),
+        });
+        let room = WAITING_ROOM.acquire_many(waiting_bytes as u32).await.expect("it is never closed");
         Ok((fitted, seen, is_list, turn, room))
     };
-    let (fitted, seen, is_list, turn, _room) =
+    let (fitted, seen, is_list, turn, room) =
         call.in_time("the file to be converted. Nothing has changed", drafting).await?;
     // Each import has a new writer, so a fingerprint does not recur when the values do.
     let round = is_preview.then_some(seen.len());
-    let first_try = fitted.and_then(|(mut plan, draft)| {
+    let mut delivery = None;
+    let first_try = fitted.and_then(|(mut report, made)| {
         let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
-        plan.report.expect(fingerprint).map_err(outdated)?;
+        report.expect(fingerprint).map_err(outdated)?;
         if is_preview {
-            live.previews().add(&plan.report);
+            live.previews().add(&report);
         }
-        let most_returned = if size_bytes <= MOST_BYTES_RETURNED { most_returned } else { 0 };
-        let first_try = FirstTry::of(&mut plan, draft, round, most_returned);
-        tokio::task::spawn_blocking(move || drop(plan));
+        let (draft, rest) = made.unzip();
+        let first_try = FirstTry::of(&mut report, draft.zip(rest.as_ref()), round, most_returned);
+        if let Some(Rest::Delivery(rest)) = rest {
+            delivery = Some(rest);
+        }
         Ok(first_try)
     });
     drop(turn);
@@ -186,7 +196,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         _ => Some(Intent::Leave),
     };
     let outcome = match intent {
-        Some(intent) => import.run(&live, &call, intent).await?,
+        Some(intent) => import.run(&live, &call, intent, (delivery, room)).await?,
         None => Outcome::Unsent,
     };
     let rejected = call.in_time("verdicts. The import is saved", rejected(&live, &outcome)).await?;
@@ -223,8 +233,12 @@ enum FirstTry {
 
 impl FirstTry {
     /// A preview has a `round`, which goes into its fingerprint.
-    fn of(plan: &mut Plan, draft: Option<Draft>, round: Option<usize>, most_returned: u64) -> Self {
-        let report = &mut plan.report;
+    fn of(
+        report: &mut Report,
+        made: Option<(Draft, &Rest)>,
+        round: Option<usize>,
+        most_returned: u64,
+    ) -> Self {
         let fingerprint = round.map(|round| format!("{}-{round}", report.fingerprint()));
         report.changes.truncate(MOST_CHANGES_LISTED);
         report.clashes.truncate(MOST_CHANGES_LISTED);
@@ -234,16 +248,19 @@ impl FirstTry {
         if let Some(fingerprint) = fingerprint {
             return Self::Answers(answer("previewed").field("fingerprint", &fingerprint));
         }
-        let Some(draft) = draft else { return Self::Matches(answer("imported")) };
-        let parts = report.shapes + report.constraints + report.checks + report.updated.unwrap_or(0);
-        if parts as u64 <= most_returned && draft.edit.len() as u64 <= MOST_BYTES_RETURNED {
-            return Self::Answers(answer("planned").raw("batch", &edit_json(&plan.request)));
+        let Some((draft, rest)) = made else { return Self::Matches(answer("imported")) };
+        if let Rest::Nothing(request) = rest
+            && report.parts() as u64 <= most_returned
+            && draft.edit.len() as u64 <= MOST_BYTES_RETURNED
+        {
+            return Self::Answers(answer("planned").raw("batch", &edit_json(request)));
         }
         Self::Saves(answer("imported"), draft)
     }
 }
 
 async fn receive(
+    call: &mut Call,
     headers: &HeaderMap,
     body: Body,
     hasher: &mut blake3::Hasher,
@@ -255,12 +272,13 @@ async fn receive(
     }
     let mut file = tokio::fs::File::from_std(tempfile::tempfile().map_err(no_room)?);
     let (mut chunks, mut size_bytes) = (body.into_data_stream(), 0);
-    while let Some(chunk) = chunks.next().await {
+    while let Some(chunk) = call.in_time("the request's body", async { Ok(chunks.next().await) }).await? {
         let chunk = chunk.map_err(|_| Problem::malformed("the file was cut short"))?;
         size_bytes += chunk.len();
         if size_bytes > MAX_UPLOAD_BYTES {
             return Err(too_large());
         }
+        call.allow_for(chunk.len() as u64);
         hasher.update(&chunk);
         file.write_all(&chunk).await.map_err(no_room)?;
     }

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod call;
+mod delivery;
 mod draft;
 mod edits;
 mod files;
@@ -24,6 +25,7 @@ pub use draft::Draft;
 pub use files::Download;
 pub use host::{Host, Link, Moment, Update, Visit};
 pub use live::Live;
+pub use loft_authoring::{LOOK_INTERVAL_US, Sweeper};
 pub use oversight::{MAX_REQUESTS_PER_USER, Place, stream_until};
 pub use problem::{Json, Problem};
 pub use reads::{ProblemListing, catch_up};

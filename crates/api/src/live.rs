@@ -12,8 +12,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use futures_util::future::try_join;
 use loft_access::User;
-use loft_authoring::Authoring;
-use loft_exchange::{Incoming, Plan};
+use loft_authoring::{Authoring, Delivery};
+use loft_exchange::{Incoming, Report};
 use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
@@ -31,8 +31,15 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// Says, until it is dropped, that a request may give this server an edit of the writer.
 pub(crate) type Sending = Arc<Writer>;
 
-/// An import's plan and its edit, if it makes one, or why the file does not fit the layout.
-pub(crate) type Fitted = Result<(Plan, Option<Draft>), Problem>;
+/// An import's report and its first edit, if it makes one, or why the file does not fit the layout.
+pub(crate) type Fitted = Result<(Report, Option<(Draft, Rest)>), Problem>;
+
+/// What follows an import's first edit.
+pub(crate) enum Rest {
+    /// That edit is all of this request.
+    Nothing(Request),
+    Delivery(Delivery),
+}
 
 /// A server's layout.
 #[derive(Clone)]
@@ -126,6 +133,7 @@ impl Live {
         &self,
         author: Author,
         file: Incoming,
+        most_returned: u64,
     ) -> Result<(Fitted, BTreeSet<Writer>), Problem> {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let writers = layout.last_edits().map(|(writer, ..)| writer);
@@ -133,11 +141,21 @@ impl Live {
             let fit = || {
                 let mut plan = file.plan(layout)?;
                 let writer = new_writer(author, layout);
-                let authored = (!plan.is_empty()).then(|| layout.author(writer, time_us, &plan.request));
-                let explain = |refusal| Refusal { message: plan.explain(&refusal).to_string(), ..refusal };
-                let authored = authored.transpose().map_err(explain)?;
-                authored.iter().for_each(|authored| plan.note_outcome(layout, authored.moved));
-                Ok((plan, authored.map(|authored| Draft::new(authored, visible))))
+                let (request, delivery) = if plan.is_empty() {
+                    return Ok((plan.report, None));
+                } else if plan.is_large() && plan.report.parts() as u64 > most_returned {
+                    let mut delivery = plan.rehearse(layout, |_, _| {}).map_err(Refusal::from)?;
+                    (delivery.start(), Some(delivery))
+                } else {
+                    (plan.request(layout).map_err(Refusal::from)?, None)
+                };
+                let authored = layout.author(writer, time_us, &request);
+                let authored = authored.map_err(|refusal| Refusal::from(plan.explain(refusal)))?;
+                if delivery.is_none() {
+                    plan.note_outcome(layout, authored.moved);
+                }
+                let rest = delivery.map_or(Rest::Nothing(request), Rest::Delivery);
+                Ok((plan.report, Some((Draft::new(authored, visible), rest))))
             };
             (fit(), seen)
         })
@@ -346,7 +364,7 @@ impl Live {
         Ok(())
     }
 
-    async fn visit<T: Send + 'static>(
+    pub(crate) async fn visit<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Layout, Moment) -> T + Send + 'static,
     ) -> Result<T, Problem> {

@@ -20,10 +20,14 @@
 
 mod blanks;
 mod draft;
+mod import;
 mod obstacles;
 mod restore;
 
 pub use blanks::rise_of;
 pub use draft::{Author, Authored, Authoring};
+pub use import::{
+    Delivery, LOAD_INTERVAL_US, LOAD_WEIGHT, LOOK_INTERVAL_US, Next, Rehearsal, Sweeper, weight_of,
+};
 pub use obstacles::obstacles;
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id};

@@ -1,12 +1,17 @@
-//! Importing a file. It is one edit, so every copy shows all of the file or none of it.
+//! Importing a file. Every copy shows all of the file or none of it.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use loft_authoring::{LOAD_INTERVAL_US, Next};
 use loft_cluster::ClusterFile;
-use loft_exchange::{Choices, ImportOptions, Incoming, Report};
-use loft_layout::{Layout, Reason, Rejection, Request, Value};
+use loft_exchange::{Choices, ImportOptions, Incoming, Plan, Report};
+use loft_formats::FormatError;
+use loft_layout::{Layout, Reason, Refusal, Rejection, Request, Value};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Event, Options, Side, heavy};
 
@@ -17,6 +22,25 @@ const SITES_WAIT: Duration = Duration::from_secs(15);
 pub struct Import {
     path: PathBuf,
     file: Incoming,
+}
+
+/// How far an import has got.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    /// What it is doing.
+    pub stage: &'a str,
+    /// How much of that is done and of how much, if that is known.
+    pub share: Option<(u64, u64)>,
+}
+
+impl<'a> Progress<'a> {
+    fn at(stage: &'a str) -> Self {
+        Self { stage, share: None }
+    }
+
+    fn of(stage: &'a str, done: usize, of: usize) -> Self {
+        Self { stage, share: (done <= of).then_some((done as u64, of as u64)) }
+    }
 }
 
 /// What an import did.
@@ -65,9 +89,9 @@ impl Imported {
 
     /// Gives every site some time to bring what it has saved.
     async fn hear_every_site(&mut self, client: &mut Client) -> Result<()> {
-        let (wanted, deadline) = (client.request_sync(), tokio::time::Instant::now() + SITES_WAIT);
+        let (wanted, deadline) = (client.request_sync(), Instant::now() + SITES_WAIT);
         self.is_unchecked = loop {
-            match tokio::time::timeout_at(deadline, client.next_unless_refused()).await.ok().transpose()? {
+            match timeout_at(deadline, client.next_unless_refused()).await.ok().transpose()? {
                 None => break true,
                 Some(Event::Synced { id }) if id >= wanted => break false,
                 Some(event) => self.hear(&event),
@@ -80,12 +104,26 @@ impl Imported {
 impl Import {
     /// Reads a file. No cluster is needed yet.
     pub fn read(path: &Path) -> Result<Import> {
-        Import::read_with(path, ImportOptions::default())
+        Import::read_with(path, ImportOptions::default(), |_| {})
     }
 
     /// The same, with its user's choices.
-    pub fn read_with(path: &Path, options: ImportOptions) -> Result<Import> {
-        let file = Incoming::open(path, options).with_context(|| cannot_import(path))?;
+    pub fn read_with(
+        path: &Path,
+        options: ImportOptions,
+        mut progress: impl FnMut(Progress),
+    ) -> Result<Import> {
+        let (stage, mut read_bytes) = (&format!("reading {}", path.display()), 0);
+        let mut read = || {
+            let file = File::open(path)?;
+            let size_bytes = file.metadata()?.len();
+            let watched = Watched(file, |more_bytes| {
+                read_bytes += more_bytes;
+                progress(Progress::of(stage, read_bytes, size_bytes as usize));
+            });
+            anyhow::Ok(Incoming::read(path, size_bytes, watched, options)?)
+        };
+        let file = read().with_context(|| cannot_import(path))?;
         Ok(Import { path: path.to_owned(), file })
     }
 
@@ -136,15 +174,14 @@ impl Import {
         Ok(Imported { report: report.with_context(|| cannot_import(&self.path))?, ..Imported::default() })
     }
 
-    /// Makes the edit at `site`, and waits until it is saved and each constraint has its verdict.
-    /// `progress` hears of each stage as it starts.
+    /// Carries it out at `site`, and waits until it is saved and each constraint has its verdict.
     pub async fn send(
         self,
         cluster: &ClusterFile,
         site: &str,
-        mut progress: impl FnMut(&str),
+        mut progress: impl FnMut(Progress),
     ) -> Result<Imported> {
-        progress("opening the layout");
+        progress(Progress::at("opening the layout"));
         let ((mut client, mut imported), is_list) = (self.open(cluster, site).await?, self.is_list());
         let mut plan =
             heavy(|| self.file.plan(client.layout())).await.with_context(|| cannot_import(&self.path))?;
@@ -153,47 +190,126 @@ impl Import {
             return Ok(imported);
         }
 
-        let Report { shapes, constraints, .. } = imported.report;
-        let moved = loop {
-            progress(&format!("solving {shapes} shapes and {constraints} constraints"));
-            match heavy(|| client.edit(&plan.request)).await {
-                Ok(applied) => break applied.moved,
-                Err(refusal) if refusal.reason == Reason::CutOff => {
-                    progress("waiting for a majority of the servers");
-                    while client.next_unless_refused().await? != Event::CutOff(false) {}
-                }
-                Err(refusal) => return Err(plan.explain(&refusal)).context(cannot_import(&self.path)),
-            }
+        let mut sending =
+            Sending { client: &mut client, imported: &mut imported, progress: &mut progress, verdicts: 0 };
+        let sent = if plan.is_large() {
+            sending.in_loads(&mut plan).await
+        } else {
+            sending.at_once(&mut plan).await
         };
-        heavy(|| plan.note_outcome(client.layout(), moved)).await;
-        imported.report = std::mem::take(&mut plan.report);
-        // Freeing a large request takes a while, and the edit is not sent until the client runs again.
-        tokio::task::spawn_blocking(move || drop(plan));
-
-        progress("saving");
-        let mut unjudged = constraints;
-        while client.unsaved() > 0 || unjudged > 0 {
-            match client.next_unless_refused().await? {
-                Event::Saved { .. } if unjudged > 0 => progress("saved; waiting for the verdicts"),
-                Event::Verdict { verdict, own: true } => {
-                    unjudged -= 1;
-                    imported.rejected.extend(verdict.rejection);
-                }
-                Event::Unconfirmed { .. } => {
-                    bail!("the import is not known to be saved; look before you repeat it")
-                }
-                Event::Stranded => bail!(
-                    "no server in reach has all that the import rests on, so it is not known to be saved"
-                ),
-                Event::NotSaving { cause } => progress(&format!("still saving: {cause}")),
-                event => imported.hear(&event),
-            }
-        }
+        sent.with_context(|| cannot_import(&self.path))?;
+        imported.report = plan.report;
         if is_list {
-            progress("saved; looking for what colleagues wrote meanwhile");
+            progress(Progress::at("saved; looking for what colleagues wrote meanwhile"));
             imported.hear_every_site(&mut client).await?;
         }
         Ok(imported)
+    }
+}
+
+/// An import on its way through a client.
+struct Sending<'a, P> {
+    client: &'a mut Client,
+    imported: &'a mut Imported,
+    progress: P,
+    /// How many of its constraints have been judged.
+    verdicts: usize,
+}
+
+impl<P: FnMut(Progress)> Sending<'_, P> {
+    async fn at_once(&mut self, plan: &mut Plan) -> Result<()> {
+        let Report { shapes, constraints, .. } = plan.report;
+        (self.progress)(Progress::at(&format!("solving {shapes} shapes and {constraints} constraints")));
+        let request = heavy(|| plan.request(self.client.layout())).await.map_err(FormatError::from)?;
+        let moved = self.make(&request).await?.map_err(|refusal| FormatError::from(plan.explain(refusal)))?;
+        heavy(|| plan.note_outcome(self.client.layout(), moved)).await;
+        (self.progress)(Progress::at("saving"));
+        while self.client.unsaved() > 0 {
+            self.hear().await?;
+        }
+        if self.verdicts < constraints {
+            (self.progress)(Progress::at("saved; waiting for the verdicts"));
+        }
+        while self.verdicts < constraints {
+            self.hear().await?;
+        }
+        Ok(())
+    }
+
+    async fn in_loads(&mut self, plan: &mut Plan) -> Result<()> {
+        let stage =
+            &format!("solving {} shapes and {} constraints", plan.report.shapes, plan.report.constraints);
+        let solved = |done, of| (self.progress)(Progress::of(stage, done, of));
+        let rehearsed = heavy(|| plan.rehearse(&mut self.client.layout().clone(), solved)).await;
+        let mut delivery = rehearsed.map_err(FormatError::from)?;
+        self.make(&delivery.start()).await??;
+        let writer = self.client.writer();
+        loop {
+            let (done, of) = delivery.progress();
+            (self.progress)(Progress::of("saving", done, of));
+            let due = Instant::now() + Duration::from_micros(LOAD_INTERVAL_US);
+            match delivery.next(self.client.layout(), writer)? {
+                Next::Make(request) => _ = self.make(&request).await??,
+                Next::Done if self.client.unsaved() == 0 => break,
+                Next::Wait | Next::Done => {}
+            }
+            // One load is made while the last is being saved.
+            while self.client.unsaved() > 1 {
+                self.hear().await?;
+            }
+            while timeout_at(due, self.hear()).await.ok().transpose()?.is_some() {}
+        }
+        while let Some(event) = self.client.try_next() {
+            self.take(event)?;
+        }
+        Ok(())
+    }
+
+    /// Makes an edit, and returns how many of its definitions moved something.
+    async fn make(&mut self, request: &Request) -> Result<Result<usize, Refusal>> {
+        loop {
+            match heavy(|| self.client.edit_as_shown(request)).await {
+                Err(refusal) if refusal.reason == Reason::CutOff => {
+                    (self.progress)(Progress::at("waiting for a majority of the servers"));
+                    while !self.hear().await? {}
+                }
+                outcome => return Ok(outcome.map(|applied| applied.moved)),
+            }
+        }
+    }
+
+    /// Takes the next event, and says whether that was the end of a cut.
+    async fn hear(&mut self) -> Result<bool> {
+        let event = self.client.next_unless_refused().await?;
+        let has_healed = event == Event::CutOff(false);
+        self.take(event).map(|()| has_healed)
+    }
+
+    fn take(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Verdict { verdict, own: true } => {
+                self.verdicts += 1;
+                self.imported.rejected.extend(verdict.rejection);
+            }
+            Event::Unconfirmed { .. } => {
+                bail!("the import is not known to be saved; look before you repeat it")
+            }
+            Event::Stranded => {
+                bail!("no server in reach has all that the import rests on, so it is not known to be saved")
+            }
+            Event::NotSaving { cause } => (self.progress)(Progress::at(&format!("still saving: {cause}"))),
+            event => self.imported.hear(&event),
+        }
+        Ok(())
+    }
+}
+
+/// A file that says how much of it has been read.
+struct Watched<F>(File, F);
+
+impl<F: FnMut(usize)> Read for Watched<F> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.0.read(buffer).inspect(|&size_bytes| self.1(size_bytes))
     }
 }
 

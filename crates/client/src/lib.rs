@@ -29,7 +29,7 @@ mod upgrade;
 use std::sync::LazyLock;
 
 pub use client::{Client, Options};
-pub use import::{Import, Imported};
+pub use import::{Import, Imported, Progress};
 pub use loft_authoring::{Authoring, Restoration, Restoring};
 pub use loft_cluster::ClusterFile;
 pub use loft_copy::{Applied, Event, Matter, Report, STRANDED, Side};

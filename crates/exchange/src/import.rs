@@ -1,19 +1,18 @@
-//! Reading a file of any kind, and planning its import as one request.
+//! Reading a file of any kind, and planning its import.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
 
-use loft_authoring::Authoring;
 use loft_editor::look::has_symbol;
-use loft_formats::{FormatError, LayoutFile};
-use loft_layout::{Layout, Refusal, Request, Value, Writer, parse_mm};
-use loft_piping::ShapePiping;
+use loft_formats::FormatError;
+use loft_layout::{Layout, Request, Value, parse_mm};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
-use crate::{Area, Choices, Encoding, Report, Shown, text};
+use crate::requests::Requests;
+use crate::{Area, Choices, Encoding, Plan, Report, Shown, text};
 
 /// What the user of an import has chosen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,22 +71,13 @@ pub struct Incoming {
 }
 
 enum Content {
-    Layout(LayoutFile),
+    Layout(Requests),
     Drawing(Drawing),
     Parts(PartList),
 }
 
-/// An import that has been fitted to a layout.
-pub struct Plan {
-    /// The whole import, as one batch.
-    pub request: Request,
-    /// What it will do. Only [authoring](Plan::note_outcome) the request tells the rest.
-    pub report: Report,
-    lines: Vec<usize>,
-}
-
-/// The reason that an import gives for a free end.
-const IMPORTED_OPEN: &str = "open in the imported file";
+/// No layout within the limits has a larger file.
+pub const MAX_FILE_BYTES: u64 = 8 << 30;
 
 /// Files that people will try, by how they start, and what to do instead.
 const OTHER_FILES: [(&[u8], &str); 5] = [
@@ -122,9 +112,10 @@ impl Incoming {
         let extension = name.extension().and_then(|extension| extension.to_str()).map(str::to_lowercase);
         let mut report = Report::default();
         let content = match (first, extension.as_deref()) {
-            (_, Some("jsonl")) | (Some('{'), _) | (None, None) => {
-                Content::Layout(loft_formats::read_layout(BufReader::new(text::by_its_mark(input)))?)
-            }
+            (_, Some("jsonl")) | (Some('{'), _) | (None, None) => Content::Layout(read_layout(
+                BufReader::with_capacity(1 << 16, text::by_its_mark(input)),
+                &mut report,
+            )?),
             (None, _) => return Err(FormatError::new("the file is empty")),
             (_, Some("csv" | "tsv")) if first != Some('<') => {
                 Content::Parts(PartList::read(input, size_bytes, options, &mut report)?)
@@ -163,41 +154,55 @@ impl Incoming {
     /// Works out what to add to a layout, or to change in it.
     pub fn plan(self, layout: &Layout) -> Result<Plan, FormatError> {
         let Incoming { content, mut report, shown, choices, declare_open } = self;
+        let is_list = matches!(content, Content::Parts(_));
         let (edits, lines) = match content {
-            Content::Layout(file) => (file.edits, file.lines),
+            Content::Layout(requests) => return Ok(Plan { report, requests, is_list, declare_open }),
             Content::Drawing(drawing) => (drawing.fit(layout, &mut report)?, Vec::new()),
             Content::Parts(list) => list.fit(layout, shown.as_ref(), &choices, &mut report)?,
         };
-        for edit in &edits {
-            match edit {
-                Request::Create { kind, values, .. } => {
-                    if !has_symbol(kind) && has_symbol(&kind.to_lowercase().replace([' ', '.'], "")) {
-                        report.note(
-                            "kinds that are drawn as boxes, since they are not spelt as Loft's are",
-                            kind,
-                        );
-                    }
-                    report.shapes += 1;
-                    report.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
-                }
-                Request::Define { .. } => report.constraints += 1,
-                Request::Check { .. } => report.checks += 1,
-                _ => {}
-            }
-        }
-        let bounds = edits.iter().filter_map(area_of).reduce(Area::union);
-        report.bounds = bounds.map(|area| [area.min, area.max].map(|corner| corner.map(|at| at / 1000)));
-        let mut plan = Plan { request: Request::Batch(edits), report, lines };
-        if declare_open {
-            plan.declare_free_ends(layout)?;
-        }
-        Ok(plan)
+        edits.iter().for_each(|edit| count(&mut report, edit));
+        let lines = lines.into_iter().map(Some).chain(std::iter::repeat(None));
+        Ok(Plan { report, requests: edits.into_iter().zip(lines).collect(), is_list, declare_open })
     }
 }
 
-/// Who makes the shapes of a layout that belongs to no cluster. Their identities only say where they stood in its files.
-pub(crate) fn file_writer() -> Writer {
-    Writer::from_random(1)
+/// Every shape, and then every constraint and check, each in file order.
+fn read_layout(input: impl BufRead, report: &mut Report) -> Result<Requests, FormatError> {
+    let (mut shapes, mut ties) = (Requests::default(), Requests::default());
+    let numbers = loft_formats::read_layout_lines(input, |edit, line| {
+        count(report, &edit);
+        if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut ties }.push(&edit, Some(line));
+        Ok(())
+    })?;
+    if !numbers.is_empty() {
+        let whole = |(mut shape, line)| {
+            numbers.put_in(&mut shape);
+            (shape, line)
+        };
+        shapes = shapes.iter().map(whole).collect();
+    }
+    shapes.append(ties);
+    Ok(shapes)
+}
+
+fn count(report: &mut Report, edit: &Request) {
+    match edit {
+        Request::Create { kind, values, .. } => {
+            if !has_symbol(kind) && has_symbol(&kind.to_lowercase().replace([' ', '.'], "")) {
+                report.note("kinds that are drawn as boxes, since they are not spelt as Loft's are", kind);
+            }
+            report.shapes += 1;
+            report.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
+        }
+        Request::Define { .. } => report.constraints += 1,
+        Request::Check { .. } => report.checks += 1,
+        _ => {}
+    }
+    if let Some(area) = area_of(edit) {
+        let in_mm = Area::between([area.min, area.max].map(|corner| corner.map(|at| at / 1000)));
+        let all = report.bounds.map_or(in_mm, |bounds| Area::between(bounds).union(in_mm));
+        report.bounds = Some([all.min, all.max]);
+    }
 }
 
 /// Where a request puts a shape.
@@ -212,64 +217,4 @@ fn area_of(request: &Request) -> Option<Area> {
         [a, b],
         if kind == "pipe" { [c, d] } else { [a.saturating_add(c), b.saturating_add(d)] },
     ]))
-}
-
-impl Plan {
-    /// Whether it changes nothing.
-    pub fn is_empty(&self) -> bool {
-        matches!(&self.request, Request::Batch(edits) if edits.is_empty())
-    }
-
-    /// A refusal of its request, with the file's line where there is one.
-    pub fn explain(&self, refusal: &Refusal) -> FormatError {
-        let line = refusal.item.and_then(|item| self.lines.get(item).copied());
-        FormatError { line, cause: format!("{} ({})", refusal.message, refusal.reason.as_str()) }
-    }
-
-    /// Carries it out on a layout that belongs to no cluster.
-    pub fn apply(mut self, layout: &mut Layout) -> Result<Report, FormatError> {
-        if self.is_empty() {
-            return Ok(self.report);
-        }
-        let authored = layout.author(file_writer(), 0, &self.request);
-        let moved = authored.map_err(|refusal| self.explain(&refusal))?.moved;
-        self.note_outcome(layout, moved);
-        Ok(self.report)
-    }
-
-    /// Completes the report, from the layout on which the request has just been authored.
-    pub fn note_outcome(&mut self, layout: &Layout, moved: usize) {
-        self.report.moved = moved;
-        if !self.report.declared {
-            self.note_free_ends(layout);
-        }
-    }
-
-    /// Reports the free ends of its shapes, and gives the writes that declare them.
-    fn note_free_ends(&mut self, layout: &Layout) -> Vec<(String, Value)> {
-        let Request::Batch(edits) = &self.request else { return Vec::new() };
-        let shapes = edits.iter().filter_map(|edit| match edit {
-            Request::Create { shape, .. } => layout.shape(shape),
-            _ => None,
-        });
-        let free = shapes.flat_map(|shape| shape.ends()).filter(|end| end.is_free());
-        let writes = Vec::from_iter(free.filter_map(|end| end.declaring(IMPORTED_OPEN)));
-        self.report.free = writes.len();
-        self.report.free_ends = writes.iter().map(|(name, _)| name.clone()).collect();
-        writes
-    }
-
-    /// Only solving the file shows which ends are free, so this does that on a clone.
-    fn declare_free_ends(&mut self, layout: &Layout) -> Result<(), FormatError> {
-        let mut trial = layout.clone();
-        let mut writers = (1..).map(Writer::from_random);
-        let writer = writers.find(|&writer| layout.last_seq(writer) == 0).expect("they never end");
-        trial.author(writer, 0, &self.request).map_err(|refusal| self.explain(&refusal))?;
-        let values = self.note_free_ends(&trial);
-        self.report.declared = true;
-        if let (Request::Batch(edits), false) = (&mut self.request, values.is_empty()) {
-            edits.push(Request::Set { values });
-        }
-        Ok(())
-    }
 }

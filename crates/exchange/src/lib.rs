@@ -1,7 +1,7 @@
 //! Other programs' files: draw.io and CSV in, and those, SVG and DXF out.
 //!
 //! An import has two steps. [`Incoming::read`] needs no layout, and refuses a file that is unreadable or past a
-//! limit. [`Incoming::plan`] fits what was read to a layout, as one request and a report.
+//! limit. [`Incoming::plan`] fits what was read to a layout, as requests and a report.
 //!
 //! ```
 //! use loft_exchange::{Format, Incoming, ImportOptions, export};
@@ -24,14 +24,17 @@ mod drawio;
 mod export;
 mod import;
 mod parts;
+mod plan;
 mod report;
+mod requests;
 mod text;
 
 use loft_query::Area;
 
 pub use export::{Exported, Format, export};
-pub use import::{ImportOptions, Incoming, Plan, Point, Scale};
+pub use import::{ImportOptions, Incoming, MAX_FILE_BYTES, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};
 pub use parts::stamp::without_origin;
+pub use plan::{Plan, Unfit};
 pub use report::{Change, Note, Offer, Report, Shown};
 pub use text::Encoding;

@@ -105,6 +105,11 @@ pub struct Note {
 }
 
 impl Report {
+    /// How many shapes, constraints and checks it makes, and values it updates.
+    pub fn parts(&self) -> usize {
+        self.shapes + self.constraints + self.checks + self.updated.unwrap_or(0)
+    }
+
     pub(crate) fn note(&mut self, text: &'static str, example: impl Display) {
         let known = self.notes.iter().position(|note| note.text == text);
         if known.is_none() {

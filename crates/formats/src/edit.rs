@@ -195,6 +195,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Origin { shape, origin } => {
             op("origin").field("shape", shape).field("origin", &format!("{origin:?}"))
         }
+        Request::Import(_) => op("import"),
         Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {
             op("gesture").field("gesture", number).field("role", role.as_str())

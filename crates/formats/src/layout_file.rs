@@ -29,25 +29,54 @@ pub struct LayoutFile {
 /// Reads a whole layout file, or names its first bad line.
 pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     let (mut shapes, mut constraints) = (LayoutFile::default(), LayoutFile::default());
-    let (mut lines, mut numbers) = (Lines::new(input), BTreeMap::new());
-    while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
-        match text.and_then(read_line).map_err(|error| error.on_line(line))? {
-            Line::Edit(edit) => {
-                let part =
-                    if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut constraints };
-                part.edits.push(edit);
-                part.lines.push(line);
-            }
-            Line::OutOfRange(attribute, number) => _ = numbers.insert(attribute, number),
-        }
-    }
-    if !numbers.is_empty() {
-        shapes.edits.iter_mut().for_each(|shape| put_behind_errors(shape, &numbers));
-    }
+    let numbers = read_layout_lines(input, |edit, line| {
+        let part = if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut constraints };
+        part.edits.push(edit);
+        part.lines.push(line);
+        Ok(())
+    })?;
+    shapes.edits.iter_mut().for_each(|shape| numbers.put_in(shape));
     shapes.shapes = shapes.edits.len();
     shapes.edits.append(&mut constraints.edits);
     shapes.lines.append(&mut constraints.lines);
     Ok(shapes)
+}
+
+/// The same, giving `take` each edit with its line as it comes. The shapes lack the numbers that it returns.
+pub fn read_layout_lines(
+    input: impl BufRead,
+    mut take: impl FnMut(Request, usize) -> Result<(), FormatError>,
+) -> Result<OutOfRange, FormatError> {
+    let (mut lines, mut numbers) = (Lines::new(input), BTreeMap::new());
+    while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
+        match text.and_then(read_line).map_err(|error| error.on_line(line))? {
+            Line::Edit(edit) => take(edit, line).map_err(|error| error.on_line(line))?,
+            Line::OutOfRange(attribute, number) => _ = numbers.insert(attribute, number),
+        }
+    }
+    Ok(OutOfRange(numbers))
+}
+
+/// The numbers that a file's `null`s stand for, by attribute.
+pub struct OutOfRange(BTreeMap<String, i64>);
+
+impl OutOfRange {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Gives a shape its own.
+    pub fn put_in(&self, shape: &mut Request) {
+        let Request::Create { shape, values, .. } = shape else { return };
+        for at in (0..values.len()).rev() {
+            if let (field, Value::Error) = &values[at]
+                && let Some(&number) = self.0.get(&attribute_name(shape, field))
+            {
+                values.insert(at + 1, (field.clone(), Value::Number(number)));
+            }
+        }
+    }
 }
 
 enum Line {
@@ -72,17 +101,6 @@ fn read_out_of_range(mut object: Object) -> Result<Line, FormatError> {
     let number = object.take_raw("value").and_then(parse_held_mm);
     let number = number.ok_or_else(|| FormatError::new(r#""value" must be a number within ±2^62 µm"#))?;
     object.finish().map(|()| Line::OutOfRange(attribute_name(&shape, &field), number))
-}
-
-fn put_behind_errors(shape: &mut Request, numbers: &BTreeMap<String, i64>) {
-    let Request::Create { shape, values, .. } = shape else { return };
-    for at in (0..values.len()).rev() {
-        if let (field, Value::Error) = &values[at]
-            && let Some(&number) = numbers.get(&attribute_name(shape, field))
-        {
-            values.insert(at + 1, (field.clone(), Value::Number(number)));
-        }
-    }
 }
 
 /// Writes every shape with its solved values, then every active constraint, then every check, and last the

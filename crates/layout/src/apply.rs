@@ -117,6 +117,7 @@ impl Layout {
             .into_iter()
             .flatten()
             .for_each(|relation| self.forms.release(&mut self.solver, relation));
+        self.draw_curtains();
     }
 
     pub(crate) fn apply_op(&mut self, context: &mut Context, priority: Priority, op: &Op) {

@@ -51,7 +51,7 @@ pub struct CheckRecord {
 #[derive(Clone, Default)]
 pub(crate) struct Checks {
     slab: Slab<Check>,
-    registry: Registry<true>,
+    pub registry: Registry<true>,
     /// The templates in use, each with how many checks use it.
     rules: FxHashMap<Template, (Arc<Compiled>, usize)>,
     /// Each shape, with each check that names it.

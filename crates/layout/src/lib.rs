@@ -11,6 +11,7 @@ mod checks;
 mod closing;
 mod columns;
 mod constraints;
+mod curtains;
 mod deflated;
 mod digest;
 mod edit;
@@ -26,6 +27,7 @@ mod grounds;
 mod heal_tests;
 mod identities;
 mod keeps;
+mod load;
 mod mend;
 mod misfits;
 #[cfg(feature = "model")]
@@ -62,6 +64,7 @@ use std::collections::BTreeMap;
 
 pub use bounds::MAX_NEW_OPS;
 pub use closing::{Closing, Key, NotAKey};
+pub use curtains::{Curtain, Hanging, is_reserved};
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
 pub use equation::{
     MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, shift_equation, split_attribute,
@@ -70,6 +73,7 @@ pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
+pub use load::{ImportStep, Load};
 pub use loft_solver::{
     BLOCK_SLOTS, Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, places,
     recovers_from_panic,
@@ -123,6 +127,7 @@ pub struct Layout {
     forgotten: forgotten::Forgotten,
     latest_time: u64,
     removed: removed::Removed,
+    curtain_calls: u64,
 }
 
 impl Layout {
@@ -133,6 +138,7 @@ impl Layout {
 
     /// Brings every value up to date, and returns about how many have changed since the last call.
     pub fn solve(&mut self) -> usize {
+        self.draw_curtains();
         self.solver.solve()
     }
 

@@ -17,6 +17,7 @@ pub use self::write::RawMut;
 pub use crate::apply::{Context, FETCHED_OPS};
 pub use crate::bounds::{MAX_ATTRIBUTES, MAX_DECODED_BYTES, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 pub use crate::checks::{CheckRecord, Compiled};
+pub use crate::curtains::{ABANDONED, CURTAIN, RAISED};
 pub use crate::edit::{LATEST_TIME, is_name, op_priority, require, start_of};
 pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
 pub use crate::field::{HIDDEN, PIPE_KIND, shorthand};
@@ -74,6 +75,8 @@ impl<'a> Raw<'a> {
         fn shapes_given(name: &'a str) -> impl Iterator<Item = u32> = shapes.registry.given;
         /// Every shape, in no set order.
         fn shapes() -> impl Iterator<Item = u32> = shapes.slots;
+        /// Those that are hidden.
+        fn hidden_shapes() -> impl Iterator<Item = u32> = hidden_shapes;
         /// A shape's identity.
         fn shape_id(shape: u32) -> Id = shapes.id;
         /// The id that a shape shows.
@@ -187,6 +190,8 @@ impl<'a> Raw<'a> {
         fn checks_given(name: &'a str) -> impl Iterator<Item = u32> = checks.given;
         /// The checks that name a shape, in order of identity.
         fn checks_on(shape: u32) -> Vec<u32> = checks.on;
+        /// The checks that are hidden.
+        fn hidden_checks() -> impl Iterator<Item = u32> = hidden_checks;
         /// The id that a check shows.
         fn check_name(check: u32) -> Cow<'a, str> = checks.name;
         /// The id that it was given.
@@ -212,6 +217,8 @@ impl<'a> Raw<'a> {
     forward! {
         /// How far a writer has got.
         fn progress(writer: Writer) -> Progress = progress;
+        /// The ids that it has given to shapes, to constraints and to checks, and that others which are not hidden have too.
+        fn contested_ids(writer: Writer) -> [Vec<&'a str>; 3] = contested_ids;
         /// Whether an edit is later than its writer's last, by both number and time.
         fn is_next(edit: &Edit) -> bool = is_next;
         /// What shapes, constraints and checks say of an edit, whatever the table of writers does.

@@ -1,6 +1,7 @@
 //! Finding shapes or constraints by identity and by id, and telling apart those that share an id.
 //!
 //! Of the live ones with one id, the earliest shows it. Each of the others shows it with `~` and its identity.
+//! One that is [hidden](crate::curtains) takes no part in that.
 //! The registry does not store identities: its methods ask for them by slot.
 
 use std::borrow::Cow;
@@ -8,9 +9,10 @@ use std::ops::Range;
 
 use loft_solver::Arena;
 
-use crate::Id;
+use crate::curtains::{Hidden, is_reserved};
 use crate::edit::MAX_NAME_BYTES;
 use crate::identities::Identities;
+use crate::{Id, Writer, WrittenBy};
 
 const IDENTITY_BYTES: usize = 8;
 const NAMES_A_PAGE: usize = 64;
@@ -40,11 +42,16 @@ pub(crate) type Names = Arena<u16, NAMES_A_PAGE>;
 pub(crate) struct Registry<const HASH_ALL: bool> {
     pub names: Names,
     by_id: Identities<HASH_ALL>,
+    pub hidden: Hidden,
 }
 
 impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     pub fn len(&self) -> usize {
         self.by_id.len()
+    }
+
+    pub fn shown_len(&self) -> usize {
+        self.len() - self.hidden.len()
     }
 
     /// About what it takes to store every id and identity.
@@ -60,15 +67,19 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// A new slot needs both this and [`insert_name`](Self::insert_name), in either order.
     #[inline]
     pub fn insert_identity(&mut self, slot: u32, id_of: impl Fn(u32) -> Id) {
+        self.hidden.insert(slot, &id_of);
         self.by_id.insert(slot, id_of);
     }
 
     #[inline]
     pub fn insert_name(&mut self, slot: u32, name: &str) {
+        self.hidden.is_current &= !is_reserved(name);
         self.names.insert(slot, name);
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {
+        self.hidden.is_current &= !is_reserved(self.given_name(slot));
+        self.hidden.remove(slot);
         self.by_id.remove(slot, id);
         self.names.remove(slot);
     }
@@ -86,13 +97,32 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// The id that it shows.
     pub fn name(&self, slot: u32, id_of: impl Fn(u32) -> Id) -> Cow<'_, str> {
         let (given, id) = (self.given_name(slot), id_of(slot));
-        let earliest = self.names.find(given).all(|other| id <= id_of(other));
+        let earliest = self.hidden.contains(slot) || self.shown(given).all(|other| id <= id_of(other));
         if earliest { given.into() } else { derived(given, &format!("{id:?}")).into() }
     }
 
     /// All that were given an id.
     pub fn given<'a>(&'a self, name: &'a str) -> impl Iterator<Item = u32> {
         self.names.find(name)
+    }
+
+    /// Those of them that are not hidden.
+    fn shown<'a>(&'a self, name: &'a str) -> impl Iterator<Item = u32> {
+        self.given(name).filter(|&slot| !self.hidden.contains(slot))
+    }
+
+    /// The ids that a writer has given, and that another has too which is shown or is that writer's. They are in order.
+    pub fn contested(&self, writer: Writer, id_of: impl Fn(u32) -> Id) -> Vec<&str> {
+        let is_own = |slot: u32| id_of(slot).writer() == writer;
+        let has_rival = |slot| {
+            self.given(self.given_name(slot))
+                .any(|it| it != slot && (is_own(it) || !self.hidden.contains(it)))
+        };
+        let contested = self.namesakes().filter(|&slot| is_own(slot) && has_rival(slot));
+        let mut names = Vec::from_iter(contested.map(|slot| self.given_name(slot)));
+        names.sort_unstable();
+        names.dedup();
+        names
     }
 
     /// All that share their id with another, and perhaps some that used to.
@@ -102,8 +132,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     /// The one that shows `name`.
     pub fn named(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
-        self.names
-            .find(name)
+        self.shown(name)
             .min_by_key(|&slot| id_of(slot))
             .or_else(|| self.find(identity_in(name)?, &id_of).filter(|&slot| self.name(slot, &id_of) == name))
     }

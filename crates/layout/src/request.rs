@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Closing, Gesture, Id, Key, Value};
+use crate::{Closing, Gesture, Id, ImportStep, Key, Value};
 
 /// An edit that names things by their ids, before an author has checked it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Request {
     Close { key: Key, closing: Closing },
     /// Says that the rest of the batch's writes are [incidental](crate::Op::Incidental).
     Incidental,
+    /// A step of a large import.
+    Import(ImportStep),
 }
 
 /// Why an edit is refused or a definition rejected.

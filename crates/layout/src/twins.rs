@@ -30,6 +30,10 @@ impl Lineage {
     /// time. If it counts on from its writer's last, a twin's does too.
     pub fn start(&mut self, layout: &Layout, writer: Writer, now_us: u64, request: &Request) -> Option<u32> {
         self.0 = FxBuildHasher.hash_one((self.0, layout.latest_time, request));
+        // Later loads name what a load makes by its place.
+        if matches!(request, Request::Import(crate::ImportStep::Load(..))) {
+            return None;
+        }
         (now_us <= layout.last_time(writer) || request.makes_something()).then(|| start_for(self.0))
     }
 }
@@ -47,7 +51,10 @@ impl Request {
     fn makes_something(&self) -> bool {
         match self {
             Self::Batch(items) => items.iter().any(Self::makes_something),
-            _ => matches!(self, Self::Create { .. } | Self::Define { .. } | Self::Check { .. }),
+            _ => matches!(
+                self,
+                Self::Create { .. } | Self::Define { .. } | Self::Check { .. } | Self::Import(_)
+            ),
         }
     }
 }

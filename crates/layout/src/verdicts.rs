@@ -5,6 +5,7 @@
 use loft_solver::{ClashKind, Con};
 use serde::{Deserialize, Serialize};
 
+use crate::curtains::{RAISED, is_reserved};
 use crate::{
     Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, Writer, WrittenBy,
 };
@@ -159,6 +160,8 @@ impl Layout {
     pub fn judge(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
         let mut verdicts = Verdicts::default();
         for (&edit, definitions) in &self.unjudged {
+            // An import's ties to the layout fall with the lock that was to raise its curtain.
+            let mut fall = None::<Rejection>;
             for definition in definitions {
                 let id = edit.with_part(definition.part);
                 let con = self.find_constraint(id);
@@ -171,8 +174,12 @@ impl Layout {
                 verdicts.list(id);
                 if let Some((Fate::Missing, name)) = definition.ended.as_deref() {
                     verdicts.rejected.push(Rejection::blameless(id, name.clone(), Reason::Missing));
-                } else {
-                    verdicts.rejected.extend(con.and_then(|con| self.clash(con)));
+                } else if let Some((con, fall)) = con.zip(fall.as_ref()) {
+                    let constraint = self.constraints.given_name(con.0).into();
+                    verdicts.rejected.push(Rejection { id, constraint, ..fall.clone() });
+                } else if let Some(clash) = con.and_then(|con| self.clash(con)) {
+                    fall = (clash.constraint == RAISED).then(|| clash.clone());
+                    verdicts.rejected.push(clash);
                 }
             }
         }
@@ -247,6 +254,8 @@ impl Layout {
         let left: Vec<_> = verdicts.rejected.iter().filter(is_left).collect();
         self.drop_rejected(left, &mut applied);
         self.retry_accepted();
+        self.constraints.hidden.is_current &= !applied.iter().any(|it| is_reserved(&it.constraint));
+        self.draw_curtains();
         applied
     }
 }

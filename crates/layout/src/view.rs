@@ -204,7 +204,11 @@ impl Layout {
 
     /// Every shape, oldest first.
     pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'_>> {
-        self.shapes.in_order().into_iter().map(|shape| ShapeView { layout: self, shape })
+        self.shapes
+            .in_order()
+            .into_iter()
+            .filter(|&shape| !self.shapes.registry.hidden.contains(shape))
+            .map(|shape| ShapeView { layout: self, shape })
     }
 
     /// Every constraint, oldest first.
@@ -215,17 +219,20 @@ impl Layout {
             con,
             output: self.solver.is_active(con).then(|| output(con)),
         };
-        self.constraints_in_order().into_iter().map(view)
+        self.constraints_in_order()
+            .into_iter()
+            .filter(|con| !self.constraints.hidden.contains(con.0))
+            .map(view)
     }
 
     /// How many shapes there are.
     pub fn shape_count(&self) -> usize {
-        self.shapes.len()
+        self.shapes.registry.shown_len()
     }
 
     /// How many constraints there are, active or waiting.
     pub fn constraint_count(&self) -> usize {
-        self.constraints.len()
+        self.constraints.shown_len()
     }
 
     /// How many active constraints do not hold.

@@ -9,11 +9,12 @@ use loft_client::{Import, Imported};
 use loft_exchange::{Cells, Change, Choices, Encoding, ImportOptions, Point, Report, Scale};
 
 use crate::export::{Output, layout_from};
+use crate::progress;
 use crate::terminal::{print, printable, table};
 
 const MOST_ENDS_NAMED: usize = 8;
 
-/// Load a layout file, a draw.io drawing or a CSV part list as one edit, and wait until it is saved and judged.
+/// Load a layout file, a draw.io drawing or a CSV part list, all or nothing, and wait until it is saved and judged.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -64,12 +65,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = args.output.is_none().then(|| args.cluster.find_now()).transpose()?;
-    eprintln!("reading {}", args.file.display());
     let Args { declare_open, scale, at, again, encoding, overwrite, .. } = args;
     let choices = Choices { take: args.take.unwrap_or_default(), leave: args.leave.unwrap_or_default() };
     let read = || {
-        Import::read_with(&args.file, ImportOptions { scale, at, again, encoding, overwrite })
-            .map(|it| it.choosing(choices.clone()).declaring_open(declare_open))
+        Import::read_with(
+            &args.file,
+            ImportOptions { scale, at, again, encoding, overwrite },
+            progress::shown(),
+        )
+        .map(|it| it.choosing(choices.clone()).declaring_open(declare_open))
     };
     let (mut import, mut shown, mut written) = (read()?, None, ExitCode::SUCCESS);
     let imported = if let Some(cluster) = cluster {
@@ -84,7 +88,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             confirm(&preview)?;
             (import, shown) = (read()?.expecting(&preview), Some(tables(&preview)));
         }
-        let imported = runtime.block_on(import.send(&cluster, site, |stage| eprintln!("{stage}")))?;
+        let imported = runtime.block_on(import.send(&cluster, site, progress::shown()))?;
         written = checked(imported.is_unchecked);
         imported
     } else {

@@ -23,6 +23,7 @@ mod logging;
 mod machine;
 mod new_folder;
 mod problems;
+mod progress;
 mod release;
 mod remote;
 mod report;

@@ -198,7 +198,7 @@ async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Imp
         }
         None => return Ok(()),
     };
-    say(import.send(cluster, cluster.sites()[0], |stage| say(stage)).await?);
+    say(import.send(cluster, cluster.sites()[0], crate::progress::shown()).await?);
     wait_until_serving(cluster).await.map(drop)
 }
 

@@ -48,6 +48,7 @@ mod socket;
 mod status;
 mod supervisor;
 mod survey;
+mod sweeping;
 mod tls;
 mod watchdog;
 

@@ -265,6 +265,7 @@ async fn serve(options: Options) -> Result<Ending> {
         tokio::spawn(crate::level::note_first(node.clone()));
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
+        tokio::spawn(crate::sweeping::sweep(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
         http::router(&node, &presence)
     } else {

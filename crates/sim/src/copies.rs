@@ -251,6 +251,7 @@ impl World<'_> {
                 convergence::equal(&format!("c{copy}"), desk.copy().layout(), &rebuilt)?;
             }
         }
+        self.check_nothing_shows_early(copy)?;
         events.into_iter().try_for_each(|event| self.copy_event(copy, event))
     }
 

@@ -36,6 +36,7 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_unsaved)?;
         self.running_copies().into_iter().try_for_each(|copy| self.sync(copy))?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        self.clear_up_imports()?;
         // Few added sites have joined by the end of the storm.
         if self.scenario.sites() > self.scenario.server.roster.sites.len() {
             self.check_that_sites_save_alone()?;
@@ -109,7 +110,7 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_not_synced)
     }
 
-    fn wait_until(&mut self, check: Check, obstacle: impl Fn(&Self) -> Option<String>) -> Checked {
+    pub fn wait_until(&mut self, check: Check, obstacle: impl Fn(&Self) -> Option<String>) -> Checked {
         let deadline_us = self.now_us() + PATIENCE_US;
         while let Some(obstacle) = obstacle(self) {
             if self.now_us() >= deadline_us {
@@ -147,7 +148,7 @@ impl World<'_> {
         Some(format!("c{waiting} is not synced"))
     }
 
-    fn why_not_at_rest(&self) -> Option<String> {
+    pub fn why_not_at_rest(&self) -> Option<String> {
         let mut visible = None;
         for server in self.present() {
             let Some(status) = self.status(server) else { return Some(format!("s{server} is not running")) };
@@ -255,6 +256,7 @@ impl World<'_> {
             oracle::follows_trailing(server, trailing, &expected)?;
         }
         forks::syncs_were_final(history, &expected, &mut self.tally)?;
+        self.check_imports(&expected)?;
         self.check_inboxes(&placed, &expected)
     }
 }

@@ -14,6 +14,7 @@ use crate::dice::Dice;
 use crate::faults::{Ambush, Fault};
 use crate::forker::{FIRST_FORKING_SEED, Forker};
 use crate::history::History;
+use crate::imports::{Imports, has_imports};
 use crate::network::Network;
 use crate::queue::{Queue, SECOND};
 use crate::relays::{Post, RelayEvent, has_relays};
@@ -74,6 +75,8 @@ pub enum Event {
     },
     /// Somebody does something, and the next one is scheduled.
     Act,
+    /// Imports and their sweeper take a step, and the next one is scheduled.
+    Import,
     /// The administrator takes a step, and the next one is scheduled.
     Administer,
     /// Some fault strikes, and the next one is scheduled.
@@ -104,6 +107,8 @@ pub struct World<'a> {
     pub posts: Vec<Post>,
     pub has_forker: bool,
     pub forker: Forker,
+    pub has_imports: bool,
+    pub imports: Imports,
     pub desks: Vec<Desk>,
     pub connections: Vec<Connection>,
     pub ambush: Option<Ambush>,
@@ -150,6 +155,8 @@ impl<'a> World<'a> {
             posts: Vec::new(),
             has_forker: seed >= FIRST_FORKING_SEED,
             forker: Forker::default(),
+            has_imports: has_imports(seed),
+            imports: Imports::default(),
             desks: Vec::new(),
             connections: Vec::new(),
             ambush: None,
@@ -188,6 +195,9 @@ impl<'a> World<'a> {
         if self.has_forker {
             self.schedule_fork();
         }
+        if self.has_imports {
+            self.queue.after(0, Event::Import);
+        }
         self.run_for(self.scenario.storm_us)?;
         self.finish()
     }
@@ -219,12 +229,18 @@ impl<'a> World<'a> {
             Event::Advance { copy } if self.desks[copy].copy.is_none() => Ok(()),
             Event::Advance { copy } => self.advance_copy(copy),
             Event::Online { copy } => self.set_online(copy, true),
-            Event::Act | Event::Fork | Event::AnyFault | Event::Fault { .. } | Event::Defect { .. }
+            Event::Act
+            | Event::Import
+            | Event::Fork
+            | Event::AnyFault
+            | Event::Fault { .. }
+            | Event::Defect { .. }
                 if !self.storming =>
             {
                 Ok(())
             }
             Event::Act => self.act(),
+            Event::Import => self.tend_imports(),
             Event::Fork => self.fork(),
             Event::Administer => {
                 self.administer();

@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use loft_sim::{
-    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_RELAYED_SEED, FIRST_RING_SEED, Options, Section,
-    fault_names, has_relays, run, run_many,
+    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_IMPORTING_SEED, FIRST_RELAYED_SEED,
+    FIRST_RING_SEED, Options, Section, fault_names, has_relays, run, run_many,
 };
 
 const SEEDS: u64 = 3_000;
@@ -81,6 +81,16 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
     assert!(summary.tally.times(Section::Fault, "a server that was being removed died") > 0);
     assert!(summary.tally.times(Section::Check, "an added site saved an edit while cut off") > 0);
     for path in ["a change of servers ended in the storm", "stopped on being retired"] {
+        assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+    }
+}
+
+#[test]
+fn an_import_in_loads_is_all_or_nothing() {
+    let summary = run_many(FIRST_IMPORTING_SEED..FIRST_IMPORTING_SEED + 400, &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    for path in ["an import was shown", "an import stopped half way", "an import lost to a sweeper"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
 }

@@ -4,6 +4,7 @@
 //! earlier ones. If any is refused, all are undone.
 
 mod check;
+mod curtain;
 mod define;
 mod naming;
 mod origin;
@@ -166,7 +167,7 @@ fn draft(
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
-    let outcome = outcome.and_then(|()| draft.request(request, 0));
+    let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
     let outcome = outcome.and_then(|()| draft.check_size());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
@@ -186,6 +187,9 @@ fn draft(
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
     match name {
+        _ if loft_layout::is_reserved(name) => {
+            Err(Refusal::malformed(format!("{what} is reserved: {name:?}")))
+        }
         _ if is_name(name) => Ok(()),
         "" => Err(Refusal::malformed(format!("{what} cannot be empty"))),
         _ => Err(Refusal::new(
@@ -210,6 +214,7 @@ impl Draft<'_> {
             Request::Uncheck { check } => self.uncheck(check),
             Request::Delete { shape } => self.delete(shape),
             Request::Origin { shape, origin } => self.give_origin(shape, *origin),
+            Request::Import(step) => self.import_step(step),
             Request::Incidental => self.push(Op::Incidental),
             Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),
             &Request::Close { key, closing } => self.push(Op::Close { key, closing }),

@@ -60,7 +60,10 @@ impl Draft<'_> {
     }
 
     pub(super) fn delete(&mut self, name: &str) -> Result<(), Refusal> {
-        let shape = self.shape(name)?;
+        self.delete_slot(self.shape(name)?)
+    }
+
+    pub(super) fn delete_slot(&mut self, shape: u32) -> Result<(), Refusal> {
         self.solve();
         self.expose_shape(shape);
         for con in self.layout.raw().constraints_to_remove(shape) {

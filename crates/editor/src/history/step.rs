@@ -135,7 +135,7 @@ impl Step {
                 | Request::Origin { .. }
                 | Request::Gesture(_)
                 | Request::Close { .. } => {}
-                Request::Move { .. } | Request::Batch(_) => {
+                Request::Move { .. } | Request::Batch(_) | Request::Import(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }
             }

@@ -16,7 +16,8 @@ use crate::figure::{Figure, SYSTEM, Symbol, figures};
 impl Scene {
     /// Takes in all that has changed since the last call, in this layout or by its being another.
     pub fn follow(&mut self, layout: &Layout) {
-        let changes = layout.take_changes().filter(|_| self.epoch > 0);
+        let calls = std::mem::replace(&mut self.curtain_calls, layout.curtain_calls());
+        let changes = layout.take_changes().filter(|_| self.epoch > 0 && calls == self.curtain_calls);
         if changes.as_ref().is_some_and(|changes| changes.movers.is_empty() && changes.owners.is_empty()) {
             return;
         }

@@ -26,6 +26,7 @@ pub(crate) struct Scene {
     tracks: tracks::Tracks,
     /// Counts changes to the index.
     epoch: u64,
+    curtain_calls: u64,
     /// Whether the index holds so many shapes in view that only the large ones are drawn as symbols.
     crowded: bool,
     backdrop: backdrop::Backdrop,

@@ -7,9 +7,9 @@ use loft_layout::{Value, WrittenBy, format_mm};
 
 use super::sheet::Sheet;
 use crate::Area;
-use crate::import::file_writer;
 use crate::parts::merge::as_text;
 use crate::parts::stamp::{MARKED, Mark, NUL, STAMP, Stamp};
+use crate::plan::file_writer;
 
 const COLUMNS: [&str; 12] = [
     "id",

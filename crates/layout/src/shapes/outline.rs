@@ -27,7 +27,9 @@ impl Layout {
 
     #[inline]
     pub(crate) fn is_occupied(&self, slot: u32) -> bool {
-        slot < self.shape_slots() && self.shapes.slab[slot].tag != NONE
+        slot < self.shape_slots()
+            && self.shapes.slab[slot].tag != NONE
+            && !self.shapes.registry.hidden.contains(slot)
     }
 
     /// A reader of outlines by slot, which also reads the further text attribute called `tag`.

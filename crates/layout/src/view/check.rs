@@ -73,11 +73,15 @@ impl Layout {
 
     /// Every check, oldest first.
     pub fn checks(&self) -> impl Iterator<Item = CheckView<'_>> {
-        self.checks.in_order().into_iter().map(|check| CheckView { layout: self, check })
+        self.checks
+            .in_order()
+            .into_iter()
+            .filter(|&check| !self.checks.registry.hidden.contains(check))
+            .map(|check| CheckView { layout: self, check })
     }
 
     /// How many checks there are.
     pub fn check_count(&self) -> usize {
-        self.checks.len()
+        self.checks.registry.shown_len()
     }
 }

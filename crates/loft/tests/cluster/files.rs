@@ -146,7 +146,7 @@ fn a_part_list_names_whichever_value_lost_if_a_colleague_saved_one_while_it_ran(
         let part = format!("{shape}.part");
         colleague.save_box(shape, 0);
         std::fs::write(&list, format!("id;part\n{shape};K-1\n")).unwrap();
-        let meanwhile = |stage: &str| {
+        let meanwhile = |loft_client::Progress { stage, .. }: loft_client::Progress| {
             if stage.starts_with(at) {
                 std::thread::sleep(Duration::from_millis(500));
                 colleague.save(serde_json::json!({"op": "set", "values": {&part: "K-9"}}));

@@ -14,6 +14,11 @@ use crate::{Forks, Register, Role, Roster, Stage, Status};
 const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need: end its wait, or add space";
 
 impl Server {
+    /// Whether it makes the rulings now.
+    pub fn is_arbiter(&self) -> bool {
+        self.office.is_some()
+    }
+
     /// Whether it takes copies and their edits now.
     pub fn is_serving(&self) -> bool {
         self.problem().is_none()

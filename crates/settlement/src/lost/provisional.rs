@@ -54,6 +54,10 @@ impl Provisional {
     /// Takes in an own edit that the layout has applied: a new one, or an unsaved one that is put on top of a snapshot.
     pub fn note_own(&mut self, layout: &Layout, edit: &Edit) {
         let here = edit.priority();
+        // Nobody can touch it until the arbiter has raised its curtain.
+        if layout.is_hidden(edit.span().end) {
+            return;
+        }
         self.writers.insert(edit.writer);
         self.open.take_writes(edit, true);
         for (_, write) in self.open.writes().range(edit.span()) {
@@ -62,7 +66,9 @@ impl Provisional {
         }
         let mut templates = None::<Arc<[Template]>>;
         for (id, op) in edit.parts() {
-            let Some((thing, _)) = reading::made_by(op) else { continue };
+            let Some((thing, _)) = reading::made_by(op).filter(|it| !loft_layout::is_reserved(it.1)) else {
+                continue;
+            };
             let shapes = match op {
                 Op::Define { shapes, .. } | Op::Check { shapes, .. } => &**shapes,
                 _ => &[],

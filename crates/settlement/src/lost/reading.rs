@@ -35,7 +35,13 @@ pub(super) fn ids_of(layout: &Layout, thing: Thing, id: Id) -> Option<(&str, Cow
 
 /// Those that were given an id and show another, since an earlier one has it too. Each comes with the one that it shows.
 pub fn namesakes(layout: &Layout, thing: Thing, name: &str) -> Vec<(Id, String)> {
-    let given = match thing {
+    let all = Some(given(layout, thing, name)).filter(|all| all.len() > 1).into_iter().flatten();
+    let shown = all.filter_map(|id| Some((id, ids_of(layout, thing, id)?.1)));
+    shown.filter(|(_, shown)| shown != name).map(|(id, shown)| (id, shown.into())).collect()
+}
+
+fn given(layout: &Layout, thing: Thing, name: &str) -> SmallVec<[Id; 2]> {
+    match thing {
         Thing::Shape => SmallVec::<[Id; 2]>::from_iter(
             layout.raw().shapes_given(name).map(|it| layout.raw().shape_id(it)),
         ),
@@ -43,10 +49,24 @@ pub fn namesakes(layout: &Layout, thing: Thing, name: &str) -> Vec<(Id, String)>
             layout.raw().constraints_given(name).map(|it| layout.raw().constraint_id(it)).collect()
         }
         Thing::Check => layout.raw().checks_given(name).map(|it| layout.raw().check_id(it)).collect(),
-    };
-    let earliest = given.iter().copied().min();
-    let later = given.into_iter().filter(|&id| Some(id) != earliest);
-    later.filter_map(|id| Some((id, ids_of(layout, thing, id)?.1.into()))).collect()
+    }
+}
+
+/// Whether an entry is for a curtain's lock, or for something that never showed.
+pub(super) fn is_nobodys(layout: &Layout, entry: &Entry) -> bool {
+    let is_lock =
+        |piece: &Piece| piece.request().stated().is_some_and(|(id, _)| loft_layout::is_reserved(id));
+    layout.is_hidden(entry.id)
+        || matches!(&entry.work, Work::Tie { piece, .. } | Work::Rejected { piece, .. } if is_lock(piece))
+}
+
+/// What may lose its id when a writer's curtain is raised.
+pub(super) fn contenders(layout: &Layout, writer: loft_layout::Writer) -> impl Iterator<Item = (Id, Thing)> {
+    let contested =
+        [Thing::Shape, Thing::Constraint, Thing::Check].into_iter().zip(layout.raw().contested_ids(writer));
+    contested.flat_map(move |(thing, names)| {
+        names.into_iter().flat_map(move |name| given(layout, thing, name)).map(move |id| (id, thing))
+    })
 }
 
 /// The one that shows an id.

@@ -194,7 +194,7 @@ impl Recorder {
         let is_named = |id: Id| named.range(..=id).next_back().is_some_and(|(_, &last)| id <= last);
         let mut ties = Ties::new(layout);
         for (deletion, view) in deleted {
-            if !accounted.insert(view.id()) {
+            if layout.is_hidden(view.id()) || !accounted.insert(view.id()) {
                 continue;
             }
             let (shape, ties) = (Shape::of(view), ties.on(view.slot()));
@@ -254,6 +254,9 @@ impl Recorder {
             }
             _ => {}
         }
+        if reading::made_by(op) == Some((Thing::Constraint, loft_layout::raw::RAISED)) {
+            self.cut.namesakes.extend(reading::contenders(layout, id.writer()));
+        }
         if let Some((thing, name)) = reading::made_by(op)
             && let Some(holder) = reading::holder_of(layout, thing, name)
         {
@@ -283,6 +286,7 @@ impl Recorder {
         let wrote =
             cut.wrote.into_iter().map(|(((shape, field), _), write)| Row::Wrote { shape, field, write });
         self.rows.extend(wrote.chain(cut.closed));
+        self.rows.retain(|row| !matches!(row, Row::Lost(entry) if reading::is_nobodys(layout, entry)));
         recognised(std::mem::take(&mut self.rows))
     }
 }

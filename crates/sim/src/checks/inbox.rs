@@ -231,6 +231,8 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
                     let last = last_writes.entry((person, shape.resolve(here), field)).or_insert(write);
                     *last = if id > last.0 { write } else { *last };
                 }
+                Op::Define { name, .. } if loft_layout::is_reserved(name) => {}
+                _ if at_rest.is_hidden(id) => {}
                 Op::Define { .. } | Op::Check { .. } => _ = ties.insert(id),
                 Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
                     _ = removed.insert(tie.resolve(here))

@@ -36,6 +36,8 @@ pub enum Check {
     Settlement,
     /// Every server has the same record, and each inbox is what the rule for lost work calls for.
     Inbox,
+    /// An import shows whole or not at all, and leaves nothing if it stops.
+    Imports,
     /// Once faults end, the cluster comes to rest with everything saved and settled.
     Liveness,
     /// What a server keeps does not grow with history.

@@ -154,8 +154,11 @@ pub fn reported(
             && desk.handed_back.iter().all(|it| it.0 != index)
     };
     for &index in desk.own.iter().filter(is_owed) {
-        let mut owed = history.edits[index].edit.definitions();
-        let is_told = owed.all(|id| desk.verdicts.iter().any(|told| told.id == id));
+        let mut owed = history.edits[index]
+            .edit
+            .parts()
+            .filter(|(_, op)| matches!(op, Op::Define { name, .. } if !loft_layout::is_reserved(name)));
+        let is_told = owed.all(|(id, _)| desk.verdicts.iter().any(|told| told.id == id));
         ensure!(is_told, Check::Verdicts, "c{copy} reported no verdict on its own edit {index}");
     }
     Ok(())

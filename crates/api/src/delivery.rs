@@ -1,0 +1,107 @@
+//! Delivering a large import from a server, and clearing up after any.
+
+use std::time::Duration;
+
+use loft_authoring::{Authored, Authoring, Delivery, LOAD_INTERVAL_US, Next, Sweeper};
+use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
+use loft_wire::Author;
+use tokio::task::block_in_place;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use crate::{Draft, Live, Moment, Problem};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+enum Step {
+    /// It needs no layout, so its edit is filled in on another thread.
+    Load(Box<Load>, Edit),
+    Save(Authored),
+    Wait,
+    Done,
+}
+
+fn step(delivery: &mut Delivery, layout: &mut Layout, writer: Writer, now_us: u64) -> Result<Step, Problem> {
+    Ok(match delivery.next(layout, writer)? {
+        Next::Make(Request::Import(ImportStep::Load(_, load))) => {
+            let (seq, time) = (layout.last_seq(writer) + 1, now_us.max(layout.latest_time() + 1));
+            Step::Load(load, Edit { writer, seq, time, ops: Vec::new() })
+        }
+        Next::Make(request) => Step::Save(layout.rehearse(writer, now_us, &request)?),
+        Next::Wait => Step::Wait,
+        Next::Done => Step::Done,
+    })
+}
+
+impl Live {
+    /// Makes the rest of an import whose curtain is saved, and returns once it shows for good.
+    pub(crate) async fn deliver(&self, writer: Writer, mut delivery: Delivery) -> Result<(), Problem> {
+        let mut pace = interval(Duration::from_micros(LOAD_INTERVAL_US));
+        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            pace.tick().await;
+            let ask = || {
+                let mut delivery = delivery.clone();
+                self.visit(move |layout, Moment { visible, time_us }| {
+                    (step(&mut delivery, layout, writer, time_us), delivery, visible)
+                })
+            };
+            let (next, visible);
+            (next, delivery, visible) = while_unavailable(ask).await?;
+            let authored = match next? {
+                Step::Load(load, edit) => {
+                    let ops = block_in_place(|| load.ops(edit.priority())).expect("this server encoded it");
+                    Authored { edit: Edit { ops, ..edit }, changed: 0, moved: 0 }
+                }
+                Step::Save(authored) => authored,
+                Step::Wait => continue,
+                Step::Done => return Ok(()),
+            };
+            let draft = block_in_place(|| Draft::new(authored, visible));
+            while_unavailable(|| self.save(&draft)).await?;
+        }
+    }
+
+    /// Waits until the import of a writer that has arrived shows or never will. Says whether it is the latter.
+    pub(crate) async fn is_abandoned(&self, writer: Writer) -> Result<bool, Problem> {
+        loop {
+            match self.read(move |layout| layout.curtain_of(writer).map(|it| it.hanging)).await? {
+                Some(Hanging::Down | Hanging::Pending) => sleep(RETRY_INTERVAL).await,
+                Some(Hanging::Raised) | None => return Ok(false),
+                Some(Hanging::Abandoned) => return Ok(true),
+            }
+        }
+    }
+
+    /// Has a sweeper look once, and makes all the edits that it then asks for.
+    pub async fn sweep(&self, sweeper: &mut Sweeper) -> Result<(), Problem> {
+        if self.read(Sweeper::is_needed).await? {
+            self.sync().await?;
+            let mut looking = sweeper.clone();
+            *sweeper = self.read(move |layout| (looking.look(layout), looking).1).await?;
+        }
+        loop {
+            let asked = sweeper.clone();
+            let Some(request) = self.read(move |layout| asked.next(layout)).await? else { return Ok(()) };
+            if matches!(request, Request::Import(ImportStep::Abandon(_))) {
+                tracing::warn!(
+                    "an import has stopped half way, so it is given up and what it sent is deleted"
+                );
+            }
+            self.save(&self.draft(Author::SECRET, request).await?).await?;
+            sleep(Duration::from_micros(LOAD_INTERVAL_US)).await;
+        }
+    }
+}
+
+/// An import outlasts a server's spell out of service, unless a sweeper gives it up meanwhile.
+async fn while_unavailable<T, F>(attempt: impl Fn() -> F) -> Result<T, Problem>
+where
+    F: Future<Output = Result<T, Problem>>,
+{
+    loop {
+        match attempt().await {
+            Err(problem) if problem.is_unavailable() => sleep(RETRY_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The order of an import's edits. Its driver makes them under one writer that does nothing else.
+
+use std::collections::VecDeque;
+
+use loft_layout::{Hanging, Id, ImportStep, Layout, Load, Refusal, Request, Writer};
+
+use super::given_up;
+use super::rehearsal::GESTURE;
+
+/// A driver starts loads at least this far apart, which leaves every copy time for other people's edits.
+pub const LOAD_INTERVAL_US: u64 = 16_000;
+/// It waits while the arbiter is this far behind.
+const MOST_UNJUDGED: usize = 100_000;
+
+/// What a [`Delivery`] asks of its driver.
+#[derive(Debug)]
+pub enum Next {
+    /// To make this edit before it asks again. After a refusal, the import has failed.
+    Make(Request),
+    /// To ask again once a ruling has come.
+    Wait,
+    /// Nothing: the import shows for good.
+    Done,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Rehearsed,
+    Loading,
+    Raising,
+}
+
+/// An import that has been rehearsed, and is on its way.
+#[derive(Clone)]
+pub struct Delivery {
+    stage: Stage,
+    loads: VecDeque<Load>,
+    /// What its last edit defines.
+    ties: Vec<Request>,
+    given: usize,
+    /// Of the loads that have been made.
+    times: Vec<u64>,
+}
+
+impl Delivery {
+    pub(super) fn new(loads: Vec<Load>, ties: Vec<Request>) -> Self {
+        Self { stage: Stage::Rehearsed, loads: loads.into(), ties, given: 0, times: Vec::new() }
+    }
+
+    /// How many loads it has given out, and of how many.
+    pub fn progress(&self) -> (usize, usize) {
+        (self.given, self.given + self.loads.len())
+    }
+
+    /// The memory that its loads take.
+    pub fn size_bytes(&self) -> usize {
+        self.loads.iter().map(|load| load.rehearsed.len()).sum()
+    }
+
+    /// Its first edit, which [`next`](Self::next) gives otherwise.
+    pub fn start(&mut self) -> Request {
+        self.stage = Stage::Loading;
+        Request::Import(ImportStep::Lower).in_gesture(GESTURE)
+    }
+
+    /// What to do, given a layout that has all the writer's edits.
+    pub fn next(&mut self, layout: &Layout, writer: Writer) -> Result<Next, Refusal> {
+        Ok(match (self.stage, layout.curtain_of(writer).map(|it| (it.hanging, it.id))) {
+            (Stage::Rehearsed, _) => Next::Make(self.start()),
+            (Stage::Loading, Some((Hanging::Down, _))) if layout.unjudged_count() > MOST_UNJUDGED => {
+                Next::Wait
+            }
+            (Stage::Loading, Some((Hanging::Down, curtain))) => {
+                Next::Make(self.after(curtain, layout.last_time(writer)))
+            }
+            (Stage::Raising, Some((Hanging::Pending, _))) => Next::Wait,
+            (Stage::Raising, Some((Hanging::Raised, _)) | None) => Next::Done,
+            _ => return Err(given_up()),
+        })
+    }
+
+    /// The edit that follows one of this time.
+    fn after(&mut self, curtain: Id, time_us: u64) -> Request {
+        self.times.resize(self.given, time_us);
+        let Some(load) = self.loads.pop_front() else {
+            self.stage = Stage::Raising;
+            let requests =
+                [Request::Import(ImportStep::Raise(curtain))].into_iter().chain(self.ties.drain(..));
+            return Request::Batch(requests.collect()).in_gesture(GESTURE);
+        };
+        self.given += 1;
+        Request::Import(ImportStep::Load(curtain, Box::new(Load { times: self.times.clone(), ..load })))
+    }
+}

@@ -1,0 +1,94 @@
+//! Making an import on a clone of the layout, load by load.
+
+use loft_layout::{Edit, Gesture, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer};
+use loft_solver::Con;
+use rustc_hash::FxHashMap;
+
+use super::Delivery;
+use crate::Authoring;
+
+/// The [weight](weight_of) of a load. A copy merges one in about 10 ms.
+pub const LOAD_WEIGHT: usize = 32_000;
+/// Of a shape, a constraint or a check.
+const THING_WEIGHT: usize = 5;
+pub(super) const GESTURE: Gesture = Gesture { number: 0, role: Role::Do };
+
+/// What it costs a copy to merge a request that makes something, in values written.
+pub fn weight_of(request: &Request) -> usize {
+    THING_WEIGHT + if let Request::Create { values, .. } = request { values.len() } else { 0 }
+}
+
+/// An import in the making. Nothing else may edit its layout meanwhile.
+pub struct Rehearsal {
+    writer: Writer,
+    first_us: u64,
+    loads: Vec<Load>,
+    /// Its constraints and checks that name a shape which was there before.
+    outward: Vec<Id>,
+    /// How many of its definitions did not hold on the values that they found.
+    pub moved: usize,
+}
+
+impl Rehearsal {
+    /// Starts one, in which `writer` makes the edits.
+    pub fn new(layout: &Layout, writer: Writer) -> Self {
+        let (loads, outward, moved) = Default::default();
+        Self { writer, first_us: layout.latest_time() + 1, loads, outward, moved }
+    }
+
+    /// Whether it made what has an identity.
+    pub fn has_made(&self, id: Id) -> bool {
+        id.time() >= self.first_us
+    }
+
+    /// Makes the next load. Its requests may make things, and write to the shapes that the import has made.
+    pub fn add(&mut self, layout: &mut Layout, requests: Vec<Request>) -> Result<(), Refusal> {
+        let authored = layout.author(self.writer, 0, &Request::Batch(requests).in_gesture(GESTURE))?;
+        assert_eq!(authored.edit.time, self.first_us + self.loads.len() as u64, "somebody else has edited");
+        self.moved += authored.moved;
+        self.note_outward(&authored.edit);
+        self.loads.push(Load {
+            rehearsed: authored.edit.encode().into(),
+            withheld: Vec::new(),
+            times: Vec::new(),
+        });
+        Ok(())
+    }
+
+    fn note_outward(&mut self, edit: &Edit) {
+        for (id, op) in edit.parts() {
+            if let Op::Define { shapes, .. } | Op::Check { shapes, .. } = op
+                && !shapes.iter().all(|it| self.has_made(it.resolve(edit.priority())))
+            {
+                self.outward.push(id);
+            }
+        }
+    }
+
+    /// What is tied to the layout cannot be hidden, so it waits for the last edit. So do the later definitions in its
+    /// group, since their order decides what moves.
+    pub fn finish(mut self, layout: &Layout) -> Delivery {
+        let (raw, mut withheld) = (layout.raw(), self.outward);
+        let group_of = |con: Con| raw.solver().group_of(raw.solver().term(con, 0));
+        let tied = withheld.iter().rev().filter_map(|&id| Some((group_of(raw.find_constraint(id)?)?, id)));
+        let first_ties = FxHashMap::from_iter(tied);
+        if !first_ties.is_empty() {
+            let follows = |&con: &Con| {
+                group_of(con)
+                    .and_then(|it| first_ties.get(&it))
+                    .is_some_and(|&it| it < raw.constraint_id(con))
+            };
+            withheld.extend(raw.constraints().filter(follows).map(|con| raw.constraint_id(con)));
+        }
+        withheld.sort_unstable();
+        withheld.dedup();
+        let (mut flow, mut ties) = (raw.solver().flow(), Vec::new());
+        for id in withheld {
+            let load = &mut self.loads[(id.time() - self.first_us) as usize];
+            load.withheld.push((id.part() / Priority::PARTS_PER_OP) as usize);
+            let constraint = raw.find_constraint(id).map(|con| raw.view_of(con, &mut flow).request_for(None));
+            ties.extend(constraint.or_else(|| Some(layout.check_with(id)?.request())));
+        }
+        Delivery::new(self.loads, ties)
+    }
+}

@@ -1,0 +1,166 @@
+//! Imports that arrive in loads behind a curtain.
+
+use loft_authoring::{Authoring, Delivery, Next, Rehearsal, Sweeper};
+use loft_layout::{Edit, Layout, Reason, Refusal, Request, Ruling, Value, Writer};
+
+fn writer(number: u64) -> Writer {
+    Writer::from_random(number)
+}
+
+fn create(id: &str, x: i64) -> Request {
+    let values = vec![("x".into(), Value::Number(x)), ("spool".into(), Value::Text(format!("of {id}")))];
+    Request::Create { shape: id.into(), kind: "box".into(), values }
+}
+
+fn define(id: &str, eq: &str) -> Request {
+    Request::Define { constraint: id.into(), eq: eq.into(), adjust: None, computes: None }
+}
+
+fn make(layout: &mut Layout, by: u64, request: &Request) -> Result<Edit, Refusal> {
+    layout.author(writer(by), layout.latest_time() + 1000, request).map(|it| it.edit)
+}
+
+fn judge(layout: &mut Layout) {
+    layout.apply_ruling(&Ruling { verdicts: layout.judge(&[]).unwrap(), ..Ruling::default() });
+    layout.solve();
+}
+
+fn hull() -> Layout {
+    let mut layout = Layout::new();
+    make(&mut layout, 9, &Request::Batch(vec![create("Hull", 1), create("Keel", 2)])).unwrap();
+    layout
+}
+
+/// Its second definition moves the hull, since it follows a tie to that.
+fn file() -> Vec<Request> {
+    vec![
+        create("A", 10),
+        create("B", 20),
+        create("C", 30),
+        define("tie", "A.x = Hull.x + 5"),
+        define("after", "A.x = B.x + 1"),
+        define("inward", "C.y = B.y + 3"),
+        define("old", "Keel.y = Hull.y + 4"),
+        Request::Check { check: "near".into(), rule: "A.x >= Hull.x".into() },
+        Request::Check { check: "apart".into(), rule: "C.x >= B.x".into() },
+    ]
+}
+
+fn rehearsed(layout: &Layout) -> Delivery {
+    let (mut clone, mut rehearsal) = (layout.clone(), Rehearsal::new(layout, writer(1)));
+    file().chunks(2).for_each(|load| rehearsal.add(&mut clone, load.to_vec()).unwrap());
+    rehearsal.finish(&clone)
+}
+
+/// Makes every edit but the last, which it returns.
+fn load(layout: &mut Layout, by: u64, delivery: &mut Delivery) -> Request {
+    let before = shown(layout);
+    for _ in 0..=delivery.progress().1 {
+        let Ok(Next::Make(request)) = delivery.next(layout, writer(by)) else { panic!() };
+        make(layout, by, &request).unwrap();
+        judge(layout);
+        assert_eq!(shown(layout), before);
+        assert_eq!(shown(&Layout::load(&layout.snapshot()).unwrap()), before);
+    }
+    let Ok(Next::Make(last)) = delivery.next(layout, writer(by)) else { panic!() };
+    last
+}
+
+fn shown(layout: &Layout) -> String {
+    let slots = (0..layout.shape_slots()).filter(|&slot| layout.shape_at(slot).is_some()).count();
+    let named = (layout.get("A.x"), layout.constraint("inward").is_some(), layout.check("apart").is_some());
+    let counts = [slots, layout.shape_count(), layout.constraint_count(), layout.check_count()];
+    let mut lines = Vec::from_iter(layout.shapes().map(|it| format!("{:?}", it.request())));
+    lines.extend(layout.constraints().map(|it| format!("{} {} {:?}", it.name(), it.eq(), it.computes())));
+    lines.extend(layout.checks().map(|it| format!("{:?}", it.request())));
+    lines.sort();
+    format!("{named:?} {counts:?} {lines:#?}")
+}
+
+fn sweep(layout: &mut Layout) {
+    let mut sweeper = Sweeper::default();
+    (0..10).for_each(|_| sweeper.look(layout));
+    while let Some(request) = sweeper.next(layout) {
+        make(layout, 8, &request).unwrap();
+        judge(layout);
+    }
+}
+
+fn as_one_edit() -> Layout {
+    let mut layout = hull();
+    make(&mut layout, 2, &Request::Batch(file())).unwrap();
+    layout
+}
+
+#[test]
+fn nothing_shows_until_the_last_edit_and_then_all_that_one_edit_would() {
+    let (mut layout, mut behind) = (hull(), hull());
+    let mut delivery = rehearsed(&layout);
+    let last = load(&mut layout, 2, &mut delivery);
+    behind.merge(&layout.patch(behind.base())).unwrap();
+    behind.solve();
+    assert_eq!(shown(&behind), shown(&hull()));
+    behind.apply(&make(&mut layout, 2, &last).unwrap());
+    behind.solve();
+    assert!(matches!(delivery.next(&layout, writer(2)), Ok(Next::Wait)));
+    judge(&mut layout);
+    assert!(matches!(delivery.next(&layout, writer(2)), Ok(Next::Done)));
+    sweep(&mut layout);
+    assert_eq!([shown(&layout), shown(&behind)], [0; 2].map(|_| shown(&as_one_edit())));
+    assert_eq!(layout.curtains(), []);
+}
+
+#[test]
+fn one_that_stopped_can_be_repeated_at_once_and_is_swept_away() {
+    let mut layout = hull();
+    load(&mut layout, 2, &mut rehearsed(&hull()));
+    let mut again = rehearsed(&layout);
+    let last = load(&mut layout, 3, &mut again);
+    make(&mut layout, 3, &last).unwrap();
+    judge(&mut layout);
+    assert_eq!(shown(&layout), shown(&as_one_edit()));
+    sweep(&mut layout);
+    assert_eq!(shown(&layout), shown(&as_one_edit()));
+    assert_eq!(layout.raw().shapes().count(), layout.shape_count() + 1);
+}
+
+#[test]
+fn a_sweeper_leaves_one_that_goes_on() {
+    let (mut layout, mut sweeper, mut delivery) = (hull(), Sweeper::default(), rehearsed(&hull()));
+    while let Ok(Next::Make(request)) = delivery.next(&layout, writer(2)) {
+        (0..6).for_each(|_| sweeper.look(&layout));
+        assert_eq!(sweeper.next(&layout), None);
+        make(&mut layout, 2, &request).unwrap();
+    }
+    assert_eq!(shown(&layout), shown(&as_one_edit()));
+}
+
+#[test]
+fn a_last_edit_that_loses_to_a_sweeper_leaves_no_trace() {
+    let (mut own, mut delivery) = (hull(), rehearsed(&hull()));
+    let last = load(&mut own, 2, &mut delivery);
+    let mut arbiter = own.clone();
+    sweep(&mut arbiter);
+    arbiter.apply(&make(&mut own, 2, &last).unwrap());
+    judge(&mut arbiter);
+    assert_eq!(shown(&arbiter), shown(&hull()));
+    assert!(delivery.next(&arbiter, writer(2)).is_err());
+}
+
+#[test]
+fn a_colleague_who_takes_one_of_its_ids_meanwhile_keeps_that() {
+    let mut layout = hull();
+    let last = load(&mut layout, 2, &mut rehearsed(&hull()));
+    make(&mut layout, 3, &create("B", 77)).unwrap();
+    let refusal = make(&mut layout, 2, &last).unwrap_err();
+    assert_eq!((refusal.reason, &*refusal.message), (Reason::Duplicate, "there is a shape B already"));
+    assert_eq!(layout.get("B.x"), Some(Value::Number(77)));
+}
+
+#[test]
+fn no_other_work_can_end_up_behind_a_curtain() {
+    let mut layout = hull();
+    assert!(make(&mut layout, 2, &create(loft_layout::raw::CURTAIN, 0)).is_err());
+    load(&mut layout, 2, &mut rehearsed(&hull()));
+    assert!(make(&mut layout, 2, &create("Mine", 0)).is_err());
+}

@@ -1,0 +1,150 @@
+//! An import that has been fitted to a layout: one edit, or if it is large, many behind a curtain.
+
+use loft_authoring::{Authoring, Delivery, LOAD_WEIGHT, Rehearsal, weight_of};
+use loft_formats::FormatError;
+use loft_layout::{Id, Layout, Refusal, Request, Value, Writer};
+use loft_piping::ShapePiping;
+
+use crate::Report;
+use crate::requests::Requests;
+
+/// The reason that an import gives for a free end.
+const IMPORTED_OPEN: &str = "open in the imported file";
+/// An import of up to this weight is one edit.
+const ONE_EDIT_WEIGHT: usize = 4 * LOAD_WEIGHT;
+
+/// What an import is to do.
+pub struct Plan {
+    /// Only carrying it out tells all of this.
+    pub report: Report,
+    pub(crate) requests: Requests,
+    /// Whether it changes what the layout has, which no curtain can hide.
+    pub(crate) is_list: bool,
+    pub(crate) declare_open: bool,
+}
+
+/// Who makes the shapes of a layout that belongs to no cluster. Their identities only say where they stood in its files.
+pub(crate) fn file_writer() -> Writer {
+    Writer::from_random(1)
+}
+
+fn explained(refusal: Refusal, mut lines: impl Iterator<Item = Option<usize>>) -> Unfit {
+    let line = refusal.item.and_then(|item| lines.nth(item)?);
+    let error = FormatError { line, cause: format!("{} ({})", refusal.message, refusal.reason.as_str()) };
+    Unfit { refusal: Box::new(refusal), error }
+}
+
+/// Why a layout does not take an import.
+#[derive(Debug)]
+pub struct Unfit {
+    refusal: Box<Refusal>,
+    error: FormatError,
+}
+
+impl From<Unfit> for FormatError {
+    fn from(unfit: Unfit) -> Self {
+        unfit.error
+    }
+}
+
+impl From<Unfit> for Refusal {
+    fn from(Unfit { refusal, error }: Unfit) -> Self {
+        Refusal { message: error.to_string(), ..*refusal }
+    }
+}
+
+impl Plan {
+    /// Whether it changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.requests.weight() == 0
+    }
+
+    /// Whether it should be [rehearsed](Self::rehearse) and delivered, and not made as one [request](Self::request).
+    pub fn is_large(&self) -> bool {
+        !self.is_list && self.requests.weight() > ONE_EDIT_WEIGHT
+    }
+
+    /// The whole import, as one batch. Once that is made, [note the outcome](Self::note_outcome).
+    pub fn request(&mut self, layout: &Layout) -> Result<Request, Unfit> {
+        let mut request = Request::Batch(self.requests.iter().map(|(request, _)| request).collect());
+        if self.declare_open {
+            // Only solving the file shows which ends are free.
+            let mut trial = layout.clone();
+            trial.author(file_writer(), 0, &request).map_err(|refusal| self.explain(refusal))?;
+            let values = self.note_free_ends(&trial, |id| id.time() == trial.latest_time());
+            self.report.declared = true;
+            if let (Request::Batch(edits), false) = (&mut request, values.is_empty()) {
+                edits.push(Request::Set { values });
+            }
+        }
+        Ok(request)
+    }
+
+    /// A refusal of that batch, with the file's line where there is one.
+    pub fn explain(&self, refusal: Refusal) -> Unfit {
+        explained(refusal, self.requests.iter().map(|(_, line)| line))
+    }
+
+    /// Completes the report, from the layout on which that batch has just been made.
+    pub fn note_outcome(&mut self, layout: &Layout, moved: usize) {
+        self.report.moved = moved;
+        if !self.declare_open && self.report.shapes > 0 {
+            self.note_free_ends(layout, |id| id.time() == layout.latest_time());
+        }
+    }
+
+    /// Makes it in loads on a clone of the layout, which a refusal leaves half changed, and completes the report.
+    /// `progress` hears how much is done, and of how much.
+    pub fn rehearse(
+        &mut self,
+        clone: &mut Layout,
+        mut progress: impl FnMut(usize, usize),
+    ) -> Result<Delivery, Unfit> {
+        let (all, mut rehearsal) = (std::mem::take(&mut self.requests), Rehearsal::new(clone, file_writer()));
+        let (mut rest, mut done) = (all.iter(), 0);
+        while done < all.weight() {
+            let (end, mut requests, mut lines) = (done + LOAD_WEIGHT, Vec::new(), Vec::new());
+            while done < end
+                && let Some((request, line)) = rest.next()
+            {
+                done += weight_of(&request);
+                requests.push(request);
+                lines.push(line);
+            }
+            rehearsal.add(clone, requests).map_err(|refusal| explained(refusal, lines.into_iter()))?;
+            progress(done, all.weight());
+        }
+        let declarations = self.note_free_ends(clone, |id| rehearsal.has_made(id));
+        for values in declarations.chunks(LOAD_WEIGHT / 4).filter(|_| self.declare_open) {
+            let declared = rehearsal.add(clone, vec![Request::Set { values: values.to_vec() }]);
+            declared.map_err(|refusal| explained(refusal, std::iter::empty()))?;
+        }
+        (self.report.moved, self.report.declared) = (rehearsal.moved, self.declare_open);
+        Ok(rehearsal.finish(clone))
+    }
+
+    /// Carries it out on a layout that belongs to no cluster. A refusal changes nothing.
+    pub fn apply(mut self, layout: &mut Layout) -> Result<Report, FormatError> {
+        if self.is_large() {
+            let mut clone = layout.clone();
+            self.rehearse(&mut clone, |_, _| {})?;
+            *layout = clone;
+        } else if !self.is_empty() {
+            let request = self.request(layout)?;
+            let authored =
+                layout.author(file_writer(), 0, &request).map_err(|refusal| self.explain(refusal))?;
+            self.note_outcome(layout, authored.moved);
+        }
+        Ok(self.report)
+    }
+
+    /// Reports the free ends of its shapes, and gives the writes that declare them.
+    fn note_free_ends(&mut self, layout: &Layout, is_own: impl Fn(Id) -> bool) -> Vec<(String, Value)> {
+        let shapes = layout.shapes().filter(|shape| is_own(shape.id()));
+        let free = shapes.flat_map(|shape| shape.ends()).filter(|end| end.is_free());
+        let writes = Vec::from_iter(free.filter_map(|end| end.declaring(IMPORTED_OPEN)));
+        self.report.free = writes.len();
+        self.report.free_ends = writes.iter().map(|(name, _)| name.clone()).collect();
+        writes
+    }
+}

@@ -1,0 +1,202 @@
+//! Curtains, behind which an import of any size arrives in many ordinary edits, and is shown all at once or never.
+//!
+//! A **curtain** is a shape with a reserved id. All that its writer makes from then on is **hidden**: it is merged, solved,
+//! judged and settled like anything else, but it is not listed or counted, and has no claim on its id. Only its identity finds it.
+//!
+//! Its writer *raises* it with one lock, and anyone can *abandon* it with another. Two locks on one attribute conflict, so
+//! the arbiter accepts exactly one. What is hidden is thus a function of the shapes and active constraints, and converges as they do.
+
+use std::ops::RangeInclusive;
+
+use fixedbitset::FixedBitSet;
+use loft_solver::Con;
+
+use crate::{Id, Layout, Priority, Writer, WrittenBy};
+
+/// The id and the kind of a curtain.
+pub const CURTAIN: &str = "\0curtain";
+/// The id of the lock that raises one.
+pub const RAISED: &str = "\0curtain raised";
+/// The id of the lock that abandons one.
+pub const ABANDONED: &str = "\0curtain abandoned";
+
+/// Whether an id is one of those, which no user may give and none is told of.
+#[inline]
+pub fn is_reserved(name: &str) -> bool {
+    name.starts_with(CURTAIN)
+}
+
+/// What has become of a curtain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hanging {
+    /// Its import may still be arriving.
+    Down,
+    /// It is raised or abandoned here, and the arbiter has yet to say.
+    Pending,
+    /// Its import shows for good.
+    Raised,
+    /// Its import never will. The curtain stays, since more may come behind it.
+    Abandoned,
+}
+
+/// One curtain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Curtain {
+    /// Its shape.
+    pub id: Id,
+    /// How it stands.
+    pub hanging: Hanging,
+}
+
+impl Curtain {
+    /// Whether something was made behind it.
+    pub fn covers(self, id: Id) -> bool {
+        id.writer() == self.id.writer() && id > self.id
+    }
+}
+
+/// The hidden slots of one registry.
+#[derive(Clone, Default)]
+pub(crate) struct Hidden {
+    /// Each holds only the identities of its first one's writer.
+    spans: Vec<RangeInclusive<Id>>,
+    slots: FixedBitSet,
+    len: usize,
+    /// False once something with a reserved id has come, gone or been judged.
+    pub is_current: bool,
+}
+
+impl Hidden {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn contains(&self, slot: u32) -> bool {
+        self.slots.contains(slot as usize)
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        self.slots.ones().map(|slot| slot as u32)
+    }
+
+    #[inline]
+    fn covers(&self, id: Id) -> bool {
+        self.spans.iter().any(|span| span.contains(&id) && span.start().writer() == id.writer())
+    }
+
+    #[inline]
+    pub fn insert(&mut self, slot: u32, id_of: impl Fn(u32) -> Id) {
+        if !self.spans.is_empty() && self.covers(id_of(slot)) {
+            self.slots.grow_and_insert(slot as usize);
+            self.len += 1;
+        }
+    }
+
+    pub fn remove(&mut self, slot: u32) {
+        if self.contains(slot) {
+            self.slots.remove(slot as usize);
+            self.len -= 1;
+        }
+    }
+
+    pub fn of(
+        spans: &[RangeInclusive<Id>],
+        slots: impl Iterator<Item = u32>,
+        id_of: impl Fn(u32) -> Id,
+    ) -> Self {
+        let mut hidden = Self { spans: spans.to_vec(), is_current: true, ..Self::default() };
+        if !spans.is_empty() {
+            slots.for_each(|slot| hidden.insert(slot, &id_of));
+        }
+        hidden
+    }
+}
+
+impl Layout {
+    /// Its curtains, oldest first.
+    pub fn curtains(&self) -> Vec<Curtain> {
+        let curtain = |shape| Curtain {
+            id: self.shapes.id(shape),
+            hanging: match self.lock_on(shape) {
+                None => Hanging::Down,
+                Some(lock) if self.is_unjudged(self.solver.priority(lock)) => Hanging::Pending,
+                Some(lock) if self.constraints.given_name(lock.0) == RAISED => Hanging::Raised,
+                Some(_) => Hanging::Abandoned,
+            },
+        };
+        let mut curtains = Vec::from_iter(self.shapes.registry.given(CURTAIN).map(curtain));
+        curtains.sort_unstable_by_key(|it| it.id);
+        curtains
+    }
+
+    /// A writer's newest curtain.
+    pub fn curtain_of(&self, writer: Writer) -> Option<Curtain> {
+        self.curtains().into_iter().rfind(|it| it.id.writer() == writer)
+    }
+
+    /// Whether what a writer made now would be hidden, or might yet be.
+    pub fn is_behind_curtain(&self, writer: Writer) -> bool {
+        self.constraints.hidden.spans.iter().any(|span| span.start().writer() == writer)
+            && self.curtain_of(writer).is_some_and(|it| it.hanging != Hanging::Raised)
+    }
+
+    /// Whether whatever has an identity is hidden, or would be.
+    pub fn is_hidden(&self, id: Id) -> bool {
+        self.constraints.hidden.covers(id)
+    }
+
+    /// It changes whenever shapes are hidden or shown, which [`take_changes`](Self::take_changes) does not list.
+    pub fn curtain_calls(&self) -> u64 {
+        self.curtain_calls
+    }
+
+    fn lock_on(&self, curtain: u32) -> Option<Con> {
+        self.constraints_on(curtain).into_iter().find(|&con| self.solver.is_active(con))
+    }
+
+    /// Brings up to date what is hidden. Every edit, ruling and solve ends with this.
+    #[inline]
+    pub(crate) fn draw_curtains(&mut self) {
+        if !(self.shapes.registry.hidden.is_current && self.constraints.hidden.is_current) {
+            self.hide_afresh();
+        }
+    }
+
+    fn hide_afresh(&mut self) {
+        let mut spans = Vec::new();
+        for shape in self.shapes.registry.given(CURTAIN) {
+            let id = self.shapes.id(shape);
+            let is_up = self.lock_on(shape).is_some_and(|lock| self.constraints.given_name(lock.0) == RAISED);
+            let latest = Priority::new(Priority::MAX_TIME, id.writer_number(), Priority::MAX_PART);
+            spans.push(id..=if is_up { id } else { latest });
+            let locks = self.constraints_on(shape).into_iter().map(|con| self.solver.priority(con));
+            spans.extend(locks.map(|id| id..=id));
+        }
+        let Layout { shapes, constraints, checks, solver, .. } = self;
+        (shapes.registry.hidden.is_current, constraints.hidden.is_current) = (true, true);
+        if spans != constraints.hidden.spans {
+            shapes.registry.hidden = Hidden::of(&spans, shapes.slots(), |slot| shapes.id(slot));
+            constraints.hidden = Hidden::of(&spans, constraints.slots(), |slot| solver.priority(Con(slot)));
+            checks.registry.hidden = Hidden::of(&spans, checks.registry.slots(), |slot| checks.get(slot).id);
+            self.curtain_calls += 1;
+        }
+    }
+
+    pub(crate) fn hidden_shapes(&self) -> impl Iterator<Item = u32> {
+        self.shapes.registry.hidden.slots()
+    }
+
+    pub(crate) fn hidden_checks(&self) -> impl Iterator<Item = u32> {
+        self.checks.registry.hidden.slots()
+    }
+
+    /// The ids of the shapes, the constraints and the checks that a writer has made, and that something else which shows has too.
+    pub(crate) fn contested_ids(&self, writer: Writer) -> [Vec<&str>; 3] {
+        [
+            self.shapes.registry.contested(writer, |slot| self.shapes.id(slot)),
+            self.constraints.contested(writer, |slot| self.solver.priority(Con(slot))),
+            self.checks.registry.contested(writer, |slot| self.checks.get(slot).id),
+        ]
+    }
+}
