@@ -291,6 +291,11 @@ impl Inbox {
         halves.filter_map(|half| self.get(layout, half))
     }
 
+    /// Whether the record has yet to speak on a provisional notice that shows.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.findings.values().any(|it| matches!(it.1, Stage::Shown { .. }))
+    }
+
     /// How many notices the next look and telling will go through.
     pub(crate) fn backlog(&self) -> usize {
         self.untold.len() + self.findings.len()

@@ -12,6 +12,8 @@ use crate::{Event, LocalCopy};
 const LOOK_EVERY_US: u64 = 100_000;
 /// With many notices waiting, looks are this much further apart for each, so that they take a fixed share of the time.
 const LOOK_US_PER_NOTICE: u64 = 20;
+/// Saved work is left to the record once the copy has been in touch with settlement for this long since.
+const WATCH_US: u64 = 300_000_000;
 /// A report has the ticket of an own edit if that is among so many latest.
 const TICKETS_KEPT: usize = 4096;
 
@@ -31,6 +33,8 @@ pub enum Memo {
 #[derive(Clone, Default)]
 pub(crate) struct Telling {
     looked_us: u64,
+    /// The last look at which it was out of touch, or waiting for the record.
+    unsure_us: u64,
     /// The priorities and tickets of the latest own edits.
     tickets: VecDeque<(Priority, u64)>,
     /// The words of belated edits that have been told.
@@ -143,6 +147,13 @@ impl LocalCopy {
         self.telling.looked_us = now_us;
         let (syncs, last_ticket) = (&mut self.syncs, self.outbox.last_ticket());
         self.inbox.look(&mut self.layout, now_us, is_apart, || syncs.request(last_ticket));
+        let old_us = self.server_time(now_us).saturating_sub(WATCH_US);
+        let is_unsaved = self.outbox.edits().front().is_some_and(|it| it.time_us() <= old_us);
+        if is_apart || is_unsaved || self.connection.is_none() || self.inbox.is_waiting() {
+            self.telling.unsure_us = now_us;
+        } else if now_us > self.telling.unsure_us + WATCH_US {
+            self.inbox.tracker.forget_before(old_us);
+        }
         let entries = self.inbox.take_withdrawn();
         self.events.extend((!entries.is_empty()).then_some(Event::Withdrawn { entries }));
 

@@ -5,11 +5,15 @@ use std::ops::RangeInclusive;
 
 use loft_layout::{Edit, Field, Id, Op, Priority, Value, WrittenBy};
 use rustc_hash::FxHashMap;
+use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// An attribute: its shape's identity and its field.
 pub(super) type Place = (Id, Field);
+
+pub(super) const HIGHEST: Priority =
+    Priority::new(Priority::MAX_TIME, Priority::MAX_WRITER, Priority::MAX_PART);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Write {
@@ -22,9 +26,21 @@ pub(super) struct Write {
 
 #[derive(Clone, Default)]
 pub(super) struct Open {
-    writes: BTreeMap<Priority, Write>,
-    shapes: FxHashMap<Id, SmallVec<[(Field, Priority); 2]>>,
+    shapes: FxHashMap<Id, SmallVec<[(Priority, Write); 1]>>,
+    edits: BTreeMap<Priority, Listing>,
+    len: usize,
 }
+
+/// Where to find one edit's.
+#[derive(Clone, Default)]
+struct Listing {
+    /// Each one's part and shape, in order, among some that are no longer open.
+    parts: SmallVec<[(u32, Id); 1]>,
+    open: usize,
+}
+
+/// A listing is shortened once it is this many times as long as it need be.
+const MOST_SLACK: usize = 16;
 
 /// An edit's writes, but for the first values of the shapes that it makes.
 pub(super) fn writes_in(edit: &Edit) -> impl Iterator<Item = (Priority, Id, &Field, &Value)> {
@@ -42,60 +58,89 @@ impl Open {
         let (here, is_watched) = (edit.priority(), edit.has_names());
         let mut own = edit.named().filter(|run| run.start().with_part(0) == here).peekable();
         for (priority, shape, field, value) in writes_in(edit) {
-            let place = (shape, field.clone());
-            self.supersede(&place, priority);
             while own.next_if(|run| *run.end() < priority).is_some() {}
-            if is_watched
-                && !self.has_successor(&place, priority)
-                && own.peek().is_none_or(|run| !run.contains(&priority))
-            {
-                let value = value.or_empty(field).shown();
-                self.insert(priority, Write { place, value, sure, later: Vec::new() });
-            }
+            let is_open = is_watched && own.peek().is_none_or(|run| !run.contains(&priority));
+            let write = is_open.then(|| Write {
+                place: (shape, field.clone()),
+                value: value.or_empty(field).shown(),
+                sure,
+                later: Vec::new(),
+            });
+            self.replace(shape, field, priority, write);
         }
     }
 
-    /// Whether its writer has a later write there already, as the other side of a fork can.
-    fn has_successor(&self, place: &Place, write: Priority) -> bool {
-        let mut others = self.shapes.get(&place.0).into_iter().flatten();
-        others.any(|(field, other)| *other > write && other.writer() == write.writer() && *field == place.1)
+    /// Takes in a write that is not to be watched.
+    pub fn supersede(&mut self, (shape, field): &Place, new: Priority) {
+        self.replace(*shape, field, new, None);
     }
 
-    /// Tells the earlier writes of an attribute of a new one.
-    pub fn supersede(&mut self, place: &Place, new: Priority) {
-        let rivals = self.shapes.get(&place.0).into_iter().flatten().filter(|(field, _)| *field == place.1);
-        let earlier = rivals.map(|&(_, priority)| priority).filter(|&it| it < new);
-        for earlier in SmallVec::<[_; 2]>::from_iter(earlier) {
-            if earlier.writer() == new.writer() {
-                self.remove(earlier);
-            } else if let Some(Write { later, .. }) = self.writes.get_mut(&earlier)
-                && later.iter().all(|it| it.writer() != new.writer())
-            {
-                later.push(new);
+    /// Ends the writer's earlier write of an attribute, and tells other writers' of the new one. That takes its place, unless the
+    /// writer has a later write there already, as the other side of a fork can.
+    fn replace(&mut self, shape: Id, field: &Field, new: Priority, mut write: Option<Write>) {
+        let mut earlier = SmallVec::<[Priority; 1]>::new();
+        let there = self.shapes.get_mut(&shape).into_iter().flatten();
+        for (other, Write { later, .. }) in there.filter(|(_, it)| it.place.1 == *field) {
+            if other.writer() != new.writer() {
+                later.extend(
+                    (*other < new && later.iter().all(|it| it.writer() != new.writer())).then_some(new),
+                );
+            } else if *other < new {
+                earlier.push(*other);
+            } else if *other > new {
+                write = None;
             }
         }
+        write.into_iter().for_each(|write| self.insert(new, write));
+        earlier.into_iter().for_each(|earlier| drop(self.remove_from(shape, earlier)));
     }
 
     fn insert(&mut self, priority: Priority, write: Write) {
-        self.remove(priority);
-        self.shapes.entry(write.place.0).or_default().push((write.place.1.clone(), priority));
-        self.writes.insert(priority, write);
+        let (item, mut listing) =
+            ((priority.part(), write.place.0), self.edits.entry(priority.with_part(0)).or_default());
+        if listing.parts.last().is_none_or(|last| last.0 < item.0) {
+            listing.parts.push(item);
+        } else {
+            self.remove(priority);
+            listing = self.edits.entry(priority.with_part(0)).or_default();
+            match listing.parts.binary_search_by_key(&item.0, |it| it.0) {
+                Ok(index) => listing.parts[index] = item,
+                Err(index) => listing.parts.insert(index, item),
+            }
+        }
+        listing.open += 1;
+        self.len += 1;
+        self.shapes.entry(item.1).or_default().push((priority, write));
     }
 
     pub fn remove(&mut self, priority: Priority) -> Option<Write> {
-        let write = self.writes.remove(&priority)?;
-        let others = self.shapes.get_mut(&write.place.0)?;
-        others.retain(|it| it.1 != priority);
-        if others.is_empty() {
-            self.shapes.remove(&write.place.0);
+        self.remove_from(self.get(priority)?.place.0, priority)
+    }
+
+    fn remove_from(&mut self, shape: Id, priority: Priority) -> Option<Write> {
+        let there = self.shapes.get_mut(&shape)?;
+        let (_, write) = there.remove(there.iter().position(|it| it.0 == priority)?);
+        if there.is_empty() {
+            self.shapes.remove(&shape);
+        }
+        let edit = priority.with_part(0);
+        let listing = self.edits.get_mut(&edit).expect("an open write is listed");
+        listing.open -= 1;
+        self.len -= 1;
+        if listing.open == 0 {
+            self.edits.remove(&edit);
+        } else if listing.open * MOST_SLACK < listing.parts.len() {
+            let on = |shape: &Id| self.shapes.get(shape).into_iter().flatten();
+            listing.parts.retain(|(part, shape)| on(shape).any(|it| it.0 == edit.with_part(*part)));
+            listing.parts.shrink_to_fit();
         }
         Some(write)
     }
 
     /// Drops the writes in a run, and returns how many there were.
     pub fn take_name(&mut self, run: RangeInclusive<Priority>) -> usize {
-        let named = SmallVec::<[_; 4]>::from_iter(self.writes.range(run).map(|(&priority, _)| priority));
-        named.into_iter().filter_map(|priority| self.remove(priority)).count()
+        let named = SmallVec::<[_; 4]>::from_iter(self.listed(run));
+        named.into_iter().filter_map(|(priority, shape)| self.remove_from(shape, priority)).count()
     }
 
     /// The shapes that have any.
@@ -105,21 +150,46 @@ impl Open {
 
     /// Those of one shape.
     pub fn on(&self, shape: Id) -> impl Iterator<Item = (Priority, &Write)> {
-        self.shapes
-            .get(&shape)
-            .into_iter()
-            .flatten()
-            .map(|&(_, priority)| (priority, &self.writes[&priority]))
+        self.shapes.get(&shape).into_iter().flatten().map(|(priority, write)| (*priority, write))
     }
 
-    pub fn writes(&self) -> &BTreeMap<Priority, Write> {
-        &self.writes
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn get(&self, priority: Priority) -> Option<&Write> {
+        self.within(priority..=priority).next().map(|(_, write)| write)
+    }
+
+    /// All of them, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (Priority, &Write)> {
+        self.within(Priority::default()..=HIGHEST)
+    }
+
+    /// Those with some priorities, in order.
+    pub fn within(
+        &self,
+        run: RangeInclusive<Priority>,
+    ) -> impl DoubleEndedIterator<Item = (Priority, &Write)> {
+        self.listed(run).filter_map(|(priority, shape)| self.on(shape).find(|it| it.0 == priority))
+    }
+
+    /// The priorities and shapes of those, and of some that are no longer open.
+    pub fn listed(&self, run: RangeInclusive<Priority>) -> impl DoubleEndedIterator<Item = (Priority, Id)> {
+        let (first, last) = run.into_inner();
+        self.edits.range(first.with_part(0)..=last).flat_map(move |(edit, Listing { parts, .. })| {
+            let parts = &parts[parts.partition_point(|it| edit.with_part(it.0) < first)..];
+            let parts = &parts[..parts.partition_point(|it| edit.with_part(it.0) <= last)];
+            parts.iter().map(|&(part, shape)| (edit.with_part(part), shape))
+        })
     }
 }
 
 impl Serialize for Open {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.writes.serialize(serializer)
+        let mut map = serializer.serialize_map(Some(self.len))?;
+        self.iter().try_for_each(|(priority, write)| map.serialize_entry(&priority, write))?;
+        map.end()
     }
 }
 

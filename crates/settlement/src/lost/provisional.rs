@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use loft_layout::{Edit, Id, Layout, Op, Priority, Reason, Template, Verdict, Writer, WrittenBy};
+use loft_layout::{Edit, Id, Layout, Op, Priority, Reason, Ref, Template, Verdict, Writer, WrittenBy};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::open::Open;
+use super::open::{HIGHEST, Open};
 use super::{Closing, Entry, Key, Shape, Thing, Work, reading};
 
 /// How the provisional entries have changed.
@@ -37,6 +37,8 @@ pub struct Provisional {
     made: BTreeMap<Id, Made>,
     /// The shapes that own edits have written or tied, each with its deletion once that has been merged.
     shapes: FxHashMap<Id, (Shape, Option<Priority>)>,
+    /// How much work it has let go of since it last looked for shapes to forget.
+    forgotten: usize,
     /// Own rejections that have not been looked at.
     verdicts: Vec<Verdict>,
     entries: BTreeMap<Key, Entry>,
@@ -48,7 +50,9 @@ pub struct Provisional {
     work: u64,
 }
 
-const HIGHEST: Priority = Priority::new(Priority::MAX_TIME, Priority::MAX_WRITER, Priority::MAX_PART);
+fn shapes_in(op: &Op) -> &[Ref] {
+    if let Op::Define { shapes, .. } | Op::Check { shapes, .. } = op { shapes } else { &[] }
+}
 
 impl Provisional {
     /// Takes in an own edit that the layout has applied: a new one, or an unsaved one that is put on top of a snapshot.
@@ -60,8 +64,7 @@ impl Provisional {
         }
         self.writers.insert(edit.writer);
         self.open.take_writes(edit, true);
-        for (_, write) in self.open.writes().range(edit.span()) {
-            let id = write.place.0;
+        for (_, id) in self.open.listed(here..=here.with_part(Priority::MAX_PART)) {
             self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
         }
         let mut templates = None::<Arc<[Template]>>;
@@ -69,10 +72,7 @@ impl Provisional {
             let Some((thing, _)) = reading::made_by(op).filter(|it| !loft_layout::is_reserved(it.1)) else {
                 continue;
             };
-            let shapes = match op {
-                Op::Define { shapes, .. } | Op::Check { shapes, .. } => &**shapes,
-                _ => &[],
-            };
+            let shapes = shapes_in(op);
             // Whoever can touch a shape has seen all that was made with it.
             let stated = shapes.iter().any(|it| it.resolve(here).with_part(0) != here).then(|| {
                 shapes.iter().for_each(|it| self.note_shape(layout, it.resolve(here)));
@@ -119,8 +119,8 @@ impl Provisional {
     fn give_up(&mut self, run: RangeInclusive<Priority>) {
         if self.writers.contains(&run.start().writer()) {
             self.work += 1;
-            self.open.take_name(run.clone());
-            self.made.extract_if(run, |_, _| true).for_each(drop);
+            self.forgotten +=
+                self.open.take_name(run.clone()) + self.made.extract_if(run, |_, _| true).count();
             self.may_have_ended = true;
         }
     }
@@ -136,15 +136,36 @@ impl Provisional {
     /// that they may have named is left to settlement. The own edits from a time on are not saved, so nobody has named them.
     pub fn skip(&mut self, layout: &Layout, unsaved_from_us: u64) {
         let is_kept = |id: Id| id.time() >= unsaved_from_us || self.entries.contains_key(&Key::Work(id));
-        let may_be_named = self.open.writes().iter().filter(|&(&priority, write)| {
+        let may_be_named = self.open.iter().filter(|&(priority, write)| {
             let attr = layout.raw().attr_of(write.place.0, &write.place.1);
             !is_kept(priority) && attr.and_then(|attr| layout.raw().write_in_force(attr)) != Some(priority)
         });
-        for priority in Vec::from_iter(may_be_named.map(|(&priority, _)| priority)) {
+        for priority in Vec::from_iter(may_be_named.map(|(priority, _)| priority)) {
             self.open.remove(priority);
         }
         self.made.retain(|&id, made| is_kept(id) || reading::ids_of(layout, made.thing, id).is_some());
         (self.has_news, self.may_have_ended) = (!self.writers.is_empty(), true);
+    }
+
+    /// Leaves to the record the work from before a time that has no entry, so that the watch does not grow with a long run.
+    pub fn forget_before(&mut self, time_us: u64) {
+        let end = Priority::new(time_us, 0, 0);
+        let is_calm = |id| ![Key::Work(id), Key::Name(id)].iter().any(|key| self.entries.contains_key(key));
+        let old = self.open.within(Id::default()..=end).map(|(id, _)| id).filter(|&id| is_calm(id));
+        let old = Vec::from_iter(old).into_iter().filter_map(|id| self.open.remove(id)).count();
+        self.forgotten += old + self.made.extract_if(..end, |&id, _| is_calm(id)).count();
+        if self.forgotten > self.shapes.len() / 2 {
+            let stated = self.made.iter().filter_map(|(id, made)| Some((id, &made.stated.as_ref()?.0)));
+            let tied = stated.flat_map(|(id, op)| shapes_in(op).iter().map(|it| it.resolve(id.with_part(0))));
+            let tied = FxHashSet::from_iter(tied);
+            self.shapes.retain(|id, _| tied.contains(id) || self.open.on(*id).next().is_some());
+            self.forgotten = 0;
+        }
+    }
+
+    /// How many writes, makings and shapes it holds.
+    pub fn held(&self) -> usize {
+        self.open.len() + self.made.len() + self.shapes.len()
     }
 
     /// Whether own work that nobody has named would go with a shape. It needs no solve.
@@ -168,7 +189,7 @@ impl Provisional {
     pub fn look(&mut self, layout: &mut Layout, budget: usize) -> Vec<Change> {
         let mut changes = Vec::new();
         if std::mem::take(&mut self.may_have_ended) {
-            let is_over = |id| !self.open.writes().contains_key(&id) && !self.made.contains_key(&id);
+            let is_over = |id| self.open.get(id).is_none() && !self.made.contains_key(&id);
             let over = self.entries.extract_if(.., |key, _| is_over(key.priority()));
             changes.extend(over.map(|(key, _)| Change::Withdrawn(key)));
         }
@@ -190,7 +211,8 @@ impl Provisional {
 
     /// Reads so many from just below a priority downwards, and returns the last if there may be more.
     fn read(&mut self, layout: &mut Layout, from: Id, most: usize, changes: &mut Vec<Change>) -> Option<Id> {
-        let writes = self.open.writes().range(..from).rev().map(|(&id, _)| id).take(most);
+        let writes =
+            self.open.within(Id::default()..=from).rev().map(|(id, _)| id).filter(|&id| id < from).take(most);
         let mut ids =
             Vec::from_iter(writes.chain(self.made.range(..from).rev().map(|(&id, _)| id).take(most)));
         ids.sort_unstable_by(|a, b| b.cmp(a));
@@ -198,7 +220,7 @@ impl Provisional {
         self.work += ids.len() as u64;
         let mut found = Vec::new();
         for &id in ids.iter().rev() {
-            if let Some(write) = self.open.writes().get(&id) {
+            if let Some(write) = self.open.get(id) {
                 if reading::shows(layout, write.place.0, &write.place.1, &write.value) {
                     self.withdraw(Key::Work(id), changes);
                 } else if !self.entries.contains_key(&Key::Work(id)) {

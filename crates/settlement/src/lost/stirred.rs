@@ -23,7 +23,7 @@ impl Stirred {
     /// The open writes that a solved layout does not show, in order. Nothing else may take the layout's changes.
     pub fn fallen(&mut self, layout: &Layout, open: &Open) -> Vec<Priority> {
         let mut shapes = std::mem::take(&mut self.shapes);
-        match layout.take_changes().filter(|_| self.listed <= MOST_SLACK * open.writes().len()) {
+        match layout.take_changes().filter(|_| self.listed <= MOST_SLACK * open.len()) {
             Some(changes) => {
                 for moved in changes.movers.iter().filter_map(|mover| self.by_mover.remove(mover)) {
                     self.listed -= moved.len();
@@ -50,7 +50,7 @@ impl Stirred {
         }
         fallen.sort_unstable();
         let is_hidden = |it: &Write| !reading::shows(layout, it.place.0, &it.place.1, &it.value);
-        debug_assert_eq!(fallen.len(), open.writes().values().filter(|it| is_hidden(it)).count());
+        debug_assert_eq!(fallen.len(), open.iter().filter(|it| is_hidden(it.1)).count());
         fallen
     }
 }
