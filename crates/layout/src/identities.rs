@@ -1,9 +1,10 @@
 //! Finding a slot by its identity, and listing slots in order of identity.
 //!
 //! A load or an import fills slots from 0 up in that order. Such a slot is *in place* until it is freed, and can be
-//! found by bisection with no index. Any other is a *stray*, and is in a hash table. Identities are not stored: the
+//! found by bisection with no index. Any other is a *stray*, and is in a hash table and on a *shelf*. Identities are not stored: the
 //! methods ask for them by slot.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
@@ -16,6 +17,9 @@ use crate::edit::PARTS_PER_OP;
 /// How much of the set of slots in place is passed over at once, in looking for a place in the order.
 const LEAP_WORDS: usize = 8;
 
+/// A shelf is halved when it has the slots of this many blocks.
+const SHELF_BLOCKS: usize = 8;
+
 #[inline]
 fn hash_of(id: Id) -> u64 {
     let op = id.part() / PARTS_PER_OP;
@@ -27,6 +31,8 @@ fn hash_of(id: Id) -> u64 {
 pub(crate) struct Identities<const HASH_ALL: bool> {
     table: HashTable<u32>,
     in_place: FixedBitSet,
+    /// The strays from each identity up to the next, in no order. No shelf is empty.
+    shelves: BTreeMap<Id, Vec<u32>>,
     /// The identity that the first slot of each block had when it was put in place.
     blocks: Vec<Id>,
     block_slots_log2: u8,
@@ -38,10 +44,11 @@ pub(crate) struct Identities<const HASH_ALL: bool> {
 
 impl<const HASH_ALL: bool> Default for Identities<HASH_ALL> {
     fn default() -> Self {
-        let (table, in_place, blocks, placed, last, len) = Default::default();
+        let (table, in_place, shelves, blocks, placed, last, len) = Default::default();
         Self {
             table,
             in_place,
+            shelves,
             blocks,
             block_slots_log2: Tuning::current().block_slots_log2,
             placed,
@@ -85,13 +92,40 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
         if HASH_ALL || !is_in_place {
             self.table.insert_unique(hash_of(id), slot, |&slot| hash_of(id_of(slot)));
         }
+        if !is_in_place {
+            self.shelve(slot, id, id_of);
+        }
         self.len += 1;
+    }
+
+    fn shelve(&mut self, slot: u32, id: Id, id_of: impl Fn(u32) -> Id) {
+        let most = SHELF_BLOCKS * self.block_slots();
+        let Some((_, shelf)) = self.shelves.range_mut(..=id).next_back() else {
+            return drop(self.shelves.insert(Id::default(), vec![slot]));
+        };
+        shelf.push(slot);
+        if shelf.len().is_multiple_of(most) {
+            shelf.sort_by_cached_key(|&slot| id_of(slot));
+            let middle = id_of(shelf[shelf.len() / 2]);
+            // Twins may share an identity, and must then share a shelf.
+            if let lower @ 1.. = shelf.partition_point(|&slot| id_of(slot) < middle) {
+                let upper = shelf.split_off(lower);
+                shelf.shrink_to_fit();
+                self.shelves.insert(middle, upper);
+            }
+        }
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {
         let is_in_place = self.in_place.contains(slot as usize);
         if is_in_place {
             self.in_place.remove(slot as usize);
+        } else {
+            let (&from, shelf) = self.shelves.range_mut(..=id).next_back().expect("a stray is shelved");
+            shelf.swap_remove(shelf.iter().position(|&it| it == slot).expect("it is on that shelf"));
+            if shelf.is_empty() {
+                self.shelves.remove(&from);
+            }
         }
         if HASH_ALL || !is_in_place {
             self.table.find_entry(hash_of(id), |&other| other == slot).expect("a live slot").remove();
@@ -105,8 +139,14 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
         if HASH_ALL || hashed.is_some() || id > self.last {
             return hashed;
         }
-        let first = self.blocks.partition_point(|&first| first <= id).checked_sub(1)? * self.block_slots();
-        let block = (first..first + self.block_slots()).filter(|&slot| self.in_place.contains(slot));
+        let block = self.blocks.partition_point(|&first| first <= id).checked_sub(1)?;
+        // Most neighbours were made by consecutive ops.
+        let ops_on = id.part().wrapping_sub(self.blocks[block].part()) / PARTS_PER_OP;
+        let first = block * self.block_slots();
+        let block = [first + ops_on as usize]
+            .into_iter()
+            .chain(first..first + self.block_slots())
+            .filter(|&slot| self.in_place.contains(slot));
         block.map(|slot| slot as u32).find(|&slot| id_of(slot) == id)
     }
 
@@ -121,27 +161,45 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
 
     /// The slots at these places in the order of identity.
     pub fn stretch(&self, places: Range<usize>, id_of: impl Fn(u32) -> Id) -> Vec<u32> {
-        let mut strays: Vec<_> = self.strays().map(|slot| (id_of(slot), slot)).collect();
-        strays.sort_unstable();
-        // It starts at the last word of the set before which there are too few.
+        // Leaps and shelves are begun in order until they hold enough. All but the last of each then lie before the start.
         let words = self.in_place.as_slice();
-        let (mut first_word, mut first_stray, mut place, mut placed) = (0, 0, 0, 0);
-        for (leap, words) in words.chunks(LEAP_WORDS).enumerate() {
-            if let Some(slot) = ones(words, leap * LEAP_WORDS).next() {
-                let earlier = strays.partition_point(|&(id, _)| id < id_of(slot));
-                if placed + earlier > places.start {
-                    break;
-                }
-                (first_word, first_stray, place) = (leap * LEAP_WORDS, earlier, placed + earlier);
+        let mut leaps = words
+            .chunks(LEAP_WORDS)
+            .enumerate()
+            .filter_map(|(leap, words)| {
+                let first = ones(words, leap * LEAP_WORDS).next()?;
+                Some((
+                    id_of(first),
+                    words.iter().map(|word| word.count_ones() as usize).sum::<usize>(),
+                    leap * LEAP_WORDS,
+                ))
+            })
+            .peekable();
+        let mut shelves = self.shelves.iter().peekable();
+        let (mut first_word, mut first_shelf, mut begun, mut open) = (0, Id::default(), 0, [0; 2]);
+        while begun <= places.start {
+            if let Some((_, count, word)) =
+                leaps.next_if(|leap| shelves.peek().is_none_or(|it| leap.0 < *it.0))
+            {
+                (first_word, begun, open[0]) = (word, begun + count, count);
+            } else if let Some((&from, shelf)) = shelves.next() {
+                (first_shelf, begun, open[1]) = (from, begun + shelf.len(), shelf.len());
+            } else {
+                return Vec::new();
             }
-            placed += words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
         }
+        let place = begun - open[0] - open[1];
+        let strays = self.shelves.range(first_shelf..).flat_map(|(_, shelf)| {
+            let mut strays = Vec::from_iter(shelf.iter().map(|&slot| (id_of(slot), slot)));
+            strays.sort_unstable();
+            strays
+        });
         let (mut strays, mut in_place) =
-            (strays[first_stray..].iter().peekable(), ones(&words[first_word..], first_word).peekable());
+            (strays.peekable(), ones(&words[first_word..], first_word).peekable());
         let in_order = std::iter::from_fn(|| {
             let goes_first =
-                |&&(id, _): &&_| in_place.peek().is_none_or(|&slot| id < self.last && id < id_of(slot));
-            strays.next_if(goes_first).map(|&(_, slot)| slot).or_else(|| in_place.next())
+                |&(id, _): &_| in_place.peek().is_none_or(|&slot| id < self.last && id < id_of(slot));
+            strays.next_if(goes_first).map(|(_, slot)| slot).or_else(|| in_place.next())
         });
         let mut slots = Vec::with_capacity(places.len());
         slots.extend(in_order.skip(places.start - place).take(places.len()));
