@@ -53,7 +53,7 @@ impl Layout {
         let mut last_removed = Priority::default();
         for (index, (priority, op)) in edit.parts().enumerate() {
             if index % FETCHED_OPS == 0 && edit.ops.len() - index >= ANTICIPATE_FROM_WRITES {
-                self.fetch(edit.ops[index..].iter().take(FETCHED_OPS).map(|op| (context.edit, op)));
+                self.fetch(context.edit, &edit.ops[index..edit.ops.len().min(index + FETCHED_OPS)]);
             }
             self.note_removed(context.edit, op, &mut last_removed);
             self.apply_op(&mut context, priority, op);
@@ -75,8 +75,24 @@ impl Layout {
         }
     }
 
-    fn fetch<'a>(&self, ops: impl Iterator<Item = (Priority, &'a Op)>) {
-        self.solver.fetch_wishes(&self.written_by(ops));
+    fn fetch(&self, edit: Priority, ops: &[Op]) {
+        let written = self.written_by(ops.iter().map(|op| (edit, op)));
+        self.solver.fetch_wishes(&written);
+        if written.len() + ANTICIPATE_FROM_WRITES > ops.len() {
+            return;
+        }
+        self.shapes.registry.fetch(ops.iter().filter_map(|op| match op {
+            Op::Create { name, .. } => Some(&**name),
+            Op::Delete { shape } => Some(self.shapes.given_name(self.shapes.find(shape.resolve(edit))?)),
+            _ => None,
+        }));
+        self.constraints.fetch(ops.iter().filter_map(|op| match op {
+            Op::Define { name, .. } => Some(&**name),
+            Op::Remove { constraint, .. } => {
+                Some(self.constraints.given_name(self.find_constraint(constraint.resolve(edit))?.0))
+            }
+            _ => None,
+        }));
     }
 
     /// The attributes that some ops write, each given with its edit. Each step is taken for all, so that their waits overlap.

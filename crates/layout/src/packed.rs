@@ -182,7 +182,8 @@ impl<'a> Packer<'a> {
                 zigzag(number.wrapping_sub(std::mem::replace(last_number, *number))).checked_mul(2)
             }
             Value::Text(text) if text.len() <= MAX_SAME_TEXT_BYTES => {
-                (std::mem::replace(last_text, text) == text).then_some(SAME_TEXT)
+                // The C library can take a hundred times as long over two empty texts.
+                std::mem::replace(last_text, text).bytes().eq(text.bytes()).then_some(SAME_TEXT)
             }
             _ => None,
         };

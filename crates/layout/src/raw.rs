@@ -71,6 +71,8 @@ impl<'a> Raw<'a> {
         fn find_shape(id: Id) -> Option<u32> = shapes.find;
         /// The shape that shows an id.
         fn shape_named(name: &str) -> Option<u32> = shapes.named;
+        /// Makes it quicker to look for some ids next.
+        fn fetch_shapes(names: impl Iterator<Item = &'a str>) = shapes.registry.fetch;
         /// The shapes that were given an id, whichever they show.
         fn shapes_given(name: &'a str) -> impl Iterator<Item = u32> = shapes.registry.given;
         /// Every shape, in no set order.
@@ -135,6 +137,8 @@ impl<'a> Raw<'a> {
         fn find_constraint(id: Id) -> Option<Con> = find_constraint;
         /// The constraint that shows an id.
         fn constraint_named(name: &str) -> Option<Con> = constraint_named;
+        /// Makes it quicker to look for some ids next.
+        fn fetch_constraints(names: impl Iterator<Item = &'a str>) = constraints.fetch;
         /// The constraints that name a shape, active or not, in order of identity.
         fn constraints_on(shape: u32) -> Vec<Con> = constraints_on;
         /// The same in the order that a deletion removes them: the waiting ones first, so that none is let in.

@@ -101,6 +101,11 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         if earliest { given.into() } else { derived(given, &format!("{id:?}")).into() }
     }
 
+    /// Makes it quicker to find, add or remove some ids next.
+    pub fn fetch<'a>(&self, names: impl Iterator<Item = &'a str>) {
+        self.names.fetch(names);
+    }
+
     /// All that were given an id.
     pub fn given<'a>(&'a self, name: &'a str) -> impl Iterator<Item = u32> {
         self.names.find(name)
@@ -133,7 +138,7 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// The one that shows `name`.
     pub fn named(&self, name: &str, id_of: impl Fn(u32) -> Id) -> Option<u32> {
         self.shown(name)
-            .min_by_key(|&slot| id_of(slot))
+            .min_by(|&one, &other| id_of(one).cmp(&id_of(other)))
             .or_else(|| self.find(identity_in(name)?, &id_of).filter(|&slot| self.name(slot, &id_of) == name))
     }
 

@@ -54,11 +54,14 @@ impl<E: End, const SLOTS: usize> Page<E, SLOTS> {
             self.text.push_str(text);
             (self.ends[place], self.filled) = (narrow(self.text.len()), place as u16 + 1);
         } else {
-            self.text.reserve_exact(text.len().saturating_sub(span.len()));
+            if self.text.len() - span.len() + text.len() > self.text.capacity() {
+                self.text.reserve_exact(text.len().max(SLOTS));
+            }
             self.ends[place..filled]
                 .iter_mut()
                 .for_each(|end| *end = narrow(wide(*end) + text.len() - span.len()));
-            self.text.replace_range(span, text);
+            self.text.drain(span.clone());
+            self.text.insert_str(span.start, text);
         }
         if place == SLOTS - 1 || self.text.len() < self.text.capacity() / 4 && text.is_empty() {
             self.text.shrink_to_fit();
@@ -110,7 +113,15 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     pub fn find<'a>(&'a self, text: &'a str) -> impl Iterator<Item = u32> + 'a {
         let hash = hash_of(text);
         let repeats = self.repeats.range((hash, 0)..=(hash, u32::MAX)).map(|&(_, slot)| slot);
-        self.index.iter_hash(hash).copied().chain(repeats).filter(move |&slot| self.get(slot) == text)
+        let holds = move |&slot: &u32| self.get(slot) == text;
+        self.index.find(hash, holds).copied().into_iter().chain(repeats.filter(holds))
+    }
+
+    /// Brings into the cache what finding, adding or removing some strings reads.
+    pub fn fetch<'a>(&self, texts: impl Iterator<Item = &'a str>) {
+        let hashes = smallvec::SmallVec::<[u64; 64]>::from_iter(texts.map(hash_of));
+        let slots = hashes.iter().filter_map(|&hash| self.index.iter_hash(hash).next());
+        std::hint::black_box(slots.fold(0, |sum, slot| sum ^ slot));
     }
 
     /// Every slot whose string another holds too, and perhaps some more. One may come twice.

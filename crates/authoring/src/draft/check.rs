@@ -3,7 +3,6 @@
 use loft_layout::raw::Statement;
 use loft_layout::{Op, Reason, Ref, Refusal, Template};
 
-use super::define::shapes_in;
 use super::{Draft, check_name};
 
 impl Draft<'_> {
@@ -20,7 +19,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn bind_check(&self, name: &str, statement: &Statement) -> Result<Op, Refusal> {
-        let names = shapes_in(statement)?;
+        let names = self.shapes_in(statement)?;
         statement.check_grammar()?;
         let (template, gap) = self.spell(statement, &names, Template::default())?;
         self.layout.raw().compile_rule(&template)?;

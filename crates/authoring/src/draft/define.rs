@@ -3,6 +3,7 @@
 use loft_layout::raw::{Slotted, Statement, check_term_count, shorthand};
 use loft_layout::{Field, Op, Reason, Ref, Refusal, Template, Value, split_attribute};
 use loft_solver::RelationId;
+use smallvec::SmallVec;
 
 use super::naming::Threat;
 use super::{Draft, Undo, check_name};
@@ -19,15 +20,17 @@ struct Source<'a> {
 }
 
 /// The shapes that an equation names, each once.
-pub(super) fn shapes_in<'a>(statement: &'a Statement) -> Result<Vec<&'a str>, Refusal> {
-    let mut names = Vec::new();
-    for (shape, _) in statement.attributes() {
-        if !names.contains(&shape) {
-            names.push(shape);
-            check_term_count(names.len())?;
-        }
+#[derive(Default)]
+pub(super) struct Named<'a> {
+    ids: SmallVec<[&'a str; 4]>,
+    /// `None` for one that is not here.
+    slots: SmallVec<[Option<u32>; 4]>,
+}
+
+impl Named<'_> {
+    fn place(&self, id: &str) -> Option<usize> {
+        self.ids.iter().position(|&it| it == id)
     }
-    Ok(names)
 }
 
 impl Draft<'_> {
@@ -88,37 +91,52 @@ impl Draft<'_> {
 
     /// Also says whether it may turn a gear though it holds, which it cannot if its follower is a source.
     fn bind(&mut self, name: &str, source: &Source) -> Result<(Op, bool), Refusal> {
-        let names = shapes_in(&source.statement)?;
+        let mut names = self.shapes_in(&source.statement)?;
         self.add_missing_output(&source.statement)?;
         let (mut relation, mut gap) = self.template(source, &names)?;
         // A shape whose attributes all cancel out takes no part, so the equation is restated without it.
         let form = self.layout.raw().form(relation);
-        let taking_part: Vec<&str> = (0..names.len())
-            .filter(|&slot| form.term_of_shape(slot).is_some())
-            .map(|slot| names[slot])
-            .collect();
-        if taking_part.len() < names.len() {
-            (relation, gap) = self.template(source, &taking_part)?;
+        let taking_part = (0..names.ids.len()).filter(|&place| form.term_of_shape(place).is_some());
+        if taking_part.clone().count() < names.ids.len() {
+            let (ids, slots) = taking_part.map(|place| (names.ids[place], names.slots[place])).unzip();
+            names = Named { ids, slots };
+            (relation, gap) = self.template(source, &names)?;
         }
         let (form, held) = (self.layout.raw().form(relation), self.layout.raw());
         let (is_gear, (slot, field)) = (form.is_gear(), &form.terms[0]);
-        let follower = held.shape_named(taking_part[*slot]).and_then(|shape| held.attr(shape, field));
+        let follower = names.slots[*slot].and_then(|shape| held.attr(shape, field));
         let terms = form.terms.iter().take(form.relation.adjustable());
-        let terms = terms.filter_map(|(slot, field)| held.attr(held.shape_named(taking_part[*slot])?, field));
-        self.expose(&Vec::from_iter(terms), Threat::Any);
+        let terms = terms.filter_map(|(slot, field)| held.attr(names.slots[*slot]?, field));
+        self.expose(&SmallVec::<[_; 4]>::from_iter(terms), Threat::Any);
         let may_turn_a_gear = (is_gear || !self.layout.raw().gears().is_empty()) && {
             self.solve();
             follower.is_some_and(|follower| !self.layout.raw().solver().is_source(follower))
         };
-        let shapes = self.shape_refs(&taking_part)?;
+        let shapes = self.shape_refs(&names)?;
         Ok((
             Op::Define { name: name.into(), template: self.templates[&relation], shapes, gap },
             may_turn_a_gear,
         ))
     }
 
-    pub(super) fn shape_refs(&self, names: &[&str]) -> Result<Box<[Ref]>, Refusal> {
-        names.iter().map(|name| Ok(self.shape_ref(self.shape(name)?))).collect()
+    pub(super) fn shapes_in<'a>(&self, statement: &'a Statement) -> Result<Named<'a>, Refusal> {
+        let mut names = Named::default();
+        for (shape, _) in statement.attributes() {
+            if names.place(shape).is_none() {
+                names.ids.push(shape);
+                check_term_count(names.ids.len())?;
+                names.slots.push(self.layout.raw().shape_named(shape));
+            }
+        }
+        Ok(names)
+    }
+
+    pub(super) fn shape_refs(&self, names: &Named) -> Result<Box<[Ref]>, Refusal> {
+        let mut refs = Vec::with_capacity(names.ids.len());
+        for (id, slot) in names.ids.iter().zip(&names.slots) {
+            refs.push(self.shape_ref(slot.map_or_else(|| self.shape(id), Ok)?));
+        }
+        Ok(refs.into())
     }
 
     /// A formula may compute a further attribute that its shape does not have yet. That stays unwritten.
@@ -131,8 +149,8 @@ impl Draft<'_> {
             return Ok(());
         }
         let mut inputs = statement.attributes().skip(1);
-        let text =
-            statement.has_text() || inputs.any(|(shape, field)| self.is_text(shape, field).unwrap_or(false));
+        let text = statement.has_text()
+            || inputs.any(|(shape, field)| self.is_text(shape, None, field).unwrap_or(false));
         let field = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?.field;
         self.check_room(shape, &field)?;
         self.layout.raw_mut().attr_or_unwritten(shape, &field);
@@ -160,9 +178,9 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Whether an attribute, which must exist, holds text.
-    fn is_text(&self, name: &str, field: &str) -> Result<bool, Refusal> {
-        let shape = self.shape(name)?;
+    /// Whether an attribute, which must exist, holds text. Its shape's slot may be known.
+    fn is_text(&self, name: &str, slot: Option<u32>, field: &str) -> Result<bool, Refusal> {
+        let shape = slot.map_or_else(|| self.shape(name), Ok)?;
         let position = shorthand(field).map(|(position, ..)| position);
         let found = self.layout.raw().attr_named(shape, position.as_ref().map_or(field, Field::name));
         let problem = match found {
@@ -177,26 +195,25 @@ impl Draft<'_> {
     pub(super) fn spell(
         &self,
         statement: &Statement,
-        names: &[&str],
+        names: &Named,
         mut template: Template,
     ) -> Result<(Template, i64), Refusal> {
         let mut numeric = !statement.has_text();
         for (shape, field) in statement.attributes() {
-            if self.is_text(shape, field)? {
+            let slot = names.place(shape);
+            if self.is_text(shape, slot.and_then(|it| names.slots[it]), field)? {
                 numeric = false;
-                let slot = names.iter().position(|&name| name == shape);
                 let further = slot.filter(|&slot| !template.term(slot, field).1.is_text());
                 template.texts.extend(further.map(|slot| Slotted(slot, field.to_owned())));
             }
         }
         let gap;
-        (template.text, gap) = statement.template_text(names, numeric);
+        (template.text, gap) = statement.template_text(&names.ids, numeric);
         Ok((template, gap))
     }
 
     /// Makes the template over these shapes, and adds it to the edit if it is not there yet.
-    fn template(&mut self, source: &Source, names: &[&str]) -> Result<(RelationId, i64), Refusal> {
-        let slot = |shape: &str| names.iter().position(|&name| name == shape);
+    fn template(&mut self, source: &Source, names: &Named) -> Result<(RelationId, i64), Refusal> {
         let slotted = |attribute: &str| {
             let (shape, field) = split_attribute(attribute)?;
             let stray = || {
@@ -204,7 +221,7 @@ impl Draft<'_> {
                     "it cannot adjust {attribute:.80}, which is not in it or cancels out"
                 ))
             };
-            Ok::<_, Refusal>(Slotted(slot(&shape).ok_or_else(stray)?, field.into_owned()))
+            Ok::<_, Refusal>(Slotted(names.place(&shape).ok_or_else(stray)?, field.into_owned()))
         };
         check_term_count(source.adjust.map_or(0, <[_]>::len))?;
         let template = Template {

@@ -14,8 +14,8 @@ mod undo;
 mod writes;
 
 use loft_layout::raw::{
-    Context, LATEST_TIME, Lineage, MAX_DECODED_BYTES, STARTS, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes,
-    is_name, op_priority, start_of,
+    Context, FETCHED_OPS, LATEST_TIME, Lineage, MAX_DECODED_BYTES, STARTS, TOO_HEAVY, TOO_MANY_PARTS,
+    decoded_bytes, is_name, op_priority, start_of,
 };
 use loft_layout::{
     Edit, FIRST_OP_TAKING_BACK, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS,
@@ -25,6 +25,7 @@ use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
 
 use self::naming::Exposed;
+use self::removals::Doomed;
 use self::undo::Undo;
 
 /// An edit that has been applied and solved on its author's copy.
@@ -41,9 +42,13 @@ pub struct Authored {
 const _: () = assert!(MAX_NEW_OPS + (STARTS.end as usize) < FIRST_OP_TAKING_BACK as usize);
 const _: () = assert!(2 * FIRST_OP_TAKING_BACK as usize - 1 <= MAX_OPS);
 
+/// About how many ops end an edit, to say what it names and belongs to.
+const NOTES: usize = 3;
+
 struct Draft<'a> {
     layout: &'a mut Layout,
     exposed: Exposed,
+    doomed: Doomed,
     /// What its author has seen, if that is less than the layout holds.
     sight: Option<&'a Sight>,
     context: Context,
@@ -153,6 +158,7 @@ fn draft(
     let (ops, undo, templates, changed, moved, overflow) = Default::default();
     let mut draft = Draft {
         exposed: Exposed::default(),
+        doomed: Doomed::default(),
         sight,
         layout,
         context,
@@ -172,11 +178,14 @@ fn draft(
     let outcome = outcome.and_then(|()| draft.check_size());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
     if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
+        draft.catch_up();
         draft.solve();
         look(draft.layout);
     }
     if outcome.is_err() || !keep {
         draft.roll_back();
+    } else {
+        draft.apply_postponed(|_, _, _| {});
     }
     let Draft { context, ops, changed, moved, .. } = draft;
     layout.raw_mut().release_templates(context);
@@ -201,6 +210,9 @@ fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
 
 impl Draft<'_> {
     fn request(&mut self, request: &Request, depth: usize) -> Result<(), Refusal> {
+        if !matches!(request, Request::Gesture(_) | Request::Close { .. }) {
+            self.catch_up();
+        }
         match request {
             Request::Create { shape, kind, values } => self.create(shape, kind, values),
             Request::Set { values } => self.set(values),
@@ -226,13 +238,26 @@ impl Draft<'_> {
     }
 
     fn batch(&mut self, items: &[Request], depth: usize) -> Result<(), Refusal> {
-        let mut items = items.iter().enumerate().peekable();
+        let (all, mut fetched, mut items) = (items, 0, items.iter().enumerate().peekable());
         loop {
+            if let Some(&(index, _)) = items.peek().filter(|it| it.0 >= fetched && all.len() > FETCHED_OPS) {
+                fetched = all.len().min(index + FETCHED_OPS);
+                self.fetch(&all[index..fetched]);
+            }
             let removals = std::iter::from_fn(|| items.next_if(|(_, item)| removals::only_removes(item)));
             self.remove_together(&removals.collect::<Vec<_>>())?;
             let Some((index, item)) = items.next() else { return Ok(()) };
             self.item(index, item, depth)?;
         }
+    }
+
+    /// Looks for the ids that some requests give all at once, so that the waits for memory overlap.
+    fn fetch(&self, items: &[Request]) {
+        self.layout.raw().fetch_shapes(items.iter().filter_map(|item| match item {
+            Request::Create { shape, .. } => Some(&**shape),
+            _ => None,
+        }));
+        self.layout.raw().fetch_constraints(items.iter().filter_map(|item| Some(item.stated()?.0)));
     }
 
     fn item(&mut self, index: usize, item: &Request, depth: usize) -> Result<(), Refusal> {
@@ -287,6 +312,11 @@ impl Draft<'_> {
     }
 
     fn check_growth(&mut self) -> Result<(), Refusal> {
+        if !self.doomed.shapes.is_empty()
+            && Size::MOST_HERE.admit(self.size_before, self.layout.size()).is_err()
+        {
+            self.catch_up();
+        }
         self.solve();
         Size::MOST_HERE.admit(self.size_before, self.overflow.unwrap_or_else(|| self.layout.size()))
     }

@@ -24,22 +24,26 @@ pub(super) enum Threat {
 #[derive(Default)]
 pub(super) struct Exposed {
     writes: Vec<(Priority, Id, Field)>,
-    /// The checks of the shapes that it deletes.
-    checks: Vec<Id>,
+    /// What is sure to be named: colleagues' sources that it writes, and the checks of the shapes that it deletes.
+    fallen: Vec<Id>,
     visited: FxHashSet<Attr>,
     has_waiting: bool,
     has_all: bool,
 }
 
+/// The write that makes an attribute a source, unless it is one of its shape's first values: whoever can name a shape has seen those.
+#[inline]
+fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
+    let raw = layout.raw();
+    raw.write_in_force(attr)
+        .filter(|write| write.with_part(0) != raw.shape_id(raw.solver().owner(attr)).with_part(0))
+}
+
 impl Exposed {
     fn add(&mut self, layout: &Layout, attr: Attr) {
-        if let Some(write) = layout.raw().write_in_force(attr) {
+        if let Some(write) = nameable(layout, attr) {
             let (shape, field) = layout.raw().place(attr);
-            let shape = layout.raw().shape_id(shape);
-            // Whoever can name a shape has seen its first values.
-            if write.with_part(0) != shape.with_part(0) {
-                self.writes.push((write, shape, field.clone()));
-            }
+            self.writes.push((write, layout.raw().shape_id(shape), field.clone()));
         }
     }
 }
@@ -67,8 +71,10 @@ impl Draft<'_> {
                 let mut visited = std::mem::take(&mut exposed.visited);
                 solver.visit_sources_behind(attr, &mut visited, |source| exposed.add(layout, source));
                 exposed.visited = visited;
-            } else if threat == Threat::Any || solver.written(attr).1.writer() != edit.writer() {
+            } else if threat == Threat::Any {
                 exposed.add(layout, attr);
+            } else if solver.written(attr).1.writer() != edit.writer() {
+                exposed.fallen.extend(nameable(layout, attr));
             }
         }
     }
@@ -87,7 +93,7 @@ impl Draft<'_> {
         let layout = &*self.layout;
         layout.raw().attrs(shape).for_each(|(_, attr)| self.exposed.add(layout, attr));
         self.exposed
-            .checks
+            .fallen
             .extend(layout.raw().checks_on(shape).into_iter().map(|it| layout.raw().check_id(it)));
     }
 
@@ -103,7 +109,8 @@ impl Draft<'_> {
             (shape.with_part(0) != edit).then_some((write, shape, field))
         });
         let has_fallen = |&(write, shape, field): &(Priority, Id, &Field)| {
-            layout.raw().attr_of(shape, field).is_none_or(|attr| {
+            let shape = layout.raw().find_shape(shape).filter(|it| !self.doomed.shapes.contains(it));
+            shape.and_then(|it| layout.raw().attr(it, field)).is_none_or(|attr| {
                 let latest = layout.raw().solver().written(attr).1;
                 let is_replaced = latest != write && latest.writer() == write.writer();
                 !is_replaced && layout.raw().write_in_force(attr) != Some(write)
@@ -113,7 +120,7 @@ impl Draft<'_> {
             it.writer() == edit.writer() || self.sight.is_none_or(|sight| sight.includes(layout, *it))
         };
         let writes = exposed.writes.iter().map(|(write, shape, field)| (*write, *shape, field)).chain(own);
-        let named = writes.filter(has_fallen).map(|(write, ..)| write).chain(exposed.checks.iter().copied());
+        let named = writes.filter(has_fallen).map(|(write, ..)| write).chain(exposed.fallen.iter().copied());
         ops_naming(edit, named.filter(is_seen).collect()).into_iter().try_for_each(|op| self.push(op))
     }
 }

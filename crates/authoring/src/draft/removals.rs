@@ -2,11 +2,26 @@
 //!
 //! Removing an active constraint lets in those that it kept out, which would move things before they were removed in
 //! their turn. So of the constraints that go together, the waiting ones go first.
+//!
+//! Shapes that are deleted together are first cut loose from the rest. Nothing that happens among them can then move anything
+//! that stays, so their own constraints go with no keeps. Those ops are applied only when something must read the layout, or the
+//! edit is past refusing, which spares noting how to take them back.
 
-use loft_layout::{Op, Reason, Ref, Refusal, Request};
+use std::ops::Range;
+
+use loft_layout::{Op, Priority, Reason, Ref, Refusal, Request};
 use loft_solver::Con;
+use rustc_hash::FxHashSet;
 
-use super::Draft;
+use super::{Draft, op_priority};
+
+/// Shapes that the edit has deleted, and that are still in the layout.
+#[derive(Default)]
+pub(super) struct Doomed {
+    pub shapes: FxHashSet<u32>,
+    /// The ops that are yet to be applied.
+    ops: Range<usize>,
+}
 
 pub(super) fn only_removes(request: &Request) -> bool {
     matches!(request, Request::Remove { .. } | Request::Delete { .. } | Request::Uncheck { .. })
@@ -15,10 +30,16 @@ pub(super) fn only_removes(request: &Request) -> bool {
 impl Draft<'_> {
     /// Makes a run of a batch's requests that only remove, each given with its place in the batch.
     pub(super) fn remove_together(&mut self, run: &[(usize, &Request)]) -> Result<(), Refusal> {
+        if run.is_empty() {
+            return Ok(());
+        }
+        self.catch_up();
         let layout = &*self.layout;
         let (mut waiting, mut rest) = (Vec::new(), Vec::new());
+        let has_waiting = layout.raw().waiting().next().is_some();
         for &(index, request) in run {
             let named = match request {
+                _ if !has_waiting => None,
                 Request::Remove { constraint } => layout.raw().constraint_named(constraint),
                 Request::Delete { shape } => {
                     waiting.extend(
@@ -40,7 +61,21 @@ impl Draft<'_> {
         waiting.sort_unstable_by_key(|&con| layout.raw().constraint_id(con));
         waiting.dedup();
         waiting.into_iter().try_for_each(|con| self.remove(con))?;
-        rest.into_iter().try_for_each(|(index, request)| self.item(index, request, 0))
+        let mut rest = &rest[..];
+        while let Some(&(index, request)) = rest.first() {
+            self.catch_up();
+            // An id that comes again means the shape that it has passed to by then.
+            let shapes = Vec::from_iter(rest.iter().map_while(|(_, request)| {
+                let Request::Delete { shape } = request else { return None };
+                self.layout.raw().shape_named(shape).filter(|&it| self.doomed.shapes.insert(it))
+            }));
+            match &shapes[..] {
+                [] => self.item(index, request, 0)?,
+                _ => self.delete_doomed(&shapes).map_err(|it| Refusal { item: Some(index), ..it })?,
+            }
+            rest = &rest[shapes.len().max(1)..];
+        }
+        Ok(())
     }
 
     pub(super) fn remove_named(&mut self, name: &str) -> Result<(), Refusal> {
@@ -60,15 +95,60 @@ impl Draft<'_> {
     }
 
     pub(super) fn delete(&mut self, name: &str) -> Result<(), Refusal> {
-        self.delete_slot(self.shape(name)?)
+        let shape = self.shape(name)?;
+        self.doomed.shapes.insert(shape);
+        self.delete_doomed(&[shape])
     }
 
     pub(super) fn delete_slot(&mut self, shape: u32) -> Result<(), Refusal> {
+        self.doomed.shapes.insert(shape);
+        self.delete_doomed(&[shape]).map(|()| self.catch_up())
+    }
+
+    /// Deletes the doomed shapes, in this order.
+    fn delete_doomed(&mut self, shapes: &[u32]) -> Result<(), Refusal> {
         self.solve();
-        self.expose_shape(shape);
-        for con in self.layout.raw().constraints_to_remove(shape) {
-            self.remove(con)?;
+        shapes.iter().for_each(|&shape| self.expose_shape(shape));
+        let (raw, mut seen) =
+            (self.layout.raw(), FxHashSet::with_capacity_and_hasher(2 * shapes.len(), Default::default()));
+        let all =
+            shapes.iter().flat_map(|&shape| raw.constraints_to_remove(shape)).filter(|&con| seen.insert(con));
+        let (inner, outer): (Vec<Con>, Vec<Con>) = all.partition(|&con| {
+            raw.solver().is_active(con) && raw.shapes_of(con).all(|it| self.doomed.shapes.contains(&it))
+        });
+        outer.into_iter().try_for_each(|con| self.remove(con))?;
+        self.solve();
+        self.ops.reserve(inner.len() + shapes.len() + super::NOTES);
+        let first = self.ops.len();
+        for con in inner {
+            let constraint = Ref::new(self.layout.raw().constraint_id(con), self.context.edit);
+            self.postpone(Op::Remove { constraint, keep: None })?;
         }
-        self.push(Op::Delete { shape: self.shape_ref(shape) })
+        shapes.iter().try_for_each(|&shape| self.postpone(Op::Delete { shape: self.shape_ref(shape) }))?;
+        self.doomed.ops = first..self.ops.len();
+        Ok(())
+    }
+
+    fn postpone(&mut self, op: Op) -> Result<(), Refusal> {
+        self.admit(&op).map(|_| self.ops.push(op))
+    }
+
+    /// Takes the doomed shapes out of the layout, so that they can be put back.
+    pub(super) fn catch_up(&mut self) {
+        self.apply_postponed(Self::prepare_undo);
+    }
+
+    /// Takes them out, and shows each op to `before` first.
+    pub(super) fn apply_postponed(&mut self, before: impl Fn(&mut Self, Priority, &Op)) {
+        if self.doomed.shapes.is_empty() {
+            return;
+        }
+        let (start, ops) = (self.first_op(), std::mem::take(&mut self.ops));
+        for index in std::mem::take(&mut self.doomed).ops {
+            let priority = op_priority(self.context.edit, start + index);
+            before(self, priority, &ops[index]);
+            self.layout.raw_mut().apply_op(&mut self.context, priority, &ops[index]);
+        }
+        self.ops = ops;
     }
 }

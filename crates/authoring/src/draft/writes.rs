@@ -6,12 +6,10 @@ use loft_solver::{Attr, MAX_TEXT_BYTES, in_range};
 use smallvec::SmallVec;
 
 use super::naming::Threat;
-use super::{Draft, Undo, check_name};
+use super::{Draft, NOTES, Undo, check_name};
 
 /// A shape's positions are among so many of its first attributes.
 const MOST_POSITIONS: usize = 4;
-/// About how many ops follow an edit's writes.
-const NOTES: usize = 3;
 
 /// A write that is to be made.
 pub(super) struct Write {
@@ -94,7 +92,14 @@ impl Draft<'_> {
         self.solve();
         let (raw, mut writes, mut locked) =
             (self.layout.raw(), Vec::with_capacity(2 * names.len()), Vec::new());
-        let shapes = names.iter().map(|name| self.shape(name)).collect::<Result<Vec<_>, _>>()?;
+        let mut shapes = Vec::with_capacity(names.len());
+        for names in names.chunks(FETCHED_OPS) {
+            raw.fetch_shapes(names.iter().map(String::as_str));
+            names.iter().try_for_each(|name| self.shape(name).map(|it| shapes.push(it)))?;
+            let firsts =
+                shapes[shapes.len() - names.len()..].iter().filter_map(|&it| Some(raw.attrs(it).next()?.1));
+            raw.solver().fetch_wishes(&SmallVec::<[_; FETCHED_OPS]>::from_iter(firsts));
+        }
         for (name, shape) in names.iter().zip(shapes) {
             for (field, attr) in raw.attrs(shape).take(MOST_POSITIONS) {
                 let distance = match field {

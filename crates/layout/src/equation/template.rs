@@ -155,6 +155,10 @@ impl<'a> Statement<'a> {
         let (end, ending, gap) = self.gap().filter(|_| numeric).unwrap_or((self.source.len(), "", 0));
         let text = rewrite(self.source, &self.tokens, end, |output, shape, _, field| {
             match shapes.iter().position(|&known| known == shape) {
+                Some(slot @ ..10) => {
+                    output.extend(['_', char::from(b'0' + slot as u8)]);
+                    *output += field;
+                }
                 Some(slot) => write!(output, "_{slot}{field}").expect("a string takes any text"),
                 None => output.push('0'),
             }
