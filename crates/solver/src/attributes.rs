@@ -52,8 +52,8 @@ impl Solver {
     #[inline]
     pub fn add_attributes(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
         self.changed += values.len();
-        self.wish_bytes +=
-            values.iter().map(|&(raw, text)| WRITE_BYTES + self.text_bytes(text, raw)).sum::<usize>();
+        self.wish_bytes += values.len() * WRITE_BYTES;
+        values.iter().for_each(|&(raw, is_text)| self.count_write(is_text, raw, 1));
         self.bodies.log.owner(owner);
         self.graph.attributes.add(owner, priority, values)
     }
@@ -61,7 +61,7 @@ impl Solver {
     /// Removes a run of attributes that no constraint names.
     pub fn remove_attributes(&mut self, first: Attr, count: usize) {
         for attr in (0..count).map(|index| first.nth(index)) {
-            self.uncount_texts(attr);
+            self.count_uses(self.uses(attr), -1);
             self.wish_bytes -= WRITE_BYTES;
             self.node_of(attr).into_iter().for_each(|node| self.remove_node(node));
         }
@@ -78,12 +78,13 @@ impl Solver {
         key: impl Fn(Column) -> K,
     ) -> Attr {
         self.bodies.log.owner(owner);
-        self.count_filled_texts(self.text_bytes(column.is_text(), write.0));
+        self.count_write(column.is_text(), write.0, 1);
         self.fill_column((owner / u64::BITS, 1 << (owner % u64::BITS)), column, &[write], key);
         Attr(owner, column.0)
     }
 
     /// Counts the length of texts that columns are [filled](Self::fill_column) with, which the caller knows sooner.
+    /// They must be from [`Texts::intern_all`](crate::Texts::intern_all).
     pub fn count_filled_texts(&mut self, bytes: usize) {
         self.wish_bytes += bytes;
     }
@@ -113,8 +114,8 @@ impl Solver {
         if attr.is_cell() {
             self.remove_attributes(attr, 1);
         } else {
-            self.wish_bytes -=
-                WRITE_BYTES + self.text_bytes(column.is_text(), self.columns().value(owner, column));
+            self.wish_bytes -= WRITE_BYTES;
+            self.count_write(column.is_text(), self.columns().value(owner, column), -1);
             self.bodies.log.owner(owner);
         }
         self.graph.attributes.columns.remove(owner, column);
@@ -170,8 +171,8 @@ impl Solver {
         let before = self.graph.attributes.columns.write(owner, column, (value, priority));
         if before != value {
             self.changed += 1;
-            self.wish_bytes += self.text_bytes(column.is_text(), value);
-            self.wish_bytes -= self.text_bytes(column.is_text(), before);
+            self.count_write(column.is_text(), value, 1);
+            self.count_write(column.is_text(), before, -1);
             self.bodies.log.owner(owner);
         }
     }
@@ -196,7 +197,7 @@ impl Solver {
     #[inline]
     fn change_wish(&mut self, attr: Attr, change: impl FnOnce(&mut Attributes)) {
         let before = self.graph.attributes.wish(attr);
-        self.uncount_texts(attr);
+        let used = self.uses(attr);
         change(&mut self.graph.attributes);
         let after = self.graph.attributes.wish(attr);
         match self.node_of(attr) {
@@ -204,26 +205,13 @@ impl Solver {
             Some(node) if after != before => self.plan_wish(node, before.0, after.0),
             _ => {}
         }
-        self.count_texts(attr);
+        self.count_uses(self.uses(attr), 1);
+        self.count_uses(used, -1);
     }
 
     /// The attribute's raw value as of the last solve, in constant time.
     #[inline]
     pub fn value(&self, attr: Attr) -> i64 {
         self.bodies.value_of(&self.graph, attr)
-    }
-
-    /// Frees unused strings once enough have been added to pay for looking at every attribute.
-    pub(crate) fn sweep_texts(&mut self) {
-        let count = self.graph.attributes.slots() as usize;
-        if self.texts.added_since_sweep() > (count + self.columns().count()) / 32 + 16 {
-            let mut texts = std::mem::take(&mut self.texts);
-            let in_cells =
-                (0..count as u32).map(Attr::of_cell).filter(|&attr| self.is_text(attr)).flat_map(|attr| {
-                    [self.written(attr).0, self.value(attr), self.keep(attr).map_or(0, |keep| keep.value)]
-                });
-            texts.sweep(in_cells.chain(self.columns().texts()));
-            self.texts = texts;
-        }
     }
 }

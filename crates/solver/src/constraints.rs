@@ -135,6 +135,11 @@ impl Solver {
     /// Whether the values of the last solve satisfy the constraint, taking `output` as the one that is rounded.
     pub fn holds(&self, con: Con, output: Attr) -> bool {
         let (relation, gap) = self.equation(con);
+        if self.is_text(output) && self.relation(relation.0).coefficients().is_some() {
+            let shown = self.value(output);
+            return shown != crate::ERROR
+                && self.terms(con).all(|it| self.texts.are_equal(self.value(it), shown));
+        }
         let index = self.terms(con).position(|attr| attr == output).expect("the output is a term");
         self.relation(relation.0).holds(index, gap, |term| self.value(self.term(con, term)), &self.texts)
     }

@@ -122,3 +122,31 @@ fn a_grid_that_is_linked_in_any_order_while_it_moves_comes_to_run_each_line_abou
     assert!(last <= cells.len() as u64 * 11 / 10, "{last}");
     bench.solver.self_check().unwrap();
 }
+
+#[test]
+fn a_key_costs_the_same_however_many_texts_follow_and_leaves_nothing_behind() {
+    let mut bench = Bench::new();
+    let mut texts = (0..3_002).map(|_| {
+        let priority = bench.priority();
+        bench.solver.add_attributes(0, priority, &[(0, true)])
+    });
+    let (title, revision, rest) = (texts.next().unwrap(), texts.next().unwrap(), Vec::from_iter(texts));
+    let joined = || {
+        Relation::formula(vec![Step::AppendTerm(1), Step::AppendText(": ".into()), Step::AppendTerm(2)], true)
+    };
+    for three in rest.chunks(3) {
+        bench.define(linear(&[1, -1], 2), &[three[0], title]);
+        bench.define(joined(), &[three[1], three[0], revision]);
+        bench.define(joined(), &[three[2], three[1], title]);
+    }
+    for key in 0..100 {
+        let (priority, solver) = (bench.priority(), &mut bench.solver);
+        let (before, raw) = (solver.effort(), solver.texts.intern(&key.to_string()));
+        solver.write([title, revision][key % 2], raw, priority);
+        assert!(solver.solve() > 2_000);
+        assert!(key < 4 || solver.effort() - before == 2, "key {key}");
+    }
+    assert_eq!(bench.solver.texts.get(bench.solver.value(rest[2])), Some("98: 99: 98"));
+    assert_eq!(bench.solver.texts.stored_bytes(), 4);
+    bench.solver.self_check().unwrap();
+}

@@ -13,7 +13,12 @@ impl Solver {
         let (wanted, &Body { base, entry, slot, wild, .. }) =
             (self.entry_value(handle), &self.bodies.slab[handle]);
         let distance = wanted.wrapping_sub(base).wrapping_sub(self.graph.nodes[entry].offset);
-        if wild || !is_tame(wanted) || !is_within_reach(distance) {
+        if wild && self.holds_text(entry) {
+            let shared = self.share(handle, wanted);
+            if self.bodies.slab[handle].is_bent || shared != self.bodies.value(&self.graph.nodes[entry]) {
+                self.spread(handle, shared, agenda);
+            }
+        } else if wild || !is_tame(wanted) || !is_within_reach(distance) {
             self.spread(handle, wanted, agenda);
         } else if self.bodies.lines.set(slot, distance) {
             self.changed += *self.bodies.lines.slots.nodes(slot) as usize;
@@ -46,6 +51,11 @@ impl Solver {
     /// The value that a constraint gives to its term number `output`.
     #[inline]
     pub(crate) fn compute(&mut self, constraint: u32, output: usize) -> i64 {
+        if self.relation(self.graph.constraints[constraint].relation()).text_steps().is_some()
+            && let Some(value) = self.compose(constraint)
+        {
+            return value;
+        }
         let (graph, bodies) = (&self.graph, &self.bodies);
         let stored = &graph.constraints[constraint];
         let term = |index| bodies.value_in(graph, stored, index);
@@ -63,7 +73,7 @@ impl Solver {
         self.bodies.slab[handle].base = -self.bodies.lines.slots.distance(was.slot);
         self.bodies.log.reshaped(handle);
         self.list_members(handle, &mut agenda.members);
-        let (mut changed, mut wild) = (0, self.holds_text(was.entry));
+        let (mut has_new_raws, mut wild) = (false, self.holds_text(was.entry));
         for &(node, constraint) in &agenda.members {
             let value = match constraint {
                 NONE => entry_value,
@@ -72,20 +82,17 @@ impl Solver {
             wild |= !is_tame(value);
             let before = origin.wrapping_add(self.graph.nodes[node].offset);
             self.graph.nodes[node].offset = value;
-            if value != before {
-                changed += 1;
-                self.count_shown(node, before, value);
-            }
+            has_new_raws |= value != before;
+            self.changed += usize::from(self.count_shown(node, before, value));
         }
         (self.bodies.slab[handle].wild, self.bodies.slab[handle].is_bent) = (wild, false);
-        self.changed += changed;
         if was.role != Role::Carrier {
             return;
         }
         // The lines at a carrier that stays wild hold none of its values.
         if was.is_bent || !was.wild || !wild {
             agenda.members.iter().for_each(|&(node, _)| self.make_ports_stale(node));
-        } else if changed > 0 {
+        } else if has_new_raws {
             self.bodies.lines.mark_readers(was.slot);
         }
     }

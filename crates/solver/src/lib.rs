@@ -31,7 +31,7 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `blame` | does this constraint fit, and why not? |
 //! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
-//! | values | `propagate`, `roles`, `strain`, `evaluate`, `lines` | what is each attribute's value? |
+//! | values | `propagate`, `roles`, `strain`, `evaluate`, `lines`, `typing`, `captions` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
 //! three at once, and `recovery` builds them again after a panic.
@@ -43,6 +43,7 @@ mod attributes;
 mod batches;
 mod blame;
 mod bodies;
+mod captions;
 mod cells;
 mod claim;
 mod columns;
@@ -81,6 +82,7 @@ mod together;
 mod tree;
 mod tuning;
 mod turn;
+mod typing;
 mod walk;
 #[cfg(test)]
 mod walk_tests;

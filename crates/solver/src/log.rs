@@ -10,7 +10,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
+use crate::graph::PASSIVE;
 use crate::lines::STILL;
+use crate::strings::as_caption;
 use crate::{Attr, Solver};
 
 /// Past this many notes the log turns itself off, since reading everything again is about as quick.
@@ -19,6 +21,11 @@ const MOST_NOTES: usize = 1 << 18;
 /// Something that many values move with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mover(u32);
+
+impl Mover {
+    /// That of every computed text whose string can change while its raw value stays. Its origin stays too.
+    pub const TEXTS: Self = Self(STILL);
+}
 
 /// What may have changed since the log was last read. Either list may repeat itself.
 #[derive(Debug, Default)]
@@ -54,6 +61,11 @@ impl Log {
     #[inline]
     pub fn moved(&mut self, slot: u32) {
         self.note(Note::Moved(slot));
+    }
+
+    /// Notes that a shared text has been replaced.
+    pub fn typed(&mut self) {
+        self.moved(Mover::TEXTS.0);
     }
 
     /// Notes that all of a body's nodes have a new mover, or lie differently from it.
@@ -118,7 +130,12 @@ impl Solver {
     #[inline]
     pub fn mover(&self, attr: Attr) -> Option<Mover> {
         let slot = self.bodies.slab[self.graph.nodes[self.node_of(attr)?].body].slot;
-        (slot != STILL).then_some(Mover(slot))
+        if self.shows_caption(attr) { Some(Mover::TEXTS) } else { (slot != STILL).then_some(Mover(slot)) }
+    }
+
+    #[inline]
+    fn shows_caption(&self, attr: Attr) -> bool {
+        self.is_text(attr) && as_caption(self.value(attr)).is_some()
     }
 
     /// The number that a mover's values count from, in wrapping arithmetic.
@@ -129,6 +146,16 @@ impl Solver {
 
     /// Adds the owner of each attribute that has a mover to a list.
     pub fn list_moved_by(&self, Mover(slot): Mover, owners: &mut Vec<u32>) {
+        if Mover(slot) == Mover::TEXTS {
+            let attrs = self
+                .graph
+                .nodes
+                .iter()
+                .filter(|node| node.part != PASSIVE && as_caption(node.offset).is_some())
+                .map(|node| node.attr());
+            return owners
+                .extend(attrs.filter(|&attr| self.shows_caption(attr)).map(|attr| self.owner(attr)));
+        }
         self.list_owners(self.bodies_on(slot).into_iter(), owners);
     }
 

@@ -32,7 +32,7 @@ impl Solver {
     /// afterwards, texts may be out of date until the next solve.
     pub fn solve_within(&mut self, most_bytes: usize) -> usize {
         self.guarded(None, |solver| solver.propagate(most_bytes));
-        self.sweep_texts();
+        self.texts.free_unheld();
         std::mem::take(&mut self.changed)
     }
 

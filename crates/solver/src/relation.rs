@@ -97,6 +97,15 @@ impl Relation {
         }
     }
 
+    /// Its steps, if it is a formula for a text.
+    #[inline]
+    pub(crate) fn text_steps(&self) -> Option<&[Step]> {
+        match &self.kind {
+            Kind::Formula { steps, text: true } => Some(steps),
+            _ => None,
+        }
+    }
+
     /// What its terms, times their coefficients, add up to, if it is linear.
     #[inline]
     pub(crate) fn right_side(&self, gap: i64) -> Option<i128> {
@@ -181,6 +190,16 @@ pub fn run_exactly(
     term: impl Fn(usize) -> i64,
     texts: &Texts,
 ) -> Option<(Option<Fraction>, String)> {
+    run_with(steps, term, |output, raw| texts.get(raw).map(|text| *output += text))
+}
+
+/// The same, given a way to append a raw text.
+#[inline]
+pub(crate) fn run_with(
+    steps: &[Step],
+    term: impl Fn(usize) -> i64,
+    mut append: impl FnMut(&mut String, i64) -> Option<()>,
+) -> Option<(Option<Fraction>, String)> {
     let mut stack = SmallVec::<[Fraction; 8]>::new();
     let mut output = String::new();
     for step in steps {
@@ -196,7 +215,7 @@ pub fn run_exactly(
                 stack.push(combine(step, left, right)?);
             }
             Step::AppendText(constant) => output += constant,
-            Step::AppendTerm(index) => output += texts.get(term(*index))?,
+            Step::AppendTerm(index) => append(&mut output, term(*index))?,
             Step::AppendNumber => output += &format_mm(checked(stack.pop()?.to_micrometres()?)?),
         }
         if output.len() > MAX_TEXT_BYTES {

@@ -10,6 +10,7 @@ use crate::graph::PASSIVE;
 use crate::lines::STILL;
 use crate::propagate::Agenda;
 use crate::slab::NONE;
+use crate::strings::as_caption;
 
 /// A change to a rider is followed up through the graph as far as the next lines, so no more hang one behind another.
 const MOST_DEPTH: u8 = 4;
@@ -98,6 +99,8 @@ impl Solver {
         agenda.ports.retain(|&port| port != before.driver);
         let is_busy = agenda.ports.len() + agenda.members.len() > self.graph.tuning.most_ports;
         if if slot == STILL { distance != 0 && (is_busy || !agenda.ports.is_empty()) } else { is_busy } {
+            let unshown = as_caption(wanted).filter(|_| self.holds_text(before.entry));
+            unshown.into_iter().for_each(|caption| self.texts.captions.drop_if_unheld(caption));
             return false;
         }
         agenda.ports.iter().for_each(|&port| self.bodies.make_stale(port));

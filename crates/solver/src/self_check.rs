@@ -34,14 +34,24 @@ impl Solver {
         let wishes: Vec<_> = attrs().map(|attr| self.graph.attributes.wish(attr)).collect();
         reference::check(wishes.len(), &constraints)
             .map_err(|kind| format!("the active constraints have a {kind:?}"))?;
-        let expected = reference::solve(&wishes, &constraints, &mut self.texts.clone());
+        let (mut texts, mut computed_bytes) = (self.texts.clone(), 0);
+        let expected = reference::solve(&wishes, &constraints, &mut texts);
 
         for attr in attrs() {
-            let found = (self.value(attr), self.is_locked(attr));
+            let mut found = (self.value(attr), self.is_locked(attr));
+            if let Some(text) = self.is_text(attr).then(|| self.texts.get(found.0)).flatten() {
+                let wishes = [self.written(attr).0, self.keep(attr).map_or(0, |keep| keep.value)];
+                computed_bytes +=
+                    text.len().saturating_sub(wishes.into_iter().map(|raw| texts.bytes(raw)).sum());
+                found.0 = texts.intern(text);
+            }
             let wanted = (expected.values[attr.index()], expected.ranks[attr.index()] == Rank::LOCKED);
             if found != wanted {
                 return Err(format!("{attr:?} has (value, locked) {found:?}, not {wanted:?}"));
             }
+        }
+        if computed_bytes != self.computed_bytes {
+            return Err(format!("computed texts count {} bytes, not {computed_bytes}", self.computed_bytes));
         }
         let mut parts = self.groups.parts.clone();
         for (attr, node) in attrs()

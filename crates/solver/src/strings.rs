@@ -11,6 +11,7 @@ use hashbrown::hash_table::{Entry, HashTable};
 use rustc_hash::FxBuildHasher;
 
 use crate::Slab;
+use crate::captions::Captions;
 use crate::pile::Pile;
 
 /// A place in a page's text.
@@ -174,26 +175,47 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     }
 }
 
-/// The strings that text values stand for. Equal strings have equal values, and the empty string is 0.
+/// Raw values from this one on are [captions](crate::captions).
+const FIRST_CAPTION: i64 = 1 << 31;
+
+/// In place of a count: the string came with an opened layout, and is kept for good.
+const PINNED: u32 = u32::MAX;
+
+#[inline]
+pub(crate) fn as_caption(value: i64) -> Option<u32> {
+    (value >= FIRST_CAPTION).then(|| (value - FIRST_CAPTION) as u32)
+}
+
+pub(crate) fn of_caption(caption: u32) -> i64 {
+    FIRST_CAPTION + i64::from(caption)
+}
+
+/// The strings that text values stand for.
+///
+/// Among writes and keeps, equal strings have equal values, and the empty string is 0. A computed text may have any value, and
+/// may keep it when its string changes.
 #[derive(Clone, Default)]
 pub struct Texts {
     arena: Arena<u32, 16>,
-    slots: Slab<()>,
-    /// A long string counts as several.
-    added_since_sweep: usize,
+    /// By slot, how many writes, keeps and computed values it is.
+    holders: Slab<u32>,
+    /// The slots that have had none at some time since the last solve.
+    unheld: Vec<u32>,
+    pub(crate) captions: Captions,
 }
 
 impl Texts {
-    /// The value that stands for `text`, which is at most [`MAX_TEXT_BYTES`](crate::MAX_TEXT_BYTES) long.
+    /// The value that stands for `text`, which is at most [`MAX_TEXT_BYTES`](crate::MAX_TEXT_BYTES) long. It lasts until
+    /// the next solve, or as long as some attribute has it.
     pub fn intern(&mut self, text: &str) -> i64 {
         if text.is_empty() {
             return 0;
         }
         let known = self.arena.find(text).next();
         let slot = known.unwrap_or_else(|| {
-            let slot = self.slots.insert(());
+            let slot = self.holders.insert(0);
             self.arena.insert(slot, text);
-            self.added_since_sweep += 1 + text.len() / 1_024;
+            self.unheld.push(slot);
             slot
         });
         i64::from(slot) + 1
@@ -204,9 +226,9 @@ impl Texts {
         self.arena.index.reserve(more, |&slot| hash_of(text_at(&self.arena.pages, slot)));
     }
 
-    /// The values of many texts that are about to be used, and so are no reason to look for unused ones.
+    /// The values of the texts of a layout that is being opened. They are kept for good, so that their uses need no counting.
     pub fn intern_all(&mut self, texts: &[&str]) -> Vec<i64> {
-        let (added, mut values) = (self.added_since_sweep, Vec::with_capacity(texts.len()));
+        let (added, mut values) = (self.unheld.len(), Vec::with_capacity(texts.len()));
         for texts in texts.chunks(64) {
             // Each look in a large table is a wait for memory, and these overlap.
             let hashes = smallvec::SmallVec::<[u64; 64]>::from_iter(texts.iter().map(|text| hash_of(text)));
@@ -214,8 +236,12 @@ impl Texts {
                 hashes.iter().filter(|&&hash| self.arena.index.find(hash, |_| true).is_some()).count(),
             );
             values.extend(texts.iter().map(|text| self.intern(text)));
+            self.unheld.truncate(added);
         }
-        self.added_since_sweep = added;
+        values
+            .iter()
+            .filter(|&&value| value != 0)
+            .for_each(|&value| self.holders[(value - 1) as u32] = PINNED);
         values
     }
 
@@ -224,26 +250,52 @@ impl Texts {
     pub fn get(&self, value: i64) -> Option<&str> {
         match value {
             0 => Some(""),
+            FIRST_CAPTION.. => as_caption(value).map(|caption| self.captions.get(caption)),
             1.. => Some(self.arena.get((value - 1) as u32)),
             _ => None,
         }
     }
 
-    pub(crate) fn added_since_sweep(&self) -> usize {
-        self.added_since_sweep
+    /// Whether two values stand for the same text, or are both the error value.
+    pub fn are_equal(&self, first: i64, second: i64) -> bool {
+        first == second || self.bytes(first) == self.bytes(second) && self.get(first) == self.get(second)
     }
 
-    /// Forgets every string but those of the `live` values.
-    pub(crate) fn sweep(&mut self, live: impl Iterator<Item = i64>) {
-        let mut used = vec![false; self.slots.slots() as usize];
-        live.filter(|&value| value > 0).for_each(|value| used[(value - 1) as usize] = true);
-        for slot in (0..used.len() as u32).filter(|&slot| !used[slot as usize]) {
-            if !self.arena.get(slot).is_empty() {
+    #[inline]
+    pub(crate) fn bytes(&self, value: i64) -> usize {
+        match as_caption(value) {
+            Some(caption) => self.captions.bytes(self.captions.pattern(caption)),
+            None => self.get(value).map_or(0, str::len),
+        }
+    }
+
+    /// Counts one more use of a value that is no caption, or one fewer, and returns its length.
+    #[inline]
+    pub(crate) fn count(&mut self, value: i64, more: i32) -> usize {
+        if let Some(slot) =
+            (value > 0).then(|| (value - 1) as u32).filter(|&slot| self.holders[slot] != PINNED)
+        {
+            self.holders[slot] = self.holders[slot].checked_add_signed(more).expect("each use was counted");
+            self.unheld.extend((self.holders[slot] == 0).then_some(slot));
+        }
+        self.bytes(value)
+    }
+
+    /// Forgets the strings that nothing uses.
+    #[inline]
+    pub(crate) fn free_unheld(&mut self) {
+        while let Some(slot) = self.unheld.pop() {
+            if self.holders[slot] == 0 && !self.arena.get(slot).is_empty() {
                 self.arena.remove(slot);
-                self.slots.remove(slot);
+                self.holders.remove(slot);
             }
         }
-        self.added_since_sweep = 0;
+        self.unheld.shrink_to(1 << 10);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn stored_bytes(&self) -> usize {
+        self.arena.size_bytes()
     }
 }
 

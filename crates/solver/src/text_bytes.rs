@@ -1,9 +1,18 @@
-//! Counting the bytes of texts, whether they are written or computed.
+//! Counting the uses and the bytes of texts, whether they are written or computed.
 //!
 //! An attribute counts for its write and its keep, or for the text that it shows if that is longer. So a layout that is
 //! made by writing every value that another shows is no larger than that one.
 
+use crate::strings::as_caption;
 use crate::{Attr, Solver};
+
+/// The raw values that an attribute of text has.
+#[derive(Clone, Copy)]
+pub(crate) struct Uses {
+    write_and_keep: [i64; 2],
+    /// What it shows, unless that is its wish.
+    computed: Option<i64>,
+}
 
 impl Solver {
     /// About what it takes to store every attribute, with its texts in full. Solve first.
@@ -16,45 +25,59 @@ impl Solver {
         self.computed_bytes
     }
 
+    /// Counts one more write of a raw value, or one fewer, by an attribute that shows it.
     #[inline]
-    pub(crate) fn text_bytes(&self, is_text: bool, raw: i64) -> usize {
-        if is_text { self.texts.get(raw).map_or(0, str::len) } else { 0 }
-    }
-
-    fn wished_bytes(&self, attr: Attr) -> usize {
-        let raws = [self.written(attr).0, self.keep(attr).map_or(0, |keep| keep.value)];
-        raws.into_iter().map(|raw| self.text_bytes(true, raw)).sum()
-    }
-
-    /// By how much a text is longer than an attribute's wishes.
-    fn excess_bytes(&self, attr: Attr, shown: i64) -> usize {
-        self.text_bytes(true, shown).saturating_sub(self.wished_bytes(attr))
-    }
-
-    /// Takes an attribute out of the count, before its wishes change or it is removed.
-    #[inline]
-    pub(crate) fn uncount_texts(&mut self, attr: Attr) {
-        if self.is_text(attr) {
-            self.wish_bytes -= self.wished_bytes(attr);
-            self.computed_bytes -= self.excess_bytes(attr, self.value(attr));
+    pub(crate) fn count_write(&mut self, is_text: bool, raw: i64, more: i32) {
+        if is_text {
+            add(&mut self.wish_bytes, self.texts.count(raw, more), more);
         }
     }
 
     #[inline]
-    pub(crate) fn count_texts(&mut self, attr: Attr) {
-        if self.is_text(attr) {
-            self.wish_bytes += self.wished_bytes(attr);
-            self.computed_bytes += self.excess_bytes(attr, self.value(attr));
+    pub(crate) fn uses(&self, attr: Attr) -> Option<Uses> {
+        self.is_text(attr).then(|| self.uses_showing(attr, self.value(attr)))
+    }
+
+    fn uses_showing(&self, attr: Attr, shown: i64) -> Uses {
+        let write_and_keep = [self.written(attr).0, self.keep(attr).map_or(0, |keep| keep.value)];
+        Uses { write_and_keep, computed: (shown != self.wished(attr)).then_some(shown) }
+    }
+
+    /// Adds an attribute's texts to the counts, or takes them out. Add the new before taking out the old.
+    #[inline]
+    pub(crate) fn count_uses(&mut self, uses: Option<Uses>, more: i32) {
+        if let Some(uses) = uses {
+            uses.write_and_keep.into_iter().for_each(|raw| self.count_write(true, raw, more));
+            self.count_computed(uses, more);
         }
     }
 
-    /// Notes that a node has been evaluated.
+    fn count_computed(&mut self, Uses { write_and_keep, computed }: Uses, more: i32) {
+        let Some(raw) = computed else { return };
+        let wished_bytes = write_and_keep.into_iter().map(|raw| self.texts.bytes(raw)).sum();
+        add(&mut self.computed_bytes, self.texts.bytes(raw).saturating_sub(wished_bytes), more);
+        match as_caption(raw) {
+            Some(caption) if more > 0 => self.texts.captions.hold(caption, wished_bytes),
+            Some(caption) => self.texts.captions.release(caption, wished_bytes),
+            None => _ = self.texts.count(raw, more),
+        }
+    }
+
+    /// Notes that a node has another raw value, and returns whether what it shows has changed.
     #[inline]
-    pub(crate) fn count_shown(&mut self, node: u32, before: i64, after: i64) {
+    pub(crate) fn count_shown(&mut self, node: u32, before: i64, after: i64) -> bool {
         let attr = self.graph.nodes[node].attr();
-        if self.is_text(attr) {
-            self.computed_bytes += self.excess_bytes(attr, after);
-            self.computed_bytes -= self.excess_bytes(attr, before);
+        if before == after || !self.is_text(attr) {
+            return before != after;
         }
+        let has_changed = !self.texts.are_equal(before, after);
+        self.count_computed(self.uses_showing(attr, after), 1);
+        self.count_computed(self.uses_showing(attr, before), -1);
+        has_changed
     }
+}
+
+#[inline]
+fn add(total: &mut usize, bytes: usize, times: i32) {
+    *total = total.wrapping_add_signed(bytes as isize * times as isize);
 }

@@ -74,7 +74,7 @@ impl Tracks {
         // Either limit takes any coordinate out of range, as a longer distance would.
         let distance = distance.clamp(-3 * MAX_LENGTH, 3 * MAX_LENGTH);
         *position = position.wrapping_add(distance << Track::BITS);
-        Some((distance.abs(), if distance == 0 { &[] } else { &entry.duties }))
+        Some((distance.abs(), if distance == 0 && mover != Mover::TEXTS { &[] } else { &entry.duties }))
     }
 
     /// The track, if any, of a number that has just been read. It takes on a duty.

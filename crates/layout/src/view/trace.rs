@@ -197,7 +197,12 @@ impl<'a> AttributeView<'a> {
 
     /// Whether it has the value of its latest write, as a source or by way of a constraint.
     pub fn shows_its_write(&self) -> bool {
-        self.layout.solver.written(self.attr).0 == self.layout.solver.value(self.attr)
+        let solver = &self.layout.solver;
+        let (written, shown) = (solver.written(self.attr).0, solver.value(self.attr));
+        written == shown
+            || solver.is_text(self.attr)
+                && shown != loft_solver::ERROR
+                && solver.texts.are_equal(written, shown)
     }
 
     /// The way back to its source: the constraint that computes it and the input followed there, then the one

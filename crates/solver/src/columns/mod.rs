@@ -245,15 +245,4 @@ impl Columns {
         }
         self.len -= 1;
     }
-
-    /// The raw value of every text that has not moved.
-    pub(crate) fn texts(&self) -> impl Iterator<Item = i64> {
-        (0..self.blocks.len() as u32).flat_map(|block| {
-            let mut raws = Vec::with_capacity(self.blocks[block as usize].strips.len() * BLOCK_SLOTS);
-            self.visit(block, u64::MAX, Column::is_text, |it| {
-                raws.extend(it.moved.is_none().then(|| it.value()))
-            });
-            raws
-        })
-    }
 }
