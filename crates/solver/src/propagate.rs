@@ -45,13 +45,14 @@ impl Solver {
         let mut agenda = Agenda { most_bytes, ..std::mem::take(&mut self.agenda) };
         self.effort += 1;
         self.plan();
+        let is_preparing = !self.bodies.rebuilt.is_empty();
         self.prepare_rebuilt(&mut agenda);
-        self.follow_up(&mut agenda);
+        self.follow_up(is_preparing, &mut agenda);
         while let Some(constraint) = self.run_lines() {
             let body = self.target(constraint);
             if !self.puts_off(body, &mut agenda) {
                 self.evaluate(body, &mut agenda);
-                self.follow_up(&mut agenda);
+                self.follow_up(false, &mut agenda);
             }
         }
         self.bodies.dirty.shrink_to(MOST_KEPT);
@@ -63,12 +64,9 @@ impl Solver {
     /// Leaves no constraint stale and no body dirty. New lines are placed in the order of their groups, and within one
     /// as the changes came to them.
     #[inline]
-    fn follow_up(&mut self, agenda: &mut Agenda) {
+    fn follow_up(&mut self, with_twins: bool, agenda: &mut Agenda) {
         for next in 0.. {
             self.follow_all_stale(agenda);
-            if next == self.bodies.dirty.len() && !self.groups.parts.is_settled() {
-                self.plan();
-            }
             let Some(&body) = self.bodies.dirty.get(next) else { break };
             if std::mem::take(&mut self.bodies.slab[body].dirty) && !self.puts_off(body, agenda) {
                 self.settle(body, agenda);
@@ -78,11 +76,16 @@ impl Solver {
         if agenda.outdated.iter().filter(|&&it| !self.graph.constraints[it].has_line()).nth(1).is_some() {
             agenda.outdated.sort_by_cached_key(|&it| self.groups.order(&self.graph, self.graph.node(it, 0)));
         }
+        if with_twins {
+            self.make_places(&agenda.outdated);
+        }
         for constraint in agenda.outdated.drain(..) {
             self.bodies.is_stale.remove(constraint as usize);
             self.recompile(constraint);
         }
-        self.bodies.lines.slots.free_released();
+        if agenda.put_off.is_empty() {
+            self.bodies.lines.slots.free_released();
+        }
     }
 
     #[inline]

@@ -77,7 +77,7 @@ impl Solver {
             } else {
                 self.graph.constraints[link].set_rigid(false);
                 self.graph.constraints[link].output = self.graph.index_of(link, node);
-                self.groups.parts.touch_constraint(&self.graph, link);
+                self.groups.parts.loosen(&self.graph, link);
                 let piece = self.bodies.add_piece(handle, node, link);
                 pieces.push(piece);
                 (piece, NONE)

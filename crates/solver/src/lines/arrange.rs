@@ -1,8 +1,11 @@
-//! Moving lines: into a better order, and together again.
+//! Placing lines, and moving them into a better order and together again.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::{Lines, Origin, locate, places};
+use crate::Solver;
+use crate::bodies::Role;
 use crate::graph::Graph;
 use crate::slab::NONE;
 
@@ -14,7 +17,46 @@ pub(super) struct Holes {
     gap: Option<std::ops::Range<u32>>,
 }
 
+impl Solver {
+    /// Gives places to new lines, which are in the order of their groups, and to a twin for each link between two carriers.
+    /// A group's lines inwards go first and backwards, and then those outwards. That suits every plan.
+    pub(crate) fn make_places(&mut self, constraints: &[u32]) {
+        let (graph, bodies) = (&mut self.graph, &mut self.bodies);
+        let links =
+            constraints.iter().filter(|&&it| !graph.constraints[it].has_line()).filter_map(|&constraint| {
+                let ends =
+                    graph.adjustable(constraint).map(|node| &bodies.slab[graph.nodes[node].body]).zip(0u8..);
+                let carriers = SmallVec::<[_; 3]>::from_iter(
+                    ends.filter(|it| it.0.role == Role::Carrier).map(|(body, term)| (body.slot, term)),
+                );
+                // Slots were given from the middle of the group outwards.
+                let terms = [carriers.iter().min()?.1, carriers.iter().max()?.1];
+                Some((self.groups.of(graph, graph.node(constraint, 0)), constraint, terms))
+            });
+        for group in Vec::from_iter(links).chunk_by(|a, b| a.0 == b.0) {
+            let inwards = group.iter().rev().filter(|it| it.2[0] != it.2[1]).map(|it| (it.1, it.2[0]));
+            for (constraint, output) in inwards.chain(group.iter().map(|it| (it.1, it.2[1]))) {
+                let (stored, lines) = (&mut graph.constraints[constraint], &mut bodies.lines);
+                let place = lines.append(Origin { constraint, twin: NONE, output, is_reached: false });
+                lines.put_first(stored, place);
+            }
+        }
+    }
+}
+
 impl Lines {
+    /// A place for a new line. A link that is made again gets its old one, which is likely to be in order.
+    pub(super) fn place_for(&mut self, target: u32, origin: Origin) -> u32 {
+        let place = *self.slots.left_place(target);
+        let is_free = self.origins.get(place as usize).is_some_and(|it| it.constraint == NONE);
+        if !is_free || self.holes.gap.as_ref().is_some_and(|gap| gap.contains(&place)) {
+            return self.append(origin);
+        }
+        self.origins[place as usize] = origin;
+        self.holes.count -= 1;
+        place
+    }
+
     /// Moves the dirty lines and all that depend on them to the end, each after those that it reads. Returns how many.
     ///
     /// Dead lines count too, but not as readers of their twins. A group is a tree, so that leaves no loop, and the order

@@ -132,13 +132,8 @@ impl Solver {
         let (stored, lines) = (&mut self.graph.constraints[constraint], &mut self.bodies.lines);
         let Some((line, target)) = compiled else { return lines.remove(stored) };
         if !lines.turn(stored) {
-            let twin = stored.line;
-            stored.line = lines.append(Origin { constraint, twin, output, is_reached: false });
-            if twin != NONE {
-                lines.remove_twin(twin);
-                lines.origins[twin as usize].twin = stored.line;
-                lines.marks.set_live(twin, false);
-            }
+            let place = lines.place_for(target, Origin { constraint, twin: NONE, output, is_reached: false });
+            lines.put_first(stored, place);
         }
         let place = stored.line;
         lines.put(place, line, target);

@@ -153,6 +153,16 @@ impl Lines {
         }
     }
 
+    /// Makes a new place that of a constraint's line. The line that it had becomes the twin.
+    fn put_first(&mut self, stored: &mut Constraint, place: u32) {
+        let twin = std::mem::replace(&mut stored.line, place);
+        if twin != NONE {
+            self.remove_twin(twin);
+            (self.origins[twin as usize].twin, self.origins[place as usize].twin) = (place, twin);
+            self.marks.set_live(twin, false);
+        }
+    }
+
     fn remove_twin(&mut self, place: u32) {
         let twin = std::mem::replace(&mut self.origins[place as usize].twin, NONE);
         if twin != NONE {
@@ -196,6 +206,7 @@ impl Lines {
         self.marks.set_live(place, false);
         self.origins[place as usize].constraint = NONE;
         self.holes.count += 1;
+        *self.slots.left_place(self.targets[place as usize]) = place;
         self.put(place, Line::default(), STILL)
     }
 }

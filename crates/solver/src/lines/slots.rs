@@ -22,9 +22,12 @@ struct Slot {
     nodes: u32,
     /// The words whose summaries may have its readers, or `NONE`. A body in a chain is computed from either side.
     summaries: [u32; 2],
+    /// The place of a line that computed it and was removed, or `NONE`.
+    left_place: u32,
 }
 
-const EMPTY: Slot = Slot { bits: [0; 2], words: [0; 2], far: NONE, nodes: 0, summaries: [NONE; 2] };
+const EMPTY: Slot =
+    Slot { bits: [0; 2], words: [0; 2], far: NONE, nodes: 0, summaries: [NONE; 2], left_place: NONE };
 
 /// Words in order, each with the bits of some readers, and how many of them have none.
 #[derive(Clone, Default)]
@@ -62,6 +65,10 @@ impl Slots {
     #[inline]
     pub fn nodes(&mut self, slot: u32) -> &mut u32 {
         &mut self.slots[slot as usize].nodes
+    }
+
+    pub(super) fn left_place(&mut self, slot: u32) -> &mut u32 {
+        &mut self.slots[slot as usize].left_place
     }
 
     pub fn carrier(&self, slot: u32) -> u32 {

@@ -295,6 +295,13 @@ impl Parts {
         self.touch_part(part, graph.node(constraint, 0));
     }
 
+    /// Follows up a constraint that has ceased to be rigid, which changes no claim and not the plan.
+    pub fn loosen(&mut self, graph: &Graph, constraint: u32) {
+        let part = self.part_of(graph, constraint);
+        self.forget_summary(part);
+        self.vertex(part).into_iter().for_each(|piece| self.vertices[piece].bypassed = [NONE; 2]);
+    }
+
     #[inline]
     pub fn is_touched(&self, part: u32) -> bool {
         self.slab[part].is_touched
