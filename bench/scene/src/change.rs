@@ -61,9 +61,11 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         }
         Request::Uncheck { check } => vec![Change::Remove { constraint: key_of_check(check) }],
         Request::Delete { shape } => vec![Change::Delete { shape: shape.clone() }],
-        Request::Origin { .. } | Request::Gesture(_) | Request::Incidental | Request::Close { .. } => {
-            Vec::new()
-        }
+        Request::Import(_)
+        | Request::Origin { .. }
+        | Request::Gesture(_)
+        | Request::Incidental
+        | Request::Close { .. } => Vec::new(),
         Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),
     }
 }
