@@ -6,7 +6,7 @@ use loft_authoring::{Authored, Authoring, Delivery, LOAD_INTERVAL_US, Next, Swee
 use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
 use loft_wire::Author;
 use tokio::task::block_in_place;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Draft, Live, Moment, Problem};
 
@@ -35,10 +35,10 @@ fn step(delivery: &mut Delivery, layout: &mut Layout, writer: Writer, now_us: u6
 impl Live {
     /// Makes the rest of an import whose curtain is saved, and returns once it shows for good.
     pub(crate) async fn deliver(&self, writer: Writer, mut delivery: Delivery) -> Result<(), Problem> {
-        let mut pace = interval(Duration::from_micros(LOAD_INTERVAL_US));
-        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut due = Instant::now();
         loop {
-            pace.tick().await;
+            sleep_until(due).await;
+            due = Instant::now() + Duration::from_micros(delivery.interval_us());
             let ask = || {
                 let mut delivery = delivery.clone();
                 self.visit(move |layout, Moment { visible, time_us }| {

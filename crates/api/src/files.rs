@@ -13,9 +13,9 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Choices, Exported, Format, ImportOptions, Incoming, MAX_FILE_BYTES, Report};
+use loft_exchange::{Choices, Exported, Format, ImportOptions, Incoming, Report};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
-use loft_layout::{Layout, Rejection};
+use loft_layout::{Layout, Rejection, Size};
 use loft_query::Query;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
@@ -28,7 +28,8 @@ use crate::problem::Json;
 use crate::reads::{catch_up, catch_up_by_default};
 use crate::{Draft, Live, Problem};
 
-const MAX_UPLOAD_BYTES: usize = MAX_FILE_BYTES as usize;
+/// The export of a ship with as many shapes as a layout can have takes 3.2 GiB.
+const MAX_UPLOAD_BYTES: usize = 6 << 30;
 const MOST_PARTS_RETURNED: u64 = 50_000;
 /// The edit of a file that is larger than this is never returned.
 const MOST_BYTES_RETURNED: u64 = 8 << 20;
@@ -121,6 +122,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let (again, overwrite) = (call.take_flag("again")?, call.take_flag("overwrite")?);
     let encoding = take(&mut call, "encoding")?.unwrap_or_default();
     let declare_open = call.take_flag("declare_open")?;
+    let limit = if call.take_flag("for_browser")? { Size::MOST_IN_A_TAB } else { Size::MOST };
     let options = ImportOptions { scale, at, again, encoding, overwrite };
     let [taken, left] = ["take", "leave"].map(|name| take(&mut call, name).map(Option::unwrap_or_default));
     let choices = Choices { take: taken?, leave: left? };
@@ -152,7 +154,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         let (fitted, seen) = live
             .draft_import(
                 call.user.author,
-                incoming?.choosing(choices).within(shown).declaring_open(declare_open),
+                incoming?.choosing(choices).within(shown).declaring_open(declare_open).limited_to(limit),
                 most_returned,
             )
             .await?;

@@ -104,8 +104,9 @@ fn nothing_shows_until_the_last_edit_and_then_all_that_one_edit_would() {
     behind.solve();
     assert!(matches!(delivery.next(&layout, writer(2)), Ok(Next::Wait)));
     judge(&mut layout);
+    let Ok(Next::Make(tidying)) = delivery.next(&layout, writer(2)) else { panic!() };
+    make(&mut layout, 2, &tidying).unwrap();
     assert!(matches!(delivery.next(&layout, writer(2)), Ok(Next::Done)));
-    sweep(&mut layout);
     assert_eq!([shown(&layout), shown(&behind)], [0; 2].map(|_| shown(&as_one_edit())));
     assert_eq!(layout.curtains(), []);
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use loft_authoring::{LOAD_INTERVAL_US, Next};
+use loft_authoring::Next;
 use loft_cluster::ClusterFile;
 use loft_exchange::{Choices, ImportOptions, Incoming, Plan, Report};
 use loft_formats::FormatError;
@@ -247,7 +247,7 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         loop {
             let (done, of) = delivery.progress();
             (self.progress)(Progress::of("saving", done, of));
-            let due = Instant::now() + Duration::from_micros(LOAD_INTERVAL_US);
+            let due = Instant::now() + Duration::from_micros(delivery.interval_us());
             match delivery.next(self.client.layout(), writer)? {
                 Next::Make(request) => _ = self.make(&request).await??,
                 Next::Done if self.client.unsaved() == 0 => break,

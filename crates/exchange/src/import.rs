@@ -5,14 +5,14 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::str::FromStr;
 
-use loft_editor::look::has_symbol;
 use loft_formats::FormatError;
-use loft_layout::{Layout, Request, Value, parse_mm};
+use loft_layout::{Layout, Request, Size, parse_mm};
 
 use crate::drawio::{self, Drawing};
 use crate::parts::PartList;
 use crate::requests::Requests;
-use crate::{Area, Choices, Encoding, Plan, Report, Shown, text};
+use crate::tally::Tally;
+use crate::{Choices, Encoding, Plan, Report, Shown, layout_file, text};
 
 /// What the user of an import has chosen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,16 +68,14 @@ pub struct Incoming {
     shown: Option<Shown>,
     choices: Choices,
     declare_open: bool,
+    limit: Size,
 }
 
 enum Content {
-    Layout(Requests),
+    Layout(Requests, Tally),
     Drawing(Drawing),
     Parts(PartList),
 }
-
-/// No layout within the limits has a larger file.
-pub const MAX_FILE_BYTES: u64 = 8 << 30;
 
 /// Files that people will try, by how they start, and what to do instead.
 const OTHER_FILES: [(&[u8], &str); 5] = [
@@ -112,10 +110,11 @@ impl Incoming {
         let extension = name.extension().and_then(|extension| extension.to_str()).map(str::to_lowercase);
         let mut report = Report::default();
         let content = match (first, extension.as_deref()) {
-            (_, Some("jsonl")) | (Some('{'), _) | (None, None) => Content::Layout(read_layout(
-                BufReader::with_capacity(1 << 16, text::by_its_mark(input)),
-                &mut report,
-            )?),
+            (_, Some("jsonl")) | (Some('{'), _) | (None, None) => {
+                let (requests, tally) =
+                    layout_file::read(BufReader::with_capacity(1 << 16, text::by_its_mark(input)))?;
+                Content::Layout(requests, tally)
+            }
             (None, _) => return Err(FormatError::new("the file is empty")),
             (_, Some("csv" | "tsv")) if first != Some('<') => {
                 Content::Parts(PartList::read(input, size_bytes, options, &mut report)?)
@@ -128,7 +127,14 @@ impl Incoming {
             }
             _ => Content::Parts(PartList::read(input, size_bytes, options, &mut report)?),
         };
-        Ok(Incoming { content, report, shown: None, declare_open: false, choices: Choices::default() })
+        Ok(Incoming {
+            content,
+            report,
+            shown: None,
+            declare_open: false,
+            choices: Choices::default(),
+            limit: Size::MOST,
+        })
     }
 
     /// Whether it is a part list.
@@ -151,70 +157,27 @@ impl Incoming {
         Incoming { declare_open, ..self }
     }
 
+    /// Has it refused if it would take the layout past a lower limit than usual.
+    pub fn limited_to(self, limit: Size) -> Incoming {
+        Incoming { limit, ..self }
+    }
+
     /// Works out what to add to a layout, or to change in it.
     pub fn plan(self, layout: &Layout) -> Result<Plan, FormatError> {
-        let Incoming { content, mut report, shown, choices, declare_open } = self;
+        let Incoming { content, mut report, shown, choices, declare_open, limit } = self;
         let is_list = matches!(content, Content::Parts(_));
-        let (edits, lines) = match content {
-            Content::Layout(requests) => return Ok(Plan { report, requests, is_list, declare_open }),
-            Content::Drawing(drawing) => (drawing.fit(layout, &mut report)?, Vec::new()),
-            Content::Parts(list) => list.fit(layout, shown.as_ref(), &choices, &mut report)?,
+        let (requests, tally) = match content {
+            Content::Layout(requests, tally) => (requests, tally),
+            Content::Drawing(drawing) => packed((drawing.fit(layout, &mut report)?, Vec::new())),
+            Content::Parts(list) => packed(list.fit(layout, shown.as_ref(), &choices, &mut report)?),
         };
-        edits.iter().for_each(|edit| count(&mut report, edit));
-        let lines = lines.into_iter().map(Some).chain(std::iter::repeat(None));
-        Ok(Plan { report, requests: edits.into_iter().zip(lines).collect(), is_list, declare_open })
+        tally.check_room(layout.size(), limit)?;
+        tally.put_in(&mut report);
+        Ok(Plan { report, requests, is_list, declare_open })
     }
 }
 
-/// Every shape, and then every constraint and check, each in file order.
-fn read_layout(input: impl BufRead, report: &mut Report) -> Result<Requests, FormatError> {
-    let (mut shapes, mut ties) = (Requests::default(), Requests::default());
-    let numbers = loft_formats::read_layout_lines(input, |edit, line| {
-        count(report, &edit);
-        if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut ties }.push(&edit, Some(line));
-        Ok(())
-    })?;
-    if !numbers.is_empty() {
-        let whole = |(mut shape, line)| {
-            numbers.put_in(&mut shape);
-            (shape, line)
-        };
-        shapes = shapes.iter().map(whole).collect();
-    }
-    shapes.append(ties);
-    Ok(shapes)
-}
-
-fn count(report: &mut Report, edit: &Request) {
-    match edit {
-        Request::Create { kind, values, .. } => {
-            if !has_symbol(kind) && has_symbol(&kind.to_lowercase().replace([' ', '.'], "")) {
-                report.note("kinds that are drawn as boxes, since they are not spelt as Loft's are", kind);
-            }
-            report.shapes += 1;
-            report.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
-        }
-        Request::Define { .. } => report.constraints += 1,
-        Request::Check { .. } => report.checks += 1,
-        _ => {}
-    }
-    if let Some(area) = area_of(edit) {
-        let in_mm = Area::between([area.min, area.max].map(|corner| corner.map(|at| at / 1000)));
-        let all = report.bounds.map_or(in_mm, |bounds| Area::between(bounds).union(in_mm));
-        report.bounds = Some([all.min, all.max]);
-    }
-}
-
-/// Where a request puts a shape.
-fn area_of(request: &Request) -> Option<Area> {
-    let Request::Create { kind, values, .. } = request else { return None };
-    let names = if kind == "pipe" { ["x1", "y1", "x2", "y2"] } else { ["x", "y", "w", "h"] };
-    let [a, b, c, d] = names.map(|name| match values.iter().find(|(known, _)| known == name) {
-        Some((_, Value::Number(number))) => *number,
-        _ => 0,
-    });
-    Some(Area::between([
-        [a, b],
-        if kind == "pipe" { [c, d] } else { [a.saturating_add(c), b.saturating_add(d)] },
-    ]))
+fn packed((edits, lines): (Vec<Request>, Vec<usize>)) -> (Requests, Tally) {
+    let (mut tally, lines) = (Tally::default(), lines.into_iter().map(Some).chain(std::iter::repeat(None)));
+    (edits.into_iter().inspect(|edit| tally.count(edit)).zip(lines).collect(), tally)
 }

@@ -23,16 +23,18 @@
 mod drawio;
 mod export;
 mod import;
+mod layout_file;
 mod parts;
 mod plan;
 mod report;
 mod requests;
+mod tally;
 mod text;
 
 use loft_query::Area;
 
 pub use export::{Exported, Format, export};
-pub use import::{ImportOptions, Incoming, MAX_FILE_BYTES, Point, Scale};
+pub use import::{ImportOptions, Incoming, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};
 pub use parts::stamp::without_origin;
 pub use plan::{Plan, Unfit};

@@ -1,12 +1,12 @@
 //! An import that has been fitted to a layout: one edit, or if it is large, many behind a curtain.
 
-use loft_authoring::{Authoring, Delivery, LOAD_WEIGHT, Rehearsal, weight_of};
+use loft_authoring::{Authoring, Delivery, LOAD_WEIGHT, Rehearsal};
 use loft_formats::FormatError;
-use loft_layout::{Id, Layout, Refusal, Request, Value, Writer};
+use loft_layout::{Crew, Id, Layout, Refusal, Request, ShapeView, Value, Writer};
 use loft_piping::ShapePiping;
 
 use crate::Report;
-use crate::requests::Requests;
+use crate::requests::{Packed, Requests};
 
 /// The reason that an import gives for a free end.
 const IMPORTED_OPEN: &str = "open in the imported file";
@@ -101,19 +101,14 @@ impl Plan {
         mut progress: impl FnMut(usize, usize),
     ) -> Result<Delivery, Unfit> {
         let (all, mut rehearsal) = (std::mem::take(&mut self.requests), Rehearsal::new(clone, file_writer()));
-        let (mut rest, mut done) = (all.iter(), 0);
-        while done < all.weight() {
-            let (end, mut requests, mut lines) = (done + LOAD_WEIGHT, Vec::new(), Vec::new());
-            while done < end
-                && let Some((request, line)) = rest.next()
-            {
-                done += weight_of(&request);
-                requests.push(request);
-                lines.push(line);
-            }
-            rehearsal.add(clone, requests).map_err(|refusal| explained(refusal, lines.into_iter()))?;
-            progress(done, all.weight());
-        }
+        let (mut done, weight) = (0, all.weight());
+        let unpack = |load: &Packed| (load.iter().unzip::<_, _, Vec<_>, Vec<_>>(), load.weight);
+        Crew::for_items(weight).try_in_order(all.loads.iter(), unpack, |((requests, lines), more)| {
+            done += more;
+            progress(done, weight);
+            rehearsal.add(clone, requests).map_err(|refusal| explained(refusal, lines.into_iter()))
+        })?;
+        drop(all);
         let declarations = self.note_free_ends(clone, |id| rehearsal.has_made(id));
         for values in declarations.chunks(LOAD_WEIGHT / 4).filter(|_| self.declare_open) {
             let declared = rehearsal.add(clone, vec![Request::Set { values: values.to_vec() }]);
@@ -140,9 +135,13 @@ impl Plan {
 
     /// Reports the free ends of its shapes, and gives the writes that declare them.
     fn note_free_ends(&mut self, layout: &Layout, is_own: impl Fn(Id) -> bool) -> Vec<(String, Value)> {
-        let shapes = layout.shapes().filter(|shape| is_own(shape.id()));
-        let free = shapes.flat_map(|shape| shape.ends()).filter(|end| end.is_free());
-        let writes = Vec::from_iter(free.filter_map(|end| end.declaring(IMPORTED_OPEN)));
+        let (shapes, mut writes) =
+            (Vec::from_iter(layout.shapes().filter(|shape| is_own(shape.id()))), Vec::new());
+        let declare = |shapes: &[ShapeView]| {
+            let free = shapes.iter().flat_map(|shape| shape.ends()).filter(|end| end.is_free());
+            Vec::from_iter(free.filter_map(|end| end.declaring(IMPORTED_OPEN)))
+        };
+        Crew::for_items(shapes.len()).in_order(shapes.chunks(1024), declare, |more| writes.extend(more));
         self.report.free = writes.len();
         self.report.free_ends = writes.iter().map(|(name, _)| name.clone()).collect();
         writes

@@ -1,32 +1,17 @@
-//! The requests of an import, packed. As values they would take five times the memory of their file.
+//! The requests of an import, packed in loads. As values they would take five times the memory of their file.
 
-use loft_authoring::weight_of;
+use loft_authoring::{LOAD_WEIGHT, weight_of};
 use loft_layout::Request;
 
-/// Requests in order, each with the line that it came from if it has one.
+/// Some requests in order, each with the line that it came from if it has one.
 #[derive(Default)]
-pub(crate) struct Requests {
+pub(crate) struct Packed {
     bytes: Vec<u8>,
-    weight: usize,
+    /// The sum of their [weights](weight_of).
+    pub weight: usize,
 }
 
-impl Requests {
-    pub fn push(&mut self, request: &Request, line: Option<usize>) {
-        let bytes = std::mem::take(&mut self.bytes);
-        self.bytes = postcard::to_extend(&(request, line), bytes).expect("a vector takes any bytes");
-        self.weight += weight_of(request);
-    }
-
-    pub fn append(&mut self, mut other: Requests) {
-        self.bytes.append(&mut other.bytes);
-        self.weight += other.weight;
-    }
-
-    /// The sum of their [weights](weight_of).
-    pub fn weight(&self) -> usize {
-        self.weight
-    }
-
+impl Packed {
     pub fn iter(&self) -> impl Iterator<Item = (Request, Option<usize>)> {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || {
@@ -35,6 +20,37 @@ impl Requests {
                 (!rest.is_empty()).then(|| postcard::take_from_bytes(rest))?.expect("it was packed here");
             Some(next)
         })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    pub loads: Vec<Packed>,
+}
+
+impl Requests {
+    pub fn push(&mut self, request: &Request, line: Option<usize>) {
+        let bytes = self.room_for(weight_of(request));
+        *bytes =
+            postcard::to_extend(&(request, line), std::mem::take(bytes)).expect("a vector takes any bytes");
+    }
+
+    pub fn append(&mut self, other: Requests) {
+        other.loads.into_iter().for_each(|load| self.room_for(load.weight).extend(load.bytes));
+    }
+
+    fn room_for(&mut self, weight: usize) -> &mut Vec<u8> {
+        let last = self.loads.pop_if(|last| last.weight + weight <= LOAD_WEIGHT).unwrap_or_default();
+        self.loads.last_mut().into_iter().for_each(|full| full.bytes.shrink_to_fit());
+        &mut self.loads.push_mut(Packed { weight: last.weight + weight, ..last }).bytes
+    }
+
+    pub fn weight(&self) -> usize {
+        self.loads.iter().map(|load| load.weight).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Request, Option<usize>)> {
+        self.loads.iter().flat_map(Packed::iter)
     }
 }
 

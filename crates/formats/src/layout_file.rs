@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, Write};
 
 use loft_layout::{
-    CheckView, ConstraintView, Layout, Request, ShapeView, Value, attribute_name, parse_held_mm,
+    CheckView, ConstraintView, Crew, Layout, Request, ShapeView, Value, attribute_name, parse_held_mm,
     split_attribute,
 };
 
@@ -14,6 +14,8 @@ use crate::edit::{read_check, read_constraint, read_shape};
 use crate::{FormatError, Lines, Object, ObjectWriter};
 
 const OUT_OF_RANGE: &str = "out_of_range";
+/// A thread writes so many lines at a time.
+const JOB_LINES: usize = 1024;
 
 /// A layout file as edits: every shape, then every constraint and check, each in file order.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -29,12 +31,14 @@ pub struct LayoutFile {
 /// Reads a whole layout file, or names its first bad line.
 pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     let (mut shapes, mut constraints) = (LayoutFile::default(), LayoutFile::default());
-    let numbers = read_layout_lines(input, |edit, line| {
+    let (mut lines, mut numbers) = (Lines::new(input), OutOfRange::default());
+    while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
+        let read = text.and_then(|text| numbers.read_line(text)).map_err(|error| error.on_line(line))?;
+        let Some(edit) = read else { continue };
         let part = if matches!(edit, Request::Create { .. }) { &mut shapes } else { &mut constraints };
         part.edits.push(edit);
         part.lines.push(line);
-        Ok(())
-    })?;
+    }
     shapes.edits.iter_mut().for_each(|shape| numbers.put_in(shape));
     shapes.shapes = shapes.edits.len();
     shapes.edits.append(&mut constraints.edits);
@@ -42,25 +46,30 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     Ok(shapes)
 }
 
-/// The same, giving `take` each edit with its line as it comes. The shapes lack the numbers that it returns.
-pub fn read_layout_lines(
-    input: impl BufRead,
-    mut take: impl FnMut(Request, usize) -> Result<(), FormatError>,
-) -> Result<OutOfRange, FormatError> {
-    let (mut lines, mut numbers) = (Lines::new(input), BTreeMap::new());
-    while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
-        match text.and_then(read_line).map_err(|error| error.on_line(line))? {
-            Line::Edit(edit) => take(edit, line).map_err(|error| error.on_line(line))?,
-            Line::OutOfRange(attribute, number) => _ = numbers.insert(attribute, number),
-        }
-    }
-    Ok(OutOfRange(numbers))
-}
-
 /// The numbers that a file's `null`s stand for, by attribute.
+#[derive(Default)]
 pub struct OutOfRange(BTreeMap<String, i64>);
 
 impl OutOfRange {
+    /// Reads one line. It keeps such a number, and returns anything else as an edit.
+    pub fn read_line(&mut self, text: &str) -> Result<Option<Request>, FormatError> {
+        match Object::parse(text)? {
+            object if object.has("shape") => read_shape(object).map(Some),
+            object if object.has("constraint") => read_constraint(object).map(Some),
+            object if object.has("check") => read_check(object).map(Some),
+            object if object.has(OUT_OF_RANGE) => {
+                self.0.extend([read_out_of_range(object)?]);
+                Ok(None)
+            }
+            _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
+        }
+    }
+
+    /// Takes those of later lines.
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -79,45 +88,54 @@ impl OutOfRange {
     }
 }
 
-enum Line {
-    Edit(Request),
-    /// An attribute, and the number that its `null` stands for.
-    OutOfRange(String, i64),
-}
-
-fn read_line(text: &str) -> Result<Line, FormatError> {
-    match Object::parse(text)? {
-        object if object.has("shape") => read_shape(object).map(Line::Edit),
-        object if object.has("constraint") => read_constraint(object).map(Line::Edit),
-        object if object.has("check") => read_check(object).map(Line::Edit),
-        object if object.has(OUT_OF_RANGE) => read_out_of_range(object),
-        _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
-    }
-}
-
-fn read_out_of_range(mut object: Object) -> Result<Line, FormatError> {
+fn read_out_of_range(mut object: Object) -> Result<(String, i64), FormatError> {
     let attribute = object.require(OUT_OF_RANGE, Object::take_str)?;
     let (shape, field) = split_attribute(&attribute).map_err(|refusal| FormatError::new(refusal.message))?;
     let number = object.take_raw("value").and_then(parse_held_mm);
     let number = number.ok_or_else(|| FormatError::new(r#""value" must be a number within ±2^62 µm"#))?;
-    object.finish().map(|()| Line::OutOfRange(attribute_name(&shape, &field), number))
+    object.finish().map(|()| (attribute_name(&shape, &field), number))
 }
 
 /// Writes every shape with its solved values, then every active constraint, then every check, and last the
 /// [numbers that are out of range](out_of_range_lines). Give it a buffered writer.
-pub fn write_layout(layout: &Layout, mut output: impl Write) -> io::Result<()> {
-    write_shown(layout, &mut output)?;
-    out_of_range_lines(layout.constraints()).try_for_each(|line| writeln!(output, "{line}"))?;
-    output.flush()
+pub fn write_layout(layout: &Layout, output: impl Write) -> io::Result<()> {
+    write_part(layout, |_| true, true, output)
 }
 
 /// The same without those numbers, which is the file that Loft wrote before 0.3.0.
-pub fn write_shown(layout: &Layout, mut output: impl Write) -> io::Result<()> {
-    let lines = layout.shapes().map(shape_line).chain(layout.constraints().filter_map(constraint_line));
-    for line in lines.chain(layout.checks().map(check_line)) {
-        writeln!(output, "{line}")?;
-    }
+pub fn write_shown(layout: &Layout, output: impl Write) -> io::Result<()> {
+    write_part(layout, |_| true, false, output)
+}
+
+/// Either of those, for some shapes and the constraints and checks among them.
+pub fn write_part(
+    layout: &Layout,
+    holds: impl Fn(ShapeView) -> bool + Sync,
+    has_numbers: bool,
+    mut output: impl Write,
+) -> io::Result<()> {
+    let shapes = Vec::from_iter(layout.shapes().filter(|&shape| holds(shape)));
+    let (constraints, mut unsound) = (Vec::from_iter(layout.constraints()), Vec::new());
+    let crew = Crew::for_items(shapes.len() + constraints.len());
+    let lines = |shapes: &[ShapeView]| joined(shapes.iter().copied().map(shape_line));
+    crew.try_in_order(shapes.chunks(JOB_LINES), lines, |text| output.write_all(text.as_bytes()))?;
+    let lines = |job| {
+        let held = <[ConstraintView]>::iter(job).copied().filter(|it| it.shapes().all(&holds));
+        let unsound =
+            held.clone().filter(|it| has_numbers && it.terms().any(|term| term.out_of_range().is_some()));
+        (Vec::from_iter(unsound), joined(held.filter_map(constraint_line)))
+    };
+    crew.try_in_order(constraints.chunks(JOB_LINES), lines, |(more, text)| {
+        unsound.extend(more);
+        output.write_all(text.as_bytes())
+    })?;
+    let checks = layout.checks().filter(|it| it.shapes().all(&holds)).map(check_line);
+    checks.chain(out_of_range_lines(unsound.into_iter())).try_for_each(|line| writeln!(output, "{line}"))?;
     output.flush()
+}
+
+fn joined(lines: impl Iterator<Item = String>) -> String {
+    lines.fold(String::new(), |text, line| text + &line + "\n")
 }
 
 /// A line for each number that shows as `null`, and that these constraints compute from and do not compute.

@@ -21,7 +21,7 @@ mod writer;
 pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit};
 pub use layout_file::{
     LayoutFile, OutOfRange, check_json, check_line, constraint_json, constraint_line, out_of_range_lines,
-    read_layout, read_layout_lines, shape_json, shape_line, write_layout, write_shown,
+    read_layout, shape_json, shape_line, write_layout, write_part, write_shown,
 };
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use object::Object;

@@ -146,6 +146,11 @@ impl Layout {
         self.constraints.hidden.covers(id)
     }
 
+    /// How many shapes are behind curtains.
+    pub fn hidden_shape_count(&self) -> usize {
+        self.shapes.registry.hidden.len() - self.shapes.registry.given(CURTAIN).count()
+    }
+
     /// It changes whenever shapes are hidden or shown, which [`take_changes`](Self::take_changes) does not list.
     pub fn curtain_calls(&self) -> u64 {
         self.curtain_calls

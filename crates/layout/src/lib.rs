@@ -81,6 +81,7 @@ pub use loft_solver::{
 pub use names::Run;
 pub use origins::Handle;
 pub use overheard::Overheard;
+pub use parallel::Crew;
 pub use patch::Base;
 pub use piece::Piece;
 pub use registry::{identity_in, parse_identity};

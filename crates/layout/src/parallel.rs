@@ -14,7 +14,7 @@ const SHARE_FROM: usize = 30_000;
 
 /// How many threads a pass is worth.
 #[derive(Clone, Copy)]
-pub(crate) struct Crew(usize);
+pub struct Crew(usize);
 
 impl Crew {
     /// For so many shapes and constraints.
@@ -68,6 +68,7 @@ impl Crew {
         });
     }
 
+    /// The same, gathering all that is made.
     pub fn map<J, T: Send>(
         self,
         jobs: impl Iterator<Item = J> + Clone + Send,

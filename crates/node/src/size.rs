@@ -15,6 +15,11 @@ static SIZE: LazyLock<IntGauge> = LazyLock::new(|| {
     prometheus::register_int_gauge!("loft_layout_bytes", help).expect("a process has one server")
 });
 
+static HIDDEN: LazyLock<IntGauge> = LazyLock::new(|| {
+    let help = "The shapes of imports that are under way, or are being swept away.";
+    prometheus::register_int_gauge!("loft_hidden_shapes", help).expect("a process has one server")
+});
+
 static FULLNESS: Mutex<Option<String>> = Mutex::new(None);
 
 /// What the layout has three quarters of its limit of, if anything.
@@ -28,7 +33,10 @@ pub fn layout_bytes() -> u64 {
 
 pub async fn measure(node: Arc<Node>) {
     loop {
-        if let Ok(size) = crate::live::of(&node).read(Layout::size).await {
+        if let Ok((size, hidden)) =
+            crate::live::of(&node).read(|it: &Layout| (it.size(), it.hidden_shape_count())).await
+        {
+            HIDDEN.set(hidden as i64);
             SIZE.set((size.written_bytes + size.computed_bytes) as i64);
             *FULLNESS.lock().unwrap_or_else(PoisonError::into_inner) = size.reaching(3, Size::MOST);
         }

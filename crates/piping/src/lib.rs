@@ -62,7 +62,8 @@ pub trait LayoutPiping {
 
 impl LayoutPiping for Layout {
     fn problems(&self) -> Vec<Problem> {
-        let mut found: Vec<_> = (0..self.problem_parts()).flat_map(|part| self.problems_in(part)).collect();
+        let (crew, mut found) = (loft_layout::Crew::for_items(self.shape_count()), Vec::new());
+        crew.in_order(0..self.problem_parts(), |part| self.problems_in(part), |more| found.extend(more));
         found.sort_by_cached_key(Problem::order);
         found
     }

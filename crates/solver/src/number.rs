@@ -25,8 +25,10 @@ pub fn in_range(raw: i64) -> bool {
 pub fn format_mm(micrometres: i64) -> String {
     let sign = if micrometres < 0 { "-" } else { "" };
     let magnitude = micrometres.unsigned_abs();
-    let text = format!("{sign}{}.{:03}", magnitude / 1000, magnitude % 1000);
-    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+    if magnitude.is_multiple_of(1000) {
+        return (micrometres / 1000).to_string();
+    }
+    format!("{sign}{}.{:03}", magnitude / 1000, magnitude % 1000).trim_end_matches('0').to_owned()
 }
 
 /// The integer nearest to `numerator / denominator`, with a tie going up. This is Loft's only rounding.

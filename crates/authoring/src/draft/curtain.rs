@@ -30,7 +30,12 @@ impl Draft<'_> {
                     return Err(Refusal::malformed("a load is an edit by itself"));
                 }
                 let ops = load.ops(self.context.edit).map_err(|it| Refusal::malformed(it.to_string()))?;
-                ops.into_iter().try_for_each(|op| self.push(op))
+                let edit = self.context.edit;
+                self.ops.reserve(ops.len() + 1);
+                ops.into_iter().try_for_each(|op| match op {
+                    Op::Write { shape, .. } if shape.resolve(edit) >= edit => self.push_first_value(op),
+                    _ => self.push(op),
+                })
             }
             ImportStep::Raise(id) => self.raise(self.own_curtain(id)?),
             ImportStep::Abandon(id) => self.lock(self.curtain(id)?, ABANDONED),

@@ -300,6 +300,14 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// The same for a write to a shape that this edit has just made, which is taken back with that.
+    fn push_first_value(&mut self, op: Op) -> Result<(), Refusal> {
+        let priority = self.admit(&op)?;
+        self.layout.raw_mut().apply_op(&mut self.context, priority, &op);
+        self.ops.push(op);
+        Ok(())
+    }
+
     /// One small edit can lengthen any number of computed texts, so this gives up once the layout is far too large.
     fn solve(&mut self) {
         let ceiling_bytes = self.size_before.computed_bytes + 2 * Size::MOST_HERE.computed_bytes;

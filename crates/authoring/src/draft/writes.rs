@@ -72,7 +72,11 @@ impl Draft<'_> {
         for (at, (field, value)) in values.iter().enumerate() {
             if standard.iter().all(|known| known.name() != field) {
                 let field = self.checked_write(shape, field, as_checked(values, at))?.field;
-                self.push(Op::Write { shape: self.shape_ref(shape), field, value: value.clone() })?;
+                self.push_first_value(Op::Write {
+                    shape: self.shape_ref(shape),
+                    field,
+                    value: value.clone(),
+                })?;
             }
         }
         Ok(())

@@ -7,15 +7,18 @@ use loft_layout::{Hanging, Id, ImportStep, Layout, Load, Refusal, Request, Write
 use super::given_up;
 use super::rehearsal::GESTURE;
 
-/// A driver starts loads at least this far apart, which leaves every copy time for other people's edits.
+/// Loads start at least this far apart, which leaves every copy time for other people's edits.
 pub const LOAD_INTERVAL_US: u64 = 16_000;
+/// While colleagues edit, an import is spread over this long if it can be, so that slow copies keep up too.
+const GENTLE_SPAN_US: u64 = 25_000_000;
+const LONGEST_INTERVAL_US: u64 = 100_000;
 /// It waits while the arbiter is this far behind.
 const MOST_UNJUDGED: usize = 100_000;
 
 /// What a [`Delivery`] asks of its driver.
 #[derive(Debug)]
 pub enum Next {
-    /// To make this edit before it asks again. After a refusal, the import has failed.
+    /// To make this edit before it asks again. After a refusal, it is over.
     Make(Request),
     /// To ask again once a ruling has come.
     Wait,
@@ -40,16 +43,33 @@ pub struct Delivery {
     given: usize,
     /// Of the loads that have been made.
     times: Vec<u64>,
+    /// How many edits other writers had made when it first looked, and whether it has seen more since.
+    others_edits: Option<u64>,
+    has_company: bool,
 }
 
 impl Delivery {
     pub(super) fn new(loads: Vec<Load>, ties: Vec<Request>) -> Self {
-        Self { stage: Stage::Rehearsed, loads: loads.into(), ties, given: 0, times: Vec::new() }
+        Self {
+            stage: Stage::Rehearsed,
+            loads: loads.into(),
+            ties,
+            given: 0,
+            times: Vec::new(),
+            others_edits: None,
+            has_company: false,
+        }
     }
 
     /// How many loads it has given out, and of how many.
     pub fn progress(&self) -> (usize, usize) {
         (self.given, self.given + self.loads.len())
+    }
+
+    /// How long after one call of [`next`](Self::next) the next may be.
+    pub fn interval_us(&self) -> u64 {
+        let span_us = if self.has_company { GENTLE_SPAN_US } else { 0 };
+        (span_us / self.progress().1.max(1) as u64).clamp(LOAD_INTERVAL_US, LONGEST_INTERVAL_US)
     }
 
     /// The memory that its loads take.
@@ -65,6 +85,9 @@ impl Delivery {
 
     /// What to do, given a layout that has all the writer's edits.
     pub fn next(&mut self, layout: &Layout, writer: Writer) -> Result<Next, Refusal> {
+        let others =
+            layout.last_edits().filter(|it| it.0 != writer).fold(0, |sum, it| it.1.wrapping_add(sum));
+        self.has_company |= *self.others_edits.get_or_insert(others) != others;
         Ok(match (self.stage, layout.curtain_of(writer).map(|it| (it.hanging, it.id))) {
             (Stage::Rehearsed, _) => Next::Make(self.start()),
             (Stage::Loading, Some((Hanging::Down, _))) if layout.unjudged_count() > MOST_UNJUDGED => {
@@ -74,7 +97,10 @@ impl Delivery {
                 Next::Make(self.after(curtain, layout.last_time(writer)))
             }
             (Stage::Raising, Some((Hanging::Pending, _))) => Next::Wait,
-            (Stage::Raising, Some((Hanging::Raised, _)) | None) => Next::Done,
+            (Stage::Raising, Some((Hanging::Raised, curtain))) => {
+                Next::Make(Request::Import(ImportStep::Sweep(curtain, 1)))
+            }
+            (Stage::Raising, None) => Next::Done,
             _ => return Err(given_up()),
         })
     }

@@ -11,11 +11,15 @@ use crate::Authoring;
 pub const LOAD_WEIGHT: usize = 32_000;
 /// Of a shape, a constraint or a check.
 const THING_WEIGHT: usize = 5;
+/// Long texts count by their length.
+const BYTES_PER_WEIGHT: usize = 32;
 pub(super) const GESTURE: Gesture = Gesture { number: 0, role: Role::Do };
 
 /// What it costs a copy to merge a request that makes something, in values written.
 pub fn weight_of(request: &Request) -> usize {
-    THING_WEIGHT + if let Request::Create { values, .. } = request { values.len() } else { 0 }
+    let size = postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default());
+    let values = if let Request::Create { values, .. } = request { values.len() } else { 0 };
+    (THING_WEIGHT + values).max(size.expect("a request is plain data") / BYTES_PER_WEIGHT)
 }
 
 /// An import in the making. Nothing else may edit its layout meanwhile.

@@ -17,7 +17,6 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::str::FromStr;
 
-use loft_formats::{out_of_range_lines, shape_line};
 use loft_layout::Layout;
 use loft_query::Query;
 
@@ -97,27 +96,36 @@ pub fn export(
     query: Option<&Query>,
     output: impl Write,
 ) -> io::Result<Exported> {
-    let mut sheet = Sheet::new(layout, query);
-    let left_out = if matches!(format, Format::Jsonl | Format::ShownJsonl | Format::Csv) {
-        Vec::new()
-    } else {
-        sheet.drop_broken()
-    };
     let output = &mut BufWriter::with_capacity(1 << 16, output);
-    match format {
-        Format::Jsonl | Format::ShownJsonl => {
-            let numbers = (format == Format::Jsonl).then(|| out_of_range_lines(sheet.constraints()));
-            let shapes = sheet.prints.iter().map(|print| shape_line(print.shape));
-            shapes
-                .chain(sheet.constraint_lines().map(|(_, line)| line))
-                .chain(numbers.into_iter().flatten())
-                .try_for_each(|line| writeln!(output, "{line}"))
-        }
-        Format::Svg => svg::write(&sheet, output),
-        Format::Dxf => dxf::write(&sheet, output),
-        Format::Drawio => drawio::write(&sheet, output),
-        Format::Csv => parts::write(&sheet, output),
-    }?;
+    let write = match format {
+        Format::Jsonl | Format::ShownJsonl => return layout_file(layout, format, query, output),
+        Format::Svg => svg::write,
+        Format::Dxf => dxf::write,
+        Format::Drawio => drawio::write,
+        Format::Csv => parts::write,
+    };
+    let mut sheet = Sheet::new(layout, query);
+    let left_out = if format == Format::Csv { Vec::new() } else { sheet.drop_broken() };
+    write(&sheet, output)?;
     output.flush()?;
     Ok(Exported { shapes: sheet.prints.len(), left_out })
+}
+
+fn layout_file(
+    layout: &Layout,
+    format: Format,
+    query: Option<&Query>,
+    output: impl Write,
+) -> io::Result<Exported> {
+    let mut is_held = vec![query.is_none(); layout.shape_slots() as usize];
+    let hold =
+        |query: &Query| query.shapes(layout).inspect(|shape| is_held[shape.slot() as usize] = true).count();
+    let shapes = query.map_or(layout.shape_count(), hold);
+    loft_formats::write_part(
+        layout,
+        |shape| is_held[shape.slot() as usize],
+        format == Format::Jsonl,
+        output,
+    )?;
+    Ok(Exported { shapes, left_out: Vec::new() })
 }

@@ -60,14 +60,6 @@ impl<'a> Sheet<'a> {
         slots
     }
 
-    /// The constraints that name only its shapes.
-    pub fn constraints(&self) -> impl Iterator<Item = ConstraintView<'a>> {
-        let slots = self.by_slot();
-        let is_inside =
-            move |it: &ConstraintView| it.terms().all(|term| slots[term.shape().slot() as usize].is_some());
-        self.layout.constraints().filter(is_inside)
-    }
-
     /// For each constraint and check that names only its shapes: the slot of the newest of them, and its line in a layout
     /// file. The order of its terms must not count, since a layout file does not keep that.
     pub fn constraint_lines(&self) -> impl Iterator<Item = (usize, String)> {

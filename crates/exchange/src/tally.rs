@@ -1,0 +1,81 @@
+//! Counting what an import's requests make.
+
+use loft_editor::look::has_symbol;
+use loft_formats::FormatError;
+use loft_layout::{Field, Request, Size, Value, shown_values};
+
+use crate::{Area, Report};
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    shapes: usize,
+    further_attributes: usize,
+    constraints: usize,
+    checks: usize,
+    errors: usize,
+    misspelt_kinds: Vec<String>,
+    area: Option<Area>,
+}
+
+impl Tally {
+    pub fn count(&mut self, request: &Request) {
+        match request {
+            Request::Create { kind, values, .. } => {
+                if !has_symbol(kind) && has_symbol(&kind.to_lowercase().replace([' ', '.'], "")) {
+                    self.misspelt_kinds.push(kind.clone());
+                }
+                let is_further = |name: &str| Field::standard(kind).iter().all(|it| it.name() != name);
+                self.shapes += 1;
+                self.further_attributes += shown_values(values).filter(|(name, _)| is_further(name)).count();
+                self.errors += values.iter().filter(|(_, value)| *value == Value::Error).count();
+                self.cover(Some(area_of(kind, values)));
+            }
+            Request::Define { .. } => self.constraints += 1,
+            Request::Check { .. } => self.checks += 1,
+            _ => {}
+        }
+    }
+
+    pub fn add(&mut self, other: Tally) {
+        self.shapes += other.shapes;
+        self.further_attributes += other.further_attributes;
+        self.constraints += other.constraints;
+        self.checks += other.checks;
+        self.errors += other.errors;
+        self.misspelt_kinds.extend(other.misspelt_kinds);
+        self.cover(other.area);
+    }
+
+    fn cover(&mut self, area: Option<Area>) {
+        self.area = self.area.into_iter().chain(area).reduce(Area::union);
+    }
+
+    /// Fails if its counts alone would take a layout past a limit.
+    pub fn check_room(&self, before: Size, limit: Size) -> Result<(), FormatError> {
+        let after = Size {
+            shapes: before.shapes + self.shapes,
+            attributes: before.attributes + self.further_attributes,
+            constraints: before.constraints + self.constraints + self.checks,
+            ..before
+        };
+        limit.admit(before, after).map_err(|refusal| FormatError::new(refusal.message))
+    }
+
+    pub fn put_in(self, report: &mut Report) {
+        for kind in &self.misspelt_kinds {
+            report.note("kinds that are drawn as boxes, since they are not spelt as Loft's are", kind);
+        }
+        (report.shapes, report.constraints, report.checks) = (self.shapes, self.constraints, self.checks);
+        report.errors = self.errors;
+        report.bounds = self.area.map(|area| [area.min, area.max].map(|corner| corner.map(|at| at / 1000)));
+    }
+}
+
+fn area_of(kind: &str, values: &[(String, Value)]) -> Area {
+    let names = if kind == "pipe" { ["x1", "y1", "x2", "y2"] } else { ["x", "y", "w", "h"] };
+    let [a, b, c, d] = names.map(|name| match values.iter().find(|(known, _)| known == name) {
+        Some((_, Value::Number(number))) => *number,
+        _ => 0,
+    });
+    Area::between([[a, b], if kind == "pipe" { [c, d] } else { [a.saturating_add(c), b.saturating_add(d)] }])
+}
