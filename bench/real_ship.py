@@ -160,7 +160,10 @@ def load(cluster: Cluster, script: Path, step: str) -> Iterator[None]:
     if run.returncode:
         sys.exit(f"the load failed: {errors[-500:]} {output[-500:]}")
     report = json.loads(output.splitlines()[-1])
-    waits = (f"{it} {report[f'{it}_ms']['max']:.0f}/{report[f'{it}_ms']['p99']:.0f}" for it in ("visible", "saved", "verdict"))
+    waits = (
+        f"{it} {report[f'{it}_ms']['max']:.0f}/{report[f'{it}_ms']['p99']:.0f}"
+        for it in ("visible", "saved", "verdict")
+    )
     say(step, seconds, " ".join(waits))
 
 
@@ -258,7 +261,15 @@ def main() -> None:
     parser.add_argument("--dir", default=".", help="where the files and the servers' data go")
     parser.add_argument("--log", type=argparse.FileType("w"), default=os.devnull, help="for the programs' messages")
     parser.add_argument("--formats", default="jsonl,csv,svg,dxf,drawio", help="the exports to time")
-    numbers = {"shapes": 1_000_000, "block": 50_000, "sites": 1, "servers": 3, "clients": 6, "rate": 1000, "seconds": 20}
+    numbers = {
+        "shapes": 1_000_000,
+        "block": 50_000,
+        "sites": 1,
+        "servers": 3,
+        "clients": 6,
+        "rate": 1000,
+        "seconds": 20,
+    }
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
     args = parser.parse_args()

@@ -440,6 +440,10 @@ paths:
           in: query
           description: With `expect`, make the preview's other changes, and list as clashes the values that have changed since. The answer is still 409 if this node does not remember the preview.
           schema: { type: boolean, default: false }
+        - name: for_browser
+          in: query
+          description: Refuse a file that would make the layout too large for a browser.
+          schema: { type: boolean, default: false }
         - name: return_up_to
           in: query
           description: If the edit has no more parts than this, answer with it and do not save it.
@@ -449,7 +453,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
-        description: The file, of at most 128 MiB.
+        description: The file, of at most 6 GiB.
         content:
           application/octet-stream: {}
       responses:

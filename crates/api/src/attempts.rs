@@ -84,6 +84,8 @@ enum Claim {
 pub(crate) enum Outcome {
     /// With its own draft, or the same edit as an earlier try's.
     Saved(Draft),
+    /// With all the edits of a large import.
+    Delivered(Writer),
     /// It is the first, and had nothing to save.
     Unsent,
     /// An earlier try has been carried out, with this edit if it changed anything.
@@ -134,6 +136,7 @@ impl Import {
                         let task =
                             tokio::spawn(async move { (live.deliver(writer, delivery).await, room).0 });
                         call.in_time(saving, async { task.await.expect("a panic ends the process") }).await?;
+                        return Ok(Outcome::Delivered(writer));
                     }
                     return Ok(Outcome::Saved(draft));
                 }

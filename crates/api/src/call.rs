@@ -124,6 +124,13 @@ impl Call {
         }
     }
 
+    /// The same for a pass over the whole layout.
+    pub(crate) async fn allow_for_layout(&mut self, live: &crate::Live) -> Result<(), Problem> {
+        let size_bytes = self.in_time("the layout, which is busy", live.read(|it| it.size_bytes())).await?;
+        self.allow_for(size_bytes as u64);
+        Ok(())
+    }
+
     /// Gives up on `work` at the request's deadline, with a message that says what was awaited.
     pub async fn in_time<T>(
         &self,

@@ -92,7 +92,7 @@ fn body_of(file: std::fs::File) -> Body {
 pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
     let is_synced = catch_up_by_default(&live, &mut call, true).await?;
-    call.allow_for(live.read(Layout::size_bytes).await? as u64);
+    call.allow_for_layout(&live).await?;
     let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref());
     // The check replays all that is unsettled, which in a partition has no bound.
     let writing =
@@ -204,7 +204,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     let rejected = call.in_time("verdicts. The import is saved", rejected(&live, &outcome)).await?;
     let judged = |answer: ObjectWriter| answer.optional("rejected", rejected.as_ref());
     match (outcome, first_try) {
-        (Outcome::Saved(_), Ok(FirstTry::Saves(answer, _)))
+        (Outcome::Saved(_) | Outcome::Delivered(_), Ok(FirstTry::Saves(answer, _)))
         | (_, Ok(FirstTry::Matches(answer)))
         | (Outcome::Unsent, Ok(FirstTry::Answers(answer))) => Ok(Json(judged(answer))),
         (Outcome::Unsent, Err(problem)) => Err(problem),
@@ -215,6 +215,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
 /// Why constraints of an import were rejected, whichever try saved it. `None` if none did.
 async fn rejected(live: &Live, outcome: &Outcome) -> Result<Option<Vec<String>>, Problem> {
     Ok(Some(match outcome {
+        Outcome::Delivered(writer) => live.rejections_of(*writer, 0).await?,
         Outcome::Saved(draft) => {
             let verdicts = live.verdicts(draft).await?;
             verdicts.iter().filter_map(|it| it.rejection.as_ref().map(Rejection::message)).collect()

@@ -97,6 +97,7 @@ pub async fn values(State(live): State<Live>, mut call: Call) -> Answer {
 
 pub async fn digest(State(live): State<Live>, mut call: Call) -> Answer {
     catch_up(&live, &mut call).await?;
+    call.allow_for_layout(&live).await?;
     let digest = call.in_time("the layout, which is busy", live.with_copy(|layout| layout.digest())).await?;
     Ok(Json(event::digest(&digest, None)))
 }
@@ -170,6 +171,7 @@ pub async fn checks(State(live): State<Live>, mut call: Call) -> Answer {
 pub async fn problems(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
     catch_up(&live, &mut call).await?;
+    call.allow_for_layout(&live).await?;
     call.in_time(
         "the layout, which is busy",
         live.with_copy(move |layout| listing.of(layout, layout.problems())),

@@ -246,7 +246,11 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         let writer = self.client.writer();
         loop {
             let (done, of) = delivery.progress();
-            (self.progress)(Progress::of("saving", done, of));
+            (self.progress)(if done < of {
+                Progress::of("saving", done, of)
+            } else {
+                Progress::at("waiting for the verdicts")
+            });
             let due = Instant::now() + Duration::from_micros(delivery.interval_us());
             match delivery.next(self.client.layout(), writer)? {
                 Next::Make(request) => _ = self.make(&request).await??,

@@ -134,7 +134,7 @@ const labelled = [
 scenario("large files", { layout: labelled }, async ({ ann, cluster }) => {
   const path = join(dirname(cluster.file), "whole-ship.drawio");
   const file = openSync(path, "w");
-  ftruncateSync(file, 150 << 20);
+  ftruncateSync(file, 2010 << 20);
   closeSync(file);
   await ann.choose("import");
   await ann.the("import-file").setInputFiles(path);

@@ -22,7 +22,6 @@ const FORMATS = {
 };
 const CORNERS = ["Left", "Top", "Right", "Bottom"];
 const SYNC_WAIT_MS = 5000;
-export const LONGEST_WAIT_MS = "60000";
 
 /** Whether this tab's edits are saved, and every site has answered, within a few seconds. */
 export function isSynced(): Promise<boolean> {
@@ -67,7 +66,7 @@ export function showExport(path = "export", name = layout): void {
 
   let waits = path === "export";
   async function write(): Promise<void> {
-    const query = new URLSearchParams({ format: format.value, timeout_ms: LONGEST_WAIT_MS });
+    const query = new URLSearchParams({ format: format.value });
     if (new FormData(form).get("scope") !== "all")
       query.set("region", (await Promise.all(corners.map(numberIn))).join());
     if (where && filtered.checked) query.set("where", where);

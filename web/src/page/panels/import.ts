@@ -10,12 +10,16 @@ import { type Child, fill, h } from "../dom";
 import { Refused, requestJson, sentence } from "../server";
 import { ask, call, latest, send } from "../worker";
 import { button, openSheet } from "./dialog";
-import { isSynced, LONGEST_WAIT_MS } from "./export";
+import { isSynced } from "./export";
 import { type Answer, NOTHING, outcomeOf, previewOf } from "./import-report";
 import { numberBox, numberIn } from "./number";
 
 const MOST_PARTS_UNDONE = "50000";
-const MAX_FILE_MIB = 128;
+/** More than the file of a ship with as many shapes as a tab holds. */
+const MAX_FILE_MIB = 2000;
+const LONGEST_WAIT_MS = "60000";
+/** For a larger file, the server itself allows longer than a request can ask for. */
+const QUICK_FILE_BYTES = 25e6;
 const LEAST_MARGIN_MM = 50;
 const EXTENSIONS = ".drawio,.dio,.xml,.svg,.png,.csv,.tsv,.txt,.jsonl";
 /** A file with any other name may be a part list. */
@@ -65,8 +69,9 @@ async function importFile(file: File, options: Record<string, string>): Promise<
       "a list cannot be compared with this tab’s unsaved edits, so import it once they are saved",
     );
   await call("beginImport", {});
-  const limits = { return_up_to: MOST_PARTS_UNDONE, timeout_ms: LONGEST_WAIT_MS };
+  const limits = { return_up_to: MOST_PARTS_UNDONE, for_browser: "true" };
   const query = new URLSearchParams({ name: file.name, sync, ...options, ...limits });
+  if (file.size <= QUICK_FILE_BYTES) query.set("timeout_ms", LONGEST_WAIT_MS);
   const answer = await requestJson<Answer>(`import?${query}`, { method: "POST", body: file }).catch(asRepeat);
   answer.isUnchecked = sync === "false";
   if (answer.batch && !(await call("import", { text: JSON.stringify(answer.batch) })))

@@ -5,6 +5,7 @@ mod catching_up;
 mod damage;
 mod history;
 mod problems;
+mod real_ship;
 mod releases;
 mod stored;
 
