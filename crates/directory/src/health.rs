@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loft_roster::Roster;
 use serde::{Deserialize, Serialize};
 
 /// A machine is a suspect once it has missed this many reports.
@@ -28,6 +29,8 @@ pub struct Report {
     pub servers: BTreeMap<String, Usage>,
     /// The layouts being founded whose data folders it has made.
     pub founded: BTreeSet<String>,
+    /// The rosters that its servers go by, where the directory has an older one.
+    pub rosters: BTreeMap<String, Roster>,
     /// The suspects that it has just called in vain.
     pub unreachable: BTreeSet<String>,
 }

@@ -16,6 +16,8 @@ use crate::{Directory, Duty, Layout, Life, Move, Placement, Report, Wanted};
 
 /// The most moves under way at one site. A machine receives one server at a time.
 pub const MOVES_PER_SITE: usize = 4;
+/// Seats are never used again, and with more than these a record might not fit in the register.
+const MAX_SEATS_USED: usize = 400;
 /// How long a layout that most founders are ready for waits for the rest, which must otherwise copy it from those.
 const FOUNDING_GRACE_MS: u64 = 3_000;
 
@@ -36,7 +38,7 @@ pub struct Planner {
     health: Health,
     /// The suspects that each machine is to call.
     calls: BTreeMap<String, BTreeSet<String>>,
-    /// The newest roster that a moving layout's servers have shown.
+    /// The newest roster that a layout's servers have shown, until the directory has it.
     seen: BTreeMap<String, Roster>,
     /// Since when each layout that is being founded could have opened.
     ready_since_ms: BTreeMap<String, u64>,
@@ -55,7 +57,8 @@ impl Planner {
     }
 
     /// Takes a machine's report, and gives the suspects that it is to call before its next.
-    pub fn handle_report(&mut self, now_ms: u64, machine: &str, report: Report) -> BTreeSet<String> {
+    pub fn handle_report(&mut self, now_ms: u64, machine: &str, mut report: Report) -> BTreeSet<String> {
+        std::mem::take(&mut report.rosters).into_iter().for_each(|(id, roster)| self.see(&id, roster));
         self.health.take(now_ms, machine, report);
         self.calls.get(machine).cloned().unwrap_or_default()
     }
@@ -77,17 +80,21 @@ impl Planner {
             Some(seat) if is_lost(seat) => Step::Cancel,
             Some(_) => Step::Wait,
         };
+        self.see(id, roster);
+        step
+    }
+
+    fn see(&mut self, id: &str, roster: Roster) {
         if self.seen.get(id).is_none_or(|seen| seen.version < roster.version) {
             self.seen.insert(id.into(), roster);
         }
-        step
     }
 
     /// The directory as it should be next. Call it a few times in each interval between reports.
     pub fn poll(&mut self, now_ms: u64, directory: &Directory) -> Directory {
         let interval_ms = directory.report_interval_ms();
         self.health.expire(now_ms, interval_ms);
-        self.seen.retain(|id, _| directory.layouts.get(id).and_then(Layout::moving).is_some());
+        self.seen.retain(|id, roster| directory.is_behind(id, roster));
         self.calls = self.calls_for(directory);
         self.ready_since_ms = self.ready_to_open(now_ms, directory);
         // Otherwise the first machines to report would get everything.
@@ -110,6 +117,7 @@ impl Planner {
                 }
             }
         }
+        next.put_off_excess(directory);
         next
     }
 
@@ -183,15 +191,16 @@ impl Planner {
         is_due.then(|| Life::Placed(Placement::new(roster.clone())))
     }
 
-    /// Records how far a move has come. One whose old server has gone by other means can never begin, so it ends too.
+    /// Records a newer roster. A move whose old server has gone by other means can never begin, so it ends too.
     fn follow(&self, id: &str, placement: &Placement) -> Option<Life> {
-        let moving = placement.moving.as_ref()?;
-        let roster =
-            self.seen.get(id).filter(|it| it.version > placement.roster.version).unwrap_or(&placement.roster);
-        let has_ended = roster.index_of(&moving.to.name).is_some() && !roster.is_changing()
-            || roster.index_of(&moving.from).is_some_and(|seat| roster.is_retired(seat));
-        let moving = (!has_ended).then(|| moving.clone());
-        Some(Life::Placed(Placement { roster: roster.clone(), moving, ..*placement }))
+        let roster = self.seen.get(id).unwrap_or(&placement.roster);
+        let has_ended = |moving: &Move| {
+            roster.index_of(&moving.to.name).is_some() && !roster.is_changing()
+                || roster.index_of(&moving.from).is_some_and(|seat| roster.is_retired(seat))
+        };
+        let moving = placement.moving.clone().filter(|moving| !has_ended(moving));
+        let is_news = self.seen.contains_key(id) || moving != placement.moving;
+        is_news.then(|| Life::Placed(Placement { roster: roster.clone(), moving, ..*placement }))
     }
 
     /// Whether enough of a layout's servers are up for a change at this site to end.
@@ -206,7 +215,7 @@ impl Planner {
         let (mut dead, mut drained) = (Vec::new(), Vec::new());
         for (id, layout) in &directory.layouts {
             let Some(Placement { roster, moving: None, .. }) = layout.placement() else { continue };
-            for seat in roster.present() {
+            for seat in roster.present().filter(|_| roster.seats.len() < MAX_SEATS_USED) {
                 let machine = machine_of(&roster.seats[seat].name);
                 // A machine that is the first layout's server itself ends with that.
                 let is_due = || *id != directory.first || directory.layouts_on(machine).count() == 1;

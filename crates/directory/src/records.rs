@@ -9,6 +9,9 @@ const LAYOUTS: &str = "layouts/";
 const MACHINES: &str = "machines/";
 const REPLACE_AFTER: &str = "placement/replace-after-ms";
 const TURN: &str = "placement/turn";
+/// The register takes 256 KiB in one change, and 64 KiB for one key.
+const MAX_WRITTEN_BYTES: usize = 128 << 10;
+const MAX_RECORD_BYTES: usize = 64 << 10;
 /// Longer than a machine takes to restart.
 const DEFAULT_REPLACE_AFTER_MS: u64 = 120_000;
 
@@ -212,6 +215,34 @@ impl Directory {
             changes.insert(TURN.into(), Some(Vec::new()));
         }
         changes
+    }
+
+    /// Takes back the changes of layouts that the register would have no room for in one go.
+    pub(crate) fn put_off_excess(&mut self, old: &Self) {
+        let mut room_bytes = MAX_WRITTEN_BYTES;
+        for (new, old) in self.layouts.values_mut().zip(old.layouts.values()).filter(|(new, old)| new != old)
+        {
+            match encode(new).len() {
+                size_bytes if size_bytes <= room_bytes.min(MAX_RECORD_BYTES) => room_bytes -= size_bytes,
+                _ => new.clone_from(old),
+            }
+        }
+    }
+
+    /// Whether a machine must hear at once of a change to this key. The rest, which grows with the cluster, can wait.
+    pub fn concerns(&self, key: &str, machine: &str) -> bool {
+        match key.strip_prefix(LAYOUTS).and_then(|id| self.layouts.get(id)).map(|layout| &layout.life) {
+            Some(Life::Wanted(_)) => false,
+            Some(Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) => {
+                roster.seats.iter().any(|seat| machine_of(&seat.name) == machine)
+            }
+            Some(Life::Deleted) | None => !key.starts_with(MACHINES),
+        }
+    }
+
+    /// Whether it has an older roster for a layout than this.
+    pub fn is_behind(&self, id: &str, roster: &Roster) -> bool {
+        self.layouts.get(id).and_then(Layout::placement).is_some_and(|it| it.roster.version < roster.version)
     }
 
     /// The layout that has or had this name, with its id, unless it has been deleted.

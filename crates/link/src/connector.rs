@@ -69,6 +69,14 @@ impl Connector {
         Self { is_for_bulk: true, ..self.clone() }
     }
 
+    /// The same for another layout at the same addresses.
+    pub fn for_layout(&self, layout: &str) -> Self {
+        Self {
+            cluster: Arc::new(ClusterFile { layout: layout.into(), ..self.cluster().clone() }),
+            ..self.clone()
+        }
+    }
+
     pub(crate) fn tls_config(&self) -> Option<Arc<rustls::ClientConfig>> {
         self.tls.as_ref().map(|tls| tls.config().clone())
     }

@@ -23,6 +23,9 @@ pub struct Args {
     /// Test this running cluster, whose faults come from elsewhere. The test's shapes stay in its layout
     #[arg(long, value_name = "FILE", conflicts_with = "up")]
     cluster: Option<PathBuf>,
+    /// That cluster's layout [default: the cluster file's, which is usually main]
+    #[arg(long, value_name = "NAME", requires = "cluster", value_parser = crate::init::parse_name)]
+    layout: Option<String>,
     /// Only judge the history of an earlier test
     #[arg(long, value_name = "HISTORY", exclusive = true)]
     judge: Option<PathBuf>,
@@ -61,7 +64,7 @@ pub struct Args {
     up: Vec<String>,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(mut args: Args) -> Result<ExitCode> {
     if let Some(history) = &args.judge {
         return judge(history);
     }
@@ -76,6 +79,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     ensure!(fs::read_dir(&dir)?.next().is_none(), "{} is not empty; choose a new --dir", dir.display());
     eprintln!("The data, the logs and the history are in {}", dir.display());
+    if let (Some(cluster), layout @ Some(_)) = (args.cluster.clone(), args.layout) {
+        crate::chosen::Chosen { cluster, layout }
+            .find_now()?
+            .write(args.cluster.insert(dir.join("layout.json")))?;
+    }
 
     // The first signal winds the test down, so that no node is left behind. A second ends it at once.
     let interrupted = Arc::new(AtomicBool::new(false));

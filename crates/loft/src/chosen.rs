@@ -11,13 +11,15 @@ use loft_node::{Located, first_answer};
 use serde::de::DeserializeOwned;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// For the file's own layout, whose nodes it probably has already.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ASKED: usize = 40;
 
 #[derive(clap::Args)]
 pub struct Chosen {
     /// The cluster file
     #[arg(long, value_name = "FILE", global = true, default_value = "cluster.json")]
-    cluster: PathBuf,
+    pub cluster: PathBuf,
     /// The layout [default: the cluster file's, which is usually main]
     #[arg(long, value_name = "NAME", global = true, value_parser = crate::init::parse_name)]
     pub layout: Option<String>,
@@ -31,7 +33,10 @@ impl Chosen {
         if layout == file.layout && file.machines.is_empty() {
             return Ok(file);
         }
-        Ok(match ask_any::<Located>(&file, &format!("/layouts/{layout}/placement")).await {
+        let path = format!("/layouts/{layout}/placement");
+        let patience = if layout == file.layout { REFRESH_TIMEOUT } else { Duration::MAX };
+        let answer = tokio::time::timeout(patience, ask_any::<Located>(&file, &path)).await;
+        Ok(match answer.map_err(Into::into).flatten() {
             Ok(located) if layout == file.layout => file.following(&located?.roster),
             Ok(located) => file.of_layout(&layout, &located?.roster),
             Err(_) if layout == file.layout => file,

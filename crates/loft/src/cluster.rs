@@ -7,7 +7,6 @@ mod requests;
 mod restart;
 mod session;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -18,9 +17,8 @@ use self::session::Session;
 /// Add, replace, retire, restart or upgrade the nodes of a running cluster
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster file. It is rewritten as the nodes change
-    #[arg(long, global = true, value_name = "FILE", default_value = "cluster.json")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: crate::chosen::Chosen,
     /// Return once the change has begun. `loft cluster wait` waits for it later
     #[arg(long, global = true)]
     no_wait: bool,
@@ -64,6 +62,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let mut session = Session::open(args.cluster).await?;
     match args.command {
         Command::Change(wish) => {
+            session.path()?;
             let removed = if let Wish::RemoveRelay { names } = &wish { names.clone() } else { Vec::new() };
             let request = wish.into_request(&session)?;
             session.begin(&request).await?;

@@ -1,5 +1,6 @@
 //! `loft status`: how each node is.
 
+mod all;
 mod health;
 mod show;
 
@@ -33,6 +34,9 @@ pub struct Args {
     /// Print one JSON object, with more detail, in place of the table
     #[arg(long)]
     json: bool,
+    /// Show one line for each layout that needs attention, out of all that you have a role on
+    #[arg(long, conflicts_with = "layout")]
+    all: bool,
     /// Take no digests, and so do not wait for settlement
     #[arg(long)]
     no_digests: bool,
@@ -40,11 +44,26 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
+    if args.all {
+        return all::run(&args).await;
+    }
+    let shown =
+        |survey: &Survey| if args.json { show::json(survey).to_string() } else { show::table(survey) };
+    let (health, text) = examine(&args, args.cluster.find().await?, shown).await?;
+    writeln!(stdout(), "{text}")?;
+    Ok(ExitCode::from(health as u8))
+}
+
+/// Surveys one layout's nodes.
+async fn examine<T>(
+    args: &Args,
+    mut cluster: ClusterFile,
+    shown: impl Fn(&Survey) -> T,
+) -> Result<(Health, T)> {
     let ask = async |cluster: &ClusterFile| {
         let client = StatusClient::new(cluster)?;
         anyhow::Ok(if args.no_digests { client.all().await } else { client.all_with_digests().await })
     };
-    let mut cluster = args.cluster.find().await?;
     let mut answers = ask(&cluster).await?;
     if answers.iter().flatten().any(|status| status.roster > cluster.version()) {
         eprintln!("loft: the nodes have changed; `loft cluster wait` brings the cluster file up to date");
@@ -67,6 +86,5 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             }
         }
     }
-    writeln!(stdout(), "{}", if args.json { show::json(&survey).to_string() } else { show::table(&survey) })?;
-    Ok(ExitCode::from(survey.health() as u8))
+    Ok((survey.health(), shown(&survey)))
 }

@@ -285,7 +285,10 @@ async fn serve(options: Options) -> Result<Ending> {
         Entrance::Port(listener) => {
             _ = tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections))
         }
-        Entrance::Behind(socket, heard) => loft_link::serve_behind(&socket, router, heard)?,
+        Entrance::Behind(socket, heard) => {
+            tokio::spawn(brief::tell_rosters(node.listing.subscribe()));
+            loft_link::serve_behind(&socket, router, heard)?
+        }
     }
 
     let mut ending = node.ending.subscribe();

@@ -29,6 +29,8 @@ pub struct Machine {
     suspects: BTreeSet<String>,
     pub reports: u64,
     pub calls: u64,
+    /// The changes that it was told of at once.
+    pub news: u64,
 }
 
 impl Machine {
@@ -228,6 +230,15 @@ impl World {
                 "{} was taken for dead",
                 new.from
             );
+        }
+        let changes = next.changes_since(&self.directory);
+        assert!(
+            changes.values().flatten().map(Vec::len).sum::<usize>() < 200 << 10,
+            "the register would refuse it"
+        );
+        for (name, machine) in &mut self.machines {
+            machine.news +=
+                u64::from(changes.keys().any(|key| key.starts_with("layouts/") && next.concerns(key, name)));
         }
         // A move that is held up makes way for another, and counts again once it can go on.
         if self.mishaps == 0.0 {

@@ -1,7 +1,7 @@
 //! Talking to a cluster whose nodes are changing. The cluster file is rewritten whenever a newer roster is seen,
 //! so it only ever holds one that the cluster has committed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,7 @@ use loft_roster::{Request, Roster, Stage};
 
 use serde::Serialize;
 
+use crate::chosen::Chosen;
 use crate::init::start_command;
 use crate::status::{is_serving, unready};
 
@@ -21,7 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Session {
-    path: PathBuf,
+    /// Only the file's own layout is in it.
+    path: Option<PathBuf>,
     pub file: ClusterFile,
     /// The newest that a server has shown.
     pub roster: Roster,
@@ -50,12 +52,24 @@ pub fn arbiter_in(survey: &Survey) -> Option<(&Node, &loft_server::Status)> {
 }
 
 impl Session {
-    pub async fn open(path: PathBuf) -> Result<Self> {
-        let file = ClusterFile::read(&path)?;
+    pub async fn open(chosen: Chosen) -> Result<Self> {
+        let file = ClusterFile::read(&chosen.cluster)?;
+        let (file, path) = match chosen.layout.as_ref().is_none_or(|layout| *layout == file.layout) {
+            true => (file, Some(chosen.cluster)),
+            false => (chosen.find().await?, None),
+        };
         let roster = StatusClient::new(&file)?.roster().await?;
         let mut session = Self { path, roster: roster.clone(), file };
         session.take(roster)?;
         Ok(session)
+    }
+
+    pub fn path(&self) -> Result<&Path> {
+        self.path.as_deref().context("Loft places this layout's servers itself; see `loft machine`")
+    }
+
+    fn mention_file(&self) {
+        self.path.iter().for_each(|path| println!("{} is up to date.", path.display()));
     }
 
     pub async fn survey(&self) -> Result<Survey> {
@@ -72,9 +86,9 @@ impl Session {
             request.add_servers.iter().chain(&request.add_relays).filter(|it| !known(it)).collect();
         // A change whose nodes could not be given certificates is not begun.
         let authority = self.file.authority().filter(|_| !new.is_empty());
-        let authority = authority.map(|it| Authority::open(&self.path, it)).transpose()?;
+        let authority = authority.map(|it| Authority::open(self.path()?, it)).transpose()?;
         self.ask("roster/begin", request).await?;
-        let path = self.path.display();
+        let path = self.path()?.display();
         if new.is_empty() {
             return Ok(());
         }
@@ -100,7 +114,8 @@ impl Session {
             self.ask("roster/cancel", &Request::default()).await?;
         }
         self.retire_withdrawn().await?;
-        println!("Cancelled the change, and wrote {}.", self.path.display());
+        println!("Cancelled the change.");
+        self.mention_file();
         Ok(())
     }
 
@@ -113,7 +128,8 @@ impl Session {
         );
         self.ask("roster/abandon", site).await?;
         self.retire_withdrawn().await?;
-        println!("Site {site} is taken out, and nothing waits for it. Wrote {}.", self.path.display());
+        println!("Site {site} is taken out, and nothing waits for it.");
+        self.mention_file();
         Ok(())
     }
 
@@ -199,7 +215,7 @@ impl Session {
         for &server in removed {
             println!("{} is retired, and its data folder can be deleted.", begun.seats[server].name);
         }
-        println!("{} is up to date.", self.path.display());
+        self.mention_file();
     }
 
     /// Asks the arbiter for a step.
@@ -228,7 +244,7 @@ impl Session {
     fn take(&mut self, roster: Roster) -> Result<()> {
         if roster.version > self.file.version() {
             self.file = self.file.following(&roster);
-            self.file.write(&self.path)?;
+            self.path.iter().try_for_each(|path| self.file.write(path))?;
         }
         self.roster = if roster.version < self.file.version() { self.file.roster() } else { roster };
         Ok(())

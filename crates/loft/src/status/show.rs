@@ -39,7 +39,7 @@ pub fn table(survey: &Survey) -> String {
     format!("{}\n\n{}", table.trim_fmt(), summary(survey).join(" "))
 }
 
-fn summary(survey: &Survey) -> Vec<String> {
+pub fn summary(survey: &Survey) -> Vec<String> {
     let well = survey.nodes().filter(|(node, answer)| survey.problem(node, answer).is_none()).count();
     let mut sentences = vec![format!("{well} of {} nodes are well.", survey.answers.len())];
     sentences.extend(

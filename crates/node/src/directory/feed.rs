@@ -15,27 +15,37 @@ use crate::process::Node;
 
 /// Where a mirror has the first layout's roster, once that has changed.
 pub const FIRST_ROSTER: &str = "roster";
-/// How long a request waits for news.
+/// How long a request waits for news that concerns its machine.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub struct Wanted {
+    /// Who asks.
+    pub machine: String,
     /// The version that the machine has.
     pub after: u64,
     /// Whether to answer as soon as the arbiter has confirmed the register, news or not.
     pub latest: bool,
 }
 
-pub fn update_from(register: &Register, after: u64) -> Update {
+fn entries(register: &Register) -> impl Iterator<Item = (&str, u64, &[u8])> {
     let areas = Directory::AREAS.into_iter().chain([loft_access::Directory::PREFIX]);
-    let entries =
-        areas.flat_map(|area| register.under(area)).map(|(key, it)| (key, it.version, &it.value[..]));
+    areas.flat_map(|area| register.under(area)).map(|(key, it)| (key, it.version, &it.value[..]))
+}
+
+fn has_news_for(node: &Node, register: &Register, machine: &str, after: u64) -> bool {
+    let Ok(directory) = node.directory_in(register) else { return false };
+    register.keeping_roster().expected > Some(after)
+        || entries(register).any(|(key, version, _)| version > after && directory.concerns(key, machine))
+}
+
+pub fn update_from(register: &Register, after: u64) -> Update {
     let roster = register.roster().map(|roster| serde_json::to_vec(&roster).expect("it is plain data"));
     let roster = register.keeping_roster().expected.zip(roster.as_deref());
     Update::new(
         after,
         register.version(),
-        entries.chain(roster.map(|(version, it)| (FIRST_ROSTER, version, it))),
+        entries(register).chain(roster.map(|(version, it)| (FIRST_ROSTER, version, it))),
     )
 }
 
@@ -48,7 +58,7 @@ pub(super) fn require_machine(user: &User) -> Result<(), Denied> {
 pub(super) async fn next(
     State(node): State<Arc<Node>>,
     user: User,
-    Query(Wanted { after, latest }): Query<Wanted>,
+    Query(Wanted { machine, after, latest }): Query<Wanted>,
 ) -> Result<Json<Update>, Problem> {
     require_machine(&user)?;
     let current = || node.register.read().ok().filter(|_| node.gate.is_open());
@@ -59,7 +69,8 @@ pub(super) async fn next(
         node.latest_register().await?;
     } else {
         let mut registers = node.register.watch();
-        let news = registers.wait_for(|it| it.as_ref().is_some_and(|it| it.version() > after));
+        let news =
+            registers.wait_for(|it| it.as_ref().is_some_and(|it| has_news_for(&node, it, &machine, after)));
         _ = tokio::time::timeout(LONGEST_WAIT, news).await;
     }
     Ok(Json(update_from(&*current()?, after)))

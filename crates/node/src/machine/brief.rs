@@ -1,14 +1,18 @@
 //! What a machine tells each of its children, a line at a time on standard input: who may use the child's layout.
+//! The child answers on standard output with each new roster, so that the directory follows changes made by hand too.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use loft_access::{Directory, Gate, Guarded, Scope};
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 
 use super::view::View;
+use crate::listing::Listing;
 
 #[derive(Serialize, Deserialize)]
 struct Brief<'a> {
@@ -49,4 +53,15 @@ pub fn follow(gate: Gate) -> Result<watch::Receiver<u64>> {
         std::process::exit(0);
     })?;
     Ok(heard)
+}
+
+/// In a child.
+pub async fn tell_rosters(mut listings: watch::Receiver<Arc<Listing>>) {
+    let mut output = tokio::io::stdout();
+    listings.mark_changed();
+    while listings.changed().await.is_ok() {
+        let line =
+            serde_json::to_string(&listings.borrow_and_update().roster).expect("it is plain data") + "\n";
+        _ = output.write_all(line.as_bytes()).await;
+    }
 }

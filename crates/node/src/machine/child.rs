@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::io::Write;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use loft_cluster::ClusterFile;
-use loft_roster::Stage;
+use loft_roster::{Roster, Stage};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::process::{ChildStderr, ChildStdin, Command};
+use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
 
 use super::keeper::{make_folder, on_disk};
 use super::view::View;
@@ -16,11 +17,13 @@ use super::{Machine, brief};
 use crate::REMOVED;
 use crate::directory::file_of;
 
-/// How to reach a child.
+/// A child.
 #[derive(Clone)]
 pub struct Running {
     pub pid: u32,
     pub socket: String,
+    /// The one that it goes by.
+    pub roster: Arc<Roster>,
 }
 
 /// Runs the server for as long as it is wanted. Any other end is an error.
@@ -49,12 +52,18 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         command.arg("--cuts").arg(cuts);
     }
     on_disk(move || make_folder(&folder).and_then(|()| written.write(&path))).await?;
-    let mut child =
-        command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().context("cannot start its server")?;
+    let mut child = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .context("cannot start its server")?;
     let pid = child.id().expect("it has not been waited for");
-    machine.children.send_modify(|all| _ = all.insert(id.into(), Running { pid, socket }));
+    machine
+        .children
+        .send_modify(|all| _ = all.insert(id.into(), Running { pid, socket, roster: file.roster().into() }));
     tokio::spawn(pass_on_log(id.into(), child.stderr.take().expect("it is piped")));
-    let input = child.stdin.take().expect("it is piped");
+    let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
 
     let (mut views, mut is_stopping) = (machine.view.subscribe(), machine.is_stopping.subscribe());
     let outdated = async {
@@ -83,6 +92,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         }),
         outcome = outdated => outcome,
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => Ok(()),
+        never = hear_rosters(machine, id, output) => match never {},
         never = keep_briefed(machine, id, input) => match never {},
     };
     _ = child.kill().await;
@@ -98,6 +108,17 @@ async fn keep_briefed(machine: &Machine, id: &str, mut input: ChildStdin) -> Inf
         _ = input.write_all(brief::line_for(&view, id).unwrap_or_default().as_bytes()).await;
         _ = views.wait_for(|next| next.edition > view.edition).await;
     }
+}
+
+async fn hear_rosters(machine: &Machine, id: &str, output: ChildStdout) -> Infallible {
+    let mut lines = BufReader::new(output).lines();
+    while let Ok(Some(line)) = lines.next_line().await
+        && let Ok(roster) = serde_json::from_str(&line)
+    {
+        machine.children.send_modify(|all| all.get_mut(id).expect("it is running").roster = roster);
+        machine.report_now.notify_one();
+    }
+    std::future::pending().await
 }
 
 /// Puts the child's lines in this process's log, each with the layout's id.

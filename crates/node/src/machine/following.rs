@@ -70,7 +70,7 @@ async fn follow_resident(machine: Arc<Machine>) {
     }
 }
 
-/// It stays with a server only while that has news, since one that has none may be cut off itself.
+/// It draws a server anew each time, since one that has no news may be cut off itself.
 async fn follow_others(machine: Arc<Machine>) {
     machine.until_needed().await;
     loop {
@@ -160,7 +160,11 @@ impl Machine {
     async fn fetch(&self, address: &str, latest: bool) -> Result<u64> {
         let get = async |after| {
             let request = self.connector.bare_request(Method::GET, address, "/directory");
-            ask::<Update>(&self.options.cluster, request.query(&Wanted { after, latest })).await
+            ask::<Update>(
+                &self.options.cluster,
+                request.query(&Wanted { machine: self.name().into(), after, latest }),
+            )
+            .await
         };
         let known = self.mirror().version;
         let update = get(known).await?;

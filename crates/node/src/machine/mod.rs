@@ -85,7 +85,7 @@ impl Machine {
     pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
         let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
         let machine = Arc::new(Self {
-            connector: Connector::new(&options.cluster)?,
+            connector: Connector::new(&ClusterFile { machines: Vec::new(), ..options.cluster.clone() })?,
             view: watch::Sender::new(Arc::new(View::new(&options.cluster, &mirror, None, &gate)?)),
             mirror: Mutex::new(mirror),
             children: watch::Sender::default(),

@@ -108,15 +108,16 @@ impl Machine {
                 inward.send(Request::from_parts(head, body)).await.map_err(|_| no_answer())?
             }
             Way::Machine(address) => {
+                let connector = self.connector.for_layout(id);
                 let path = format!("{PASSED_ON}{}", path_of(&head));
                 let request = self.connector.bare_request(head.method, &address, &path).headers(head.headers);
                 let answer = tokio::select! {
                     answer = request.body(reqwest::Body::wrap_stream(body.into_data_stream())).send() => answer,
-                    silence = self.connector.silence(&address, SILENCE) => Err(silence),
+                    silence = connector.silence(&address, SILENCE) => Err(silence),
                 };
                 let answer = answer.map_err(|_| no_answer())?;
                 let (status, headers) = (answer.status(), answer.headers().clone());
-                let pieces = stream_until(answer.bytes_stream(), self.connector.silence(&address, SILENCE));
+                let pieces = stream_until(answer.bytes_stream(), connector.silence(&address, SILENCE));
                 (status, headers, pieces).into_response()
             }
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use loft_directory::{Life, Report};
 use loft_link::reqwest::Method;
-use loft_roster::Node;
+use loft_roster::{Node, Roster};
 use tokio::time::sleep;
 
 use super::Machine;
@@ -47,9 +47,13 @@ pub async fn keep_reporting(machine: Arc<Machine>) {
 
 fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
     let own = machine.resident.as_ref().map(|_| (view.directory.first.clone(), std::process::id()));
-    let children = machine.children.borrow().clone().into_iter().map(|(id, child)| (id, child.pid));
+    let children = machine.children.borrow().clone();
+    let ahead = children.iter().filter(|(id, child)| view.directory.is_behind(id, &child.roster));
+    let rosters = ahead.map(|(id, child)| (id.clone(), Roster::clone(&child.roster))).collect();
+    let children = children.into_iter().map(|(id, child)| (id, child.pid));
     let founding = view.directory.layouts.iter().filter(|(_, it)| matches!(it.life, Life::Founding(..)));
     Report {
+        rosters,
         capacity: capacity(),
         servers: meter.read(children.chain(own)).into_iter().collect(),
         founded: founding.map(|(id, _)| id.clone()).filter(|id| machine.has_founded(id)).collect(),

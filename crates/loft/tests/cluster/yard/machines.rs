@@ -3,11 +3,12 @@
 use std::path::Path;
 
 use loft_cluster::ClusterFile;
+use loft_node::NodeStatus;
 use rustix::process::Signal;
 use serde_json::json;
 
 use super::{api, assert_refused, command, copy, listed, run};
-use crate::harness::{Cluster, Copy, Process, assert_converged, eventually, free_address};
+use crate::harness::{Api, Cluster, Copy, Process, assert_converged, eventually, free_address};
 
 fn is_used(file: &Path, machine: &str) -> bool {
     listed(file, "machines").iter().any(|machines| machines.as_array().unwrap().contains(&json!(machine)))
@@ -100,4 +101,33 @@ fn a_machine_joins_a_cluster_with_tls_and_takes_over_from_one_of_its_servers() {
     cluster.kill("a-2");
     hull.save_box("B", 2);
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}
+
+#[test]
+fn a_cut_off_site_opens_a_layout_and_the_directory_follows_when_it_is_abandoned() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    eventually("every layout is well", || command(file, "status --all").output().unwrap().status.success());
+    cluster.cut(&[("a", "c"), ("c", "a"), ("b", "c"), ("c", "b")]);
+    let only_c = &cluster.dir().join("c.json");
+    ClusterFile { nodes: vec![cluster.node("c-1").clone()], ..cluster.file.clone() }.write(only_c).unwrap();
+    copy(only_c, "hull", "c").save_box("A", 1);
+    cluster.cut(&[]);
+    let mut hull = copy(file, "hull", "a");
+    assert_eq!(hull.sync().get("A.x"), 1);
+
+    cluster.kill("c-1");
+    let status = command(file, "status --all --no-digests").output().unwrap();
+    assert!(String::from_utf8_lossy(&status.stdout).contains("hull: ") && status.status.code() == Some(4));
+    let peers = ["a-1", "b-1"].map(|machine| api(&cluster, machine, file, "hull"));
+    let has_noticed = |peer: &Api| {
+        let server = serde_json::from_value::<NodeStatus>(peer.get("status")).unwrap().server.unwrap();
+        !server.reaches(2) && server.arbiter.is_some_and(|seat| seat != 2)
+    };
+    eventually("the others have noticed", || peers.iter().all(has_noticed));
+    run(file, "cluster abandon-site c --layout hull");
+    eventually("the directory has followed", || listed(file, "machines")[1] == json!(["a-1", "b-1"]));
+    hull.sync();
+    assert!(ClusterFile::read(file).unwrap() == cluster.file);
 }

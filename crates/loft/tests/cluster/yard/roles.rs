@@ -38,7 +38,9 @@ fn a_role_is_for_one_layout_and_without_one_a_layout_looks_like_none_at_all() {
         assert_eq!(told("navy"), told("nemo"), "at {machine}");
         assert_eq!(api(&cluster, machine, ann, "main").text("shapes", None).0, 404);
         assert_eq!(
-            api(&cluster, machine, ann, "main").text("../../directory?after=0&latest=true", None).0,
+            api(&cluster, machine, ann, "main")
+                .text("../../directory?machine=a-1&after=0&latest=true", None)
+                .0,
             403
         );
         assert_eq!(api(&cluster, machine, ann, "tug").get("nodes")["user"]["role"], "editor");
