@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
+use crate::roaming::Roaming;
 use crate::{Caller, warn_sparingly};
 
 /// What each connection starts with: the caller's address, the name in its certificate, whether the port was at its
@@ -72,8 +73,8 @@ pub fn serve_behind(socket: &str, router: Router, heard: watch::Receiver<u64>) -
         let mut caller = Caller::of_node(address, String::new(), places.clone().acquire_owned().await?);
         (caller.node, caller.is_spare) = (node.map(Into::into), is_spare);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(caller), router.clone()));
-        let connection =
-            hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+        let connection = hyper::server::conn::http1::Builder::new()
+            .serve_connection(TokioIo::new(Roaming::new(stream)), service);
         anyhow::Ok(connection.with_upgrades().await?)
     };
     let converse = Arc::new(converse);

@@ -1,41 +1,58 @@
-//! A TCP connection that goes with its task from one runtime to another.
+//! A connection that goes with its task from one runtime to another.
 
 use std::io::{ErrorKind, IoSlice, Result};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::runtime::{Handle, Id};
 
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Sized {
+    /// The same connection, watched by the current runtime.
+    fn moved_here(self) -> Result<Self>;
+}
+
+impl Stream for TcpStream {
+    fn moved_here(self) -> Result<Self> {
+        Self::from_std(self.into_std()?)
+    }
+}
+
+impl Stream for UnixStream {
+    fn moved_here(self) -> Result<Self> {
+        Self::from_std(self.into_std()?)
+    }
+}
+
 /// It is watched by the runtime that last used it, so its packets wake no other thread.
-pub(crate) struct Roaming {
+pub(crate) struct Roaming<S = TcpStream> {
     /// Gone if a move has failed.
-    stream: Option<TcpStream>,
+    stream: Option<S>,
     runtime: Id,
 }
 
-impl Roaming {
-    pub fn new(stream: TcpStream) -> Self {
+impl<S: Stream> Roaming<S> {
+    pub fn new(stream: S) -> Self {
         Self { stream: Some(stream), runtime: Handle::current().id() }
     }
 
-    fn here(&mut self) -> Result<Pin<&mut TcpStream>> {
+    fn here(&mut self) -> Result<Pin<&mut S>> {
         let runtime = Handle::current().id();
         if let Some(stream) = self.stream.take_if(|_| runtime != self.runtime) {
-            (self.stream, self.runtime) = (Some(TcpStream::from_std(stream.into_std()?)?), runtime);
+            (self.stream, self.runtime) = (Some(stream.moved_here()?), runtime);
         }
         self.stream.as_mut().map(Pin::new).ok_or(ErrorKind::NotConnected.into())
     }
 }
 
-impl AsyncRead for Roaming {
+impl<S: Stream> AsyncRead for Roaming<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<Result<()>> {
         self.here()?.poll_read(cx, into)
     }
 }
 
-impl AsyncWrite for Roaming {
+impl<S: Stream> AsyncWrite for Roaming<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
         self.here()?.poll_write(cx, bytes)
     }

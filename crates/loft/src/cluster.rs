@@ -3,6 +3,7 @@
 //! The cluster carries a change through by itself. A command asks for it, keeps the cluster file up to date, and
 //! waits, so it can be interrupted at any time.
 
+mod machines;
 mod requests;
 mod restart;
 mod session;
@@ -59,6 +60,7 @@ enum Command {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
+    let is_for_all = args.cluster.layout.is_none();
     let mut session = Session::open(args.cluster).await?;
     match args.command {
         Command::Change(wish) => {
@@ -77,8 +79,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::AbandonSite { site } => session.abandon(&site).await?,
         Command::Refill => session.refill().await?,
         Command::Rebase => session.rebase().await?,
+        Command::Upgrade if machines::are_needed(&session).await => machines::upgrade(&session).await?,
         Command::Upgrade => restart::upgrade(&session).await?,
         Command::Wait => session.wait().await?,
+        Command::Restart { names } if is_for_all && machines::are_needed(&session).await => {
+            machines::restart(&session, &names).await?
+        }
         Command::Restart { names } => restart::one_at_a_time(&session, &names).await?,
     }
     Ok(ExitCode::SUCCESS)

@@ -84,13 +84,12 @@ enum Order {
 pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = ClusterFile::read(&args.cluster)?;
     match args.command {
-        Command::Join(options) => join(cluster, &args.cluster, *options)?,
-        Command::Other(order) => give(&cluster, order)?,
+        Command::Join(options) => join(cluster, &args.cluster, *options),
+        Command::Other(order) => give(&cluster, order).map(|()| ExitCode::SUCCESS),
     }
-    Ok(ExitCode::SUCCESS)
 }
 
-fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: Join) -> Result<()> {
+fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: Join) -> Result<ExitCode> {
     let listed = cluster.known_machines().into_iter().find(|machine| machine.name == name);
     let (site, address) = (place.or(listed.map(|it| (it.site, it.address))))
         .with_context(|| format!("the cluster file has no machine {name}, so give its SITE=HOST:PORT"))?;
@@ -99,12 +98,13 @@ fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: J
         certificates: service.certificates(path, &name),
         disk_budget_bytes: service.disk_budget_bytes(),
         own: loft_roster::Node { name, site, address },
-        origins: service.origin,
-        cuts: service.cuts,
+        origins: service.origin.clone(),
+        cuts: service.cuts.clone(),
         cluster,
         dir,
     };
-    loft_node::run_machine(Joining { machine, listen: service.listen, create: service.new })
+    let ending = loft_node::run_machine(Joining { machine, listen: service.listen, create: service.new })?;
+    crate::serve::end(&service, ending)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -132,7 +132,9 @@ pub async fn list(cluster: &ClusterFile) -> Result<ListedMachines> {
     Ok(call(cluster, |machine| machine.get("machines")).await?.json().await?)
 }
 
-fn row(ListedMachine { name, site, address, duty, layouts, used, capacity }: ListedMachine) -> [String; 7] {
+fn row(
+    ListedMachine { name, site, address, duty, layouts, used, capacity, .. }: ListedMachine,
+) -> [String; 7] {
     let state = match (used, duty) {
         (None, _) => "silent",
         (_, Duty::Working) => "working",

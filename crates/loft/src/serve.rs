@@ -21,9 +21,6 @@ pub struct Args {
     /// A server's data folder. If that is missing, empty, old or damaged, it catches up from its peers
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// End at `loft cluster restart`, for a service manager to start the node again with fresh copies of its files
-    #[arg(long)]
-    restart_by_exit: bool,
     /// Serve only the machine that starts this node, on this socket
     #[arg(long, hide = true, conflicts_with = "supervised")]
     behind: Option<String>,
@@ -55,6 +52,9 @@ pub struct Service {
     /// The data folder's budget. The log is trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
+    /// End at `loft cluster restart`, for a service manager to start the node again with fresh copies of its files
+    #[arg(long)]
+    restart_by_exit: bool,
     /// For fault tests: drop messages on the links that this file lists, as [["from", "to"], ...]
     #[arg(long, value_name = "FILE")]
     pub cuts: Option<PathBuf>,
@@ -100,21 +100,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
         cluster: ClusterFile::read(&args.cluster)?,
         certificates: args.service.certificates(&args.cluster, &args.name),
         disk_budget_bytes: args.service.disk_budget_bytes(),
-        origins: args.service.origin,
+        origins: args.service.origin.clone(),
         name: args.name,
         dir: args.dir,
         listen: args.service.listen,
         behind: args.behind,
         create: args.service.new,
-        cuts: args.service.cuts,
+        cuts: args.service.cuts.clone(),
     })?;
+    end(&args.service, ending)
+}
+
+pub fn end(service: &Service, ending: Ending) -> Result<ExitCode> {
     match ending {
         Ending::Stopped => Ok(ExitCode::SUCCESS),
         Ending::Removed => {
             eprintln!("loft: this node has been taken out of its cluster; `loft cluster` adds new ones");
             Ok(ExitCode::from(REMOVED))
         }
-        Ending::Restart if args.restart_by_exit => Ok(ExitCode::SUCCESS),
+        Ending::Restart if service.restart_by_exit => Ok(ExitCode::SUCCESS),
         Ending::Restart => Err(start_again()),
     }
 }

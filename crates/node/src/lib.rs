@@ -58,7 +58,8 @@ pub use directory::{ListedMachine, ListedMachines, first_answer};
 pub use in_use::once_released;
 pub use loft_server::Checkup;
 pub use machine::{
-    Joining, ListedLayout, ListedLayouts, Located, MachineOptions, create_first_folder, run_machine,
+    Joining, ListedLayout, ListedLayouts, Located, MachineOptions, MachineRun, create_first_folder,
+    run_machine,
 };
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
 pub use past::Restore;

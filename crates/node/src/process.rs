@@ -41,7 +41,7 @@ const LARGE_MESSAGES: usize = 4;
 const MAX_SOCKET_THREADS: usize = 4;
 
 /// Time for the last answers and farewells to go out, and for a removed relay's copies to move.
-const LAST_WORDS: Duration = Duration::from_millis(500);
+pub(crate) const LAST_WORDS: Duration = Duration::from_millis(500);
 
 /// The exit status of a node that is no longer in its cluster, which a service manager should not start again.
 pub const REMOVED: u8 = 78;

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use loft_access::{Role, User};
 use loft_cluster::ClusterFile;
 use loft_wire::Level;
@@ -30,7 +31,9 @@ pub fn program() -> OsString {
 
 /// `GET` says whether a restart would be taken, and `POST` restarts, or answers 423 while the server cannot be spared.
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/layouts/{layout}/restart", get(may_restart).post(restart))
+    Router::new()
+        .route("/layouts/{layout}/restart", get(may_restart).post(restart))
+        .route("/layouts/{layout}/restart/leave", post(leave))
 }
 
 async fn may_restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
@@ -40,17 +43,30 @@ async fn may_restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Re
 
 async fn restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
     let name = user.name.clone();
-    may_restart(State(node.clone()), user).await?;
-    let leaving = Leaving::announce();
-    if !node.is_relay()
-        && let Some(awaited) = needed_first(&node).await
-    {
-        return Err((StatusCode::LOCKED, awaited).into_response());
-    }
-    std::mem::forget(leaving);
+    std::mem::forget(take_leave(&node, user).await?);
     tracing::info!("{name} asked for a restart");
     node.end(Ending::Restart);
     Ok(())
+}
+
+/// For this node's machine, which restarts it with its other servers. The leave lasts until the answer's body is dropped.
+async fn leave(State(node): State<Arc<Node>>, user: User) -> Result<Body, Response> {
+    let leaving = take_leave(&node, user).await?;
+    Ok(Body::from_stream(futures_util::stream::once(async move {
+        let _leaving = leaving;
+        std::future::pending::<Result<Bytes>>().await
+    })))
+}
+
+async fn take_leave(node: &Arc<Node>, user: User) -> Result<Leaving, Response> {
+    may_restart(State(node.clone()), user).await?;
+    let leaving = Leaving::announce();
+    if !node.is_relay()
+        && let Some(awaited) = needed_first(node).await
+    {
+        return Err((StatusCode::LOCKED, awaited).into_response());
+    }
+    Ok(leaving)
 }
 
 /// Shows in the status that this node may be about to go. Each shows it before it looks at the others, so no two both

@@ -13,8 +13,8 @@ use loft_node::{NodeStatus, StatusClient};
 use super::session::{CALL_TIMEOUT, Progress, Session, arbiter_in};
 
 /// A node answers as soon as it listens, long before it has read its folder.
-const START_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_SPREAD: Duration = Duration::from_millis(400);
+pub const START_TIMEOUT: Duration = Duration::from_secs(30);
+pub const RETRY_SPREAD: Duration = Duration::from_millis(400);
 
 /// It can be run again after an interruption: a node that is ahead of the cluster's level has been restarted already.
 pub async fn upgrade(session: &Session) -> Result<()> {
@@ -30,6 +30,12 @@ pub async fn upgrade(session: &Session) -> Result<()> {
     if !left.is_empty() {
         one_at_a_time(session, &left).await?;
     }
+    println!("The cluster is at protocol level {}.", raise(file).await?);
+    Ok(())
+}
+
+/// Raises a layout to its nodes' level, and gives that.
+pub async fn raise(file: &ClusterFile) -> Result<String> {
     let (connector, mut progress) = (Connector::new(file)?, Progress::default());
     for server in Vec::from_iter(file.servers()).into_iter().cycle() {
         let answers = file.nodes.iter().zip(StatusClient::new(file)?.all().await);
@@ -43,8 +49,7 @@ pub async fn upgrade(session: &Session) -> Result<()> {
         let request = connector.at(&server.address).request(Method::POST, "level");
         let awaited = match request.timeout(CALL_TIMEOUT).send().await {
             Ok(answer) if answer.status().is_success() => {
-                println!("The cluster is at protocol level {}.", answer.text().await?);
-                break;
+                return Ok(answer.text().await?);
             }
             Ok(answer) if [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&answer.status()) => {
                 bail!("{} refused: {}", server.name, answer.text().await?)
@@ -54,7 +59,7 @@ pub async fn upgrade(session: &Session) -> Result<()> {
         };
         progress.pause(format!("before the level is raised, waiting for {awaited}")).await;
     }
-    Ok(())
+    bail!("the cluster file lists no server")
 }
 
 pub async fn one_at_a_time(session: &Session, names: &[String]) -> Result<()> {

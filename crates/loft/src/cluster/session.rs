@@ -103,7 +103,7 @@ impl Session {
         let also = if self.file.authority().is_some() { " and its own certificate" } else { "" };
         println!("Wrote {path}. Copy it{also} to each new node's machine, and start the node:\n");
         for node in self.file.nodes.iter().filter(|node| new.iter().any(|new| new.name == node.name)) {
-            println!("  {}", start_command(&self.file, &self.path, node)?);
+            println!("  {}", start_command(&self.file, self.path()?, node)?);
         }
         println!();
         Ok(())

@@ -46,10 +46,16 @@ impl Programs {
 
     fn old_cluster(&self, options: &[&str]) -> Cluster {
         let mut cluster = Cluster::start_as(self.install("up", OLD), tempfile::tempdir().unwrap(), options);
-        for index in 0..cluster.file.nodes.len() {
-            let name = cluster.file.nodes[index].name.clone();
+        let mut names = std::collections::BTreeSet::new();
+        let machines = cluster.file.machines.iter_mut().map(|it| (&it.name, &mut it.command));
+        for (name, command) in
+            cluster.file.nodes.iter_mut().map(|it| (&it.name, &mut it.command)).chain(machines)
+        {
+            command[0] = self.on(name).display().to_string();
+            names.insert(name.clone());
+        }
+        for name in names {
             self.install(&name, OLD);
-            cluster.file.nodes[index].command[0] = self.on(&name).display().to_string();
             cluster.kill(&name);
             cluster.restart(&name);
         }
@@ -163,4 +169,34 @@ fn a_running_client_becomes_the_new_program_with_its_offline_edits() {
     }
     assert_converged(&mut copies);
     assert_eq!(["A0.x", "A1.x"].map(|it| copies[0].get(it)), [0, 1]);
+}
+
+#[test]
+fn one_upgrade_covers_every_machine_and_layout() {
+    for options in [&["--sites", "1"][..], &["--sites", "1", "--machines", "4"]] {
+        let programs = Programs::new();
+        let cluster = programs.old_cluster(options);
+        assert!(
+            Process::start(loft().args(["layout", "create", "hull", "--cluster"]).arg(cluster.path())).wait()
+        );
+        let (mut hull, mut made) = (Copy::open_with(&cluster.path(), "a", &["--layout", "hull"]), 0);
+        cluster.file.known_machines().iter().for_each(|machine| _ = programs.install(&machine.name, NEW));
+        let mut upgrade = Process::start(&mut order(&cluster, &["upgrade"]));
+        eventually("the upgrade ends", || {
+            made += 1;
+            hull.save_box(&format!("S{made}"), made);
+            upgrade.child.try_wait().unwrap().is_some()
+        });
+        assert!(upgrade.wait());
+        wait_for_level(&cluster, NEW);
+        eventually("the other layout has been raised too", || {
+            let status = loft()
+                .args(["status", "--json", "--layout", "hull", "--cluster"])
+                .arg(cluster.path())
+                .output();
+            let status: serde_json::Value = serde_json::from_slice(&status.unwrap().stdout).unwrap();
+            status["nodes"].as_array().unwrap().iter().all(|node| node["level"] == NEW)
+        });
+        assert_converged(&mut [hull, Copy::open_with(&cluster.path(), "a", &["--layout", "hull"])]);
+    }
 }

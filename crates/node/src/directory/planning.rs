@@ -54,6 +54,8 @@ pub struct ListedMachine {
     pub address: String,
     /// Whether it takes servers.
     pub duty: Duty,
+    /// Otherwise it is a server of the first layout, started by `loft serve`.
+    pub has_joined: bool,
     /// The names of the layouts that have a server on it.
     pub layouts: Vec<String>,
     /// What those take, unless it has not reported lately.
@@ -127,6 +129,7 @@ pub(super) async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Js
             site: machine.site,
             address: machine.address,
             duty: machine.duty,
+            has_joined: machine.has_joined,
             name,
         }
     });

@@ -18,6 +18,7 @@ mod keeper;
 mod layouts;
 mod passing;
 mod reporting;
+mod restart;
 mod service;
 mod usage;
 mod view;
@@ -37,6 +38,7 @@ use tokio::sync::{Notify, watch};
 
 pub use self::keeper::create_first_folder;
 pub use self::layouts::{ListedLayout, ListedLayouts, Located};
+pub use self::restart::MachineRun;
 pub use self::service::{Joining, run_machine};
 use self::view::View;
 use crate::process::Node;
@@ -78,6 +80,9 @@ pub(crate) struct Machine {
     children: watch::Sender<BTreeMap<String, child::Running>>,
     is_stopping: watch::Sender<bool>,
     report_now: Notify,
+    restart_now: Notify,
+    /// Tells this process from earlier ones.
+    run: u32,
 }
 
 impl Machine {
@@ -91,6 +96,8 @@ impl Machine {
             children: watch::Sender::default(),
             is_stopping: watch::Sender::new(false),
             report_now: Notify::new(),
+            restart_now: Notify::new(),
+            run: rand::random(),
             gate,
             options,
             resident,

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::{Machine, MachineOptions, keeper};
 use crate::members::{check_cluster, check_name, create_folder};
 use crate::once_released;
-use crate::process::{bind, block_on, loopback_for, max_connections};
+use crate::process::{Ending, LAST_WORDS, bind, block_on, loopback_for, max_connections};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -28,12 +28,12 @@ pub struct Joining {
     pub create: bool,
 }
 
-/// Runs a machine until it is sent SIGINT or SIGTERM, or until the cluster refuses it.
-pub fn run_machine(joining: Joining) -> Result<()> {
+/// Runs a machine until it is told to end, or until the cluster refuses it.
+pub fn run_machine(joining: Joining) -> Result<Ending> {
     block_on(serve(joining))
 }
 
-async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<()> {
+async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<Ending> {
     let MachineOptions { cluster, own, dir, certificates, .. } = &options;
     check_cluster(cluster).context("the cluster file is unusable")?;
     check_name(&own.name).and(check_name(&own.site))?;
@@ -56,8 +56,12 @@ async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<
     tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections()?));
     let outcome = tokio::select! {
         Err(refusal) = join(&machine) => Err(refusal),
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(Ending::Stopped),
+        _ = terminate.recv() => Ok(Ending::Stopped),
+        () = machine.restart_now.notified() => {
+            tokio::time::sleep(LAST_WORDS).await;
+            Ok(Ending::Restart)
+        }
     };
     machine.stop().await;
     outcome
