@@ -687,6 +687,103 @@ paths:
           content: { "application/octet-stream": {} }
         default: { $ref: "#/components/responses/Refused" }
 
+  /layouts:
+    servers: [{ url: "../.." }]
+    get:
+      operationId: listLayouts
+      summary: The layouts that the caller has a role on
+      responses:
+        "200":
+          description: The cluster's first, and then by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [layouts, complete]
+                properties:
+                  complete: { type: boolean, description: Whether the directory has confirmed the list. }
+                  layouts:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, machines, state, role]
+                      properties:
+                        name: { type: string }
+                        machines: { type: array, items: { type: string } }
+                        state: { enum: [creating, open, archived] }
+                        role: { enum: [viewer, editor, administrator] }
+        default: { $ref: "#/components/responses/Refused" }
+    post:
+      operationId: createLayout
+      summary: Creates a layout
+      description: Needs the administrator role. After a 504, it is still created once its machines answer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { type: string }
+                sites: { type: array, items: { type: string } }
+                servers: { type: integer, minimum: 1, maximum: 5, description: At each site. }
+                from:
+                  type: object
+                  required: [layout, release]
+                  properties: { layout: { type: string }, release: { type: string } }
+      responses:
+        "200": { description: It can be edited. }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /machines:
+    servers: [{ url: "../.." }]
+    get:
+      operationId: listMachines
+      summary: The cluster's machines
+      description: Needs the administrator role.
+      responses:
+        "200":
+          description: "`used` and `capacity` are `null` for a machine that has not reported lately."
+          content:
+            application/json:
+              example:
+                replace_after_s: 120
+                machines:
+                  - name: a-1
+                    site: a
+                    address: "10.0.1.1:7400"
+                    duty: working
+                    has_joined: true
+                    layouts: [main]
+                    used: { memory_mib: 40, millicores: 10 }
+                    capacity: { memory_mib: 8000, millicores: 4000 }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /directory:
+    servers: [{ url: "../.." }]
+    post:
+      operationId: changeDirectory
+      summary: Changes a layout or a machine
+      description: Needs the administrator role. A drain has ended once `GET /machines` lists no layouts on the machine.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - required: [op, layout, name]
+                  properties: { op: { const: rename_layout }, layout: { type: string }, name: { type: string } }
+                - required: [op, layout]
+                  properties: { op: { enum: [archive_layout, unarchive_layout, delete_layout] }, layout: { type: string } }
+                - required: [op, machine]
+                  properties: { op: { enum: [drain_machine, resume_machine, remove_machine] }, machine: { type: string } }
+                - required: [op, seconds]
+                  properties: { op: { const: replace_after }, seconds: { type: integer, minimum: 1 } }
+      responses:
+        "200": { description: The change has been made. }
+        default: { $ref: "#/components/responses/Refused" }
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: "A user's token, or the cluster's secret." }
