@@ -17,6 +17,9 @@ use crate::{DecodeError, Id, Layout, Priority, Size, Template, Writer, WrittenBy
 /// For each constraint. A snapshot that states more must have them before it is given the room.
 const MOST_RESERVED_TERMS: usize = 8;
 const MOST_STANDARD: usize = 7;
+/// About what a further attribute takes, and a shape or constraint, beyond the arrays that are reserved.
+const ATTRIBUTE_BYTES: usize = 6;
+const ITEM_BYTES: usize = 48;
 
 /// Reads the ids for some slots.
 pub(super) fn load_names(
@@ -96,6 +99,12 @@ impl Loader {
         layout.solver.reserve_constraints(constraints, terms);
         layout.shapes.reserve(shapes);
         layout.constraints.reserve(constraints, |slot| layout.solver.priority(loft_solver::Con(slot)));
+        if cfg!(target_family = "wasm") {
+            // Its memory grows 64 KiB at a time, and each time the browser collects garbage. This grows it at once.
+            let mut room = Vec::<u8>::new();
+            _ = room.try_reserve(further * ATTRIBUTE_BYTES + (shapes + constraints) * ITEM_BYTES);
+            std::hint::black_box(room);
+        }
         Ok(())
     }
 
