@@ -56,10 +56,11 @@ impl Curtain {
 }
 
 /// The hidden slots of one registry.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Hidden {
     /// Each holds only the identities of its first one's writer.
     spans: Vec<RangeInclusive<Id>>,
+    #[serde(with = "loft_solver::image::bits")]
     slots: FixedBitSet,
     len: usize,
     /// False once something with a reserved id has come, gone or been judged.
@@ -67,6 +68,11 @@ pub(crate) struct Hidden {
 }
 
 impl Hidden {
+    /// One with the same spans, for an empty registry.
+    pub fn emptied(&self) -> Self {
+        Self { spans: self.spans.clone(), ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }

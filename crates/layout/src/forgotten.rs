@@ -12,7 +12,7 @@ use crate::{Priority, Writer, WrittenBy};
 /// Beyond this, those that stopped first are dropped.
 const MOST_WRITERS: usize = 16_384;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Forgotten {
     /// The time of each one's last edit that is known to have been applied.
     times: Arc<FxHashMap<Writer, u64>>,

@@ -11,14 +11,14 @@ use crate::{Refusal, Template};
 /// About what it takes to store that an equation names a shape.
 pub(crate) const SHAPE_BYTES: usize = 2;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Entry {
     template: Arc<Template>,
     form: Form,
     uses: usize,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Forms {
     by_template: FxHashMap<Arc<Template>, RelationId>,
     /// By relation.

@@ -27,9 +27,11 @@ fn hash_of(id: Id) -> u64 {
 }
 
 /// With `HASH_ALL`, the slots that are in place are in the table too, which finds them several times faster.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Identities<const HASH_ALL: bool> {
+    #[serde(skip)]
     table: HashTable<u32>,
+    #[serde(with = "loft_solver::image::bits")]
     in_place: FixedBitSet,
     /// The strays from each identity up to the next, in no order. No shelf is empty.
     shelves: BTreeMap<Id, Vec<u32>>,
@@ -114,6 +116,15 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
                 self.shelves.insert(middle, upper);
             }
         }
+    }
+
+    /// Fills an empty table, given every live slot.
+    pub fn reindex(&mut self, slots: impl Iterator<Item = u32>, id_of: impl Fn(u32) -> Id) {
+        let hash = |&slot: &u32| hash_of(id_of(slot));
+        let count = if HASH_ALL { self.len } else { self.len - self.in_place.count_ones(..) };
+        self.table.reserve(count, hash);
+        let hashed = slots.filter(|&slot| HASH_ALL || !self.in_place.contains(slot as usize));
+        hashed.take(count).for_each(|slot| _ = self.table.insert_unique(hash(&slot), slot, hash));
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {

@@ -26,6 +26,7 @@ mod grounds;
 #[cfg(test)]
 mod heal_tests;
 mod identities;
+mod image;
 mod keeps;
 mod load;
 mod mend;
@@ -129,6 +130,11 @@ pub struct Layout {
     latest_time: u64,
     removed: removed::Removed,
     curtain_calls: u64,
+}
+
+loft_solver::in_pieces! {
+    Layout: solver; shapes, constraints, forms, gears, waiting, unjudged, rejections, slot_versions,
+    writers, forgotten, latest_time, removed, curtain_calls; checks
 }
 
 impl Layout {

@@ -50,7 +50,7 @@ impl Handle {
 }
 
 /// The live shapes that are not the first of their lines.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lines {
     origins: FxHashMap<Id, Id>,
     /// Each origin with each such shape.

@@ -1,11 +1,11 @@
 //! Sharing out a pass over a large layout. The results never depend on the threads, and no thread outlives its call.
 
 use std::panic::resume_unwind;
-use std::sync::LazyLock;
 use std::sync::mpsc::sync_channel;
+use std::sync::{LazyLock, Mutex, PoisonError};
 use std::thread::{available_parallelism, scope};
 
-const MOST_THREADS: usize = 8;
+const MOST_THREADS: usize = 12;
 /// A browser has one.
 static THREADS: LazyLock<usize> =
     LazyLock::new(|| available_parallelism().map_or(1, |it| it.get().min(MOST_THREADS)));
@@ -31,6 +31,15 @@ impl Crew {
             let (first, second) = (scope.spawn(first), second());
             (first.join().unwrap_or_else(|panic| resume_unwind(panic)), second)
         })
+    }
+
+    /// Does jobs of very different sizes, each as soon as a thread is free.
+    pub fn share<J: Send, T: Send>(self, jobs: Vec<J>, work: impl Fn(J) -> T + Sync) -> Vec<T> {
+        let mut results = Vec::from_iter(jobs.iter().map(|_| None));
+        let queue = Mutex::new(jobs.into_iter().zip(&mut results));
+        let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
+        self.map(0..self.0, |_| std::iter::from_fn(next).for_each(|(job, result)| *result = Some(work(job))));
+        results.into_iter().flatten().collect()
     }
 
     /// Gives `take` what `make` makes of each job, in order, until it fails. Only a few are made ahead.

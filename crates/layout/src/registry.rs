@@ -38,7 +38,7 @@ pub fn parse_identity(text: &str) -> Option<Id> {
 pub(crate) type Names = Arena<u16, NAMES_A_PAGE>;
 
 /// See [`Identities`] for `HASH_ALL`.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Registry<const HASH_ALL: bool> {
     pub names: Names,
     by_id: Identities<HASH_ALL>,
@@ -62,6 +62,11 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     /// Makes room for more identities.
     pub fn reserve(&mut self, more: usize, id_of: impl Fn(u32) -> Id) {
         self.by_id.reserve(more, id_of);
+    }
+
+    /// Fills in what an image leaves out.
+    pub fn reindex(&mut self, id_of: impl Fn(u32) -> Id) {
+        self.by_id.reindex(self.names.slots(), id_of);
     }
 
     /// A new slot needs both this and [`insert_name`](Self::insert_name), in either order.

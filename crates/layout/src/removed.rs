@@ -11,7 +11,7 @@ use crate::{Edit, Id, Layout, Op, Priority, WrittenBy};
 const MOST_REMOVED: usize = 4_096;
 
 /// One identity for each edit.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Removed(BTreeMap<Priority, Id>);
 
 impl Removed {

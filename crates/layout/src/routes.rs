@@ -11,7 +11,7 @@ use crate::constraints::Order;
 /// The most constraints that are looked at on the way to a route, or back from one.
 const MOST_STEPS: usize = 128;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Routes {
     /// The newest route that each constraint is on, and its place there.
     places: FxHashMap<Con, (u32, u32)>,

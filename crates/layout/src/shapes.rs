@@ -21,7 +21,7 @@ use crate::{Field, Id, Layout, Value};
 
 const PIPE: u32 = 1 << 31;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Shape {
     id: Stamp,
     /// Its kind, below the `PIPE` flag. `NONE` in a free slot.
@@ -39,7 +39,8 @@ impl Shape {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Shapes {
     slab: Slab<Shape>,
     ids: Stamps,
@@ -49,6 +50,8 @@ pub(crate) struct Shapes {
     /// The further fields. Each slot is the number of a column.
     fields: Shared<Field>,
 }
+
+loft_solver::reindexed!([] Shapes);
 
 impl Shapes {
     pub fn len(&self) -> usize {
@@ -63,6 +66,10 @@ impl Shapes {
     pub fn reserve(&mut self, more: usize) {
         self.slab.reserve(more);
         self.registry.reserve(more, |slot| self.ids.get(self.slab[slot].id));
+    }
+
+    fn reindex(&mut self) {
+        self.registry.reindex(|slot| self.ids.get(self.slab[slot].id));
     }
 
     #[inline]

@@ -13,7 +13,7 @@ use crate::constraints::Order;
 use crate::routes::Routes;
 use crate::{Id, MAX_NAMED};
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Obstacles {
     /// All of them.
     Few(Clash),
@@ -24,7 +24,7 @@ pub(crate) enum Obstacles {
     Many,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Waiting {
     entries: BTreeMap<Con, Obstacles>,
     /// The entries by each attribute that they name.
@@ -38,6 +38,7 @@ pub(crate) struct Waiting {
     /// The newest constraint that a [swap](Self::note_swap) may have put on a link's loop.
     swapped_in: Id,
     /// At least the obstacles of each entry that has many, and the constraints on every route.
+    #[serde(with = "loft_solver::image::bits")]
     shared: FixedBitSet,
     pub routes: Routes,
 }

@@ -12,8 +12,8 @@ use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
 const SHAPES: usize = 1_000_000;
-/// A shape takes 16 bytes, and each entry in its list 12. Each of its 22 values takes 8.
-const SHAPE_BYTES: usize = 16 + 15 * 12 + 22 * 8;
+/// A shape takes 12 bytes, each standard attribute 8, and each further one about 5.
+const SHAPE_BYTES: usize = 12 + 7 * 8 + 15 * 5;
 const QUERIES: [&str; 10] = [
     "kind = valve",
     "bore >= 100",

@@ -6,7 +6,7 @@ use crate::{Column, Columns, NONE, Priority, Rank, Solver};
 const WRITE_BYTES: usize = 8;
 
 /// The handle of an attribute: its cell and `NONE`, or else its owner and its [column](crate::Columns).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Attr(pub(crate) u32, pub(crate) u32);
 
 impl Attr {
@@ -37,7 +37,7 @@ impl Attr {
 }
 
 /// The wish left by a removal, that the attribute which it freed stays where it was.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Keep {
     /// Its strength.
     pub rank: Rank,

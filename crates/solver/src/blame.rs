@@ -15,7 +15,7 @@ use crate::{Attr, Con, Priority, Rank, Solver};
 const MOST_PAIRS: usize = 16;
 
 /// Which rule a constraint would break.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum ClashKind {
     /// A group would not be a tree, or would depend on itself.
     Cycle,
@@ -24,7 +24,7 @@ pub enum ClashKind {
 }
 
 /// Why a constraint does not fit.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Clash {
     /// The rule that it would break.
     pub kind: ClashKind,
@@ -38,7 +38,7 @@ pub struct Clash {
 }
 
 /// A fact that some constraints make true between them.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Bond {
     /// The terms with these numbers are in one group.
     Group([usize; 2]),

@@ -26,7 +26,7 @@ pub(crate) fn is_tame(number: i64) -> bool {
 }
 
 /// How a body [moves](crate::roles).
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Role {
     Still,
     /// With another's slot, so many constraints behind that one.
@@ -37,7 +37,7 @@ pub(crate) enum Role {
     Carrier,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed(4))]
 pub(crate) struct Body {
     pub base: i64,
@@ -60,12 +60,13 @@ pub(crate) struct Body {
     pub shifts: u8,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Bodies {
     pub slab: Slab<Body>,
     /// Every dirty body, and perhaps some that no longer are.
     pub dirty: Vec<u32>,
     /// The [stale](crate::propagate) constraints, and those of them that have not been looked at.
+    #[serde(with = "crate::image::bits")]
     pub is_stale: FixedBitSet,
     pub stale: Vec<u32>,
     /// New bodies that a large ripple could go through, and perhaps some that have gone.
@@ -73,6 +74,7 @@ pub(crate) struct Bodies {
     /// A node of each large body that has doubled since the last solve.
     pub overgrown: Vec<u32>,
     pub lines: Lines,
+    #[serde(skip)]
     pub log: Log,
 }
 

@@ -13,7 +13,7 @@ use crate::{MAX_TEXT_BYTES, Slab};
 /// A text that would have more is computed in full.
 const MOST_HOLES: usize = 8;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Shared {
     text: String,
     /// The node whose text it is.
@@ -25,16 +25,17 @@ struct Shared {
 }
 
 /// A text with holes, each with its place in bytes and its shared text.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Pattern {
     pub fixed: String,
     pub holes: SmallVec<[(u32, u32); 2]>,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 struct Caption {
     pattern: Pattern,
     holders: u32,
+    #[serde(skip)]
     whole: OnceLock<Box<str>>,
 }
 
@@ -45,20 +46,21 @@ impl Clone for Caption {
 }
 
 /// Attributes that count alike towards the size, whatever is typed.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 struct Class {
     shared: SmallVec<[u32; 2]>,
     fixed_bytes: usize,
     wished_bytes: usize,
 }
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Captions {
     captions: Slab<Caption>,
     shared: Slab<Shared>,
     /// How many attributes each class has, under each of its shared texts.
     classes: BTreeMap<(u32, Class), usize>,
     /// The captions that have been put together since a text was last replaced.
+    #[serde(skip)]
     read: Mutex<Vec<u32>>,
 }
 

@@ -21,7 +21,7 @@ const HAS_NODE: u32 = 1 << 29;
 /// Beside the handle of a write.
 const KEPT: u32 = 1 << 31;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 struct Cell {
     /// The value, or the handle of the write.
     word: u32,
@@ -29,7 +29,7 @@ struct Cell {
     link: u32,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Origin {
     owner: u32,
     /// The column that it has moved from, or `NONE`.
@@ -46,6 +46,10 @@ pub(crate) struct Attributes {
     writes: Slab<(i64, Priority)>,
     keeps: FxHashMap<Attr, Keep>,
     pub columns: Columns,
+}
+
+crate::in_pieces! {
+    Attributes: ; cells, origins, stamps, writes, keeps, columns
 }
 
 #[inline]

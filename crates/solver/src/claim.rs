@@ -10,7 +10,7 @@ use crate::pile::HANDLE;
 use crate::{Priority, Rank};
 
 /// The strength of a wish.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Claim {
     pub rank: Rank,
     /// Whose wish it is. That tells wishes apart even if a faulty writer has given them one rank, so that
@@ -46,7 +46,7 @@ impl Graph {
 }
 
 /// The claim at one end of a path, as a function of the offer at the other. Its size does not depend on the path's.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Transfer {
     /// An offer between these two decides every choice on the path, and arrives as at least `floor`.
     low: Claim,

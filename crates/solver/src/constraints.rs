@@ -5,11 +5,11 @@ use crate::graph::PASSIVE;
 use crate::{Attr, Keep, Priority, Relation, Solver};
 
 /// The handle of a constraint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Con(pub u32);
 
 /// The handle of a relation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct RelationId(pub u32);
 
 /// A constraint does not fit with the active ones. [`Solver::clash`] says why.

@@ -10,7 +10,7 @@ use crate::number::round;
 ///
 /// It is reduced only when an operation would otherwise overflow, because most formulas only add and
 /// compare thousandths, and a greatest common divisor costs more than all the rest.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Fraction {
     numerator: i128,
     denominator: i128,

@@ -25,7 +25,7 @@ pub(crate) const PASSIVE: u32 = 0;
 pub(crate) const LOCKED: u32 = 1 << 31;
 pub(crate) const MARKS: [u32; 2] = [1 << 30, 1 << 29];
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed(4))]
 pub(crate) struct Node {
     /// The node's value, less the base of its body.
@@ -56,7 +56,7 @@ const READ: u32 = 1 << 31;
 /// On a term that is read: so are all that follow it in its list.
 pub(crate) const ONLY_READS: u32 = 1 << 30;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Term {
     /// The node of an adjustable term. Any other has its attribute here, below two flags.
     pub target: u32,
@@ -78,7 +78,7 @@ const LATER_LOCK: u32 = 3;
 /// In place of a gap that does not fit in 32 bits.
 const WIDE_GAP: i32 = i32::MIN;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Constraint {
     defined: Stamp,
     gap: i32,
@@ -134,6 +134,10 @@ pub(crate) struct Graph {
     stamps: Stamps,
     wide_gaps: FxHashMap<u32, i64>,
     later_locks: FxHashMap<u32, u8>,
+}
+
+crate::in_pieces! {
+    Graph: attributes; nodes, terms, constraints, previous, tuning, stamps, wide_gaps, later_locks
 }
 
 impl Default for Graph {

@@ -13,7 +13,7 @@ use crate::walk::Reach;
 /// The room between orders that are given afresh.
 pub(crate) const SPACING: i64 = 1 << 20;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Groups {
     pub parts: Parts,
     /// No order is further from zero than this.

@@ -55,6 +55,7 @@ mod flow;
 mod fraction;
 mod graph;
 mod groups;
+pub mod image;
 mod lines;
 mod lists;
 mod log;
@@ -126,4 +127,9 @@ pub struct Solver {
     recoveries: usize,
     /// The strings that text values stand for.
     pub texts: Texts,
+}
+
+crate::in_pieces! {
+    Solver: graph; relations, groups, newest, bodies, agenda, changed, effort, wish_bytes, computed_bytes,
+    recoveries, texts
 }

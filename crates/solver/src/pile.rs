@@ -12,8 +12,9 @@ pub(crate) const HANDLE: u32 = u32::MAX >> 3;
 /// The most attributes, or terms, that a solver can hold.
 pub const MAX_HANDLES: usize = HANDLE as usize;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Pile<T> {
+    #[serde(with = "crate::image::list")]
     main: Vec<T>,
     annex: Vec<T>,
 }

@@ -11,7 +11,7 @@ use crate::bodies::Role;
 const MOST_KEPT: usize = 1 << 14;
 
 /// The work of the solve in progress. It is kept between solves only for its buffers.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Agenda {
     /// Constraints to compile once every body is settled.
     outdated: Vec<u32>,

@@ -12,7 +12,7 @@ use crate::number::round;
 use crate::{ERROR, Fraction, MAX_RAW, MAX_TEXT_BYTES, Texts, format_mm, in_range};
 
 /// One instruction of a formula, which runs on a stack of numbers and appends to one text.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Step {
     /// Pushes a constant.
     Constant(Fraction),
@@ -41,13 +41,13 @@ pub enum Step {
 }
 
 /// An equation over numbered terms.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Relation {
     adjustable: usize,
     kind: Kind,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 enum Kind {
     Linear { coefficients: Vec<i64>, constant: i128, gap_scale: i64 },
     Formula { steps: Vec<Step>, text: bool },

@@ -16,7 +16,7 @@ use crate::{Attr, Priority, Rank, Solver};
 pub(crate) const MOST_RISEN: usize = 1 << 16;
 
 /// The newest definitions, each with its follower. Some may have been removed.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Newest {
     /// Oldest first.
     listed: VecDeque<(Priority, u32)>,

@@ -9,7 +9,7 @@ use crate::pile::Pile;
 
 const PAGE_SLOTS: u32 = u32::BITS;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 struct Page {
     starts: u32,
     runs_before: u32,
@@ -17,7 +17,7 @@ struct Page {
     open: u32,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Runs<T> {
     items: Pile<T>,
     pages: Pile<Page>,

@@ -9,7 +9,7 @@ pub const NONE: u32 = u32::MAX;
 
 /// An array that hands out slots. It does not track which are in use: a removed item stays readable until its
 /// slot is reused.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Slab<T> {
     items: Pile<T>,
     free: Vec<u32>,

@@ -10,11 +10,11 @@ const OP_BITS: u32 = 7;
 pub const MAX_STAMPS: usize = 1 << (u32::BITS - OP_BITS);
 
 /// A priority that is held in a [`Stamps`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct Stamp(u32);
 
 /// The priorities behind some stamps.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Stamps {
     /// Each with the number of its stamps.
     entries: Slab<(Priority, u32)>,

@@ -15,7 +15,10 @@ use crate::captions::Captions;
 use crate::pile::Pile;
 
 /// A place in a page's text.
-pub trait End: Copy + Default + Into<u32> + TryFrom<usize> {}
+pub trait End:
+    Copy + Default + Into<u32> + TryFrom<usize> + serde::Serialize + serde::de::DeserializeOwned
+{
+}
 
 impl End for u16 {}
 impl End for u32 {}
@@ -30,10 +33,11 @@ fn narrow<E: End>(end: usize) -> E {
     end.try_into().ok().expect("a page has room for its strings")
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Page<E, const SLOTS: usize> {
     text: String,
     /// Those past the first `filled` mean nothing: their slots are empty.
+    #[serde(with = "crate::image::list", bound = "E: End")]
     ends: [E; SLOTS],
     filled: u16,
 }
@@ -73,14 +77,18 @@ impl<E: End, const SLOTS: usize> Page<E, SLOTS> {
 /// Strings under slots of the caller's choosing, searchable by content. Two slots may hold equal strings.
 ///
 /// `SLOTS` of the longest must end within the range of `E`.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Self", bound = "E: End")]
 pub struct Arena<E, const SLOTS: usize> {
     pages: Pile<Page<E, SLOTS>>,
+    #[serde(skip)]
     index: HashTable<u32>,
     /// By hash, the slots whose strings were in the index already. There each would have to pass all the others.
     repeats: BTreeSet<(u64, u32)>,
     size_bytes: usize,
 }
+
+crate::reindexed!([E: End, const SLOTS: usize] Arena<E, SLOTS>);
 
 /// A hash under which keys that differ only in a small `step` lie side by side in a table.
 ///
@@ -108,6 +116,29 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     #[inline]
     pub fn get(&self, slot: u32) -> &str {
         text_at(&self.pages, slot)
+    }
+
+    /// The slots that are not empty.
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        self.pages.iter().zip((0..).step_by(SLOTS)).flat_map(|(page, first)| {
+            (0..page.filled.into())
+                .filter(|&place| !page.span(place).is_empty())
+                .map(move |it| first + it as u32)
+        })
+    }
+
+    fn reindex(&mut self) {
+        let (mut index, hash) =
+            (HashTable::with_capacity(self.slots().count()), |&slot: &u32| hash_of(self.get(slot)));
+        let mut firsts =
+            self.slots().map(|slot| (hash(&slot), slot)).filter(|it| !self.repeats.contains(it)).peekable();
+        while firsts.peek().is_some() {
+            // With the hashes at hand, the waits for memory overlap.
+            let some = Vec::from_iter(firsts.by_ref().take(1_024));
+            some.into_iter().for_each(|(own, slot)| _ = index.insert_unique(own, slot, hash));
+        }
+        drop(firsts);
+        self.index = index;
     }
 
     /// The slots that hold `text`.
@@ -194,7 +225,7 @@ pub(crate) fn of_caption(caption: u32) -> i64 {
 ///
 /// Among writes and keeps, equal strings have equal values, and the empty string is 0. A computed text may have any value, and
 /// may keep it when its string changes.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Texts {
     arena: Arena<u32, 16>,
     /// By slot, how many writes, keeps and computed values it is.

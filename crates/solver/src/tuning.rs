@@ -11,7 +11,7 @@ const VARIABLE: &str = "LOFT_TUNING";
 thread_local!(static CURRENT: Cell<Tuning> = Cell::new(Tuning::initial()));
 
 /// A set of thresholds. Those that are divided by are given as powers of two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Tuning {
     /// A rigid constraint with this many nodes on each side is left loose.
     pub(crate) large_body: u32,

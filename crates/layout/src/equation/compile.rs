@@ -11,7 +11,7 @@ use crate::field::Class;
 use crate::{Reason, Refusal};
 
 /// A compiled template.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Form {
     /// The adjustable terms, the follower first, and then those that are only read.
     pub terms: Vec<Term>,

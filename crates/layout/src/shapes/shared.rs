@@ -7,14 +7,18 @@ use hashbrown::HashTable;
 use loft_solver::Slab;
 use rustc_hash::FxBuildHasher;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Self")]
 pub(super) struct Shared<T> {
     pub slab: Slab<(T, usize)>,
     /// By name.
+    #[serde(skip)]
     index: HashTable<u32>,
     /// The length of all the values' names.
     pub size_bytes: usize,
 }
+
+loft_solver::reindexed!([T: AsRef<str> + serde::Serialize + serde::de::DeserializeOwned] Shared<T>);
 
 impl<T> Default for Shared<T> {
     fn default() -> Self {
@@ -41,6 +45,12 @@ impl<T: AsRef<str>> Shared<T> {
     pub fn named(&self, name: &str, passes: impl Fn(&T) -> bool) -> Option<u32> {
         let fits = |value: &T| passes(value) && value.as_ref() == name;
         self.index.find(hash_of(name), |&slot| fits(&self.slab[slot].0)).copied()
+    }
+
+    fn reindex(&mut self) {
+        let hash = |&slot: &u32| hash_of(&self.slab[slot].0);
+        let held = (0..self.slab.slots()).filter(|&slot| self.slab[slot].1 > 0);
+        held.for_each(|slot| _ = self.index.insert_unique(hash(&slot), slot, hash));
     }
 
     pub fn values(&self) -> impl Iterator<Item = &T> {

@@ -1,4 +1,4 @@
-//! Snapshots, patches and digests of a layout that has several sections, and so takes several threads.
+//! Snapshots, patches, images and digests of a layout that has several sections, and so takes several threads.
 
 use std::sync::LazyLock;
 
@@ -152,6 +152,41 @@ fn attributes_that_were_taken_away_stay_so() {
     for other in [patched, Layout::load(&layout.checkpoint()).unwrap()] {
         let same = other.shapes.find(layout.shapes.id(shape)).unwrap();
         assert_eq!(other.shape_record(same), layout.shape_record(shape));
+    }
+}
+
+fn read_image(label: &[u8], image: &[u8]) -> std::io::Result<Layout> {
+    Layout::read_image(label, image.len() as u64, |to, at| {
+        std::io::Read::read_exact(&mut &image[at as usize..], to)
+    })
+}
+
+#[test]
+fn a_layout_from_an_image_goes_on_as_the_original_does() {
+    let mut image = Vec::new();
+    LAYOUTS[1].write_image(b"this build", &mut image).unwrap();
+    let [restored, original] =
+        [read_image(b"this build", &image).unwrap(), LAYOUTS[1].clone()].map(|layout| {
+            let random = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+            let mut builder = Builder { time: layout.latest_time, layout, random, ops: 0 };
+            builder.churn();
+            builder.layout.solve();
+            builder.layout
+        });
+    assert_is_equal(&restored, &original);
+    assert!(
+        original.shapes().all(|it| restored.shape(&it.name()).is_some_and(|found| found.id() == it.id()))
+    );
+    assert!(original.constraints().all(|it| restored.has_constraint(it.id())));
+
+    assert!(read_image(b"another build", &image).is_err());
+    let bytes = image.len();
+    for at in (0..8).map(|eighths| bytes * eighths / 8).chain([1, 34, 36, 50].map(|it| bytes - it)) {
+        image[at] ^= 1;
+        assert!(
+            read_image(b"this build", &image).is_err() && read_image(b"this build", &image[..at]).is_err()
+        );
+        image[at] ^= 1;
     }
 }
 

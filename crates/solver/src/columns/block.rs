@@ -14,7 +14,7 @@ pub(super) type Row = [i64; 3];
 /// A place in the block, and a column.
 pub(super) type Key = (u8, Column);
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Strip {
     pub column: Column,
     pub present: u64,
@@ -43,7 +43,7 @@ pub(super) enum At {
     Loose(usize, usize),
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Block {
     /// In the caller's order of columns.
     pub strips: Vec<Strip>,

@@ -10,14 +10,18 @@ use crate::{Priority, Slab};
 /// Nearly every part is the first of its op. Turned by so many bits, those of neighbouring ops are close together.
 const TURN: u32 = Priority::PARTS_PER_OP.ilog2();
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Self")]
 pub(super) struct Edits {
     /// Each with the number of its writes.
     slab: Slab<(Priority, u32)>,
+    #[serde(skip)]
     index: HashTable<u32>,
     /// The last one to be acquired, while that is in use.
     last: Option<u32>,
 }
+
+crate::reindexed!([] Edits);
 
 impl Edits {
     /// Holds a priority, and returns its edit and its part.
@@ -28,6 +32,12 @@ impl Edits {
         self.slab[slot].1 += 1;
         self.last = Some(slot);
         [slot.into(), priority.part().rotate_right(TURN).into()]
+    }
+
+    fn reindex(&mut self) {
+        let hash = |&slot: &u32| FxBuildHasher.hash_one(self.slab[slot].0);
+        let held = (0..self.slab.slots()).filter(|&slot| self.slab[slot].1 > 0);
+        held.for_each(|slot| _ = self.index.insert_unique(hash(&slot), slot, hash));
     }
 
     fn slot_of(&mut self, edit: Priority) -> u32 {

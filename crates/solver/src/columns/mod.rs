@@ -30,7 +30,7 @@ pub fn places(mut set: u64) -> impl Iterator<Item = usize> {
 }
 
 /// Something that each owner has at most one attribute of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Column(pub(crate) u32);
 
 impl Column {
@@ -82,7 +82,7 @@ impl Entry<'_> {
 }
 
 /// Every attribute that was added by column.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Columns {
     blocks: Vec<Block>,
     edits: Edits,

@@ -6,10 +6,13 @@
 /// The most rows in a list.
 pub(super) const MOST_ROWS: usize = 64;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Packed<const LANES: usize> {
+    #[serde(with = "crate::image::bytes")]
     bytes: Box<[u8]>,
+    #[serde(with = "crate::image::list")]
     bases: [i64; LANES],
+    #[serde(with = "crate::image::list")]
     widths: [u8; LANES],
     len: u8,
 }

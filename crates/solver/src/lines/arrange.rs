@@ -10,7 +10,7 @@ use crate::graph::Graph;
 use crate::slab::NONE;
 
 /// The places that have been left.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Holes {
     pub count: usize,
     /// A stretch of them that is on its way to the end of the program, and gathers the others.

@@ -9,7 +9,7 @@ use super::slots::{SCRATCH, STILL};
 use crate::number::round;
 
 /// A slot plus something fixed. Neither is more than [`MOST_SUM`].
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed(4))]
 struct Operand {
     slot: u32,
@@ -29,7 +29,7 @@ impl Operand {
 type Known = (i128, Operand);
 
 /// What becomes of the sum so far.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 enum End {
     Open,
     /// It is the numerator of the result, and what follows is the denominator.
@@ -41,7 +41,7 @@ enum End {
 }
 
 /// Adds to a sum a factor times two operands, whose leading zeros must come to `room`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed(4))]
 pub(super) struct Instruction {
     factor: i128,

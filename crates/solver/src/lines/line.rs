@@ -23,7 +23,7 @@ pub(crate) fn is_within_reach(distance: i64) -> bool {
 ///
 /// A sum `n` over `d` is worked out as `(4n + 2) / 4d`. That is at least `1 / 2d` from any whole number, and the
 /// reciprocal's error over 62 bits is less. So the result is exact, whatever the sign.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed)]
 pub(super) struct Divisor {
     reciprocal: i64,
@@ -43,7 +43,7 @@ impl Divisor {
 }
 
 /// In the first three, the *sum* is that of the slots times their factors, and the constant.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) enum Line {
     Sum {
         slots: [u32; 2],

@@ -25,7 +25,7 @@ use slots::Slots;
 const WORD_LINES: u32 = u64::BITS;
 
 /// A bit for each of 64 places, several times over.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Word {
     /// The plan runs this way.
     live: u64,
@@ -38,7 +38,7 @@ struct Word {
     most_slots: usize,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Marks {
     words: Vec<Word>,
     /// A bit for each word that has a dirty line.
@@ -46,7 +46,7 @@ struct Marks {
 }
 
 /// What the line at a place was compiled from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 struct Origin {
     /// `NONE` at a place that has been left.
     constraint: u32,
@@ -57,7 +57,7 @@ struct Origin {
     is_reached: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Lines {
     pub slots: Slots,
     pub programs: program::Programs,

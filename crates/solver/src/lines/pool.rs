@@ -4,7 +4,7 @@ use super::code::Instruction;
 use super::line::Line;
 
 /// A stretch of a pool.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Span {
     start: u32,
     length: u32,
@@ -22,7 +22,7 @@ impl Span {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Pools {
     /// Slots with their factors.
     pub shares: Vec<(u32, i64)>,

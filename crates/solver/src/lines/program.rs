@@ -20,7 +20,7 @@ const MOST_BITS: u32 = 120;
 const LENGTH_BITS: u32 = crate::MAX_LENGTH.ilog2() + 1;
 
 /// A factor times two registers, the higher first.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Monomial {
     pub factor: i64,
     pub registers: [u32; 2],
@@ -58,7 +58,7 @@ fn added(mut sum: Sum, more: &[Monomial]) -> Option<Sum> {
 }
 
 /// What an op does with its sum before it fills its register.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) enum Then {
     Keep,
     /// Gives up if it is zero.
@@ -68,7 +68,7 @@ pub(super) enum Then {
 }
 
 /// A formula that is `(sum + gain × max(kink, 0)) / divisor` micrometres, whose registers are all terms.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub(super) struct Outline {
     pub sum: Sum,
     pub kink: Sum,
@@ -76,7 +76,7 @@ pub(super) struct Outline {
     pub divisor: i64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Program {
     pub terms: usize,
     pub ops: Vec<(Sum, Then)>,
@@ -89,7 +89,7 @@ pub(super) struct Program {
 }
 
 /// The programs of the relations that have been compiled lately.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Programs(FxHashMap<u32, Option<Program>>);
 
 impl Programs {

@@ -11,7 +11,7 @@ use crate::log::Log;
 const SWEEP_COST: i64 = 4;
 const MOVE_COST: i64 = 16;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Sweep {
     /// The first place that it has not passed.
     next: u32,

@@ -11,7 +11,7 @@ pub(crate) const STILL: u32 = 0;
 /// The slots in which a formula keeps what it has worked out so far.
 pub(super) const SCRATCH: std::ops::Range<u32> = 1..128;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Slot {
     /// Its readers in two words, which is mostly all of them.
     bits: [u64; 2],
@@ -30,13 +30,13 @@ const EMPTY: Slot =
     Slot { bits: [0; 2], words: [0; 2], far: NONE, nodes: 0, summaries: [NONE; 2], left_place: NONE };
 
 /// Words in order, each with the bits of some readers, and how many of them have none.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 struct Far {
     words: Vec<(u32, u64)>,
     empty: usize,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Slots {
     pub(super) distances: Vec<i64>,
     slots: Vec<Slot>,

@@ -9,7 +9,7 @@ use super::{Lines, WORD_LINES, locate, places};
 const MOST_SUMMED: u32 = 8;
 
 /// Who reads some of a word's lines, all together. That may mark a few lines in vain for each that has changed.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Summary {
     /// The lines that it covers, and those that it has left out.
     covered: u64,

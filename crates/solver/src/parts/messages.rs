@@ -15,7 +15,7 @@ use crate::tree::{Branch, Tree};
 const SEVERAL: u32 = NONE - 1;
 
 /// A constraint on a path, with its two nodes and terms on it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Link {
     pub constraint: u32,
     pub nodes: [u32; 2],
@@ -23,7 +23,7 @@ pub(crate) struct Link {
 }
 
 /// Everything in pairs is in the order of the vertex's `bypassed`.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Bypass {
     /// Towards each end.
     transfers: [Transfer; 2],

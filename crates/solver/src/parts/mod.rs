@@ -26,7 +26,7 @@ use messages::Bypass;
 pub(crate) use messages::Link;
 pub(crate) use trail::Trail;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 enum Kind {
     Part,
     /// One that is [locked](locks) as a whole.
@@ -35,7 +35,7 @@ enum Kind {
 }
 
 /// A part, a junction, a group, or a part that is a whole group.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Part {
     /// A group's order. Anything else has its vertex here.
     pub order: i64,
@@ -47,7 +47,7 @@ pub(crate) struct Part {
 }
 
 /// A junction, or a part that has any.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Vertex {
     part: u32,
     ends: SmallVec<[u32; 4]>,
@@ -71,12 +71,14 @@ struct Vertex {
     /// Its newest definition.
     newest: Priority,
     /// Those two, if a long trail has crossed it since it changed and before it was summed up.
+    #[serde(skip)]
     measured: OnceLock<(u16, Priority)>,
     /// The newest marked definition between its ends, if a trail has asked since it or the marks changed.
+    #[serde(skip)]
     newest_marked: OnceLock<Option<Priority>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct End {
     /// The vertices of its part and its junction.
     piece: u32,
@@ -95,7 +97,7 @@ pub(crate) struct End {
     pub takes: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Parts {
     pub slab: Slab<Part>,
     vertices: Slab<Vertex>,
@@ -107,8 +109,10 @@ pub(crate) struct Parts {
     /// Some touched parts have new ends, which do not know yet what they take.
     has_carved: bool,
     /// Some vertex may know its newest marked definition.
+    #[serde(skip)]
     has_marks: OnceLock<()>,
     /// Kept only for their room.
+    #[serde(skip)]
     pub tree: Tree,
     stack: Vec<u32>,
 }
