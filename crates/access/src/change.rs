@@ -42,6 +42,8 @@ pub enum Change {
     Link { user: String, subject: String },
     /// Sets or removes the OpenID Connect provider.
     SetProvider { provider: Option<Provider> },
+    /// Forbids browsers and client folders to keep the layout, or allows that again.
+    SetStoredCopies { forbidden: bool },
 }
 
 /// For the log, after the administrator's name.
@@ -58,6 +60,8 @@ impl std::fmt::Display for Change {
             Self::Invite { user } => write!(formatter, "made an invitation for {user}"),
             Self::Link { user, subject } => write!(formatter, "linked {user} to the subject {subject:?}"),
             Self::SetProvider { .. } => write!(formatter, "changed the provider"),
+            Self::SetStoredCopies { forbidden: true } => write!(formatter, "forbade stored copies"),
+            Self::SetStoredCopies { forbidden: false } => write!(formatter, "allowed stored copies"),
         }
     }
 }
@@ -126,6 +130,7 @@ impl Directory {
             Change::Invite { user } => return self.invite(user, now_s, random).map(Made::Invitation),
             Change::Link { user, subject } => self.link(user, subject)?,
             Change::SetProvider { provider } => self.provider = provider.clone(),
+            Change::SetStoredCopies { forbidden } => self.forbids_stored_copies = *forbidden,
         }
         Ok(Made::Nothing)
     }

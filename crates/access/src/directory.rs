@@ -12,6 +12,7 @@ use crate::{Provider, Scope};
 const USERS: &str = "access/users/";
 const TOKENS: &str = "access/tokens/";
 const PROVIDER: &str = "access/provider";
+const FORBIDS_STORED_COPIES: &str = "access/forbids-stored-copies";
 
 /// A named user. An account outlives its user, so that old edits keep their author.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +67,8 @@ pub struct Directory {
     pub(crate) tokens: BTreeMap<u64, Issued>,
     /// Where people sign in, if they can.
     pub provider: Option<Provider>,
+    /// Whether browsers and client folders are told to keep no layout.
+    pub forbids_stored_copies: bool,
 }
 
 /// A token's id, as people see it.
@@ -114,6 +117,9 @@ pub struct Listing {
     pub tokens: Vec<ListedToken>,
     /// The provider's issuer.
     pub provider: Option<String>,
+    /// Whether browsers and client folders are told to keep no layout.
+    #[serde(default)]
+    pub forbids_stored_copies: bool,
 }
 
 impl Directory {
@@ -132,6 +138,8 @@ impl Directory {
                 directory.tokens.insert(u64::from_str_radix(id, 16)?, serde_json::from_slice(value)?);
             } else if key == PROVIDER {
                 directory.provider = Some(serde_json::from_slice(value)?);
+            } else if key == FORBIDS_STORED_COPIES {
+                directory.forbids_stored_copies = serde_json::from_slice(value)?;
             }
         }
         Ok(directory)
@@ -154,6 +162,10 @@ impl Directory {
             .chain(
                 (self.provider != old.provider)
                     .then(|| (PROVIDER.into(), self.provider.as_ref().map(encode))),
+            )
+            .chain(
+                (self.forbids_stored_copies != old.forbids_stored_copies)
+                    .then(|| (FORBIDS_STORED_COPIES.into(), Some(encode(&self.forbids_stored_copies)))),
             )
             .collect()
     }
@@ -185,6 +197,7 @@ impl Directory {
             users: self.accounts.values().map(user).collect(),
             tokens: self.tokens.iter().filter_map(token).collect(),
             provider: self.provider.as_ref().map(|provider| provider.issuer.clone()),
+            forbids_stored_copies: self.forbids_stored_copies,
         }
     }
 

@@ -253,6 +253,11 @@ impl Gate {
         }
     }
 
+    /// Waits until stored copies are forbidden, which may be at once.
+    pub async fn forbids_stored_copies(&self) {
+        _ = self.0.directory.subscribe().wait_for(|(_, directory)| directory.forbids_stored_copies).await;
+    }
+
     /// The name of the user who made a writer's edits.
     pub fn name_of_writer(&self, writer: u64) -> String {
         match Author::of_writer(writer) {

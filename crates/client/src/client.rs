@@ -8,13 +8,13 @@ use std::future::poll_fn;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_authoring::Restoration;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy, Report, Store, Witness};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy, Owner, Report, Store, Witness};
 use loft_layout::{Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
@@ -28,6 +28,7 @@ use crate::journal::Journal;
 use crate::memos::Memos;
 use crate::nodes::Nodes;
 use crate::socket::Socket;
+use crate::stored::Stored;
 use crate::upgrade::Upgrade;
 use crate::{free_core, heavy};
 
@@ -49,7 +50,7 @@ const FETCH_PAUSE: Duration = Duration::from_millis(250);
 /// How to open a [`Client`].
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// A folder that keeps unsaved edits across restarts. Only one client can use it at a time.
+    /// A folder that keeps unsaved edits and the layout across restarts. Only one client can use it at a time.
     pub dir: Option<PathBuf>,
     /// Whether to report each remote edit with [`Event::Applied`].
     pub report_applied: bool,
@@ -73,6 +74,11 @@ impl Default for Options {
     }
 }
 
+struct Folder {
+    journal: Journal,
+    stored: Option<Stored>,
+}
+
 /// One full copy. It keeps up with the cluster only while [`next`](Client::next) is being awaited.
 pub struct Client {
     copy: LocalCopy,
@@ -80,8 +86,11 @@ pub struct Client {
     connector: Connector,
     sockets: Vec<Socket>,
     /// Here while idle, and inside `storing` while it writes.
-    journal: Option<Journal>,
-    storing: Option<JoinHandle<Result<Journal>>>,
+    folder: Option<Folder>,
+    /// It also says whether it has changed the journal.
+    storing: Option<JoinHandle<Result<(Folder, bool)>>>,
+    /// The changes to the folder that wait for that.
+    unstored: Vec<Action>,
     memos: Option<Memos>,
     upgrade: Option<Upgrade>,
     given: Given,
@@ -91,10 +100,12 @@ pub struct Client {
     has_input: bool,
     /// The node of the last connection.
     in_use: usize,
+    opened_apart: Option<SystemTime>,
 }
 
 impl Client {
     /// Connects to a relay or server of `site`, or of another if none there can serve, and returns once the layout is open.
+    /// If no node serves, that is the one in its folder.
     pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
         let (mut nodes, relays) = cluster.ways_in(site)?;
         let near = nodes.len();
@@ -105,21 +116,27 @@ impl Client {
         config.report_applied = options.report_applied;
         config.has_users_inbox = options.has_users_inbox;
         config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);
-        let (journal, restored) = match &options.dir {
-            Some(dir) => heavy(|| Journal::open(dir, cluster))
-                .await
-                .map(|(journal, records)| (Some(journal), records))?,
-            None => (None, Vec::new()),
+        let (folder, copy) = match &options.dir {
+            Some(dir) => {
+                let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
+                let (journal, restored) = heavy(|| Journal::open(dir, cluster)).await?;
+                let (stored, layout) = heavy(|| Stored::open(dir, owner)).await;
+                (
+                    Some(Folder { journal, stored: Some(stored) }),
+                    LocalCopy::resume(config, restored, (owner, layout), 0),
+                )
+            }
+            None => (None, LocalCopy::new(config, Vec::new(), 0)),
         };
         let epoch = Instant::now();
         let mut client = Client {
-            copy: LocalCopy::new(config, restored, 0)
-                .context("the client folder holds an unreadable edit")?,
+            copy: copy.context("the client folder holds an unreadable edit")?,
             nodes: Nodes::new(nodes, cluster.version()),
             connector: Connector::new(cluster)?,
             sockets: Vec::new(),
-            journal,
+            folder,
             storing: None,
+            unstored: Vec::new(),
             memos: options.dir.as_deref().map(Memos::open).transpose()?,
             upgrade: None,
             given: Given::default(),
@@ -127,6 +144,7 @@ impl Client {
             timer: Box::pin(tokio::time::sleep_until(epoch)),
             has_input: true,
             in_use: 0,
+            opened_apart: None,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
         if let Some((dir, memos)) = options.dir.zip(client.memos.as_mut()) {
@@ -321,12 +339,20 @@ impl Client {
         while self.has_input || self.storing.is_some() {
             self.step().await?;
         }
+        if let Some(stored) = self.folder.as_mut().and_then(|folder| folder.stored.take()) {
+            tokio::task::spawn_blocking(|| stored.close()).await?;
+        }
         self.memos.take().map_or(Ok(()), |memos| memos.close(&self.copy))
     }
 
     /// The layout, solved.
     pub fn layout(&self) -> &Layout {
         self.copy.layout()
+    }
+
+    /// If the layout was opened from the folder alone, when that was last brought up to date.
+    pub fn opened_apart(&self) -> Option<SystemTime> {
+        self.opened_apart
     }
 
     /// How many own edits are not yet saved.
@@ -359,6 +385,10 @@ impl Client {
         loop {
             match self.next().await? {
                 Event::Ready => return Ok(()),
+                Event::OpensApart { stored_us } => {
+                    tracing::warn!("no server is in reach, so the layout is opened from the client folder");
+                    self.opened_apart = Some(SystemTime::UNIX_EPOCH + Duration::from_micros(stored_us));
+                }
                 Event::SetAside { edits } => tracing::warn!("{}", loft_copy::set_aside_message(edits)),
                 Event::Disconnected { server, cause, permanent } => {
                     let Node { name, address, .. } = self.node(server);
@@ -382,6 +412,10 @@ impl Client {
     async fn step(&mut self) -> Result<()> {
         if !self.has_input && !self.copy.has_patch_waiting() {
             poll_fn(|context| self.poll_input(context)).await?;
+        }
+        if self.memos.is_some() {
+            self.copy.handle_witness(uptime());
+            self.copy.handle_date(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
         }
         if self.copy.has_patch_waiting() {
             tokio::select! {
@@ -421,8 +455,11 @@ impl Client {
     fn poll_news(&mut self, context: &mut Context) -> Poll<Result<()>> {
         if let Some(Poll::Ready(stored)) = self.storing.as_mut().map(|storing| storing.poll_unpin(context)) {
             self.storing = None;
-            self.journal = Some(stored??);
-            self.copy.handle_stored();
+            let (folder, has_changed_journal) = stored??;
+            self.folder = Some(folder);
+            if has_changed_journal {
+                self.copy.handle_stored();
+            }
             self.has_input = true;
         }
         self.sockets.retain_mut(|socket| {
@@ -458,18 +495,30 @@ impl Client {
                     }
                 }
                 Action::Close { link } => self.sockets.retain(|it| it.link != link),
-                Action::Store(store) => self.store(store),
+                Action::Store(_) | Action::Keep(_) => self.unstored.push(action),
             }
+        }
+        if let Some(folder) = self.folder.take_if(|_| !self.unstored.is_empty()) {
+            self.store(folder);
         }
     }
 
-    fn store(&mut self, store: Store) {
-        let mut journal = self.journal.take().expect("the copy makes one change at a time");
-        let memos = self.memos.as_mut().filter(|_| matches!(store, Store::Replace(_)));
+    fn store(&mut self, Folder { mut journal, mut stored }: Folder) {
+        let changes = std::mem::take(&mut self.unstored);
+        let drops_edits = changes.iter().any(|it| matches!(it, Action::Store(Store::Replace(_))));
+        let memos = self.memos.as_mut().filter(|_| drops_edits);
         let keep_writers = memos.map(|memos| memos.keep_writers(&self.copy));
         self.storing = Some(tokio::task::spawn_blocking(move || {
             keep_writers.map(|write| write()).transpose()?;
-            journal.store(store).map(|()| journal)
+            let has_changed_journal = changes.iter().any(|it| matches!(it, Action::Store(_)));
+            for change in changes {
+                match change {
+                    Action::Store(store) => journal.store(store)?,
+                    Action::Keep(keep) => stored = stored.and_then(|it| it.keep(keep)),
+                    _ => unreachable!("it is no change to the folder"),
+                }
+            }
+            Ok((Folder { journal, stored }, has_changed_journal))
         }));
     }
 

@@ -24,6 +24,7 @@ mod memos;
 mod nodes;
 mod presence;
 mod socket;
+mod stored;
 mod upgrade;
 
 use std::sync::LazyLock;

@@ -41,6 +41,9 @@ impl Trial {
 impl LocalCopy {
     /// A node has not had what the hello needs. The copy is stranded once every node has been tried, for long enough.
     pub(crate) fn find_lacking(&mut self, now_us: u64) {
+        if self.offered().is_some() {
+            return;
+        }
         self.dialer.widen(&mut self.random);
         let rounds = self.dialer.rounds();
         let (at_us, round) = *self.stranding.get_or_insert((now_us + STRANDED_AFTER_US, rounds));
@@ -60,8 +63,13 @@ impl LocalCopy {
 
     /// Only before the copy is ready, when all its edits are restored ones and none has been reported.
     pub(crate) fn set_aside(&mut self, needs: Vector) {
-        self.events.push_back(Event::SetAside { edits: self.outbox.edits().len() });
-        self.outbox.set_aside(needs);
+        self.set_first_aside(needs, self.outbox.edits().len());
+    }
+
+    /// The same, for the first so many.
+    pub(crate) fn set_first_aside(&mut self, needs: Vector, count: usize) {
+        self.outbox.set_aside(needs, count);
+        self.events.push_back(Event::SetAside { edits: self.outbox.aside().len() });
         self.syncs.request(0);
     }
 

@@ -120,6 +120,15 @@ impl Clock {
         self.credit_us = (i128::from(UNWATCHED_US) - ahead_us).max(0) as u64;
     }
 
+    /// Counts on from a time that an earlier run knew, `away_us` ago by the date, unless a server has told one.
+    pub(crate) fn resume(&mut self, now_us: u64, server_us: u64, away_us: u64) {
+        if self.link.is_none() {
+            let away_us = if i128::from(away_us) <= LONGEST_SLEEP_US { away_us } else { 0 };
+            self.read(now_us, Link(0), 0, server_us + away_us);
+            self.link = None;
+        }
+    }
+
     /// The server's time now.
     pub fn time_us(&self, now_us: u64) -> u64 {
         let (watched_us, unwatched_us) = self.step_us(now_us);

@@ -42,6 +42,8 @@ pub struct Config {
     pub early_wait_us: u64,
     /// The least time between background checks of the whole digest, and from opening to the first.
     pub check_interval_us: u64,
+    /// A stored copy is folded once its feed is larger than its snapshot, and than this.
+    pub fold_from_bytes: usize,
     /// With this many unsaved edits, new ones are refused.
     pub max_unsaved_edits: usize,
     /// With this many bytes of unsaved edits, new ones are refused.
@@ -83,6 +85,7 @@ impl Config {
             stall_us: 150_000,
             early_wait_us: loft_wire::EARLY_WAIT_US,
             check_interval_us: Self::CHECK_INTERVAL_US,
+            fold_from_bytes: 256 << 10,
             max_unsaved_edits: 1_000_000,
             max_unsaved_bytes: 256 << 20,
             max_edits_ahead: 50_000,

@@ -52,6 +52,8 @@ pub(crate) struct Connection {
     pub(crate) writers: Vec<(Writer, Last)>,
     /// Whether it has asked for the sync that [parting](crate::twins) waits for.
     pub(crate) has_asked_to_part: bool,
+    /// The stored copy stands for a snapshot, just after the welcome.
+    pub(crate) loads_stored: bool,
     /// This copy's digest at a mark, until the server's arrives.
     pub(crate) marked: Option<(u64, [u8; 32])>,
     /// Acted on after the messages that came before it.
@@ -91,6 +93,7 @@ impl Connection {
             arrears: Arrears::default(),
             writers: writers.iter().map(|&writer| (writer, Last::default())).collect(),
             has_asked_to_part: false,
+            loads_stored: false,
             marked: None,
             failure: None,
             progress_us: now_us,
@@ -160,7 +163,11 @@ impl Connection {
             ToCopy::Error { kind, message } => {
                 return Err(Failure { permanent: kind.is_permanent(), ..message.into() });
             }
-            ToCopy::Welcome { time_us, .. } | ToCopy::Heartbeat { time_us, .. } => server_us = Some(*time_us),
+            ToCopy::Welcome { time_us, .. } => {
+                server_us = Some(*time_us);
+                self.held_from = self.held_from.or(self.loads_stored.then_some(self.inbox.len() + 1));
+            }
+            ToCopy::Heartbeat { time_us, .. } => server_us = Some(*time_us),
             ToCopy::Snapshot { .. } => {
                 (self.held_from, self.has_snapshot) = (self.held_from.or(Some(self.inbox.len())), true)
             }

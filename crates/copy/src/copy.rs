@@ -18,6 +18,7 @@ use crate::inbox::Inbox;
 use crate::outbox::{Fate, Outbox, Unsaved};
 use crate::own::Own;
 use crate::pair::Redial;
+use crate::stored::{Keeper, Opening};
 use crate::syncs::Syncs;
 use crate::telling::Telling;
 use crate::twins::Parting;
@@ -70,8 +71,11 @@ pub struct LocalCopy {
     pub(crate) cut_off: bool,
     /// The highest that a node has said the cluster is at.
     pub(crate) level: loft_wire::Level,
-    /// When the digest was last taken, or the layout loaded.
-    pub(crate) checked_us: u64,
+    /// From when the whole digest is to be checked.
+    pub(crate) check_us: u64,
+    pub(crate) keeper: Option<Keeper>,
+    pub(crate) opening: Option<Box<Opening>>,
+    pub(crate) date_us: u64,
     pub(crate) events: VecDeque<Event>,
     /// Empty between calls; kept for its allocation.
     pub(crate) messages: Vec<ToCopy>,
@@ -82,7 +86,7 @@ pub struct LocalCopy {
     pub(crate) links: u64,
     /// From when the journal may be emptied.
     tidy_us: u64,
-    clock: Clock,
+    pub(crate) clock: Clock,
     /// The time and the dialer's round after which the copy is stranded, unless a server takes it first.
     pub(crate) stranding: Option<(u64, u64)>,
 }
@@ -131,7 +135,10 @@ impl LocalCopy {
             holdup: Holdup::default(),
             cut_off: false,
             level: loft_wire::Level::own().lowest_spoken(),
-            checked_us: now_us,
+            check_us: now_us,
+            keeper: None,
+            opening: None,
+            date_us: 0,
             events: VecDeque::new(),
             messages: Vec::new(),
             actions: VecDeque::new(),
@@ -221,6 +228,7 @@ impl LocalCopy {
     /// Empties the journal without waiting for a pause, if all is saved. For the end of a run.
     pub fn tidy_journal(&mut self) {
         self.tidy_us = 0;
+        self.keep_at_once();
     }
 
     /// Takes what the driver's second clock shows. Call it before each edit and each frame, or time for which the copy
@@ -264,6 +272,7 @@ impl LocalCopy {
         if let Some(failure) = self.connection.as_mut().and_then(|it| it.failure.take()) {
             self.lose_first(now_us, failure);
         }
+        self.tend_opening(now_us, self.opens_offline || !self.online);
         if self.ready && self.layout.last_seq(self.writer) != self.last_seq {
             // The writer was retired while idle, or a twin has used it.
             self.become_new_writer(now_us);
@@ -277,7 +286,7 @@ impl LocalCopy {
         self.tend_second(now_us);
         self.watch_holdup(now_us);
         self.tend_inbox(now_us);
-        self.store(now_us >= self.tidy_us);
+        self.store(now_us, now_us >= self.tidy_us);
         if self.connection.is_some() {
             self.send(now_us);
         } else if self.online && now_us >= self.dialer.retry_us {
@@ -288,7 +297,8 @@ impl LocalCopy {
     /// Whether the next [`advance`](Self::advance) loads a snapshot, merges an import or a patch, or takes a
     /// digest, and so should not run where it would hold up other work.
     pub fn has_heavy_work(&self, now_us: u64) -> bool {
-        self.connection.iter().chain(&self.second).any(|it| it.is_heavy(self.check_is_due(now_us)))
+        self.opening.is_some()
+            || self.connection.iter().chain(&self.second).any(|it| it.is_heavy(self.check_is_due(now_us)))
     }
 
     /// When to call [`handle_timer`](Self::handle_timer).
@@ -297,7 +307,8 @@ impl LocalCopy {
             Some((deadline_us, _)) => Some(self.dialer.timer(deadline_us)),
             None => self.online.then_some(self.dialer.retry_us),
         };
-        network_us.into_iter().chain(self.ready.then(|| self.clock.timer_us())).min()
+        let clock_us = self.ready.then(|| self.clock.timer_us());
+        [network_us, clock_us, self.opening_timer(), self.keeping_timer()].into_iter().flatten().min()
     }
 
     /// Advances, and gives up on a server that is overdue. Hand over any waiting frames first.
@@ -392,15 +403,16 @@ impl LocalCopy {
     }
 
     /// Asks for the next change to the journal. An edit that is handed back stays there until the driver has had it.
-    pub(crate) fn store(&mut self, tidy: bool) {
-        if !self.events.iter().any(|event| matches!(event, Event::Unconfirmed { .. })) {
-            let store = self.outbox.take_store(tidy, || joined(&self.vector, &self.needs));
-            self.actions.extend(store.map(Action::Store));
-        }
+    pub(crate) fn store(&mut self, now_us: u64, tidy: bool) {
+        let is_free = !self.events.iter().any(|event| matches!(event, Event::Unconfirmed { .. }));
+        let store =
+            is_free.then(|| self.outbox.take_store(tidy, || joined(&self.vector, &self.needs))).flatten();
+        self.keep_before(now_us, store.as_ref());
+        self.actions.extend(store.map(Action::Store));
     }
 
     pub(crate) fn check_is_due(&self, now_us: u64) -> bool {
-        now_us.saturating_sub(self.checked_us) >= self.config.check_interval_us
+        now_us >= self.check_us
     }
 
     fn working_connection(&mut self, link: Link) -> Option<&mut Connection> {

@@ -152,11 +152,16 @@ impl Outbox {
         self.last_ticket
     }
 
-    /// Empties a queue that has only restored edits, and starts the tickets again.
-    pub(crate) fn set_aside(&mut self, needs: Vector) {
-        let edits = self.queue.drain(..).map(|edit| edit.stored().clone()).collect();
-        let journal = self.journal.take().map(|journal| Journal { stored_ticket: 0, ..journal });
-        *self = Outbox { aside: Some(Record { needs, edits }), journal, ..Outbox::default() };
+    /// Takes the first so many out of a queue that has only restored edits, and starts the tickets again.
+    pub(crate) fn set_aside(&mut self, needs: Vector, count: usize) {
+        let mut aside = self.aside.take().unwrap_or(Record { needs: Vector::default(), edits: Vec::new() });
+        aside.needs.join(&needs);
+        aside.edits.extend(self.queue.drain(..count).map(|edit| edit.stored().clone()));
+        let left = std::mem::take(&mut self.queue);
+        let stored_ticket = left.len() as u64;
+        let journal = self.journal.take().map(|journal| Journal { stored_ticket, ..journal });
+        *self = Outbox { aside: Some(aside), journal, ..Outbox::default() };
+        left.into_iter().for_each(|edit| _ = self.queue(edit));
     }
 
     pub(crate) fn aside(&self) -> &[Bytes] {
@@ -221,6 +226,10 @@ impl Outbox {
         let seqs = self.queue.iter().filter(|edit| edit.writer == writer).map(|edit| edit.seq);
         let gaps = seqs.clone().zip(seqs.skip(1)).filter(|&(seq, next)| next > seq + 1);
         gaps.map(|(_, next)| next - 1).max().unwrap_or(0)
+    }
+
+    pub(crate) fn get(&self, ticket: u64) -> &Unsaved {
+        &self.queue[self.index_after(ticket - 1)]
     }
 
     pub(crate) fn set_fate(&mut self, ticket: u64, fate: Fate) {

@@ -7,7 +7,7 @@ use loft_settlement::lost::Key;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::Memo;
+use crate::{Keep, Memo};
 
 /// Names one connection. A copy has up to two at a time, and ignores input from those that it has closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +40,8 @@ pub enum Action {
     /// Change the journal, and call [`handle_stored`](crate::LocalCopy::handle_stored) once that is
     /// durable. Until then the copy asks for no other change, and by default does not send those edits.
     Store(Store),
+    /// Change the stored copy, if the copy [keeps one](crate::LocalCopy::resume).
+    Keep(Keep),
 }
 
 /// A change to the journal.
@@ -82,6 +84,11 @@ pub struct Applied {
 pub enum Event {
     /// The layout is open. Edits restored from the journal show in it.
     Ready,
+    /// No node serves, so the layout opens from the stored copy alone. It comes before [`Ready`](Self::Ready).
+    OpensApart {
+        /// The machine's date when that was last brought up to date, in microseconds since 1970.
+        stored_us: u64,
+    },
     /// Own edits up to this one are in the journal, or saved.
     Stored {
         /// The last edit stored.

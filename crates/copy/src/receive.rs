@@ -14,6 +14,7 @@ use crate::connection::{Connection, Failure};
 use crate::copy::joined;
 use crate::inbox::Inbox;
 use crate::outbox::Unsaved;
+use crate::stored::Source;
 use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
 use crate::{Event, LocalCopy};
@@ -22,17 +23,25 @@ use crate::{Event, LocalCopy};
 const ITEMS_READ_AHEAD: usize = 32;
 
 /// A layout that is being rebuilt from a snapshot.
-struct Reload {
-    layout: Layout,
-    vector: Vector,
-    mended_upto: u64,
+pub(crate) struct Reload {
+    pub(crate) layout: Layout,
+    pub(crate) vector: Vector,
+    pub(crate) mended_upto: u64,
+    pub(crate) source: Source,
     /// Other messages that came meanwhile, to be acted on once it has taken over.
     deferred: Vec<ToCopy>,
     verdicts: Vec<Verdict>,
 }
 
+impl Reload {
+    pub(crate) fn new(layout: Layout, vector: Vector, mended_upto: u64) -> Self {
+        let (source, deferred, verdicts) = Default::default();
+        Self { layout, vector, mended_upto, source, deferred, verdicts }
+    }
+}
+
 /// What merging a feed item did.
-enum Merged<'a> {
+pub(crate) enum Merged<'a> {
     Edit { writer: Writer, seq: u64, bytes: &'a Bytes, fresh: bool },
     Verdict(Verdict),
     Retirement,
@@ -65,20 +74,32 @@ impl LocalCopy {
     fn route(&mut self, now_us: u64, message: ToCopy, reload: &mut Option<Reload>) -> Result<(), Failure> {
         let greeting = self.connection().phase == Phase::Greeting;
         if greeting != matches!(message, ToCopy::Welcome { .. })
-            && !matches!(message, ToCopy::Heartbeat { .. } | ToCopy::Nodes(_) | ToCopy::Level(_))
+            && !matches!(
+                message,
+                ToCopy::Heartbeat { .. } | ToCopy::Nodes(_) | ToCopy::Level(_) | ToCopy::KeepNothing
+            )
         {
             return Err("the server sent a message out of order".into());
         }
+        if reload.is_none()
+            && self.offered().is_some()
+            && matches!(message, ToCopy::Feed(_) | ToCopy::Reached { .. } | ToCopy::CaughtUp)
+        {
+            *reload = Some(self.load_stored()?);
+        }
         match (message, reload.as_mut()) {
             (ToCopy::Level(level), _) => self.hear_level(level),
+            (ToCopy::KeepNothing, _) => self.stop_keeping(),
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
-            (ToCopy::Snapshot { vector, layout, mended_upto }, _) => {
-                let layout = Layout::load(&layout).map_err(|error| format!("bad snapshot: {error}"))?;
+            (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
+                self.opening = None;
+                let layout = Layout::load(&snapshot).map_err(|error| format!("bad snapshot: {error}"))?;
                 self.close_second();
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
-                *reload = Some(Reload { layout, vector, mended_upto, deferred, verdicts: Vec::new() });
+                let source = Source { snapshot: Some(snapshot), vector: vector.clone(), ..Source::default() };
+                *reload = Some(Reload { source, deferred, ..Reload::new(layout, vector, mended_upto) });
             }
-            (ToCopy::Feed(items), Some(Reload { layout, vector, mended_upto, verdicts, .. })) => {
+            (ToCopy::Feed(items), Some(Reload { layout, vector, mended_upto, verdicts, source, .. })) => {
                 if items.iter().any(FeedItem::is_patch) {
                     *mended_upto = 0;
                 }
@@ -91,10 +112,12 @@ impl LocalCopy {
                         _ => {}
                     })?;
                 }
+                source.items.extend(items);
             }
             (ToCopy::CaughtUp, _) => self.become_live(now_us, reload.take())?,
             (ToCopy::Mark { .. }, Some(_)) => {}
-            (ToCopy::Reached { writer, last }, Some(_)) => {
+            (ToCopy::Reached { writer, last }, Some(reload)) => {
+                reload.source.lasts.push((Writer::from_random(writer), last));
                 let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
                 named.for_each(|(_, known)| _ = known.advance(last));
                 self.trial.hear(Writer::from_random(writer), last);
@@ -161,7 +184,7 @@ impl LocalCopy {
             {
                 self.layout.solve();
                 if slice.is_none() {
-                    self.checked_us = now_us;
+                    self.check_us = now_us.saturating_add(self.config.check_interval_us);
                 }
                 self.connection().marked = Some((id, self.layout.digest_of(slice)));
             }
@@ -214,6 +237,7 @@ impl LocalCopy {
         if let &FeedItem::Batch { stream, seq, .. } = item {
             self.needs.seal(Position { stream, seq });
         }
+        self.keep_item(now_us, item);
         self.fed(now_us, saved)
     }
 
@@ -225,6 +249,7 @@ impl LocalCopy {
         merge(&mut self.layout, None, &mut self.vector, item, &[], |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         self.has_retired = true;
+        self.keep_item(now_us, item);
         let writers = self.connection().writers.clone();
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
@@ -237,7 +262,7 @@ impl LocalCopy {
         reached
     }
 
-    fn become_live(&mut self, now_us: u64, reload: Option<Reload>) -> Result<(), Failure> {
+    fn become_live(&mut self, now_us: u64, mut reload: Option<Reload>) -> Result<(), Failure> {
         if self.wants_snapshot && reload.is_none() {
             return Err("the server sent no snapshot".into());
         }
@@ -249,13 +274,12 @@ impl LocalCopy {
             self.wants_snapshot = true;
             return Err(Failure::own("the snapshot lacks something that another server has sent"));
         }
+        let writers = self.connection().writers.clone();
+        reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));
         self.needs = Vector::default();
         match reload {
-            Some(reload) => self.take_over(now_us, reload)?,
-            None => {
-                let writers = self.connection().writers.clone();
-                writers.into_iter().try_for_each(|(writer, last)| self.reach(now_us, writer, last))?
-            }
+            Some(reload) => self.take_over(now_us, reload, writers)?,
+            None => writers.into_iter().try_for_each(|(writer, last)| self.reach(now_us, writer, last))?,
         }
         if std::mem::replace(&mut self.connection().phase, Phase::Live) != Phase::Live {
             self.outbox.connect();
@@ -264,8 +288,13 @@ impl LocalCopy {
         Ok(())
     }
 
-    /// Replaces the layout, and puts the unsaved edits back on top of it.
-    fn take_over(&mut self, now_us: u64, reload: Reload) -> Result<(), Failure> {
+    /// Replaces the layout, and puts the unsaved edits back on top of it. `writers` are theirs, each with its last saved edit.
+    pub(crate) fn take_over(
+        &mut self,
+        now_us: u64,
+        reload: Reload,
+        writers: Vec<(Writer, Last)>,
+    ) -> Result<(), Failure> {
         let mut verdicts = reload.verdicts;
         if self.ready {
             let fed = BTreeSet::from_iter(verdicts.iter().map(|it| it.id));
@@ -276,10 +305,10 @@ impl LocalCopy {
         }
         (self.layout, self.vector) = (reload.layout, reload.vector);
         self.syncs.mended_upto = reload.mended_upto;
-        (self.wants_snapshot, self.checked_us) = (false, now_us);
+        (self.wants_snapshot, self.opening) = (false, None);
         let result = reload.deferred.into_iter().try_for_each(|message| self.act(now_us, message));
 
-        let examined = self.examine_unsaved(now_us);
+        let examined = self.examine_unsaved(now_us, writers);
 
         let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
         let (edits, tickets): (Vec<Edit>, Vec<u64>) = open.map(|edit| (edit.decode(), edit.ticket)).unzip();
@@ -328,7 +357,7 @@ impl LocalCopy {
         }
     }
 
-    fn holds_only_the_feed(&self) -> bool {
+    pub(crate) fn holds_only_the_feed(&self) -> bool {
         let live =
             self.connection.as_ref().is_some_and(|it| it.phase == Phase::Live && it.arrears.is_clear());
         live && self.outbox.edits().is_empty() && self.needs == Vector::default()
@@ -341,14 +370,14 @@ impl LocalCopy {
     }
 }
 
-fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
+pub(crate) fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
     let FeedItem::Batch { stream, seq, edits } = item else { return Ok(Vec::new()) };
     let edits: Result<_, _> = edits.iter().map(|bytes| Edit::decode(bytes)).collect();
     edits.map_err(|error| format!("bad edit in batch {stream}@{seq}: {error}").into())
 }
 
 /// Applies one feed item, with its edits, and does not solve. The vector passes it only if all of it could be read.
-fn merge<'a>(
+pub(crate) fn merge<'a>(
     layout: &mut Layout,
     mut inbox: Option<&mut Inbox>,
     vector: &mut Vector,

@@ -48,6 +48,7 @@ impl LocalCopy {
         let tickets: Vec<u64> = own.map(|edit| edit.ticket).collect();
         if !tickets.is_empty() && self.vector.get(at.stream) < at.seq {
             self.needs.advance(at.stream, at.seq);
+            self.keep_acknowledged(now_us, at, &tickets);
         }
         self.save(now_us, tickets);
     }
@@ -90,6 +91,7 @@ impl LocalCopy {
                 continue;
             }
             self.dialer.has_saved(now_us);
+            self.keep_saved(now_us);
             self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
         }
     }

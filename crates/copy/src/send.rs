@@ -25,7 +25,7 @@ impl LocalCopy {
         // A node that has answered needs no allowance for distance or a snapshot, and another may have what it lacks.
         let answered_us = connection.answered_us.filter(|_| connection.phase == Phase::Greeting);
         let lacking_us = answered_us
-            .filter(|_| self.needs != Vector::default())
+            .filter(|_| self.needs != Vector::default() || self.offered().is_some())
             .map(|since_us| since_us + self.config.stall_us * self.dialer.earned_patience());
         Some(lacking_us.map_or(deadline, |at_us| deadline.min((at_us, LACKS_EDITS))))
     }
@@ -45,7 +45,7 @@ impl LocalCopy {
             layout: self.config.layout.clone(),
             writers: writers.iter().map(|writer| writer.get()).collect(),
             makers: makers.map(Writer::get).take(MAX_HELLO_WRITERS).collect(),
-            have: (!self.wants_snapshot).then(|| self.vector.clone()),
+            have: if self.wants_snapshot { self.offered().cloned() } else { Some(self.vector.clone()) },
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
             purpose: match (is_second, self.ready) {
                 (true, _) => Dialled::Second,
@@ -56,7 +56,9 @@ impl LocalCopy {
         self.links += 1;
         let link = Link(self.links);
         self.actions.push_back(Action::Connect { link, server, hello: hello.encode() });
-        Connection::new(link, server, &writers, now_us, self.server_time(now_us))
+        let mut connection = Connection::new(link, server, &writers, now_us, self.server_time(now_us));
+        connection.loads_stored = self.offered().is_some();
+        connection
     }
 
     /// The last part of [`advance`](Self::advance) alone: own edits go out, and what has arrived stays queued.
@@ -104,6 +106,7 @@ impl LocalCopy {
     pub(crate) fn fail_over(&mut self, now_us: u64, failure: Failure) {
         let was_live = self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live);
         let pause_us = if was_live && failure.permanent { REFUSED_PAUSE_US } else { 0 };
+        self.note_unserved(now_us, &failure);
         self.disconnect(failure);
         self.dialer.fail(now_us, &mut self.random);
         self.dialer.retry_us += pause_us;

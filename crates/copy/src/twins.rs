@@ -50,11 +50,14 @@ struct Findings {
 
 impl LocalCopy {
     /// Call it while the layout has no unsaved edits on top. An error ends the connection.
-    pub(crate) fn examine_unsaved(&mut self, now_us: u64) -> Result<(), Failure> {
+    pub(crate) fn examine_unsaved(
+        &mut self,
+        now_us: u64,
+        mut writers: Vec<(Writer, Last)>,
+    ) -> Result<(), Failure> {
         if matches!(self.parting, Parting::Settled { mended_upto } if self.syncs.mended_upto < mended_upto) {
             self.parting = Parting::No;
         }
-        let mut writers = self.connection().writers.clone();
         for (writer, last) in &mut writers {
             let (seq, time_us) = (self.layout.last_seq(*writer), self.layout.last_time(*writer));
             last.advance(Last { seq, time_us, print: 0 });

@@ -3,7 +3,7 @@
 //! The layout is not touched, and every message stays queued for [`advance`](LocalCopy::advance). An own edit counts
 //! as saved only when the queued feed has its very bytes, and the copy then needs that batch of any later server.
 
-use loft_wire::FeedItem;
+use loft_wire::{FeedItem, Position};
 
 use crate::LocalCopy;
 use crate::wait::Phase;
@@ -28,12 +28,13 @@ impl LocalCopy {
             for bytes in edits {
                 if let Some(own) = unsaved.next_if(|own| own.bytes == bytes) {
                     self.needs.advance(*stream, *seq);
-                    saved.push(own.ticket);
+                    saved.push((Position { stream: *stream, seq: *seq }, own.ticket));
                 }
             }
         }
-        self.save(now_us, saved);
-        self.store(false);
+        saved.iter().for_each(|&(at, ticket)| self.keep_acknowledged(now_us, at, &[ticket]));
+        self.save(now_us, saved.into_iter().map(|(_, ticket)| ticket));
+        self.store(now_us, false);
         self.send(now_us);
     }
 }

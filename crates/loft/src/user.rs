@@ -63,6 +63,17 @@ enum Command {
     },
     /// Lets people sign in through an OpenID Connect provider
     Provider(ProviderArgs),
+    /// Says whether browsers and client folders may keep the layout, to open it with no network
+    StoredCopies {
+        /// Once they are forbidden, each is erased when it is next in touch
+        rule: Rule,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Rule {
+    Allow,
+    Forbid,
 }
 
 #[derive(clap::Args)]
@@ -107,13 +118,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
         Command::Invite { name } => invite(&link, name).await?,
         Command::List => {
-            let Listing { users, provider, .. } = listing(&link).await?;
+            let Listing { users, provider, forbids_stored_copies, .. } = listing(&link).await?;
             let role = |user: &loft_access::ListedUser| match user.role {
                 Some(role) => role.to_string(),
                 None => if user.removed { "removed" } else { "none" }.into(),
             };
             print_table(["name", "role"], users.iter().map(|user| [user.name.clone(), role(user)]))?;
             provider.inspect(|issuer| eprintln!("People sign in through {issuer}."));
+            if forbids_stored_copies {
+                eprintln!("Stored copies are forbidden.");
+            }
         }
         Command::Role { name, role } => {
             change(&link, &Change::SetRole { user: name.clone(), role }).await?;
@@ -132,6 +146,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::Link { name, subject } => {
             change(&link, &Change::Link { user: name.clone(), subject }).await?;
             eprintln!("That account at the provider now signs in as {name}, and no other does.");
+        }
+        Command::StoredCopies { rule } => {
+            let forbidden = rule == Rule::Forbid;
+            change(&link, &Change::SetStoredCopies { forbidden }).await?;
+            eprintln!("Stored copies are {}.", if forbidden { "forbidden" } else { "allowed" });
         }
         Command::Provider(args) => set_provider(&link, args).await?,
     }

@@ -130,6 +130,7 @@ async fn write(
     let mut listing = node.listing.subscribe();
     listing.mark_changed();
     let (mut level, mut told) = (node.register.watch_level(), None);
+    let mut forbidding = std::pin::pin!(futures_util::FutureExt::fuse(node.gate.forbids_stored_copies()));
     loop {
         tokio::select! {
             // A copy must hear of the other nodes before this one sends it away.
@@ -141,6 +142,7 @@ async fn write(
                 told = Some(level);
                 socket::feed(sink, loft_wire::encode(&ToCopy::Level(level))).await?;
             }
+            () = &mut forbidding, if is_copy => socket::feed(sink, loft_wire::encode(&ToCopy::KeepNothing)).await?,
             queued = drain.recv() => {
                 let Some(mut queued) = queued else { return Ok(()) };
                 let mut frames = std::mem::take(&mut queued.item);

@@ -15,6 +15,7 @@ use crate::faults::Ambush;
 use crate::history::{Contents, Edits};
 use crate::inboxes::secret_for;
 use crate::queue::{MS, SECOND};
+use crate::stored::{Shelf, owner};
 use crate::world::{Event, World, note};
 
 /// Less than a real copy waits, so that a run can end.
@@ -29,6 +30,8 @@ pub struct Desk {
     /// The journal, as far as it is durable.
     pub folder: Option<Vec<Record>>,
     pub storing: Option<Store>,
+    pub shelf: Option<Shelf>,
+    pub has_opened_apart: bool,
     /// How far its monotonic clock has jumped.
     pub clock_ahead_us: u64,
     /// How far its second clock has.
@@ -81,7 +84,12 @@ fn is_load(event: &CopyEvent) -> bool {
 
 impl World<'_> {
     /// Starts a copy, with the journal of an earlier run if it has a folder. Returns its index.
-    pub fn open_copy(&mut self, site: usize, folder: Option<Vec<Record>>) -> Checked<usize> {
+    pub fn open_copy(
+        &mut self,
+        site: usize,
+        folder: Option<Vec<Record>>,
+        mut shelf: Option<Shelf>,
+    ) -> Checked<usize> {
         let (seed, near) = (self.dice.bits(), self.ways_in(site));
         let far = (0..self.scenario.servers()).filter(|&server| self.scenario.site_of(server) != site);
         // Half of all copies cannot reach another site, and a few have no second connection.
@@ -108,9 +116,22 @@ impl World<'_> {
             "c{copy} opens at site {site}, with edits {:?} in its folder",
             folder.as_ref().map(|_| &own)
         );
+        config.fold_from_bytes = 1 << (seed % 16);
+        let running = match &mut shelf {
+            Some(shelf) => {
+                let stored = shelf.read();
+                let acknowledged = stored.iter().flat_map(|it| it.acknowledged());
+                shelf.acknowledged =
+                    acknowledged.map(|it| self.history.index_of(it)).collect::<Checked<_>>()?;
+                LocalCopy::resume(config, restored, (owner(), stored), self.now_us())
+            }
+            None => LocalCopy::new(config, restored, self.now_us()),
+        };
         self.desks.push(Desk {
             site,
-            copy: Some(LocalCopy::new(config, restored, self.now_us()).expect("a journal decodes")),
+            copy: Some(running.expect("a journal decodes")),
+            shelf,
+            has_opened_apart: false,
             folder,
             storing: None,
             clock_ahead_us: 0,
@@ -145,6 +166,7 @@ impl World<'_> {
     pub fn copy_clock_us(&mut self, copy: usize) -> u64 {
         let (now_us, desk) = (self.now_us(), &mut self.desks[copy]);
         desk.copy.iter_mut().for_each(|it| it.handle_witness(Witness::Uptime(now_us + desk.slept_us)));
+        desk.copy.iter_mut().for_each(|it| it.handle_date(now_us));
         now_us + desk.clock_ahead_us
     }
 
@@ -218,8 +240,11 @@ impl World<'_> {
 
         let events: Vec<_> = std::iter::from_fn(|| desk.copy().poll_event()).collect();
         if events.iter().any(|event| matches!(event, CopyEvent::SetAside { .. })) {
-            desk.aside = std::mem::take(&mut desk.own);
+            let aside = desk.copy().aside().map(|edit| self.history.index_of(&edit.encode().into()));
+            desk.aside = aside.collect::<Checked<_>>()?;
+            desk.own.retain(|edit| !desk.aside.contains(edit));
         }
+        desk.has_opened_apart |= events.iter().any(|event| matches!(event, CopyEvent::OpensApart { .. }));
         let loaded = events.iter().any(is_load);
         let running = desk.copy.as_ref().expect("the copy is running");
         if loaded || (running.is_ready() && *running.vector() != desk.vector) {
@@ -252,7 +277,13 @@ impl World<'_> {
             }
         }
         self.check_nothing_shows_early(copy)?;
-        events.into_iter().try_for_each(|event| self.copy_event(copy, event))
+        events.into_iter().try_for_each(|event| self.copy_event(copy, event))?;
+        if let Desk { copy: Some(running), shelf: Some(shelf), .. } = &mut self.desks[copy]
+            && !running.has_own_to_keep()
+        {
+            shelf.owed.extend(std::mem::take(&mut shelf.soon_owed).ones());
+        }
+        Ok(())
     }
 
     fn carry_out(&mut self, copy: usize, action: Action) {
@@ -275,6 +306,7 @@ impl World<'_> {
             Action::Close { link } => {
                 self.desks[copy].connections.remove(&link).into_iter().for_each(|it| self.hang_up_on(it))
             }
+            Action::Keep(keep) => self.keep(copy, keep),
             Action::Store(change) => {
                 self.desks[copy].storing = Some(change);
                 let delay_us = self.dice.scale(100..=20 * MS);
@@ -311,6 +343,8 @@ impl World<'_> {
     fn take_stock(&mut self, copy: usize, has_met_twin: bool, events: &[CopyEvent]) -> Checked {
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
+        let shelf = desk.shelf.iter().filter(|_| desk.has_opened_apart);
+        holds.edits.extend(shelf.flat_map(|it| it.acknowledged.ones()));
         if has_met_twin {
             // Its unsaved edits may be out of sight, or handed back.
             desk.holds.edits.difference_with(&desk.own.iter().copied().collect());
@@ -354,6 +388,7 @@ impl World<'_> {
         let is_twin = self.is_twin(copy);
         let desk = &mut self.desks[copy];
         match event {
+            CopyEvent::Ready => self.check_opening(copy)?,
             CopyEvent::Stored { ticket } => {
                 self.history.stored.extend(desk.own[..ticket as usize].iter().copied())
             }
@@ -364,6 +399,10 @@ impl World<'_> {
             CopyEvent::Saved { ticket, .. } | CopyEvent::Unconfirmed { ticket, .. } => {
                 let edit = desk.own[ticket as usize - 1];
                 desk.saved_tickets += 1;
+                if let Some(shelf) = desk.shelf.as_mut().filter(|_| matches!(event, CopyEvent::Saved { .. }))
+                {
+                    shelf.soon_owed.grow_and_insert(edit);
+                }
                 ensure!(
                     ticket == desk.saved_tickets,
                     Check::Order,

@@ -31,7 +31,7 @@ impl World<'_> {
         self.network = Network::whole(self.scenario.servers());
         self.running_copies().into_iter().try_for_each(|copy| self.set_online(copy, true))?;
         let site = self.dice.index(self.scenario.sites());
-        self.open_copy(site, None)?;
+        self.open_copy(site, None, None)?;
         self.wait_until(Check::Liveness, Self::why_changing)?;
         self.wait_until(Check::Liveness, Self::why_unsaved)?;
         self.running_copies().into_iter().try_for_each(|copy| self.sync(copy))?;
@@ -87,7 +87,7 @@ impl World<'_> {
             if self.recovering_at(site).len() > self.minority_at(site) || is_added && !self.has_joined(site) {
                 continue;
             }
-            let copy = self.open_copy(site, None)?;
+            let copy = self.open_copy(site, None, None)?;
             self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
             self.edit(
                 copy,

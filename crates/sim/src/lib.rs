@@ -34,6 +34,7 @@ mod relays;
 mod rings;
 mod scenario;
 mod servers;
+mod stored;
 mod tally;
 mod twins;
 mod workload;

@@ -143,7 +143,11 @@ impl World<'_> {
         } else {
             self.desks[copy].site
         };
-        let copy = self.open_copy(site, self.desks[copy].folder.clone())?;
+        let shelf = self.shelf_left_by(copy);
+        let copy = self.open_copy(site, self.desks[copy].folder.clone(), shelf)?;
+        if self.desks[copy].shelf.is_some() && self.dice.percent(50) {
+            return Ok(());
+        }
         let delay_us = self.dice.scale(MS..=4 * SECOND);
         self.queue.after(delay_us, Event::Online { copy });
         self.set_online(copy, false)

@@ -184,7 +184,8 @@ impl<'a> World<'a> {
         }
         for copy in 0..self.scenario.copies {
             let folder = self.dice.percent(60).then(Vec::new);
-            self.open_copy(copy % self.scenario.sites(), folder)?;
+            let shelf = (folder.is_some() && copy % 4 < 3).then(Default::default);
+            self.open_copy(copy % self.scenario.sites(), folder, shelf)?;
         }
         if self.scenario.is_ring {
             self.cut_across_the_ring(self.scenario.storm_us);

@@ -8,6 +8,7 @@ mod inbox;
 mod journal;
 mod network;
 mod release;
+mod stored;
 
 use loft_copy::{Config, LocalCopy, Witness};
 use loft_editor::{Editor, Host};
@@ -15,6 +16,7 @@ use loft_layout::{Layout, Reason, Refusal, Request, Sight, Writer};
 use wasm_bindgen::prelude::*;
 
 pub use crate::journal::Journal;
+pub use crate::stored::Pieces;
 
 /// A page shares its machine with drawing and garbage collection, so it is more patient than a native copy.
 const SILENCE_US: u64 = 400_000;
@@ -59,7 +61,9 @@ struct Timed {
 impl Timed {
     fn at(&mut self, now: f64) -> (&mut LocalCopy, u64) {
         self.now_us = self.now_us.max((now * 1000.0) as u64);
-        self.copy.handle_witness(Witness::Wall((date_ms() * 1000.0) as u64));
+        let date_us = (date_ms() * 1000.0) as u64;
+        self.copy.handle_witness(Witness::Wall(date_us));
+        self.copy.handle_date(date_us);
         (&mut self.copy, self.now_us)
     }
 }
@@ -99,18 +103,19 @@ impl Host for Timed {
 
 #[wasm_bindgen]
 impl Session {
-    /// A copy that will open `layout` through one of so many nodes, of which the first are `relays` and the last are
-    /// `far`, and deliver the edits in `journal`.
+    /// A copy that will open `layout` and deliver the edits in `journal`. `ways` counts the site's relays, its servers,
+    /// and other sites' servers. With `pieces` it stores the layout, and goes on from those.
     #[wasm_bindgen(constructor)]
     pub fn new(
         layout: &str,
         secret: &str,
-        servers: usize,
-        relays: usize,
-        far: usize,
+        ways: &[usize],
         seed: u64,
         journal: Journal,
+        pieces: Option<Pieces>,
+        now: f64,
     ) -> Result<Self, JsError> {
+        let &[relays, near, far] = ways else { return Err(JsError::new("there are three kinds of node")) };
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
         let config = Config {
             relays,
@@ -122,15 +127,16 @@ impl Session {
             silence_us: SILENCE_US,
             stall_us: STALL_US,
             check_interval_us: CHECK_INTERVAL_US,
-            ..Config::new(layout, secret, servers.max(1), seed)
+            ..Config::new(layout, secret, (relays + near + far).max(1), seed)
+        };
+        let now_us = (now * 1000.0) as u64;
+        let copy = match pieces {
+            Some(pieces) => LocalCopy::resume(config, journal.into_records(), pieces.read(), now_us)?,
+            None => LocalCopy::new(config, journal.into_records(), now_us)?,
         };
         Ok(Self {
             site: String::new(),
-            copy: Timed {
-                copy: LocalCopy::new(config, journal.into_records(), 0)?,
-                now_us: 0,
-                release: None,
-            },
+            copy: Timed { copy, now_us, release: None },
             editor: Editor::new(seed),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),

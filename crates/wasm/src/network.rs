@@ -1,6 +1,6 @@
 //! Driving the copy: frames and time in, actions and events out.
 
-use loft_copy::{Action, Event, Link, Memo, Store};
+use loft_copy::{Action, Event, Keep, Link, Memo, Store};
 use loft_layout::{Belated, Edit};
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
@@ -11,7 +11,7 @@ use crate::{Host, Session, download, journal};
 #[wasm_bindgen(getter_with_clone)]
 #[derive(Default)]
 pub struct Task {
-    /// `connect`, `send`, `close`, `append` or `replace`.
+    /// `connect`, `send` or `close`; for the journal, `append` or `replace`; for the stored copy, `keep-` and the change.
     pub kind: String,
     /// The connection.
     pub link: f64,
@@ -104,6 +104,11 @@ impl Session {
             Action::Connect { link, server, hello } => Task { server, ..task("connect", link, hello.into()) },
             Action::Send { link, frame } => task("send", link, frame.into()),
             Action::Close { link } => task("close", link, Vec::new()),
+            Action::Keep(Keep::Append(entries)) => task("keep-append", Link(0), entries.into()),
+            Action::Keep(Keep::Replace(entries)) => task("keep-replace", Link(0), entries.into()),
+            Action::Keep(Keep::Flush) => task("keep-flush", Link(0), Vec::new()),
+            Action::Keep(Keep::Fold) => task("keep-fold", Link(0), Vec::new()),
+            Action::Keep(Keep::Erase) => task("keep-erase", Link(0), Vec::new()),
             Action::Store(Store::Append(records)) => task("append", Link(0), journal::encode(&records)),
             Action::Store(Store::Replace(records)) if records.is_empty() => {
                 task("replace", Link(0), Vec::new())
@@ -144,6 +149,7 @@ impl Session {
             Event::SetAside { edits } => {
                 json!({"type": "aside", "text": loft_copy::set_aside_message(edits)})
             }
+            Event::OpensApart { stored_us } => json!({"type": "apart", "storedMs": stored_us / 1000}),
             Event::Stranded => json!({"type": "stranded"}),
             Event::Outdated => json!({"type": "outdated"}),
             Event::Nodes(list) => {

@@ -224,6 +224,8 @@ pub enum ToCopy {
     },
     /// The cluster's level. It may come at any time, even before the welcome, and comes again when that is raised.
     Level(Level),
+    /// An administrator has forbidden stored copies. It may come at any time, even before the welcome.
+    KeepNothing,
 }
 
 /// One step of the feed.

@@ -10,4 +10,5 @@ mod reload;
 mod saving;
 mod script;
 mod settlement;
+mod stored;
 mod twins;

@@ -4,7 +4,9 @@
 
 use bytes::Bytes;
 use loft_authoring::Authoring;
-use loft_copy::{Action, Config, Event, Link, LocalCopy, Matter, Memo, Record, Report, Store};
+use loft_copy::{
+    Action, Config, Event, Keep, Link, LocalCopy, Matter, Memo, Owner, Record, Report, Store, StoredCopy,
+};
 use loft_layout::{Edit, Layout, Ruling, Value, Writer};
 use loft_wire::{Decoder, FeedItem, Hello, Last, StreamId, ToCopy, ToServer, Vector};
 
@@ -22,6 +24,8 @@ pub struct Script {
     pub report: Option<Report>,
     pub vector: Vector,
     pub journal: Vec<Record>,
+    /// Those of the stored copy.
+    pub pieces: Vec<Bytes>,
     pub hello: Option<Hello>,
     pub now_us: u64,
     /// The servers' time when the copy's clock read 0.
@@ -53,6 +57,7 @@ impl Script {
             settlement: Settlement::default(),
             vector: Vector::default(),
             journal: Vec::new(),
+            pieces: Vec::new(),
             hello: None,
             now_us: 0,
             epoch_us: 1000 * HOUR_US,
@@ -88,7 +93,18 @@ impl Script {
         self.advance();
     }
 
-    /// The same, once it is open and has recalled the earlier runs.
+    /// The same, with the stored copy of a cluster.
+    pub fn resume(&mut self, cluster: &str, seed: u64) {
+        let config = Config { journal: true, has_second: false, ..Config::new("main", "secret", 3, seed) };
+        let owner = Owner::new(cluster, "main", "secret");
+        let stored = StoredCopy::read(owner, &self.pieces);
+        self.copy = LocalCopy::resume(config, self.journal.clone(), (owner, stored), self.now_us).unwrap();
+        self.servers.clear();
+        self.transcript.clear();
+        self.advance();
+    }
+
+    /// A new run, once it is open and has recalled the earlier runs.
     pub fn reopen(&mut self, seed: u64) {
         self.restart(seed);
         self.serve();
@@ -268,6 +284,7 @@ impl Script {
     }
 
     pub fn advance(&mut self) {
+        self.copy.handle_date(self.now_us);
         self.copy.advance(self.now_us);
         self.drain();
     }
@@ -334,6 +351,15 @@ impl Script {
                 }
             },
             Action::Close { .. } => return None,
+            Action::Keep(keep) => {
+                match keep {
+                    Keep::Append(entries) => self.pieces.push(entries),
+                    Keep::Replace(entries) => self.pieces = vec![entries],
+                    Keep::Erase => self.pieces.clear(),
+                    Keep::Flush | Keep::Fold => {}
+                }
+                return None;
+            }
             Action::Store(store) => {
                 let (verb, records) = match store {
                     Store::Append(records) => ("append", records),
@@ -376,6 +402,7 @@ fn letter<T: PartialEq>(seen: &mut Vec<T>, item: T, first: char) -> char {
 fn describe(event: Event) -> Option<String> {
     Some(match event {
         Event::Ready => "ready".into(),
+        Event::OpensApart { .. } => "opens apart".into(),
         Event::Stored { ticket } => format!("stored #{ticket}"),
         Event::Saved { ticket, .. } => format!("saved #{ticket}"),
         Event::Verdict { verdict, own } => {

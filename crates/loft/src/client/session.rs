@@ -116,6 +116,9 @@ impl Session {
     /// Runs until the input ends, or a newer program is to take over.
     pub async fn run(mut self, mut input: Input, linger: Duration) -> Result<Ended> {
         let ready = event::plain("ready", None).field("unsaved", &self.client.unsaved());
+        let as_of =
+            self.client.opened_apart().map(|date| humantime::format_rfc3339_seconds(date).to_string());
+        let ready = ready.optional("as_of", as_of);
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
         let rest = loop {

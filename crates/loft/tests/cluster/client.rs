@@ -212,3 +212,39 @@ fn an_end_that_a_script_opens_by_a_deletion_is_listed() {
     }]);
     assert_eq!(copy.ask(json!({"op": "problems"}), "problems")["problems"], listed);
 }
+
+#[test]
+fn a_folder_opens_with_no_network_until_an_administrator_forbids_that() {
+    let mut cluster = Cluster::start(&ONE_SERVER);
+    let (file, folder) = (cluster.path(), cluster.dir().join("laptop"));
+    let open = || Copy::open_with(&file, "a", &["--dir", folder.to_str().unwrap()]);
+    let (mut laptop, mut colleague) = (open(), cluster.copy("a"));
+    let label = |number: usize| format!("{number:>1000}");
+    colleague.save_box("S", 0);
+    (0..400).for_each(|it| _ = colleague.edit(json!({"op": "set", "values": {"S.label": label(it)}})));
+    colleague.sync();
+    laptop.sync().save_box("First", 0);
+    eventually("the feed is folded", || !fs::read(folder.join("copy/1")).is_ok_and(|it| it.len() > 300_000));
+    colleague.save_box("A", 1);
+    laptop.sync().save(json!({"op": "set", "values": {"A.x": 2}}));
+    drop((laptop, colleague));
+    cluster.kill("a-1");
+
+    let mut laptop = open();
+    assert_eq!([laptop.get("A.x"), laptop.get("S.label")], [json!(2), json!(label(399))]);
+    laptop.edit(json!({"op": "create", "shape": "B", "kind": "box"}));
+    laptop.edit(json!({"op": "define", "constraint": "gap", "eq": "B.x = A.right + 50"}));
+    drop(laptop);
+    let mut laptop = open();
+    assert_eq!(laptop.get("B.x"), 152);
+    cluster.restart("a-1");
+    let mut copies = [laptop, cluster.copy("a")];
+    assert_converged(&mut copies);
+    assert_eq!(copies[1].get("B.x"), 152);
+
+    assert!(run(&cluster, &["user", "stored-copies", "forbid"], b"").status.success());
+    eventually("the stored copy is erased", || !folder.join("copy").exists());
+    drop(copies);
+    open().save_box("C", 1);
+    assert!(!folder.join("copy").exists());
+}

@@ -89,5 +89,6 @@ pub async fn nodes(State(node): State<Arc<Node>>, user: User) -> Json<Value> {
     // The same token, but with the role that it has now. A copy reads its role from its token.
     let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.copy_role(), ..claims }).token);
     let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
-    Json(json!({"cluster": node.cluster.cluster, "node": node.name(), "nodes": nodes, "user": user}))
+    let (cluster, may_keep) = (&node.cluster.cluster, !node.gate.directory().forbids_stored_copies);
+    Json(json!({"cluster": cluster, "node": node.name(), "nodes": nodes, "user": user, "may_keep": may_keep}))
 }

@@ -194,8 +194,8 @@ impl Session {
         self.send_frames(host, snapshot);
         self.send_frames(host, feed);
         // At `CaughtUp` the copy puts its unsaved edits back on top, and a snapshot cannot tell it which of a
-        // retired writer's are in there already.
-        if !snapshot.is_empty() {
+        // retired writer's are in there already. Nor can the stored copy that it opens from.
+        if !snapshot.is_empty() || !self.is_open && !self.is_relay {
             self.owed = self.named_writers();
             self.pay(host);
         }

@@ -175,7 +175,11 @@ impl Copy {
                 | loft_wire::ToRelay::Unmended(_),
             ) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
-            message @ (ToCopy::Relay(_) | ToCopy::Nodes(_) | ToCopy::Level(_) | ToCopy::Has(_)) => {
+            message @ (ToCopy::Relay(_)
+            | ToCopy::Nodes(_)
+            | ToCopy::Level(_)
+            | ToCopy::Has(_)
+            | ToCopy::KeepNothing) => {
                 panic!("a copy was sent {message:?}")
             }
             ToCopy::Mark { slice, .. } => {

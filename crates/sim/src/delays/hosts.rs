@@ -214,7 +214,7 @@ impl Run {
                         Connect { link, server, hello } => paths.connect(me, link, nodes[server], hello),
                         Send { link, frame } => write(paths.connection(me, link), frame),
                         Close { link } => closes.push(paths.connection(me, link)),
-                        Store(_) => unreachable!("there is no journal"),
+                        Store(_) | loft_copy::Action::Keep(_) => unreachable!("there is no folder"),
                     }
                 }
                 while let Some(event) = copy.poll_event() {

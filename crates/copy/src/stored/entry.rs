@@ -1,0 +1,84 @@
+//! A stored copy's bytes: entries, each a length (8 bytes), a checksum (32) and a body in postcard form.
+//!
+//! The checksum is keyed by the format's version and the owner, so another's entries read as damage.
+
+use bytes::Bytes;
+use loft_layout::Writer;
+use loft_wire::{Author, FeedItem, Last, Position, Vector};
+use serde::{Deserialize, Serialize};
+
+const FORMAT: &str = "loft stored copy 1";
+const LENGTH_BYTES: usize = 8;
+const HEADER_BYTES: usize = LENGTH_BYTES + blake3::OUT_LEN;
+
+/// Whose a stored copy is: one user's, of one layout of one cluster.
+#[derive(Clone, Copy)]
+pub struct Owner([u8; 32]);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Entry {
+    Base(Base),
+    Stretch(Stretch),
+}
+
+/// A snapshot, with what a server says beside it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Base {
+    pub vector: Vector,
+    pub mended_upto: u64,
+    /// The last edits of own writers, since it leaves out the retired.
+    pub lasts: Vec<(Writer, Last)>,
+    pub snapshot: Bytes,
+}
+
+/// Some of the feed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Stretch {
+    /// What it follows.
+    pub from: Vector,
+    pub items: Vec<FeedItem>,
+    /// What is held at its end, with the sealed streams that a journal may still list.
+    pub holds: Vector,
+    /// Own edits that were acknowledged ahead of the feed, each with its batch.
+    pub acknowledged: Vec<(Position, Bytes)>,
+    pub written: Moment,
+}
+
+/// One moment, by the cluster's time and by the machine's date.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Moment {
+    pub server_us: u64,
+    pub date_us: u64,
+}
+
+impl Owner {
+    /// The user that `secret` stands for.
+    pub fn new(cluster: &str, layout: &str, secret: &str) -> Self {
+        let names = postcard::to_stdvec(&(cluster, layout, Author::of_secret(secret)));
+        Self(blake3::derive_key(FORMAT, &names.expect("a vector takes any bytes")))
+    }
+
+    pub(super) fn encode(&self, entries: &[Entry]) -> Bytes {
+        let mut bytes = Vec::new();
+        for entry in entries {
+            let start = bytes.len();
+            bytes.resize(start + HEADER_BYTES, 0);
+            postcard::to_io(entry, &mut bytes).expect("a vector takes any bytes");
+            let (header, body) = bytes[start..].split_at_mut(HEADER_BYTES);
+            header[..LENGTH_BYTES].copy_from_slice(&(body.len() as u64).to_le_bytes());
+            header[LENGTH_BYTES..].copy_from_slice(blake3::keyed_hash(&self.0, body).as_bytes());
+        }
+        bytes.into()
+    }
+
+    /// The entries up to the first that is not whole and sound.
+    pub(super) fn decode(&self, mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
+        std::iter::from_fn(move || {
+            let (length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>()?;
+            let (checksum, rest) = rest.split_first_chunk()?;
+            let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+            bytes = rest;
+            (blake3::keyed_hash(&self.0, body) == *checksum).then(|| postcard::from_bytes(body).ok())?
+        })
+    }
+}

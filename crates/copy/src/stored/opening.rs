@@ -1,0 +1,123 @@
+//! Opening from a stored copy: as a cache while some node serves, and apart once none does.
+
+use loft_layout::{DecodeError, Edit, Trace};
+use loft_wire::{LACKS_EDITS, Last, Vector};
+
+use super::{Keeper, Owner, StoredCopy};
+use crate::connection::Failure;
+use crate::copy::joined;
+use crate::receive::Reload;
+use crate::{Config, Event, LocalCopy, Record};
+
+/// The longest that a copy which could open apart waits for a node to answer.
+const PATIENCE_US: u64 = 3_000_000;
+
+/// A stored copy, until the layout is open.
+#[derive(Clone)]
+pub(crate) struct Opening {
+    stored: StoredCopy,
+    /// Hellos ask only for the feed since. That ends when a node lacks some of it.
+    is_offered: bool,
+    /// How many restored edits there are, up to the last that rests on more than is stored.
+    beyond: usize,
+    /// Since when no node has served, and how many have been tried.
+    unserved_us: u64,
+    failures: usize,
+    has_tried_all: bool,
+}
+
+impl LocalCopy {
+    /// Like [`new`](Self::new), for a copy that stores the layout, and goes on from what earlier runs have `stored`.
+    pub fn resume(
+        config: Config,
+        restored: Vec<Record>,
+        (owner, stored): (Owner, Option<StoredCopy>),
+        now_us: u64,
+    ) -> Result<Self, DecodeError> {
+        let keeper = Keeper::new(owner, stored.as_ref());
+        let opening = stored.map(|stored| {
+            let holds = joined(&stored.feed.holds, &stored.needs());
+            let records = restored.iter().rposition(|it| !holds.covers(&it.needs)).map_or(0, |last| last + 1);
+            let beyond = restored[..records].iter().map(|it| it.edits.len()).sum();
+            Box::new(Opening {
+                stored,
+                is_offered: true,
+                beyond,
+                unserved_us: now_us,
+                failures: 0,
+                has_tried_all: false,
+            })
+        });
+        let mut copy = Self::new(config, restored, now_us)?;
+        (copy.keeper, copy.opening) = (Some(keeper), opening);
+        Ok(copy)
+    }
+
+    /// What a hello says that the copy has, while that is only stored.
+    pub(crate) fn offered(&self) -> Option<&Vector> {
+        self.opening.as_ref().filter(|it| it.is_offered).map(|it| &it.stored.feed.holds)
+    }
+
+    /// Loads what is stored, or else forgets it.
+    pub(crate) fn load_stored(&mut self) -> Result<Reload, Failure> {
+        let loaded = self.opening.as_ref().expect("a copy is stored").stored.load();
+        let mut reload = loaded.map_err(|failure| {
+            self.opening = None;
+            Failure::own(&format!("the stored copy cannot be used: {}", failure.cause))
+        })?;
+        reload.source.vector.clone_from(&reload.vector);
+        self.has_retired = true;
+        Ok(reload)
+    }
+
+    /// When to stop waiting for a node that has not answered.
+    pub(crate) fn opening_timer(&self) -> Option<u64> {
+        let is_answered = self.connection.as_ref().is_some_and(|it| it.answered_us.is_some());
+        let opening = self.opening.as_ref().filter(|_| !is_answered && self.keeper.is_some())?;
+        Some(opening.unserved_us + PATIENCE_US)
+    }
+
+    /// Takes the failure of a connection, before the dialer moves on.
+    pub(crate) fn note_unserved(&mut self, now_us: u64, failure: &Failure) {
+        let Some(opening) = &mut self.opening else { return };
+        if failure.permanent || failure.cause == LACKS_EDITS {
+            (opening.unserved_us, opening.failures, opening.is_offered) = (now_us, 0, false);
+            return;
+        }
+        opening.failures += 1;
+        let Config { servers, far, .. } = self.config;
+        opening.has_tried_all = opening.failures >= servers - far && (far == 0 || self.dialer.is_far());
+    }
+
+    /// Opens the layout apart, if it is time to.
+    pub(crate) fn tend_opening(&mut self, now_us: u64, is_offline: bool) {
+        let Some((opening, timer_us)) = self.opening.as_ref().zip(self.opening_timer()) else { return };
+        if !(is_offline || opening.has_tried_all || now_us >= timer_us) {
+            return;
+        }
+        if self.connection.is_some() {
+            self.fail_over(now_us, "the server has not answered".into());
+        }
+        let Ok(mut reload) = self.load_stored() else { return };
+        let Opening { stored, beyond, .. } = *self.opening.take().expect("it has just been loaded");
+        for edit in stored.acknowledged().flat_map(|bytes| Edit::decode(bytes)) {
+            if !matches!(reload.layout.trace(&edit), Trace::Found | Trace::Displaced) {
+                reload.layout.apply(&edit);
+            }
+        }
+        let needs = std::mem::take(&mut self.needs);
+        if self.outbox.aside().is_empty() && beyond > 0 {
+            self.set_first_aside(needs, beyond);
+        }
+        let written = stored.feed.written;
+        self.events.push_back(Event::OpensApart { stored_us: written.date_us });
+        self.clock.resume(now_us, written.server_us, self.date_us.saturating_sub(written.date_us));
+        self.keep_loaded(now_us, &mut reload);
+        self.needs = stored.needs();
+        let last_of =
+            |writer| stored.base.lasts.iter().find(|it| it.0 == writer).map_or(Last::default(), |it| it.1);
+        let writers = self.outbox.writers().into_iter().map(|writer| (writer, last_of(writer))).collect();
+        // An error would only end a connection.
+        _ = self.take_over(now_us, reload, writers);
+    }
+}

@@ -1,0 +1,148 @@
+//! Opening from a stored copy.
+
+use loft_layout::Edit;
+use loft_wire::{Position, ToCopy};
+
+use crate::script::{HOUR_US, STREAM, Script, set};
+
+/// A run that has stored the layout, and has then saved a move of a colleague's new shape.
+fn worked() -> Script {
+    let mut script = Script::dialling(|_| {});
+    script.resume("yard", 1);
+    script.serve();
+    let feed = script.colleague(r#"{"op":"create","shape":"C","kind":"box"}"#);
+    script.receive([feed]);
+    script.set("C.x", 7);
+    script.stored();
+    script.save_and_feed();
+    script.idle_ms(1_100);
+    script.stored();
+    assert_eq!(script.journal, []);
+    script
+}
+
+/// Starts a run that no node answers, and returns what it then says.
+fn open_apart(script: &mut Script, seed: u64) -> Vec<String> {
+    script.resume("yard", seed);
+    (0..3).for_each(|_| script.hang_up());
+    let is_about_nodes = |line: &String| line.starts_with("dial") || line.starts_with("left");
+    script.take_transcript().into_iter().filter(|line| !is_about_nodes(line)).collect()
+}
+
+#[test]
+fn online_it_takes_only_the_feed_since_and_is_checked_at_the_first_digest() {
+    let mut script = worked();
+    let (stored, feed) = (script.vector.clone(), script.colleague(&set("A.x", 3)));
+    script.resume("yard", 2);
+    assert_eq!(script.hello.as_ref().unwrap().have, Some(stored));
+    script.receive([script.welcome(), feed]);
+    script.expect(&["dial A for x"]);
+    script.receive([ToCopy::CaughtUp]);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+    script.receive([ToCopy::Mark { id: 1, slice: None }, ToCopy::Digest { id: 1, digest: [0; 32] }]);
+    assert_eq!(script.take_transcript()[..3], ["ready", "connected", "digest differs"]);
+    script.serve();
+    assert_eq!(script.pieces.len(), 1);
+}
+
+#[test]
+fn apart_it_has_its_saved_and_unsaved_edits_and_dates_new_ones_by_the_time_away() {
+    let mut script = worked();
+    script.set("B.x", 8);
+    script.stored();
+    script.now_us += 9 * HOUR_US;
+    assert_eq!(open_apart(&mut script, 2), ["opens apart", "ready"]);
+    assert_eq!([script.mm("C.x"), script.mm("B.x")], [7, 8]);
+    let made_us = script.epoch_us + script.now_us;
+    script.set("A.x", 9);
+    script.stored();
+    script.wait_ms(20);
+    assert!(script.hello.as_ref().unwrap().have.is_some());
+    script.serve();
+    assert_eq!(Edit::decode(&script.sent[1]).unwrap().time, made_us);
+    script.save_and_feed();
+    assert_eq!((script.copy.unsaved(), script.copy.layout().digest()), (0, script.saved.digest()));
+}
+
+#[test]
+fn an_edit_that_was_acknowledged_and_never_fed_outlives_the_journal() {
+    let mut script = worked();
+    script.set("B.x", 8);
+    script.stored();
+    let prints = vec![loft_wire::print(&script.sent[0])];
+    script.save();
+    let at = Position { stream: STREAM, seq: script.vector.get(STREAM) };
+    script.receive([ToCopy::Saved { at, prints }]);
+    script.copy.tidy_journal();
+    script.advance();
+    assert_eq!(script.journal, []);
+    open_apart(&mut script, 2);
+    assert_eq!((script.mm("B.x"), script.copy.unsaved()), (8, 0));
+    script.wait_ms(20);
+    assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), at.seq);
+}
+
+#[test]
+fn silent_nodes_are_waited_for_only_so_long() {
+    let mut script = worked();
+    script.resume("yard", 2);
+    script.wait_ms(3_000);
+    assert_eq!(script.mm("C.x"), 7);
+}
+
+#[test]
+fn any_damage_leaves_an_earlier_state_or_none_and_edits_that_rest_on_more_are_set_aside() {
+    let mut script = worked();
+    script.set("C.y", 8);
+    script.stored();
+    let (pieces, journal) = (script.pieces.clone(), script.journal.clone());
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (place, piece) in pieces.iter().enumerate() {
+        for at in 0..piece.len() {
+            let mut damaged = piece.to_vec();
+            damaged[at] ^= 1;
+            (script.pieces, script.journal) = (pieces.clone(), journal.clone());
+            script.pieces[place] = damaged.into();
+            open_apart(&mut script, 2);
+            let outcome = (script.copy.is_ready(), script.copy.edits_aside());
+            assert!(outcome != (true, 0) || [script.mm("C.x"), script.mm("C.y")] == [7, 8]);
+            assert_eq!((script.copy.unsaved(), &script.journal[0].edits), (1, &journal[0].edits));
+            outcomes.insert(outcome);
+        }
+    }
+    assert!(outcomes.contains(&(false, 0)) && outcomes.contains(&(true, 1)), "{outcomes:?}");
+}
+
+#[test]
+fn another_clusters_is_not_used() {
+    let mut script = worked();
+    script.resume("restored from a backup", 2);
+    script.expect(&["dial A for x, wanting a snapshot"]);
+    script.wait_ms(10_000);
+    assert!(!script.copy.is_ready());
+}
+
+#[test]
+fn one_that_is_ahead_of_a_cluster_which_has_gone_back_is_replaced() {
+    let (mut script, older) = (worked(), Script::dialling(|_| {}));
+    (script.saved, script.vector) = (older.saved, older.vector);
+    script.resume("yard", 2);
+    script.idle_ms(200);
+    assert_eq!(script.take_transcript().last().unwrap(), "dial B for x, wanting a snapshot");
+    script.serve();
+    open_apart(&mut script, 3);
+    assert_eq!(script.copy.layout().digest(), script.saved.digest());
+}
+
+#[test]
+fn it_is_erased_when_a_node_says_so() {
+    let mut script = worked();
+    script.resume("yard", 2);
+    script.receive([ToCopy::KeepNothing]);
+    script.serve();
+    script.set("A.x", 1);
+    script.stored();
+    script.save_and_feed();
+    script.idle_ms(3_000);
+    assert!(script.pieces.is_empty());
+}
