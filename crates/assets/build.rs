@@ -4,13 +4,17 @@
 //! that every profile shares them.
 
 use std::fs;
+use std::hash::{DefaultHasher, Hasher};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
 const TARGET: &str = "wasm32-unknown-unknown";
-const SITE_FILES: [&str; 6] = ["index.html", "icon.svg", "page.js", "style.css", "worker.js", "loft_bg.wasm"];
+const SITE_FILES: [&str; 8] =
+    ["index.html", "icon.svg", "page.js", "style.css", "worker.js", "fold.js", "service.js", "loft_bg.wasm"];
+/// It stands for a hash of all the files, in those that name the others, and in the crate's environment.
+const EDITION: &str = "LOFT_EDITION";
 /// With this set, the binary is built without an editor, and needs neither Node nor a WebAssembly toolchain.
 const WITHOUT_EDITOR: &str = "LOFT_WITHOUT_EDITOR";
 
@@ -22,10 +26,8 @@ fn main() -> Result<()> {
     println!("cargo::rerun-if-env-changed={WITHOUT_EDITOR}");
     if std::env::var_os(WITHOUT_EDITOR).is_some() {
         SITE_FILES.iter().try_for_each(|name| fs::write(site.join(name), ""))?;
-        return Ok(fs::write(
-            site.join("index.html"),
-            format!("This Loft was built with {WITHOUT_EDITOR}.\n"),
-        )?);
+        fs::write(site.join("index.html"), format!("This Loft was built with {WITHOUT_EDITOR}.\n"))?;
+        return name_edition(&site);
     }
 
     // OUT_DIR is <target>/<profile>/build/<crate>/out.
@@ -35,7 +37,19 @@ fn main() -> Result<()> {
     lock.lock()?;
     let bindings = build_wasm(&root, &shared)?;
     fs::copy(bindings.join("loft_bg.wasm"), site.join("loft_bg.wasm"))?;
-    bundle(&root.join("web"), &shared, &bindings, &site)
+    bundle(&root.join("web"), &shared, &bindings, &site)?;
+    name_edition(&site)
+}
+
+fn name_edition(site: &Path) -> Result<()> {
+    let mut hasher = DefaultHasher::new();
+    SITE_FILES.iter().try_for_each(|name| fs::read(site.join(name)).map(|bytes| hasher.write(&bytes)))?;
+    let edition = format!("{:016x}", hasher.finish());
+    println!("cargo::rustc-env={EDITION}={edition}");
+    for path in ["index.html", "service.js"].map(|name| site.join(name)) {
+        fs::write(&path, fs::read_to_string(&path)?.replace(EDITION, &edition))?;
+    }
+    Ok(())
 }
 
 fn run(command: &mut Command, needs: &str) -> Result<()> {
@@ -93,6 +107,7 @@ fn bundle(web: &Path, shared: &Path, bindings: &Path, site: &Path) -> Result<()>
     }
     let mut esbuild = Command::new(shared.join("node_modules/.bin/esbuild"));
     esbuild.args(["page=src/page/main.ts", "worker=src/worker/main.ts", "style=src/page/styles/index.css"]);
+    esbuild.args(["fold=src/worker/fold.ts", "service=src/service/main.ts"]);
     esbuild.args(["--bundle", "--format=esm", "--minify"]);
     esbuild.arg(format!("--alias:loft-wasm={}", bindings.join("loft.js").display()));
     run(esbuild.arg(format!("--outdir={}", site.display())).current_dir(web), "Node")

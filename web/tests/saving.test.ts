@@ -22,7 +22,7 @@ scenario("offline edits show at once, and merge on return", { layout }, async ({
   await bob.has({ "A.x": 500, "A.label": "Offline", "B.x": 750 });
 });
 
-scenario("unsaved edits survive a reload", { layout }, async ({ ann, bob }) => {
+scenario("unsaved edits and Work offline survive a reload", { layout }, async ({ ann, bob }) => {
   await ann.setOnline(false);
   await ann.move("A", [50, 0]);
   await ann.constrain("align-top", "A", "B");
@@ -30,6 +30,11 @@ scenario("unsaved edits survive a reload", { layout }, async ({ ann, bob }) => {
   await ann.stored();
   await ann.page.reload();
   await ann.opened();
+  await ann.says("status", /Offline · \d+ unsaved edits/);
+  await ann.has({ "A.x": 500, "B.y": 150 });
+  await bob.sync();
+  await bob.has({ "A.x": 450 });
+  await ann.setOnline(true);
   await bob.has({ "A.x": 500, "B.y": 150 });
 
   // They are delivered once only.

@@ -90,7 +90,7 @@ scenario(
     await holder.close();
     await ann.stored();
     await crash(ann);
-    await openTab(0);
+    await (await openTab(0)).setOnline(true);
     await bob.has({ "A.x": 500, "B.x": 750 });
   },
 );
@@ -112,6 +112,7 @@ scenario(
     const holder = await stallStorage(ann, "values");
     await ann.page.reload();
     await ann.opened();
+    await ann.setOnline(true);
     await ann.sync();
     // The store is tidied a second after all is saved.
     await ann.page.waitForTimeout(2000);

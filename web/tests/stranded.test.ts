@@ -28,7 +28,7 @@ scenario(
 
     // Bob's new tab has only his stored edits, and Ann's has the whole copy.
     await bob.page.reload();
-    await ann.setOnline(true);
+    for (const tab of [ann, bob]) await tab.setOnline(true);
     await ann.is("stranded");
     await ann.says("status", /Not saving · \d+ unsaved edits/);
     assert(await ann.the("stranded-reopen").isDisabled());
@@ -71,6 +71,7 @@ scenario("a download has the edits that are set aside", { layout }, async ({ ann
   await bob.page.reload();
   await bob.wasTold(/out of sight/);
   await bob.opened();
+  await bob.setOnline(true);
 
   const files = new Map<string, Promise<string>>();
   bob.page.on("download", (file) => files.set(file.suggestedFilename(), file.path()));

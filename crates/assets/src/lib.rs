@@ -21,12 +21,14 @@ macro_rules! embedded {
 }
 
 /// Each file's path under the layout's, its type and its bytes.
-const FILES: [(&str, &str, &[u8]); 6] = [
+const FILES: [(&str, &str, &[u8]); 8] = [
     ("", "text/html; charset=utf-8", embedded!("index.html")),
     ("icon.svg", "image/svg+xml", embedded!("icon.svg")),
     ("style.css", "text/css", embedded!("style.css")),
     ("page.js", "text/javascript", embedded!("page.js")),
     ("worker.js", "text/javascript", embedded!("worker.js")),
+    ("fold.js", "text/javascript", embedded!("fold.js")),
+    ("service.js", "text/javascript", embedded!("service.js")),
     ("loft.wasm", "application/wasm", embedded!("loft_bg.wasm")),
 ];
 
@@ -53,6 +55,7 @@ fn file(request: &HeaderMap, tag: &str, kind: &str, bytes: &'static [u8]) -> Res
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::REFERRER_POLICY, "no-referrer"),
         (HeaderName::from_static("cross-origin-opener-policy"), "same-origin"),
+        (HeaderName::from_static("loft-edition"), env!("LOFT_EDITION")),
     ];
     if request.get(header::IF_NONE_MATCH).is_some_and(|known| known == tag) {
         return (StatusCode::NOT_MODIFIED, headers).into_response();

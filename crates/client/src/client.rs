@@ -431,15 +431,17 @@ impl Client {
                 }
             }
         } else if self.copy.has_heavy_work(self.now_us()) {
-            heavy(|| self.copy.advance(self.epoch.elapsed().as_micros() as u64)).await;
-        } else if self.has_input {
-            self.copy.advance(self.now_us());
+            heavy(|| self.advance()).await;
         } else {
-            self.copy.handle_timer(self.now_us());
+            self.advance();
         }
         self.has_input = false;
         self.act();
         Ok(())
+    }
+
+    fn advance(&mut self) {
+        if self.has_input { self.copy.advance(self.now_us()) } else { self.copy.handle_timer(self.now_us()) }
     }
 
     fn poll_input(&mut self, context: &mut Context) -> Poll<Result<()>> {

@@ -157,7 +157,7 @@ impl World<'_> {
         if self.imports.all.is_empty() {
             return Ok(());
         }
-        let copy = self.open_copy(0, None)?;
+        let copy = self.open_copy(0, None, None)?;
         for _ in 0..10 * MOST_IMPORTS {
             self.sync(copy)?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;

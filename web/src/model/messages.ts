@@ -36,6 +36,8 @@ export type Start = {
   readOnly: boolean;
   /** Whether to go offline as soon as the layout is open, and send nothing. */
   isOffline: boolean;
+  /** Whether the user has chosen to keep the layout in this browser. */
+  isKept: boolean;
   /** A release's snapshot, to show instead of the layout. */
   release?: ArrayBuffer;
   /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`. */
@@ -77,6 +79,8 @@ export type Outline = { ids: string[]; bounds: Rect; colour: string };
 export type News = {
   ready: null;
   status: Status;
+  /** The stored copy has been brought up to date, or else is to be erased. */
+  kept: boolean;
   /** The addresses of the site's nodes, as in `Start`, once they have changed. */
   origins: string[];
   panel: Panel;
@@ -116,6 +120,8 @@ export type Requests = {
   setTheme(theme: Theme): void;
   setTool(tool: Tool, system: string): void;
   setOnline(online: boolean): void;
+  /** Starts or stops storing the layout. */
+  keep(isChosen: boolean): void;
   recall(memos: string[]): void;
   /** Takes some entries out of the inbox, or all. */
   dismiss(entries: string[] | null): void;

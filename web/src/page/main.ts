@@ -2,6 +2,8 @@
 
 import "./probe";
 import "./double-click";
+import type { Rect } from "../model/calls";
+import { keptName } from "../model/kept";
 import type { Node } from "../model/messages";
 import { secret as ownSecret } from "./access/secret";
 import { canEdit } from "./access/session";
@@ -13,16 +15,19 @@ import { listenToKeys } from "./commands";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
 import { keepFilterInAddress, setFilter } from "./filter";
+import { erase, isChosen, recover } from "./keeping";
+import { lastView, rememberViews } from "./last-view";
 import { mentionLeftBehind } from "./left-behind";
 import { shareMemos } from "./memos";
 import { Offline } from "./offline";
-import { cover, hideCover, showFailure } from "./panels/cover";
+import { cover, hideCover, showFailure, showPicture } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { filterBar, filterPanel } from "./panels/filter";
 import { header } from "./panels/header";
 import { listenToDrops } from "./panels/import";
 import { inbox } from "./panels/inbox";
 import { inspector } from "./panels/inspector";
+import { keepSwitch } from "./panels/keep";
 import { minimapCanvas, navigator } from "./panels/navigator";
 import { problemCard } from "./panels/problem";
 import { problemCount, problemList } from "./panels/problem-list";
@@ -39,18 +44,20 @@ import { ask, latest, on, send } from "./worker";
 
 const ADDRESS_DELAY_MS = 300;
 
-/** Shows what the address asks for, or else everything. */
-async function followAddress(animate: boolean): Promise<void> {
+/** Shows what the address asks for, or else the last view, or everything. */
+async function followAddress(animate: boolean, last?: Rect): Promise<void> {
   const [{ shape, view }, { query, rest }] = [destination(), filterInAddress()];
   const error = query || latest.filter?.query ? await setFilter(query, rest) : null;
   if (error) toast({ key: "link", tone: "warning", text: `The link’s query cannot be read ${error}` });
   if (shape && (await ask("goTo", shape, animate))) return;
   if (shape)
     toast({ key: "link", tone: "warning", text: `There is no shape ${shape}. It may have been deleted.` });
-  await (view ? ask("setView", view) : ask("show", "all", animate));
+  const area = view ?? last;
+  await (area ? ask("setView", area) : ask("show", "all", animate));
 }
 
 async function open(): Promise<void> {
+  await recover();
   const welcome = await signIn();
   if (!welcome) return;
   const { cluster, node, nodes, user } = welcome;
@@ -74,7 +81,13 @@ async function open(): Promise<void> {
 
   const prefix = `loft/${cluster}/${layout}/${user.number}`;
   const offline = new Offline(prefix);
-  const isOffline = !release && (await offline.join());
+  const isOffline = !release && offline.join();
+  const kept = keptName({ cluster, layout, user: user.number });
+  const isObsolete = (name: string) =>
+    name.split("/")[2] === layout && (!welcome.may_keep || name.split("/")[1] !== cluster);
+  void erase(isObsolete);
+  const last = release ? undefined : lastView(kept);
+  void last?.then((it) => it && showPicture(it.picture)).catch(() => {});
 
   const ready = new Promise((resolve) => on("ready", resolve));
   const [main, minimap] = [canvas, minimapCanvas].map((element) => element.transferControlToOffscreen());
@@ -87,6 +100,7 @@ async function open(): Promise<void> {
     user: user.number,
     readOnly,
     isOffline,
+    isKept: !release && isChosen(kept),
     release: release?.snapshot,
     nodes: [...neighbours, ...far],
   });
@@ -105,7 +119,11 @@ async function open(): Promise<void> {
   cover.before(
     canvas,
     emptyState(),
-    ...header(...status(here, nodes, offline), problemCount(), inboxCount),
+    ...header(
+      ...status(here, nodes, offline, !release && keepSwitch(kept, welcome.may_keep)),
+      problemCount(),
+      inboxCount,
+    ),
     navigator(),
     filterPanel(prefix),
     inspector(),
@@ -120,7 +138,7 @@ async function open(): Promise<void> {
   sendSize();
   await ready;
   if (release?.record.where) putFilterInAddress(release.record.where, "hide");
-  await followAddress(false);
+  await followAddress(false, (await last)?.view);
 
   keepFilterInAddress();
   listenToCanvas();
@@ -128,6 +146,7 @@ async function open(): Promise<void> {
   listenToPaste();
   listenToDrops();
   listenToPrompts();
+  if (!release) rememberViews(kept);
   if (!release)
     startPresence(
       neighbours.map(({ origin }) => origin),
@@ -150,4 +169,6 @@ async function open(): Promise<void> {
 document.title = `${layout} · Loft`;
 document.body.append(cover);
 on("crash", showFailure);
+// A page on plain HTTP beyond loopback can have none, nor can one whose certificate the browser does not trust.
+window.navigator.serviceWorker?.register("service.js").catch(() => {});
 open().catch((error) => showFailure(String(error)));

@@ -1,46 +1,67 @@
 /**
  * **Work offline.** A tab that opens takes up every edit that waits in the browser, so it joins the tabs that are offline
- * by choice, and they go online together. Each spell offline is a lock that its tabs share, which ends with the last of them.
+ * by choice, and they go online together.
+ *
+ * Each such tab has a mark in local storage, which it takes away as it closes, and puts back after a reload. A tab that
+ * is killed leaves its mark, so nothing is sent until somebody chooses to go online.
  */
 
 import { send } from "./worker";
 
+const CHOICE = "/offline/";
+
+/** Has this tab's next load start online. */
+export function forgetOffline(): void {
+  for (const key of Object.keys(sessionStorage)) if (key.endsWith(CHOICE)) sessionStorage.removeItem(key);
+}
+
 export class Offline {
-  /** The spells that this tab is in, each with the way to leave it. */
-  private readonly spells = new Map<string, () => void>();
   private readonly endings: BroadcastChannel;
   private readonly prefix: string;
+  private readonly mark: string;
 
   constructor(scope: string) {
-    this.prefix = `${scope}/offline/`;
+    this.prefix = scope + CHOICE;
+    this.mark = this.prefix + crypto.getRandomValues(new BigUint64Array(1));
     this.endings = new BroadcastChannel(this.prefix);
-    this.endings.onmessage = ({ data }: MessageEvent<string[]>) => {
-      if (data.some((name) => this.spells.has(name))) this.end();
-    };
+    this.endings.onmessage = () => this.isChosen && this.leave();
+    addEventListener("pagehide", () => localStorage.removeItem(this.mark));
+    addEventListener("pageshow", ({ persisted }) => persisted && this.isChosen && this.hold());
   }
 
-  /** Joins the tabs that are offline by choice, and says whether there are any. A page on plain HTTP has no locks. */
-  async join(): Promise<boolean> {
-    const { held = [] } = (await navigator.locks?.query()) ?? {};
-    const names = new Set(held.map(({ name = "" }) => name).filter((name) => name.startsWith(this.prefix)));
-    for (const name of names) this.hold(name);
-    return names.size > 0;
+  /** Says whether this tab was offline by choice before its reload, or another is, and if so stays that way. */
+  join(): boolean {
+    if (this.isChosen || this.marks().length > 0) this.hold();
+    return this.isChosen;
   }
 
   begin(): void {
-    this.hold(this.prefix + crypto.getRandomValues(new BigUint64Array(1)));
     send("setOnline", false);
+    this.hold();
   }
 
   end(): void {
-    this.endings.postMessage([...this.spells.keys()]);
-    for (const leave of this.spells.values()) leave();
-    this.spells.clear();
-    send("setOnline", true);
+    for (const mark of this.marks()) localStorage.removeItem(mark);
+    this.endings.postMessage(null);
+    this.leave();
   }
 
-  private hold(name: string): void {
-    const left = new Promise<void>((leave) => this.spells.set(name, leave));
-    void navigator.locks?.request(name, { mode: "shared" }, () => left);
+  private get isChosen(): boolean {
+    return sessionStorage.getItem(this.prefix) !== null;
+  }
+
+  private marks(): string[] {
+    return Object.keys(localStorage).filter((key) => key.startsWith(this.prefix));
+  }
+
+  private hold(): void {
+    sessionStorage.setItem(this.prefix, "");
+    localStorage.setItem(this.mark, "");
+  }
+
+  private leave(): void {
+    sessionStorage.removeItem(this.prefix);
+    localStorage.removeItem(this.mark);
+    send("setOnline", true);
   }
 }

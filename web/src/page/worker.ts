@@ -3,7 +3,7 @@
 import type { Answer, Args, Op } from "../model/calls";
 import type { News, Requests, ToPage, ToWorker } from "../model/messages";
 
-const worker = new Worker("worker.js", { type: "module" });
+const worker = new Worker(`worker.js${new URL(import.meta.url).search}`, { type: "module" });
 const awaited = new Map<number, { resolve: (answer: never) => void; reject: (error: Error) => void }>();
 const listeners = new Map<keyof News, ((value: never) => void)[]>();
 let lastId = 0;

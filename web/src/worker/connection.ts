@@ -6,6 +6,7 @@ import type { HandedBack, Start, Status } from "../model/messages";
 import { Socket } from "../model/socket";
 import { Alarm } from "./alarm";
 import { Handover } from "./handover";
+import type { Keeping } from "./keeping";
 import { type NodeList, Nodes } from "./nodes";
 import { publish, tell } from "./page";
 import type { Store } from "./store";
@@ -16,6 +17,7 @@ export type CopyEvent =
   | { type: "arrival"; arrival: Arrival }
   | { type: "memo"; memo: string }
   | { type: "survivor" | "belated" | "aside"; text: string }
+  | { type: "apart"; storedMs: number }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
@@ -54,6 +56,8 @@ export class Connection {
   private readonly alarm = new Alarm(() => this.advance());
   private lostAt = performance.now();
   private unsavedAt = Number.NEGATIVE_INFINITY;
+  /** Whether own edits were on their way, to a server or to the stored copy, before this advance. */
+  private wasSaving = false;
   private ready = false;
   private paused = false;
   private cutOff = false;
@@ -71,6 +75,7 @@ export class Connection {
     private readonly session: Session,
     private readonly start: Start,
     private readonly store: Store | null,
+    readonly keeping: Keeping,
   ) {
     this.nodes = new Nodes(start.nodes);
     this.paused = start.isOffline;
@@ -102,6 +107,7 @@ export class Connection {
 
   /** Sends own edits now. Merging and storing are left to the next frame, by when they are mostly saved. */
   sendEdits(): void {
+    this.wasSaving ||= this.session.counts()[2] > 0;
     this.session.send(performance.now());
     this.carryOutTasks();
     this.alarm.ringBy(performance.now() + MERGE_MS);
@@ -145,10 +151,11 @@ export class Connection {
   }
 
   private carryOut({ kind, link, server, bytes }: Task): void {
+    this.keeping.carryOut(kind, bytes, this.wasSaving);
     if (kind === "connect") this.connect(link, server, bytes);
     else if (kind === "send") this.sockets.get(link)?.send(bytes);
     else if (kind === "close") this.close(link);
-    else void this.keep(bytes, kind === "replace");
+    else if (kind === "append" || kind === "replace") void this.keep(bytes, kind === "replace");
   }
 
   private connect(link: number, server: number, hello: Uint8Array<ArrayBuffer>): void {
@@ -176,6 +183,7 @@ export class Connection {
   private async keep(entry: Uint8Array, replace: boolean): Promise<void> {
     this.storing = true;
     try {
+      await this.keeping.written();
       await this.store?.write(entry, replace && (await this.handover.isComplete()));
       if (replace) this.storeFailed = false;
     } catch (error) {
@@ -252,7 +260,8 @@ export class Connection {
   private status(): Status {
     const [shapes, constraints, unsaved, aside] = this.session.counts();
     const lost = this.server === null && performance.now() - this.lostAt > OFFLINE_AFTER_MS;
-    if (unsaved > 0) this.unsavedAt = performance.now();
+    this.wasSaving = unsaved > 0 || this.session.hasOwnToKeep();
+    if (unsaved > 0 || this.keeping.lacksOwn) this.unsavedAt = performance.now();
     let state: Status["state"] = performance.now() - this.unsavedAt < SAVING_MS ? "saving" : "saved";
     if (this.refused) state = "refused";
     else if (this.stranded && !this.paused) state = "stranded";

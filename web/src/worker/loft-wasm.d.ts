@@ -6,8 +6,20 @@ declare module "loft-wasm" {
     add(entry: Uint8Array): void;
   }
 
+  export class Pieces {
+    constructor(cluster: string, layout: string, secret: string);
+    add(piece: Uint8Array): void;
+    fold(): Uint8Array | undefined;
+  }
+
   export class Task {
-    kind: "connect" | "send" | "close" | "append" | "replace";
+    kind:
+      | "connect"
+      | "send"
+      | "close"
+      | "append"
+      | "replace"
+      | `keep-${"append" | "replace" | "flush" | "fold" | "erase"}`;
     link: number;
     server: number;
     bytes: Uint8Array<ArrayBuffer>;
@@ -18,11 +30,11 @@ declare module "loft-wasm" {
     constructor(
       layout: string,
       secret: string,
-      servers: number,
-      relays: number,
-      far: number,
+      ways: Uint32Array,
       seed: bigint,
       journal: Journal,
+      pieces: Pieces | undefined,
+      now: number,
     );
     site: string;
     call(now: number, call: string): string;
@@ -45,6 +57,8 @@ declare module "loft-wasm" {
     receive(now: number, link: number, message: Uint8Array): void;
     closed(link: number, cause: string): void;
     stored(): void;
+    keep(pieces?: Pieces): void;
+    hasOwnToKeep(): boolean;
     send(now: number): void;
     setNodes(now: number, relays: Uint32Array, servers: Uint32Array, far: Uint32Array): void;
     setOnline(online: boolean): void;

@@ -12,13 +12,15 @@ import { Frames } from "./frames";
 import { Idle } from "./gestures/idle";
 import { Piping } from "./gestures/piping";
 import { Placing } from "./gestures/placing";
+import { Keeping } from "./keeping";
+import { gather, Kept } from "./kept";
 import { announce } from "./notices";
 import { tell } from "./page";
 import { requests } from "./requests";
 import { type Context, Stage } from "./stage";
 import { Store } from "./store";
 
-const wasm = init({ module_or_path: "loft.wasm" });
+const wasm = init({ module_or_path: `loft.wasm${location.search}` });
 const handlers: Partial<Requests> = { start };
 
 /** The store opens while the WebAssembly compiles. */
@@ -38,6 +40,8 @@ async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store
 
 async function start(setup: Start): Promise<void> {
   const journal = wasm.then(() => new Journal());
+  const kept = setup.isKept ? new Kept(setup) : null;
+  const reading = kept?.read();
   // A former editor's unsaved edits stay where they are until they can be saved.
   const store = setup.readOnly ? null : await openStore(setup, journal);
   const { memory } = await wasm;
@@ -45,11 +49,13 @@ async function start(setup: Start): Promise<void> {
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
   const far = setup.nodes.filter(({ site }) => site !== setup.nodes[0].site).length;
   const { layout, secret, nodes } = setup;
-  const session = new Session(layout, secret, nodes.length, relays, far, seed, await journal);
+  const ways = Uint32Array.of(relays, nodes.length - relays - far, far);
+  const pieces = reading && gather(setup, await reading);
+  const session = new Session(layout, secret, ways, seed, await journal, pieces, performance.now());
   session.site = nodes[0].site;
 
   const stage = new Stage(session, setup.readOnly);
-  const connection = new Connection(session, setup, store);
+  const connection = new Connection(session, setup, store, new Keeping(session, setup, kept));
   const surface = (canvas: OffscreenCanvas) => canvas.getContext("2d", { alpha: false }) as Context;
   const minimap = new Minimap(stage, surface(setup.minimap), new Raster(session, memory, SURFACES.minimap));
   const raster = new Raster(session, memory, SURFACES.backdrop);

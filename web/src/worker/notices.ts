@@ -1,6 +1,7 @@
 /** What to say about the copy's events. */
 
 import type { HandedBack } from "../model/messages";
+import { when } from "../model/words";
 import type { CopyEvent } from "./connection";
 import { tell } from "./page";
 
@@ -18,6 +19,10 @@ export function announce(event: CopyEvent): void {
     tell("memo", event.memo);
   } else if (event.type === "survivor" || event.type === "belated" || event.type === "aside") {
     tell("notice", { key: event.type, tone: "warning", text: event.text });
+  } else if (event.type === "apart") {
+    tell("kept", true);
+    const text = `Opened from this computer, with your colleagues’ work as it was ${when(event.storedMs)}.`;
+    tell("notice", { key: "apart", text });
   } else if (event.type === "mismatch") {
     const text = "This copy differed from the server’s, and is reloading. Your edits are kept.";
     tell("notice", { key: "mismatch", tone: "warning", text });

@@ -95,6 +95,10 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       if (tool !== "select" && tool !== "hand") stage.call("select", { names: [], mode: "replace" });
       stage.rest(tool);
     },
+    keep: (isChosen) => {
+      connection.keeping.choose(isChosen);
+      connection.advance();
+    },
     setOnline: (online) => connection.setOnline(online),
     recall(memos) {
       stage.session.recall(memos);

@@ -43,7 +43,7 @@ scenario("opening", { layout: plant }, async ({ ann, bob, cluster }) => {
   await ann.page.reload();
   await shot(ann, "opening");
   await ann.page.unroute("**/nodes");
-  await ann.page.context().route("**/*.wasm", (route) => route.abort());
+  await ann.page.context().route(/\.wasm/, (route) => route.abort());
   await ann.page.reload();
   await ann.says("cover", /stopped/);
   await shot(ann, "stopped");

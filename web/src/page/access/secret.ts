@@ -7,12 +7,16 @@
  */
 
 import { layout } from "../address";
+import { erase } from "../keeping";
+import type { Welcome } from "./session";
 import { lastSignOut, noteSignOut } from "./sign-outs";
 
 const LATEST = `loft/${layout}/secret`;
 const [USER, OFFERED] = [`loft/${layout}/user`, `loft/${layout}/offered`];
 /** The cluster that the secrets are for, and the last sign-out from it before they were stored. */
 const SINCE = `${LATEST}/since`;
+/** With a user's number, the last welcome, and the secret that it was for. */
+const WELCOME = `${LATEST}/welcome/${layout}/`;
 const LOOK_INTERVAL_MS = 500;
 
 let chosen = "";
@@ -57,7 +61,8 @@ export function chooseSecret(): string {
 }
 
 /** The cluster has taken the chosen secret for this user's. Says whether the browser may go on using it. */
-export function rememberSecret(cluster: string, user: number): boolean {
+export function rememberSecret(welcome: Welcome): boolean {
+  const [cluster, user] = [welcome.cluster, welcome.user.number];
   // Secrets that were stored without their cluster are older than any sign-out from it.
   if (since().cluster === undefined && lastSignOut(cluster) > 0) {
     forgetSecrets();
@@ -69,11 +74,29 @@ export function rememberSecret(cluster: string, user: number): boolean {
   withdrawOffer();
   sessionStorage.setItem(USER, String(user));
   localStorage.setItem(keyOfUser(), chosen);
+  localStorage.setItem(WELCOME + user, JSON.stringify({ secret: chosen, welcome }));
   return true;
 }
 
-/** Every user's, since whoever comes to this browser next must find nobody signed in. */
+/** The items of local storage with which a new tab would be signed in as this one is. */
+export function signInItems(): Record<string, string> {
+  const keys = [SINCE, keyOfUser(), WELCOME + sessionStorage.getItem(USER)];
+  const items = Object.entries<string>(localStorage).filter(([key]) => keys.includes(key));
+  return { ...Object.fromEntries(items), [LATEST]: chosen };
+}
+
+export function rememberedWelcome(): Welcome | undefined {
+  const items = Object.entries<string>(localStorage).filter(([key]) => key.startsWith(WELCOME));
+  return items.map(([, item]) => JSON.parse(item)).find(({ secret }) => secret === chosen)?.welcome;
+}
+
+export function forgetWelcome(): void {
+  localStorage.removeItem(WELCOME + rememberedWelcome()?.user.number);
+}
+
+/** Every user's, since whoever comes to this browser next must find nobody signed in, and no layout. */
 function forgetSecrets(): void {
+  void erase(() => true);
   for (const key of Object.keys(localStorage)) {
     if (key === LATEST || key.startsWith(`${LATEST}/`)) localStorage.removeItem(key);
   }

@@ -3,6 +3,8 @@
 import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
 import { releaseName } from "../address";
+import { erase } from "../keeping";
+import { forgetOffline } from "../offline";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { latest } from "../worker";
@@ -22,7 +24,7 @@ export type User = {
   token: string | null;
   expires_s: number | null;
 };
-export type Welcome = { cluster: string; node: string; nodes: Node[]; user: User };
+export type Welcome = { cluster: string; node: string; nodes: Node[]; user: User; may_keep: boolean };
 
 /** Known before any panel is built. Until then it allows nothing. */
 export const me: User = { name: "", number: 0, role: "viewer", token: null, expires_s: null };
@@ -55,8 +57,11 @@ export async function leave(): Promise<void> {
   if (unsaved > 0 && canStore) sessionStorage.setItem(FAREWELL, farewell);
   await Promise.allSettled([
     request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
+    // A frozen tab can hold it up, and it then goes on without this one.
+    Promise.race([erase(() => true), new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS))]),
   ]);
   // Edits that are only in this tab make the browser ask first, and its user may stay to download them.
   document.body.inert = false;
+  forgetOffline();
   location.reload();
 }

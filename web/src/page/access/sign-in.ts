@@ -5,7 +5,7 @@ import { layout, releaseName, takeFromAddress } from "../address";
 import { fill, h, whenChanged } from "../dom";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
-import { Refused, requestJson, sentence } from "../server";
+import { Refused, sentence } from "../server";
 import { finishTyping, hasDraft, keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
 import { followDemotion, isDemotion } from "./demotion";
@@ -19,8 +19,8 @@ import {
 } from "./provider";
 import { chooseSecret, offerSecret, onForgotten, rememberSecret, secret, withdrawOffer } from "./secret";
 import { canEdit, leave, me, takeFarewell, type Welcome } from "./session";
+import { askWelcome, welcome } from "./welcome";
 
-const RETRY_MS = 500;
 const ASK_AGAIN_MS = 10_000;
 
 /** A tab's user is fixed as it loads, so it loads again. */
@@ -81,18 +81,6 @@ function controls(problem: string): HTMLElement {
   return element;
 }
 
-/** Waits out a node that is starting, and so cannot tell who is who yet. */
-async function welcome(): Promise<Welcome> {
-  for (;;) {
-    try {
-      return await requestJson<Welcome>("nodes");
-    } catch (error) {
-      if (!(error instanceof Refused && error.status === 503)) throw error;
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-    }
-  }
-}
-
 /** What this node tells a signed-in user. Anybody else is asked to sign in, and gets `null`. */
 export async function signIn(): Promise<Welcome | null> {
   let problem = "";
@@ -108,7 +96,7 @@ export async function signIn(): Promise<Welcome | null> {
     if (/[^ -~]/.test(chooseSecret())) throw new Error("the secret is wrong");
     if (secret() && !isInvited()) {
       const answer = await welcome();
-      if (!rememberSecret(answer.cluster, answer.user.number)) throw new Error("you have signed out");
+      if (!rememberSecret(answer)) throw new Error("you have signed out");
       Object.assign(me, answer.user);
       onForgotten(leave);
       return answer;
@@ -147,7 +135,7 @@ export async function showSignedOut(): Promise<void> {
 /** Follows what has become of the sign-in while the cluster could not tell this tab. */
 async function askAgain(): Promise<void> {
   try {
-    const cause = `${me.name} has the ${(await requestJson<Welcome>("nodes")).user.role} role`;
+    const cause = `${me.name} has the ${(await askWelcome()).user.role} role`;
     if (isDemotion(cause)) await followDemotion(cause);
   } catch (error) {
     if (error instanceof Refused && error.status === 401 && releaseName() !== null) location.reload();
@@ -169,6 +157,7 @@ export function watchSignIn(): void {
     if (fate.isConnected && state === "refused") showFate(fateOfWork());
     if (cause === told || !(state === "refused" || isDemotion(cause))) return;
     told = cause;
+    if (state === "refused") askWelcome().catch(() => {});
     void (isDemotion(cause) ? followDemotion(cause) : showSignedOut());
   });
 }

@@ -13,6 +13,15 @@ export function showCover(title: string, ...rest: Child[]): void {
 
 export function hideCover(): void {
   cover.hidden = true;
+  cover.querySelector("canvas")?.remove();
+}
+
+/** Puts a picture behind the word that the layout is opening. */
+export async function showPicture(picture: Blob): Promise<void> {
+  const [bitmap, canvas] = [await createImageBitmap(picture), h("canvas", { testid: "last-view" })];
+  Object.assign(canvas, { width: bitmap.width, height: bitmap.height });
+  canvas.getContext("bitmaprenderer")?.transferFromImageBitmap(bitmap);
+  if (!cover.hidden && detail.isConnected) cover.prepend(canvas);
 }
 
 export function showFailure(cause: string): void {

@@ -5,7 +5,7 @@ import { count } from "../../model/words";
 import { secret } from "../access/secret";
 import { canEdit } from "../access/session";
 import { linkThrough } from "../address";
-import { h, whenChanged } from "../dom";
+import { type Child, h, whenChanged } from "../dom";
 import type { Offline } from "../offline";
 import { keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
@@ -49,7 +49,7 @@ function explanation({ state, paused, cause, canStore, elsewhere }: Status): str
     : "All your edits are saved: most of this site’s servers have them on disk.";
 }
 
-export function status(here: Node, nodes: Node[], offline: Offline): HTMLElement[] {
+export function status(here: Node, nodes: Node[], offline: Offline, keep: Child): HTMLElement[] {
   const button = h("button", {
     type: "button",
     class: "status",
@@ -108,6 +108,7 @@ export function status(here: Node, nodes: Node[], offline: Offline): HTMLElement
     "div",
     { id: "status-menu", class: "card menu", popover: true },
     details,
+    keep,
     h("footer", {}, advice, reload, toggle, save),
   );
 

@@ -1,0 +1,29 @@
+/** The database in which a browser keeps a layout for one user. */
+
+import { result } from "./database";
+
+/** The stored copy, in order. */
+export const PIECES = "pieces";
+/** What the page keeps beside it, by name. */
+export const NOTES = "notes";
+
+export const KEPT_PREFIX = "kept-by-";
+
+/** Whose stored copy it is. */
+export type Owner = { cluster: string; layout: string; user: number; secret: string };
+
+export function keptName({ cluster, layout, user }: Omit<Owner, "secret">): string {
+  return `${KEPT_PREFIX}loft/${cluster}/${layout}/${user}`;
+}
+
+/** The connection closes by itself when the database is to be erased. */
+export async function openKept(name: string): Promise<IDBDatabase> {
+  const request = indexedDB.open(name, 1);
+  request.onupgradeneeded = () => {
+    request.result.createObjectStore(PIECES, { autoIncrement: true });
+    request.result.createObjectStore(NOTES);
+  };
+  const database = await result(request);
+  database.onversionchange = () => database.close();
+  return database;
+}

@@ -1,0 +1,73 @@
+/**
+ * The user's choice to keep a layout in this browser. It is an item in local storage, with the name of the database.
+ * A database that is not chosen is erased, whenever a page finds it.
+ *
+ * A browser that is killed loses its last minute of local storage. So the database has a duplicate of the choice, and of
+ * the sign-in that opening takes.
+ */
+
+import { committed, result } from "../model/database";
+import { KEPT_PREFIX, NOTES, openKept } from "../model/kept";
+
+const ITEMS = "items";
+
+type Choice = { isChosen: boolean; atMs: number };
+type Items = Record<string, string>;
+
+const choiceIn = (item?: string | null): Choice => (item ? JSON.parse(item) : { isChosen: false, atMs: 0 });
+
+export const isChosen = (name: string): boolean => choiceIn(localStorage.getItem(name)).isChosen;
+
+function setChoice(name: string, isChosen: boolean): string {
+  const atMs = Math.max(Date.now(), choiceIn(localStorage.getItem(name)).atMs + 1);
+  const item = JSON.stringify({ isChosen, atMs } satisfies Choice);
+  localStorage.setItem(name, item);
+  return item;
+}
+
+async function databases(): Promise<string[]> {
+  const all = await indexedDB.databases().catch(() => []);
+  return all.map(({ name = "" }) => name).filter((name) => name.startsWith(KEPT_PREFIX));
+}
+
+/** Reads a note from a database, or first writes it. One that cannot be had counts as missing. */
+export async function note<Value>(name: string, key: string, value?: Value): Promise<Value | undefined> {
+  try {
+    const database = await openKept(name);
+    const transaction = database.transaction(NOTES, value ? "readwrite" : "readonly", {
+      durability: "strict",
+    });
+    database.close();
+    if (value) transaction.objectStore(NOTES).put(value, key);
+    const reading = transaction.objectStore(NOTES).get(key);
+    await committed(transaction);
+    return reading.result;
+  } catch {
+    return undefined;
+  }
+}
+
+export async function choose(name: string, signIn: Items): Promise<void> {
+  // A page on plain HTTP beyond loopback cannot ask.
+  void navigator.storage?.persist();
+  await note(name, ITEMS, { ...signIn, [name]: setChoice(name, true) });
+}
+
+/** Ends the choice for some names, and erases all that is not chosen. */
+export async function erase(goes: (name: string) => boolean): Promise<void> {
+  for (const name of Object.keys(localStorage)) {
+    if (name.startsWith(KEPT_PREFIX) && isChosen(name) && goes(name)) setChoice(name, false);
+  }
+  const unchosen = (await databases()).filter((name) => !isChosen(name));
+  await Promise.allSettled(unchosen.map((name) => result(indexedDB.deleteDatabase(name))));
+}
+
+/** Finishes any choosing or erasing that was cut short. Call it before anything else here. */
+export async function recover(): Promise<void> {
+  for (const name of (await databases()).filter((name) => !isChosen(name))) {
+    const items = (await note<Items>(name, ITEMS)) ?? {};
+    if (choiceIn(items[name]).atMs <= choiceIn(localStorage.getItem(name)).atMs) continue;
+    for (const [key, item] of Object.entries(items)) localStorage.setItem(key, item);
+  }
+  void erase(() => false);
+}

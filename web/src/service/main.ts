@@ -1,0 +1,59 @@
+/**
+ * The service worker, which keeps one edition of the editor's files, so that the page loads when its node does not answer.
+ *
+ * The page itself is asked of the node first, and names the other files by its edition. So a new edition reaches a tab at
+ * its next load, and no tab mixes two.
+ */
+
+declare const self: ServiceWorkerGlobalScope;
+
+/** The build fills it in. */
+const EDITION = "LOFT_EDITION";
+const FILES = ["style.css", "page.js", "worker.js", "fold.js", "loft.wasm"].map((it) => `${it}?${EDITION}`);
+const PAGE_PATIENCE_MS = 3000;
+
+const { scope } = self.registration;
+const cacheName = scope + EDITION;
+const addresses = ["", "icon.svg", ...FILES].map((file) => scope + file);
+
+async function install(): Promise<void> {
+  const cache = await caches.open(cacheName);
+  const add = async (address: string) => {
+    const answer = await fetch(address);
+    if (answer.headers.get("loft-edition") !== EDITION) throw new Error(`${address} is of another edition`);
+    await cache.put(address, answer);
+  };
+  await Promise.all(addresses.map(add));
+  await self.skipWaiting();
+}
+
+async function activate(): Promise<void> {
+  const older = (await caches.keys()).filter((name) => name.startsWith(scope) && name !== cacheName);
+  await Promise.all(older.map((name) => caches.delete(name)));
+  await self.clients.claim();
+}
+
+async function page(request: Request): Promise<Response> {
+  const [fresh, kept] = [fetch(request), await caches.match(scope, { cacheName, ignoreVary: true })];
+  if (!kept) return fresh;
+  // A proxy answers for a node that is down.
+  const usable = fresh.then((answer) => (answer.status >= 500 ? kept : answer)).catch(() => kept);
+  return Promise.race([
+    usable,
+    new Promise<Response>((resolve) => setTimeout(resolve, PAGE_PATIENCE_MS, kept)),
+  ]);
+}
+
+async function file(request: Request): Promise<Response> {
+  return (await caches.match(request.url, { cacheName, ignoreVary: true })) ?? fetch(request);
+}
+
+self.addEventListener("install", (event) => event.waitUntil(install()));
+self.addEventListener("activate", (event) => event.waitUntil(activate()));
+self.addEventListener("fetch", (event) => {
+  const { request } = event;
+  if (request.mode === "navigate" && request.url.split(/[?#]/)[0] === scope) event.respondWith(page(request));
+  else if (addresses.includes(request.url)) event.respondWith(file(request));
+});
+
+export {};

@@ -1,0 +1,70 @@
+/** Whether this tab stores the layout, and how far it has got. */
+
+import type { Session, Task } from "loft-wasm";
+import type { Owner } from "../model/kept";
+import { gather, Kept } from "./kept";
+import { tell } from "./page";
+
+export class Keeping {
+  /** How many writes that hold own saved edits are under way. */
+  private ownWrites = 0;
+
+  constructor(
+    private readonly session: Session,
+    private readonly owner: Owner,
+    private kept: Kept | null,
+  ) {
+    this.watch();
+  }
+
+  /** Whether a tab that opened now with no network would lack an own saved edit. */
+  get lacksOwn(): boolean {
+    return this.ownWrites > 0 || this.session.hasOwnToKeep();
+  }
+
+  /** Waits for every change so far. */
+  async written(): Promise<void> {
+    await this.kept?.written;
+  }
+
+  choose(isChosen: boolean): void {
+    if (isChosen) this.kept ??= new Kept(this.owner);
+    this.watch();
+    this.session.keep(isChosen ? gather(this.owner, []) : undefined);
+  }
+
+  /** Takes each of the copy's tasks. `hasEdited` says that a write may hold own edits. */
+  carryOut(kind: Task["kind"], bytes: Uint8Array, hasEdited: boolean): void {
+    const { kept } = this;
+    if (!kept) return;
+    if (kind === "connect") kept.noteDial();
+    else if (kind === "keep-fold") kept.fold();
+    else if (kind === "keep-append" || kind === "keep-replace") kept.add(bytes, kind === "keep-replace");
+    else if (kind === "keep-flush") void this.confirm(Number(hasEdited));
+    else if (kind === "keep-erase") {
+      this.kept = null;
+      tell("kept", false);
+    }
+  }
+
+  private async confirm(ownWrites: number): Promise<void> {
+    const { kept } = this;
+    this.ownWrites += ownWrites;
+    await this.written();
+    this.ownWrites -= ownWrites;
+    if (kept === this.kept) tell("kept", true);
+  }
+
+  /** Erasing it leaves the room to unsaved edits. */
+  private watch(): void {
+    const { kept } = this;
+    if (!kept) return;
+    kept.onFailure = (error) => {
+      if (kept !== this.kept) return;
+      const text = `This browser no longer keeps the layout (${error}), so opening it takes a server.`;
+      tell("notice", { key: "kept", tone: "warning", text });
+      this.choose(false);
+      this.carryOut("keep-erase", new Uint8Array(), false);
+    };
+  }
+}

@@ -1,0 +1,78 @@
+/** The stored copy in IndexedDB. All of a browser's tabs add to one. What to write, and when, is the copy's business. */
+
+import { Pieces } from "loft-wasm";
+import { committed, result } from "../model/database";
+import { keptName, type Owner, openKept, PIECES } from "../model/kept";
+
+export type Read = { pieces: Uint8Array[]; lastKey: IDBValidKey };
+
+function lastKeyOf(store: IDBObjectStore): Promise<IDBValidKey> {
+  return result(store.openKeyCursor(null, "prev")).then((cursor) => cursor?.key ?? 0);
+}
+
+export async function read(database: IDBDatabase): Promise<Read> {
+  const store = database.transaction(PIECES).objectStore(PIECES);
+  const [pieces, lastKey] = await Promise.all([result(store.getAll()), lastKeyOf(store)]);
+  return { pieces, lastKey };
+}
+
+/** Moves some pieces into the WebAssembly. */
+export function gather({ cluster, layout, secret }: Owner, pieces: Uint8Array[]): Pieces {
+  const gathered = new Pieces(cluster, layout, secret);
+  for (const piece of pieces.splice(0)) gathered.add(piece);
+  return gathered;
+}
+
+/** Makes one change, and waits until it is on disk. */
+export async function change(database: IDBDatabase, make: (store: IDBObjectStore) => void): Promise<void> {
+  const transaction = database.transaction(PIECES, "readwrite", { durability: "strict" });
+  make(transaction.objectStore(PIECES));
+  transaction.commit();
+  await committed(transaction);
+}
+
+export class Kept {
+  /** It ends once every change so far has been made, or has failed. */
+  written: Promise<unknown> = Promise.resolve();
+  onFailure = (_error: unknown) => {};
+  private readonly database: Promise<IDBDatabase>;
+  private keyAtDial: IDBValidKey = 0;
+
+  constructor(private readonly owner: Owner) {
+    this.database = openKept(keptName(owner));
+  }
+
+  /** What cannot be read counts as missing. */
+  async read(): Promise<Uint8Array[]> {
+    return (await this.database.then(read).catch(() => null))?.pieces ?? [];
+  }
+
+  noteDial(): void {
+    this.inTurn(async (database) => {
+      this.keyAtDial = await lastKeyOf(database.transaction(PIECES).objectStore(PIECES));
+    });
+  }
+
+  add(piece: Uint8Array, replaces: boolean): void {
+    this.inTurn((database) =>
+      change(database, (store) => {
+        if (replaces) store.delete(IDBKeyRange.upperBound(this.keyAtDial));
+        store.add(piece);
+      }),
+    );
+  }
+
+  fold(): void {
+    const { cluster, layout, user, secret } = this.owner;
+    this.inTurn(() => {
+      const worker = new Worker(`fold.js${location.search}`, { type: "module" });
+      // The pieces stay as they are, and are folded later.
+      worker.onerror = (event) => event.preventDefault();
+      worker.postMessage({ cluster, layout, user, secret } satisfies Owner);
+    });
+  }
+
+  private inTurn(step: (database: IDBDatabase) => unknown): void {
+    this.written = this.written.then(() => this.database.then(step)).catch((error) => this.onFailure(error));
+  }
+}

@@ -1,0 +1,257 @@
+/** Opening with no network, from the service worker and the layout that the browser keeps. */
+
+import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
+import { createServer, request } from "node:http";
+import { connect } from "node:net";
+import { pipeline } from "node:stream";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+import { chromiumPath, FLAGS } from "./harness/chromium";
+import { Cluster, freePort, temporaryFolder } from "./harness/cluster";
+import { box, scenario } from "./harness/scenario";
+import { Tab } from "./harness/tab";
+import { becomes, eventually, PATIENCE_MS } from "./harness/wait";
+
+const layout = [box("A", 450, 150), box("B", 700, 300)];
+const viewport = { width: 1280, height: 800 };
+
+async function installed(tab: Tab): Promise<void> {
+  await tab.page.waitForFunction(() => navigator.serviceWorker.controller !== null);
+}
+
+async function keep(tab: Tab): Promise<void> {
+  await tab.the("status").click();
+  await tab.the("keep").check();
+  await tab.says("keep-note", /opens at this address with no network/);
+  await tab.press("Escape");
+  await installed(tab);
+}
+
+/** The lengths of the values in a table of the kept layout, or `null` if there is none. */
+function kept(tab: Tab, table = "pieces"): Promise<number[] | null> {
+  return tab.page.evaluate(async (table) => {
+    const name = (await indexedDB.databases()).find(({ name }) => name?.startsWith("kept-by-"))?.name;
+    if (!name) return null;
+    const opening = indexedDB.open(name);
+    opening.onupgradeneeded = () => opening.transaction?.abort();
+    await new Promise((onsuccess, onerror) => Object.assign(opening, { onsuccess, onerror }));
+    const reading = opening.result.transaction(table).objectStore(table).getAll();
+    await new Promise((resolve) => reading.addEventListener("success", resolve));
+    opening.result.close();
+    return reading.result.map((value) => value.length);
+  }, table);
+}
+
+async function reload(tab: Tab): Promise<void> {
+  await tab.page.reload();
+  await tab.opened();
+}
+
+test("a day's offline work survives a killed browser, and merges", {
+  timeout: 10 * PATIENCE_MS,
+}, async (t) => {
+  const [cluster, profile] = [
+    await Cluster.start(["--sites", "2", "--servers", "1"], layout),
+    temporaryFolder(),
+  ];
+  const [faults, address] = [[] as string[][], cluster.urlAt(0).split("#")[0]];
+  let kill = async () => {};
+  t.after(async () => {
+    await kill();
+    await cluster.stop();
+    rmSync(profile, { recursive: true });
+  });
+
+  /** Kills all of the browser's processes, and starts it again on the same profile. */
+  async function restart(url: string): Promise<Tab> {
+    await kill();
+    const context = await chromium.launchPersistentContext(profile, {
+      executablePath: chromiumPath(),
+      args: FLAGS,
+      viewport,
+    });
+    const session = await (context.browser() ?? assert.fail()).newBrowserCDPSession();
+    const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+    const { id } = processInfo.find(({ type }) => type === "browser") ?? assert.fail();
+    kill = async () => {
+      kill = async () => {};
+      const closed = context.waitForEvent("close");
+      // The browser leads a process group of its own.
+      process.kill(-id, "SIGKILL");
+      await closed;
+      await eventually(() => assert.throws(() => process.kill(id, 0)));
+    };
+    const tab = await Tab.blank(context);
+    faults.push(tab.faults);
+    await tab.open(url);
+    return tab;
+  }
+
+  // In the office, she moves a shape that a colleague has made since the layout was stored.
+  let ann = await restart(`${cluster.urlAt(0)}&view=0,0,1280,800`);
+  const colleague = await cluster.native(1);
+  await keep(ann);
+  await becomes(async () => (await kept(ann, "notes"))?.length, 2);
+  await colleague.ask({ op: "create", ...box("C", 450, 450) }, "saved");
+  await ann.has({ "C.x": 450 });
+  await ann.move("C", [30, 0]);
+  await ann.sync();
+  await ann.is("saved");
+  for (const { name } of cluster.nodes) await cluster.kill(name);
+
+  ann = await restart(address);
+  await ann.wasTold(/Opened from this computer/);
+  await becomes(() => ann.view(), { min: [0, 0], max: [1280, 800] });
+  await ann.has({ "C.x": 480 });
+  await ann.constrain("align-top", "A", "B");
+  await ann.select("C");
+  await ann.enter("attr-label", "On board");
+  for (const by of [10, 20, 30]) {
+    for (let drag = 0; drag < 5; drag++) await ann.move("A", [0, drag % 2 ? -by : by]);
+    await ann.stored();
+    ann = await restart(address);
+    await ann.is("offline");
+  }
+  const work = { "A.y": 210, "B.y": 210, "C.x": 480, "C.label": "On board" };
+  await ann.has(work);
+
+  await colleague.ask({ op: "set", values: { "B.x": 750 } }, "applied");
+  for (const { name } of cluster.nodes) await cluster.restart(name);
+  await Promise.all([ann.sync(), colleague.digest()]);
+  assert.equal(await ann.digest(), await colleague.digest());
+  await ann.has({ ...work, "B.x": 750 });
+  await ann.is("saved");
+  assert.equal(await ann.latest("unconfirmed"), undefined);
+  assert.deepEqual(faults.flat(), []);
+});
+
+scenario(
+  "a reload works when the page's node is dead",
+  { layout, options: [] },
+  async ({ ann, bob, cluster }) => {
+    await installed(ann);
+    await cluster.kill(cluster.at(0)[0].name);
+    await reload(ann);
+    await ann.move("A", [50, 0]);
+    await bob.has({ "A.x": 500 });
+    assert.equal(await kept(ann), null);
+  },
+);
+
+scenario(
+  "two tabs keep one layout, which is folded as it grows",
+  { layout },
+  async ({ ann, bob, cluster, openTab }) => {
+    const [second, colleague] = [await openTab(0), await cluster.native(1)];
+    await keep(ann);
+    await becomes(() => second.latest("kept"), true);
+    const label = (number: number) => String(number).padStart(1000, "x");
+    for (let number = 1; number <= 300; number++)
+      await colleague.ask({ op: "set", values: { "B.note": label(number) } }, "applied");
+    await second.has({ "B.note": label(300) });
+    await ann.has({ "B.note": label(300) });
+    await ann.move("B", [0, 50]);
+    await ann.sync();
+    await ann.is("saved");
+    await ann.page.close();
+    await second.move("A", [50, 0]);
+    await bob.has({ "A.x": 500 });
+    await second.sync();
+    await second.is("saved");
+    await reload(second);
+    await eventually(async () =>
+      assert(((await kept(second)) ?? assert.fail()).reduce((a, b) => a + b) < 280_000),
+    );
+
+    for (const { name } of cluster.nodes) await cluster.kill(name);
+    await reload(second);
+    await second.has({ "A.x": 500, "B.y": 350, "B.note": label(300) });
+    for (const { name } of cluster.nodes) await cluster.restart(name);
+  },
+);
+
+scenario(
+  "a kept layout that the cluster has gone back from costs only time",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    const goBack = await cluster.keepState();
+    await bob.move("A", [50, 0]);
+    await ann.has({ "A.x": 500 });
+    await bob.page.close();
+    await keep(ann);
+    await goBack();
+    await (await cluster.native(0)).digest();
+    await reload(ann);
+    await ann.has({ "A.x": 450 });
+    await ann.is("saved");
+  },
+);
+
+scenario(
+  "the switch, an administrator and signing out each erase it",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    await keep(ann);
+    await ann.the("status").click();
+    await ann.the("keep").uncheck();
+    await ann.press("Escape");
+    await becomes(() => kept(ann), null);
+
+    await keep(ann);
+    await ann.choose("sign-out");
+    await ann.the("secret").waitFor();
+    await becomes(() => kept(ann), null);
+    await ann.page.close();
+
+    await keep(bob);
+    cluster.command("user", "stored-copies", "forbid");
+    await becomes(() => kept(bob), null);
+    await reload(bob);
+    await bob.the("status").click();
+    await bob.says("keep-note", /forbidden/);
+    assert(await bob.the("keep").isDisabled());
+  },
+);
+
+scenario(
+  "a new edition of the editor reaches a tab, and is then the one that is kept",
+  { layout },
+  async ({ cluster, openTab }) => {
+    const [[host, port], own] = [cluster.at(0)[0].address.split(":"), await freePort()];
+    const first = (await fetch(cluster.urlAt(0))).headers.get("loft-edition") ?? assert.fail();
+    let edition = first;
+    const proxy = createServer(({ url: path, headers: { authorization = "" } }, response) => {
+      request({ host, port, path, headers: { authorization } }, async (answer) => {
+        const body = Buffer.concat(await answer.toArray()).toString("latin1");
+        response.writeHead(answer.statusCode ?? 500, { ...answer.headers, "loft-edition": edition });
+        response.end(body.replaceAll(first, edition), "latin1");
+      }).end();
+    }).listen(own, host);
+    proxy.on("upgrade", ({ url, headers }, socket) => {
+      const [node, lines] = [connect(Number(port), host), Object.entries(headers).map((it) => it.join(": "))];
+      node.write([`GET ${url} HTTP/1.1`, ...lines, "", ""].join("\r\n"));
+      pipeline(socket, node, socket, () => {});
+    });
+    const stop = () => proxy.close().closeAllConnections();
+    try {
+      const tab = await openTab(0, cluster.urlAt(0).replace(port, String(own)));
+      const script = () => tab.page.locator("script").getAttribute("src");
+      await keep(tab);
+      edition = "f".repeat(first.length);
+      await reload(tab);
+      assert.equal(await script(), `page.js?${edition}`);
+      await becomes(
+        () => tab.page.evaluate(async () => (await caches.keys()).map((it) => it.split("/").at(-1))),
+        [edition],
+      );
+      stop();
+      await reload(tab);
+      assert.equal(await script(), `page.js?${edition}`);
+      await tab.has({ "A.x": 450 });
+      await tab.page.close();
+    } finally {
+      stop();
+    }
+  },
+);
