@@ -137,15 +137,19 @@ impl Editor {
         let before = self.history.before(host.layout(), request, &self.writers);
         let writer =
             host.edit_from(&request.clone().in_gesture(self.history.gesture(role)), sight.as_ref())?;
-        if !self.writers.contains(&writer) {
-            self.writers.push(writer);
-        }
+        self.note_writer(writer);
         self.history.record(before, request, host.layout());
         self.layout_changed(host.layout());
         Ok(())
     }
 
-    /// The same, but a refusal becomes the problem on show.
+    fn note_writer(&mut self, writer: Writer) {
+        if !self.writers.contains(&writer) {
+            self.writers.push(writer);
+        }
+    }
+
+    /// As [`edit`](Self::edit), but a refusal becomes the problem on show.
     fn attempt(&mut self, host: &mut impl Host, request: &Request) -> bool {
         let (refusal, had_problem) = (self.edit(host, request).err(), self.trouble.problem.is_some());
         self.trouble.problem =

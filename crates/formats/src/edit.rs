@@ -179,6 +179,12 @@ pub fn edit_json(request: &Request) -> String {
             with_created(op("create").field("shape", shape).field("kind", kind), values)
         }
         Request::Set { values } => op("set").raw("values", &ObjectWriter::default().values(values).finish()),
+        Request::Place { values } => {
+            let named = |(shape, field, number): &loft_layout::Placed| {
+                (loft_layout::attribute_name(&format!("~{shape:?}"), field.name()), Value::Number(*number))
+            };
+            return edit_json(&Request::Set { values: values.iter().map(named).collect() });
+        }
         Request::Move { shapes, dx, dy } => op("move")
             .field("shapes", shapes)
             .value("dx", &Value::Number(*dx))

@@ -86,7 +86,7 @@ pub use parallel::Crew;
 pub use patch::Base;
 pub use piece::Piece;
 pub use registry::{identity_in, parse_identity};
-pub use request::{Reason, Refusal, Request};
+pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
 };

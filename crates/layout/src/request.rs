@@ -37,7 +37,12 @@ pub enum Request {
     Incidental,
     /// A step of a large import.
     Import(ImportStep),
+    /// A `Set` of numbers that names its shapes by identity, as a drag does. Each attribute must exist.
+    Place { values: Vec<Placed> },
 }
+
+/// A shape's identity, one of its fields, and a length in micrometres.
+pub type Placed = (Id, crate::Field, i64);
 
 /// Why an edit is refused or a definition rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -160,3 +160,21 @@ fn a_late_keep_on_a_wish_gives_way_to_a_later_one() {
     solver.solve();
     assert_eq!([a, b, c].map(|attr| solver.value(attr)), [100, 200, 200]);
 }
+
+#[test]
+fn writes_all_over_a_small_rigid_group_walk_nothing() {
+    let mut chain = Chain { solver: Solver::default(), clock: 0, places: Vec::new(), links: Vec::new() };
+    let places = [(); 4].map(|()| chain.add(0));
+    for pair in places.windows(2) {
+        let link = chain.define(LINKS[0], 2, pair);
+        chain.solver.activate(link).unwrap();
+    }
+    chain.solver.solve();
+    let walked = WALKED.get();
+    for place in [places[0], places[2], places[1]] {
+        let priority = chain.tick();
+        chain.solver.write(place, 10, priority);
+    }
+    chain.solver.solve();
+    assert_eq!((places.map(|it| chain.solver.value(it)), WALKED.get()), ([11, 10, 9, 8], walked));
+}

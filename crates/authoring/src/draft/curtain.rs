@@ -93,6 +93,6 @@ impl Draft<'_> {
         };
         let edit = self.context.edit;
         checks.into_iter().try_for_each(|id| self.push(Op::Uncheck { check: Ref::new(id, edit) }))?;
-        shapes.into_iter().try_for_each(|shape| self.delete_slot(shape))
+        self.delete_slots(&shapes)
     }
 }

@@ -216,6 +216,7 @@ impl Draft<'_> {
         match request {
             Request::Create { shape, kind, values } => self.create(shape, kind, values),
             Request::Set { values } => self.set(values),
+            Request::Place { values } => self.place(values),
             Request::Move { shapes, dx, dy } => self.shift(shapes, *dx, *dy),
             Request::Define { constraint, eq, adjust, computes } => {
                 let defined = self.define(constraint, eq, adjust.as_deref(), computes.as_deref());

@@ -95,14 +95,12 @@ impl Draft<'_> {
     }
 
     pub(super) fn delete(&mut self, name: &str) -> Result<(), Refusal> {
-        let shape = self.shape(name)?;
-        self.doomed.shapes.insert(shape);
-        self.delete_doomed(&[shape])
+        self.delete_slots(&[self.shape(name)?])
     }
 
-    pub(super) fn delete_slot(&mut self, shape: u32) -> Result<(), Refusal> {
-        self.doomed.shapes.insert(shape);
-        self.delete_doomed(&[shape]).map(|()| self.catch_up())
+    pub(super) fn delete_slots(&mut self, shapes: &[u32]) -> Result<(), Refusal> {
+        self.doomed.shapes.extend(shapes);
+        self.delete_doomed(shapes)
     }
 
     /// Deletes the doomed shapes, in this order.

@@ -1,7 +1,7 @@
 //! Requests that write attributes: `create`, `set` and `move`.
 
 use loft_layout::raw::{FETCHED_OPS, MAX_ATTRIBUTES, shorthand};
-use loft_layout::{Field, Op, Reason, Refusal, Value, attribute_name, split_attribute};
+use loft_layout::{Field, Op, Placed, Reason, Refusal, Value, attribute_name, split_attribute};
 use loft_solver::{Attr, MAX_TEXT_BYTES, in_range};
 use smallvec::SmallVec;
 
@@ -87,6 +87,21 @@ impl Draft<'_> {
         for (name, value) in values {
             let (shape, field) = split_attribute(name)?;
             writes.push(self.checked_write(self.shape(&shape)?, &field, value)?);
+        }
+        self.refuse_if_all_locked(writes.iter().map(|it| it.attr))?;
+        self.write_together(writes)
+    }
+
+    pub(super) fn place(&mut self, values: &[Placed]) -> Result<(), Refusal> {
+        let (raw, mut writes) = (self.layout.raw(), Vec::with_capacity(values.len()));
+        for (id, field, number) in values {
+            let found = raw.find_shape(*id).and_then(|shape| Some((shape, raw.attr(shape, field)?)));
+            let unknown = || Refusal::new(Reason::Unknown, format!("there is no ~{id:?}.{}", field.name()));
+            let ((shape, attr), value) = (found.ok_or_else(unknown)?, Value::Number(*number));
+            if field.is_text() || !in_range(*number) {
+                check_value(raw.shape_given_name(shape), field, &value)?;
+            }
+            writes.push(Write { shape, attr: Some(attr), field: field.clone(), value });
         }
         self.refuse_if_all_locked(writes.iter().map(|it| it.attr))?;
         self.write_together(writes)

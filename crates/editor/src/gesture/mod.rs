@@ -1,6 +1,7 @@
 //! Gestures, as edits. A drag makes an edit at every step, so colleagues see it, and is one step of the history.
 
 mod joined;
+mod landing;
 mod leg;
 mod mend;
 mod offset;
@@ -11,7 +12,7 @@ mod route;
 mod snap;
 mod translate;
 
-use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value};
+use loft_layout::{AttributeView, Field, Id, Layout, Placed, Request, ShapeView, Value};
 use serde::Serialize;
 
 pub use self::mend::{clearing_declarations, unwatching};
@@ -36,22 +37,29 @@ pub(crate) struct Drag {
 /// An attribute that a drag writes. Its shape may show another id by the next step.
 struct Target {
     shape: Id,
-    field: String,
+    field: Field,
 }
 
 impl Target {
     fn new(shape: ShapeView, field: &str) -> Self {
-        Self { shape: shape.id(), field: field.into() }
+        Self { shape: shape.id(), field: Field::named(field, false) }
     }
 
     fn of(attribute: AttributeView) -> Self {
-        Self::new(attribute.shape(), attribute.field().name())
+        Self { shape: attribute.shape().id(), field: attribute.field().clone() }
     }
 
     /// `None` if a colleague has deleted or locked it.
+    fn attribute<'a>(&self, layout: &'a Layout) -> Option<AttributeView<'a>> {
+        layout.shape_with(self.shape)?.attribute(self.field.name()).filter(|it| !it.is_locked())
+    }
+
     fn write(&self, layout: &Layout, number: i64) -> Option<(String, Value)> {
-        let attribute = layout.shape_with(self.shape)?.attribute(&self.field)?;
-        (!attribute.is_locked()).then(|| (attribute.name(), Value::Number(number)))
+        Some((self.attribute(layout)?.name(), Value::Number(number)))
+    }
+
+    fn placed(&self, number: i64) -> Placed {
+        (self.shape, self.field.clone(), number)
     }
 }
 
@@ -139,7 +147,16 @@ impl Editor {
         if let Motion::Translate(translation) = &drag.motion {
             self.trouble.remark = translation.left_behind(delta);
         }
-        let (layout, made) = (host.layout(), std::mem::replace(&mut drag.made, delta));
+        let made = std::mem::replace(&mut drag.made, delta);
+        if let Motion::Translate(translation) = &drag.motion
+            && self.trouble.problem.is_none()
+            && let Some(values) = translation.writes_again(host.layout(), made, delta)
+            && self.history.is_undisturbed(host.layout())
+            && self.place_again(host, values)
+        {
+            return;
+        }
+        let (layout, Some(drag)) = (host.layout(), &self.drag) else { return };
         let (values, stuck) = match &drag.motion {
             Motion::Translate(translation) => {
                 (translation.writes(layout, made, delta), translation.stuck(wanted))
@@ -154,11 +171,24 @@ impl Editor {
             return;
         }
         let request = Request::Set { values };
-        self.attempt(host, &request);
+        if self.attempt(host, &request)
+            && let Some(Drag { motion: Motion::Translate(translation), .. }) = &mut self.drag
+        {
+            translation.note_written(host.layout(), made, delta);
+        }
+    }
+
+    fn land_drag(&mut self, host: &mut impl Host) {
+        let drag = self.drag.take();
+        if let Some(Drag { motion: Motion::Translate(translation), made, .. }) = &drag {
+            self.land(host, translation, *made);
+        }
+        self.drag = drag;
     }
 
     /// Lets go. A loose pipe end that is on a port is attached there, and a fitting that is on a pipe is seated.
     pub(crate) fn drop_drag(&mut self, host: &mut impl Host) {
+        self.land_drag(host);
         if let Some(Drag { motion: Motion::Resize(resize), made, .. }) = &self.drag
             && let Some(port) = self.port_for_end(host.layout(), resize, *made)
             && port.at == resize.snapping().0.min + *made
@@ -194,6 +224,7 @@ impl Editor {
                 self.history.reopen("Move");
             }
             self.step_drag(host, delta, delta);
+            self.land_drag(host);
             self.end_drag();
         }
     }

@@ -1,9 +1,9 @@
 //! Moving shapes: which attributes to write.
 //!
-//! One write is enough for all that is tied together. A shape that rides on another is moved through its offset,
+//! Until the [end](super::landing), one write is enough for all that is tied together. A shape that rides on another is moved through its offset,
 //! unless what it rides on is selected too: then it moves, or stays, with that.
 
-use loft_layout::{Layout, Reach, Request, ShapeView, Value};
+use loft_layout::{AttributeView, Layout, Placed, Reach, Request, ShapeView, Value};
 
 use super::Target;
 use super::offset::{ANYWHERE, Offset, Room, offset_of};
@@ -13,18 +13,42 @@ use crate::figure::{Figure, axis_of};
 use crate::geometry::{AXES, Axis, MM, Point, Rect, SIDES};
 
 /// An attribute that follows the pointer on one axis.
-struct Lever {
-    target: Target,
-    axis: Axis,
-    start: i64,
+pub(super) struct Lever {
+    pub target: Target,
+    pub axis: Axis,
+    pub start: i64,
     /// How far the shape moves when the attribute grows by a millimetre.
     response: i64,
     /// If it is an offset, the position that it decides.
     rider: Option<String>,
+    /// Whether other attributes are tied to it.
+    pub has_passengers: bool,
+    pub has_written: bool,
+}
+
+impl Lever {
+    fn new(attribute: AttributeView, axis: Axis, start: i64) -> Self {
+        Self {
+            target: Target::of(attribute),
+            axis,
+            start,
+            response: MM,
+            rider: None,
+            has_passengers: false,
+            has_written: false,
+        }
+    }
+
+    /// Its value once the drag has gone so far.
+    pub fn at(&self, delta: Point) -> i64 {
+        self.start + delta[self.axis] * MM / self.response
+    }
 }
 
 pub struct Translation {
-    levers: Vec<Lever>,
+    pub(super) levers: Vec<Lever>,
+    /// The other positions of the selection that are tied to those.
+    pub(super) passengers: Vec<Lever>,
     bounds: Rect,
     /// On each axis, a position that cannot be moved.
     locked: [Option<String>; 2],
@@ -38,8 +62,8 @@ impl Translation {
     /// The plan for some axes, and all that it moves.
     pub fn plan<'a>(layout: &'a Layout, shapes: &[ShapeView], axes: &[Axis]) -> Option<(Self, Reach<'a>)> {
         let bounds = shapes.iter().map(|&shape| Figure::of(layout, shape).bounds()).reduce(Rect::union)?;
-        let (levers, locked, left) = Default::default();
-        let mut plan = Self { levers, bounds, locked, left, room: [ANYWHERE; 2] };
+        let (levers, passengers, locked, left) = Default::default();
+        let mut plan = Self { levers, passengers, bounds, locked, left, room: [ANYWHERE; 2] };
         let [mut reach, mut tied, mut carried] = [(); 3].map(|()| layout.reach());
         let (mut riders, mut held) = (Vec::new(), Vec::new());
         let positions = shapes.iter().flat_map(ShapeView::attributes);
@@ -47,17 +71,16 @@ impl Translation {
         for (position, axis) in positions.filter(|(_, axis)| axes.contains(axis)) {
             if !position.is_locked() {
                 // For one shape, writing every position is cheaper than finding out which are tied.
-                if shapes.len() == 1 || tied.add_tied(position) {
+                let (ties, is_lever) = (tied.ties(), shapes.len() == 1 || tied.add_tied(position));
+                if is_lever {
                     reach.add(position);
-                    if let Value::Number(start) = position.value() {
-                        plan.levers.push(Lever {
-                            target: Target::of(position),
-                            axis,
-                            start,
-                            response: MM,
-                            rider: None,
-                        });
-                    }
+                }
+                if let Value::Number(start) = position.value() {
+                    let list = if is_lever { &mut plan.levers } else { &mut plan.passengers };
+                    list.push(Lever {
+                        has_passengers: tied.ties() > ties,
+                        ..Lever::new(position, axis, start)
+                    });
                 }
             } else if let Some(offset) = offset_of(position) {
                 riders.push((position, axis, offset));
@@ -74,11 +97,9 @@ impl Translation {
         for (position, axis, Offset { attribute, start, response, room }) in riders {
             if reach.add(position) {
                 plan.levers.push(Lever {
-                    target: Target::of(attribute),
-                    axis,
-                    start,
                     response,
                     rider: Some(position.name()),
+                    ..Lever::new(attribute, axis, start)
                 });
                 let [least, most] = plan.room[axis as usize];
                 plan.room[axis as usize] = [least.max(room[0]), most.min(room[1])];
@@ -129,10 +150,31 @@ impl Translation {
     /// The writes that take it from `made` to `delta`. An axis with no change has none.
     pub fn writes(&self, layout: &Layout, made: Point, delta: Point) -> Vec<(String, Value)> {
         let moved = self.levers.iter().filter(|lever| delta[lever.axis] != made[lever.axis]);
-        let value = |lever: &Lever| lever.start + delta[lever.axis] * MM / lever.response;
-        moved.filter_map(|lever| lever.target.write(layout, value(lever))).collect()
+        moved.filter_map(|lever| lever.target.write(layout, lever.at(delta))).collect()
     }
 
+    /// The same, if there are any and it has made each before.
+    pub fn writes_again(&self, layout: &Layout, made: Point, delta: Point) -> Option<Vec<Placed>> {
+        let mut values = Vec::with_capacity(self.levers.len());
+        for lever in &self.levers {
+            if delta[lever.axis] != made[lever.axis] && lever.target.attribute(layout).is_some() {
+                values.push(lever.has_written.then(|| lever.target.placed(lever.at(delta)))?);
+            }
+        }
+        (!values.is_empty()).then_some(values)
+    }
+
+    /// Says that those writes have been made.
+    pub fn note_written(&mut self, layout: &Layout, made: Point, delta: Point) {
+        for lever in self.levers.iter_mut().filter(|lever| delta[lever.axis] != made[lever.axis]) {
+            lever.has_written = lever.has_written || lever.target.attribute(layout).is_some();
+        }
+    }
+
+    /// The axes on which it has made any.
+    pub fn written_axes(&self) -> [bool; 2] {
+        AXES.map(|axis| self.levers.iter().any(|lever| lever.axis == axis && lever.has_written))
+    }
     /// The position that stops it going mainly the way that is wanted, if one does.
     pub fn stuck(&self, wanted: Point) -> Option<&str> {
         let axis = wanted.major_axis();

@@ -6,6 +6,7 @@
 //! - A step knows its shapes by origin, and its constraints and checks by what they say. It never goes by an id.
 
 mod bring_back;
+mod frames;
 mod known;
 mod revert;
 mod room;

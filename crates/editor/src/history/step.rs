@@ -18,7 +18,7 @@ pub(super) struct Place {
 }
 
 impl Place {
-    fn of(attribute: AttributeView) -> Self {
+    pub fn of(attribute: AttributeView) -> Self {
         Self { shape: attribute.shape().handle(), field: attribute.field_name().into() }
     }
 
@@ -43,6 +43,22 @@ pub(super) struct Change {
     pub write: Option<Id>,
     /// The colleagues' work that came in the middle of the step, and that `before` is from.
     pub interrupters: Vec<Id>,
+}
+
+impl Change {
+    /// The notes on an attribute before anything has changed it.
+    pub fn of(shape: ShapeView, attribute: Option<AttributeView>) -> Self {
+        Self {
+            shape: shape.name().into(),
+            before: attribute.map(|it| it.value()),
+            after: None,
+            was_source: attribute.is_none_or(|it| it.is_source()),
+            is_source: false,
+            is_meant: false,
+            write: None,
+            interrupters: Vec::new(),
+        }
+    }
 }
 
 pub(super) struct Removed {
@@ -135,7 +151,7 @@ impl Step {
                 | Request::Origin { .. }
                 | Request::Gesture(_)
                 | Request::Close { .. } => {}
-                Request::Move { .. } | Request::Batch(_) | Request::Import(_) => {
+                Request::Move { .. } | Request::Place { .. } | Request::Batch(_) | Request::Import(_) => {
                     unreachable!("the editor makes flat batches of sets")
                 }
             }
@@ -157,16 +173,7 @@ impl Step {
     fn watch(&mut self, shape: ShapeView, field: &str) -> Place {
         let (place, attribute) =
             (Place { shape: shape.handle(), field: field.into() }, shape.attribute(field));
-        self.values.entry(place.clone()).or_insert_with(|| Change {
-            shape: shape.name().into(),
-            before: attribute.map(|it| it.value()),
-            after: None,
-            was_source: attribute.is_none_or(|it| it.is_source()),
-            is_source: false,
-            is_meant: false,
-            write: None,
-            interrupters: Vec::new(),
-        });
+        self.values.entry(place.clone()).or_insert_with(|| Change::of(shape, attribute));
         place
     }
 
@@ -258,8 +265,7 @@ impl Step {
                 self.fallen.entry(place).or_insert(values);
             }
         }
-        self.fallen
-            .retain(|place, [_, after]| place.attribute(layout).map(|it| *after = it.value()).is_some());
+        self.read_fallen(layout);
         for item in items(request) {
             match item {
                 Request::Create { shape, .. } => {
@@ -277,6 +283,11 @@ impl Step {
                 _ => {}
             }
         }
+    }
+
+    pub(super) fn read_fallen(&mut self, layout: &Layout) {
+        self.fallen
+            .retain(|place, [_, after]| place.attribute(layout).map(|it| *after = it.value()).is_some());
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -225,3 +225,16 @@ fn a_drag_that_escape_cannot_take_back_is_not_called_cancelled() {
     ana.run("cancelDrag");
     assert!(ana.host.edits.iter().all(|edit| edit.gesture().unwrap().role == Role::Do));
 }
+
+#[test]
+fn a_long_run_forgets_its_old_work_but_for_what_is_lost() {
+    let mut ann = Desk::boxes(&[(0, 0); 20], &[]);
+    let mut ben = ann.colleague();
+    ('A'..='T').for_each(|name| assert!(ann.set(&name.to_string(), "x", "5")));
+    ben.host.now_us = 1_000;
+    ben.set("A", "x", "6");
+    ann.exchange(&mut ben);
+    assert_eq!((ann.told(), ann.host.lost.held()), (vec!["A.x".into()], 60));
+    ann.host.lost.forget_before(1_000);
+    assert_eq!((ann.host.lost.entries().count(), ann.host.lost.held()), (1, 2));
+}

@@ -11,6 +11,7 @@ mod frames;
 mod gestures;
 mod history;
 mod joints;
+mod landing;
 mod losses;
 mod monkey;
 mod namesakes;

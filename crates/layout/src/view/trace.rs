@@ -6,9 +6,9 @@ use rustc_hash::FxHashSet;
 use super::{AttributeView, ConstraintView};
 use crate::{Id, Layout};
 
-/// A set of small numbers.
+/// A set of small numbers, and its size.
 #[derive(Default)]
-struct Bits(Vec<u64>);
+struct Bits(Vec<u64>, usize);
 
 impl Bits {
     fn contains(&self, index: usize) -> bool {
@@ -19,6 +19,7 @@ impl Bits {
     fn insert(&mut self, index: usize) -> bool {
         let new = !self.contains(index);
         self.0.resize(self.0.len().max(index / 64 + 1), 0);
+        self.1 += usize::from(new);
         self.0[index / 64] |= 1 << (index % 64);
         new
     }
@@ -89,6 +90,11 @@ impl<'a> Reach<'a> {
                 }
             }
         }
+    }
+
+    /// How many constraints it has crossed.
+    pub fn ties(&self) -> usize {
+        self.constraints.1
     }
 
     /// Whether an attribute would change.
