@@ -38,13 +38,6 @@ impl Draft {
         self.id.writer
     }
 
-    /// Makes it nobody's work, so that no inbox hears of its loss. Only an edit that has a list of names is watched.
-    pub fn unwatched(self) -> Self {
-        let mut edit = self.decode();
-        edit.ops.retain(|op| !matches!(op, loft_layout::Op::Names(_)));
-        Self { edit: edit.encode().into(), ..self }
-    }
-
     pub(crate) fn sent(&self) -> Sent<'_> {
         let (_, seq, time_us) = Edit::heading(&self.edit).expect("a server encoded it");
         Sent { seq, time_us, bytes: &self.edit }

@@ -123,6 +123,21 @@ impl Live {
         .await?
     }
 
+    /// The same, if `plan` gives a writer and a request. The edit follows from the layout alone, whatever the time is. It has
+    /// no list of names, so no inbox hears of its loss.
+    pub async fn draft_for_nobody<T: Send + 'static>(
+        &self,
+        plan: impl FnOnce(&Layout) -> Option<(Writer, Request, T)> + Send + 'static,
+    ) -> Result<Option<(Draft, T)>, Problem> {
+        self.visit_clone(move |layout, Moment { visible, .. }| {
+            let Some((writer, request, notes)) = plan(layout) else { return Ok(None) };
+            let mut authored = layout.author(writer, 0, &request)?;
+            authored.edit.ops.retain(|op| !matches!(op, loft_layout::Op::Names(_)));
+            Ok(Some((Draft::new(authored, visible), notes)))
+        })
+        .await?
+    }
+
     pub(crate) fn previews(&self) -> std::sync::MutexGuard<'_, Previews> {
         self.previews.lock().expect("a panic ends the process")
     }

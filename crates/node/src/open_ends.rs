@@ -1,50 +1,43 @@
 //! Declaring open, once, the free ends that releases before 0.4.0 did not list.
 //!
-//! The register says whether that has been done, and a backup takes that along. Until then a server holds back its
-//! callers, so that no end which they free is declared, and nobody sees the ends as problems. One server claims the
-//! edit in the register. Another takes that over only once every server has said that it neither has it nor will send it.
+//! No server serves a caller before its layout has such a declaration, or the register says that all is done. So a layout with
+//! neither has only older edits, and any server may declare its free ends, with no arbiter. Servers that have the same layout
+//! make the very same edit. It is dated just after that layout, so one from a site that starts late outranks nobody's work.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request as HttpRequest, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use loft_api::{Live, Problem};
-use loft_layout::{Id, Layout, Request, Writer};
+use loft_api::{Draft, Live, Problem};
+use loft_layout::{Layout, Request, Writer};
 use loft_piping::{EndView, ShapePiping};
 use loft_release::Digest;
 use loft_server::{Register, RegisterError};
-use loft_wire::Author;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::process::Node;
 
-/// Where the register has the [`Progress`].
+/// Where the register says that it is done. A backup takes that along.
 pub(crate) const KEY: &str = "upgrade/open-ends";
+const DONE: &str = "\"Done\"";
 const REASON: &str = "open before the upgrade";
 /// How long callers wait for the other sites, and then for the edit. A site that is cut off must still serve.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Progress {
-    /// This writer's only edit declares them.
-    Claimed(Writer),
-    Done,
-}
-
-/// A shape's identity, and the declaration of one of its ends.
-type End = (Id, &'static str);
+/// The writers of declarations, of which a layout's digest picks one.
+const WRITERS: Range<u64> = 0x7ffe_0000_0000..0x7ffe_0010_0000;
 
 /// The register's entry for a layout that has none to declare.
 pub(crate) fn done() -> (String, bytes::Bytes) {
-    (KEY.into(), serde_json::to_vec(&Progress::Done).expect("it is plain data").into())
+    (KEY.into(), DONE.into())
 }
 
-fn progress(register: &Register) -> Option<Progress> {
-    serde_json::from_slice(&register.get(KEY)?.value).ok()
+fn is_done(register: &Register) -> bool {
+    register.get(KEY).is_some_and(|it| it.value == DONE)
 }
 
 /// Holds back a request for the layout while this server may have ends to declare.
@@ -58,93 +51,114 @@ pub(crate) async fn hold_back(State(node): State<Arc<Node>>, request: HttpReques
 
 /// Runs from a server's start until the register says that it is done.
 pub(crate) async fn declare(node: Arc<Node>) {
-    let (live, mut register) = (crate::live::of(&node), node.register.watch());
-    let first = register.wait_for(Option::is_some).await.ok().and_then(|it| progress(it.as_ref()?));
-    if first == Some(Progress::Done) {
-        node.is_upgrading.send_replace(false);
+    _ = node.register.watch().wait_for(Option::is_some).await;
+    let is_upgrading = *node.is_upgrading.borrow();
+    if is_upgrading && !node.register.read().is_ok_and(|it| is_done(&it)) {
+        upgrade(&node, &crate::live::of(&node)).await;
+    }
+    node.is_upgrading.send_replace(false);
+    finish(&node).await;
+}
+
+async fn upgrade(node: &Node, live: &Live) {
+    let catch_up = async || {
+        until_ok(|| live.sync()).await;
+        until_ok(|| node.register.latest()).await;
+    };
+    _ = timeout(PATIENCE, catch_up()).await;
+    let drafted = until_ok(|| draft(live)).await;
+    if node.register.read().is_ok_and(|it| is_done(&it)) {
+        // The edit may have been saved at another site.
+        return drop(timeout(PATIENCE, catch_up()).await);
+    }
+    let Some((draft, (count, before))) = drafted else { return };
+    if count == 0 && timeout(PATIENCE, finish(node)).await.is_ok() {
         return;
     }
-    let is_upgrading = *node.is_upgrading.borrow();
-    let ends = if is_upgrading { find(&live).await } else { Vec::new() };
-    let finish = async {
-        while !step(&node, &live, &ends).await.unwrap_or(false) {
-            sleep(RETRY_INTERVAL).await;
-        }
+    let mut saving = std::pin::pin!(until_ok(|| live.save(&draft)));
+    if timeout(PATIENCE, &mut saving).await.is_err() {
+        // A site that cannot save it is still read.
         node.is_upgrading.send_replace(false);
-    };
-    let serve_meanwhile = async {
-        sleep(if ends.is_empty() { Duration::ZERO } else { PATIENCE }).await;
-        node.is_upgrading.send_replace(false);
-    };
-    tokio::join!(finish, serve_meanwhile);
+        saving.await;
+    }
+    tracing::info!("declared {count} free ends and fittings open. Until then the digest was {before}");
 }
 
-/// The ends to declare, with what the other sites have saved if they answer.
-async fn find(live: &Live) -> Vec<End> {
-    let sync = async {
-        while live.sync().await.is_err() {
-            sleep(RETRY_INTERVAL).await;
-        }
+async fn finish(node: &Node) {
+    let decide = |register: &Register| {
+        let write = || register.replacing(KEY, Some(DONE.into()));
+        Ok::<_, RegisterError>(Vec::from_iter((!is_done(register)).then(write)))
     };
-    _ = timeout(PATIENCE, sync).await;
-    let read = |layout: &Layout| {
-        let ends = layout.shapes().flat_map(|shape| shape.ends()).filter(EndView::was_taken_as_open);
-        ends.map(|end| (end.shape().id(), end.declaration())).collect()
-    };
+    if !node.register.read().is_ok_and(|it| is_done(&it)) {
+        until_ok(|| node.register.update(decide)).await;
+    }
+}
+
+async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
     loop {
-        match live.read(read).await {
-            Ok(ends) => return ends,
-            Err(_) => sleep(RETRY_INTERVAL).await,
+        if let Ok(outcome) = attempt().await {
+            return outcome;
         }
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
-/// Returns whether all is done.
-async fn step(node: &Node, live: &Live, ends: &[End]) -> Result<bool, Problem> {
-    let unavailable = |error: RegisterError| Problem::unavailable(error.to_string());
-    let register = node.register.latest().await.map_err(unavailable)?;
-    let advance = async |to: Progress| {
-        let value = serde_json::to_vec(&to).expect("it is plain data");
-        node.register.write(vec![register.replacing(KEY, Some(value.into()))]).await.map_err(unavailable)
-    };
-    match progress(&register) {
-        // The edit may have been saved at another site.
-        Some(Progress::Done) => {
-            return if ends.is_empty() { Ok(true) } else { live.sync().await.map(|()| true) };
-        }
-        Some(Progress::Claimed(writer)) if !live.is_lost(writer).await? => {
-            return advance(Progress::Done).await.map(|_| true);
-        }
-        Some(Progress::Claimed(_)) | None => {}
-    }
-    if ends.is_empty() {
-        return advance(Progress::Done).await.map(|_| true);
-    }
-    let ends = ends.to_vec();
-    let plan = move |layout: &mut Layout| {
-        let layout = &*layout;
-        let end =
-            |(shape, name): &End| layout.shape_with(*shape)?.ends().find(|it| it.declaration() == *name);
-        let values = Vec::from_iter(
-            ends.iter().filter_map(end).filter(EndView::is_free).filter_map(|it| it.declaring(REASON)),
-        );
+/// The declaration, with its number of ends and the digest before it, unless the layout has one.
+async fn draft(live: &Live) -> Result<Option<(Draft, (usize, Digest))>, Problem> {
+    let drafted = live.draft_for_nobody(|layout| {
+        let before = Digest(layout.digest());
+        let (writer, values) = declaration(layout, before)?;
         let count = values.len();
-        Ok((Request::Batch(vec![Request::Set { values }]), (count, Digest(layout.digest()))))
-    };
-    match live.draft_with(Author::SECRET, plan).await {
-        Ok((draft, (count @ 1.., before))) => {
-            let _sending = live.note_sending(draft.writer());
-            advance(Progress::Claimed(draft.writer())).await?;
-            // A client that was offline may have deleted such a pipe, and so replaced no colleague's work.
-            live.save(&draft.unwatched()).await?;
-            tracing::info!(
-                "declared {count} free ends and fittings open. Until then the digest was {before}"
-            );
-            return Ok(false);
+        Some((writer, Request::Set { values }, (count, before)))
+    });
+    match drafted.await {
+        Err(problem) if !problem.is_unavailable() => {
+            tracing::warn!("the free ends cannot be declared, and so are problems: {problem:?}");
+            Ok(None)
         }
-        Ok(_) => {}
-        Err(problem) if problem.is_unavailable() => return Err(problem),
-        Err(problem) => tracing::warn!("the free ends cannot be declared, and so are problems: {problem:?}"),
+        drafted => drafted,
     }
-    advance(Progress::Done).await.map(|_| true)
+}
+
+fn declaration(
+    layout: &Layout,
+    Digest(digest): Digest,
+) -> Option<(Writer, Vec<(String, loft_layout::Value)>)> {
+    if layout.last_edits().any(|(writer, ..)| WRITERS.contains(&writer.get())) {
+        return None;
+    }
+    let pick = u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) ^ layout.latest_time();
+    let ends = layout.shapes().flat_map(|shape| shape.ends()).filter(EndView::was_taken_as_open);
+    let writer = Writer::from_random(WRITERS.start + pick % (WRITERS.end - WRITERS.start));
+    Some((writer, ends.filter_map(|end| end.declaring(REASON)).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::{Edit, Op, Value};
+
+    use super::*;
+
+    fn add_valve(layout: &mut Layout, writer: Writer, name: &str) {
+        let values =
+            [0, 0, 9, 9].map(Value::Number).into_iter().chain(["", ""].map(|it| Value::Text(it.into())));
+        let ops = vec![Op::Create { name: name.into(), kind: "valve".into(), values: values.collect() }];
+        layout.apply(&Edit { writer, seq: 1, time: layout.latest_time() + 1, ops });
+        layout.solve();
+    }
+
+    #[test]
+    fn a_server_that_starts_late_declares_nothing_that_was_freed_since_even_an_empty_declaration() {
+        let declared = |layout: &Layout| declaration(layout, Digest(layout.digest()));
+        for old_valves in [0, 1] {
+            let mut layout = Layout::new();
+            (0..old_valves).for_each(|_| add_valve(&mut layout, Writer::from_random(1), "Old"));
+            let (writer, values) = declared(&layout).unwrap();
+            assert_eq!(values.len(), old_valves);
+            let edit = Edit { writer, seq: 1, time: layout.latest_time() + 1, ops: Vec::new() };
+            layout.apply(&Edit::decode_new(&edit.encode()).unwrap());
+            add_valve(&mut layout, Writer::from_random(2), "New");
+            assert_eq!(declared(&Layout::load(&layout.snapshot()).unwrap()), None);
+        }
+    }
 }

@@ -93,11 +93,12 @@ fn export_less_upgrade(cluster: &Cluster) -> String {
     ["start_open", "end_open", "sits_open"].into_iter().fold(run(cluster, "export"), less)
 }
 
-/// One for each edit that has declared free ends.
+/// One for each edit that has declared free ends. Servers that had one digest made the same edit.
 fn digests_before_upgrade(cluster: &Cluster) -> Vec<String> {
     let file = loft_cluster::ClusterFile::read(&cluster.path()).unwrap();
     let log = String::from_iter(file.nodes.iter().map(|node| cluster.log(&node.name)));
-    log.split("Until then the digest was ").skip(1).map(|rest| rest[..64].into()).collect()
+    let all = log.split("Until then the digest was ").skip(1).map(|rest| rest[..64].into());
+    std::collections::BTreeSet::from_iter(all).into_iter().collect()
 }
 
 fn history(cluster: &Cluster) -> Value {
