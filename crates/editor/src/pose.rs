@@ -5,7 +5,7 @@ use loft_piping::{MOUNTS, ShapePiping};
 
 use crate::figure::{Symbol, number, text};
 
-/// The attribute that says which way a valve, pump or exchanger faces: one of [`FACINGS`].
+/// The attribute that says which way a valve, flange, pump or exchanger faces: one of [`FACINGS`].
 pub const FACING: &str = "facing";
 /// Clockwise, from the way that the symbols are defined.
 pub const FACINGS: [&str; 4] = ["right", "down", "left", "up"];
@@ -51,7 +51,10 @@ impl Pose {
                     0
                 },
             },
-            Symbol::Flange => Pose { quarters: is_upright, ..Pose::default() },
+            Symbol::Flange => Pose {
+                quarters: place(FACING, &FACINGS).map_or(is_upright, |flow| 1 - flow % 2),
+                ..Pose::default()
+            },
             _ => Pose::default(),
         }
     }
@@ -61,13 +64,29 @@ impl Pose {
         let (kind, symbol) = (shape.kind(), Symbol::of(shape.kind()));
         let pose = |size| Pose::of(kind, size, |name| text(shape, name));
         let sized = pose(["w", "h"].map(|field| number(shape, field).saturating_abs()));
-        let is_straight = matches!(symbol, Symbol::Valve | Symbol::Flange)
-            && !matches!(VALVE_TYPES[sized.variant], "angle" | "three-way");
-        match is_straight.then(|| is_flow_upright(shape)).flatten() {
+        match sized.is_straight(symbol).then(|| is_flow_upright(shape)).flatten() {
             Some(is_upright) if is_upright == (symbol == Symbol::Valve) => pose([0, 1]),
             Some(_) => pose([1, 0]),
             None => sized,
         }
+    }
+
+    fn is_straight(self, symbol: Symbol) -> bool {
+        matches!(symbol, Symbol::Valve | Symbol::Flange)
+            && !matches!(VALVE_TYPES[self.variant], "angle" | "three-way")
+    }
+
+    /// For a fitting that pipes can turn, the facing with which it would stand as it does without them.
+    pub fn facing_by_pipes(shape: ShapeView) -> Option<&'static str> {
+        let (symbol, given) = (Symbol::of(shape.kind()), text(shape, FACING).trim());
+        let pose = Self::of_shape(shape);
+        (pose.is_straight(symbol) && !FACINGS.iter().any(|it| it.eq_ignore_ascii_case(given)))
+            .then(|| pose.facing(symbol))
+    }
+
+    /// The way of the flow, which is across a flange.
+    pub(crate) fn facing(self, symbol: Symbol) -> &'static str {
+        FACINGS[self.quarters ^ usize::from(symbol == Symbol::Flange)]
     }
 
     /// Whether it faces up or down.

@@ -22,6 +22,7 @@
 
 mod drawio;
 mod export;
+mod facings;
 mod import;
 mod layout_file;
 mod parts;
@@ -34,6 +35,7 @@ mod text;
 use loft_query::Area;
 
 pub use export::{Exported, Format, export};
+pub use facings::state_facings;
 pub use import::{ImportOptions, Incoming, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};
 pub use parts::stamp::without_origin;

@@ -232,3 +232,33 @@ fn a_digest_from_before_numbers_out_of_range_were_exported_is_known_for_that() {
     assert!(digest_of_file(&file[..]).unwrap().is_of_shown_only(&layout));
     assert!(!Digest::of_export(&layout).is_of_shown_only(&layout));
 }
+
+#[test]
+fn a_parts_file_gives_its_drawings_though_only_pipes_outside_it_turn_its_fittings() {
+    use loft_exchange::{Format, export, state_facings};
+    for (kind, w, h) in [("valve", 120, 80), ("flange", 80, 120)] {
+        let edits = [
+            json!({"op": "create", "shape": "V", "kind": kind, "w": w, "h": h}),
+            json!({"op": "create", "shape": "P", "kind": "pipe", "y1": -500, "y2": 500}),
+            json!({"op": "define", "constraint": "c1", "eq": "V.cx = P.x1"}),
+            json!({"op": "define", "constraint": "c2", "eq": "V.cy = P.y1 + 500"}),
+        ];
+        let mut whole = edited(Layout::new(), &edits.map(|it| it.to_string()).join("\n"));
+        let part = "id = V".parse().unwrap();
+        let written = |layout: &Layout, format| {
+            let mut file = Vec::new();
+            export(layout, format, Some(&part), &mut file).unwrap();
+            String::from_utf8(file).unwrap()
+        };
+        let alone = |layout: &Layout| {
+            edited(Layout::new(), &written(layout, Format::Jsonl).replace('{', r#"{"op":"create","#))
+        };
+        let drawn = written(&whole, Format::Svg);
+        assert_ne!(written(&alone(&whole), Format::Svg), drawn);
+        state_facings(&mut whole, &part);
+        assert_eq!(written(&whole, Format::Svg), drawn);
+        for format in [Format::Svg, Format::Dxf, Format::Drawio] {
+            assert_eq!(written(&alone(&whole), format), written(&whole, format));
+        }
+    }
+}

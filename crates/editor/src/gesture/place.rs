@@ -6,7 +6,7 @@ use loft_piping::ShapePiping;
 use super::ports::is_tied;
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, term, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
-use crate::pose::{FACING, FACINGS, Pose};
+use crate::pose::{FACING, Pose};
 use crate::rules::Rule;
 use crate::ties::{Tie, square_check};
 use crate::{Editor, Host};
@@ -72,7 +72,8 @@ impl<'a> Seat<'a> {
         if figure.symbol != Symbol::Tee && flow != self.along && ["w", "h", FACING].into_iter().all(is_free) {
             size = Point([size.0[1], size.0[0]]);
             values.extend(AXES.map(|axis| (term(fitting, axis.pick("w", "h")), Value::Number(size[axis]))));
-            let facing = || (term(fitting, FACING), Value::Text(FACINGS[pose.quarters ^ 1].into()));
+            let turned = Pose { quarters: pose.quarters ^ 1, ..pose };
+            let facing = || (term(fitting, FACING), Value::Text(turned.facing(figure.symbol).into()));
             values.extend((!text(fitting, FACING).is_empty()).then(facing));
         }
         let Rect { min, max } =

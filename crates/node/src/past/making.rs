@@ -1,9 +1,9 @@
 //! Making a release. Any server can lead this, and if it stops part-way there is simply no release.
 //!
 //! 1. It waits until it has all that any site had saved, and until a cut takes all that in.
-//! 2. It makes a point, after that cut, unless it can see a problem that is not accepted.
+//! 2. It makes a point, after that cut, once it can see no problem that is not accepted. A drag's problems pass by themselves.
 //! 3. It waits until a majority of every site have found the same there or at one later point, and have it on disk.
-//! 4. It writes the name in the register, unless that has it already or the point has such a problem.
+//! 4. It writes the name in the register, unless that has it already. If the point has such a problem, it starts again at 2.
 //!
 //! While a site's servers change, its majority is one of the old set and one of the new. The name is written only
 //! under the roster that was counted by, so no change can retire every holder of the file. Under another, it
@@ -35,6 +35,10 @@ use crate::process::Node;
 
 const SETTLING_PATIENCE: Duration = Duration::from_secs(20);
 const FINDING_PATIENCE: Duration = Duration::from_secs(90);
+/// While people edit, a problem may stand for the first of these, and others may take its place for the second.
+const PROBLEM_PATIENCE: Duration = Duration::from_secs(10);
+const LULL_PATIENCE: Duration = Duration::from_secs(60);
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// One change of servers has three rosters, and other releases can get in the way too.
 const ATTEMPTS: usize = 16;
 /// A refusal lists so many problems, and its message has the first few.
@@ -58,14 +62,9 @@ pub(super) async fn make(
     })?;
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
     settle(node).await?;
-    // Every server stores a point, so a refusal that can be foreseen makes none. Only unsettled constraints wait.
-    let asked = part.clone();
-    let mut foreseen =
-        crate::live::of(node).with_copy(move |layout| survey(layout, asked.as_ref())).await??;
-    foreseen.retain(|problem| problem.kind != ProblemKind::Waiting);
-    loft_release::accept(foreseen, accept).map_err(unaccepted)?;
-    let mut listings = node.listing.subscribe();
-    for _ in 0..ATTEMPTS {
+    let (mut listings, deadline) = (node.listing.subscribe(), Instant::now() + LULL_PATIENCE);
+    for attempt in 1..=ATTEMPTS {
+        lull(node, part.as_ref(), accept, deadline).await?;
         let listing = listings.borrow_and_update().clone();
         let (servers, version) = (peers::present(&listing), listing.roster.version);
         let (time, contents) = tokio::select! {
@@ -77,6 +76,7 @@ pub(super) async fn make(
             part => {
                 with_stored(node, contents.state, move |layout| {
                     let problems = survey(layout, part.as_ref())?;
+                    part.iter().for_each(|part| loft_exchange::state_facings(layout, part));
                     let contents =
                         part.iter().fold(contents, |all, part| all.of_part(layout, part, problems.len()));
                     Ok::<_, Problem>((contents, problems))
@@ -84,7 +84,10 @@ pub(super) async fn make(
                 .await??
             }
         };
-        let accepted = loft_release::accept(problems, accept).map_err(unaccepted)?;
+        let accepted = match loft_release::accept(problems, accept) {
+            Err(_) if attempt < ATTEMPTS && Instant::now() < deadline => continue,
+            outcome => outcome.map_err(unaccepted)?,
+        };
         let sites = by_site(&servers).into_keys().map(String::from).collect();
         let release = Release {
             name: name.clone(),
@@ -113,6 +116,33 @@ pub(super) async fn make(
         }
     }
     Err(late("the cluster's servers kept changing".into()))
+}
+
+/// Waits for the live layout to have only accepted problems. Every server stores a point, so a foreseen refusal makes none.
+async fn lull(
+    node: &Arc<Node>,
+    part: Option<&Query>,
+    accept: &BTreeSet<String>,
+    deadline: Instant,
+) -> Result<(), Problem> {
+    let (mut seen_since, mut last_edit_us) = (BTreeMap::<String, Instant>::new(), None);
+    loop {
+        let part = part.cloned();
+        let look = move |layout: &mut Layout| (survey(layout, part.as_ref()), layout.latest_time());
+        let (problems, edit_us) = crate::live::of(node).with_copy(look).await?;
+        // Only unsettled constraints wait.
+        let problems = problems?.into_iter().filter(|it| it.kind != ProblemKind::Waiting).collect();
+        let Err(problems) = loft_release::accept(problems, accept) else { return Ok(()) };
+        let (now, names) = (Instant::now(), problems.iter().map(|it| it.name()));
+        seen_since = names.map(|name| seen_since.remove_entry(&name).unwrap_or((name, now))).collect();
+        if last_edit_us.replace(edit_us) == Some(edit_us)
+            || seen_since.values().any(|&since| now >= since + PROBLEM_PATIENCE)
+            || now >= deadline
+        {
+            return Err(unaccepted(problems));
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
 }
 
 /// The problems of what is to be released, unless that is a part with no shapes.

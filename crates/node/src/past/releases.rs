@@ -121,13 +121,13 @@ pub(super) async fn layout_turn(node: &Node) -> OwnedSemaphorePermit {
 pub(super) async fn with_stored<T: Send + 'static>(
     node: &Node,
     state: Digest,
-    work: impl FnOnce(&Layout) -> T + Send + 'static,
+    work: impl FnOnce(&mut Layout) -> T + Send + 'static,
 ) -> Result<T, Problem> {
     let turn = layout_turn(node).await;
     let snapshot = Snapshot::of(node, state).await?;
     aside::light(move || {
         let _turn = turn;
-        Ok(work(&snapshot.load()?))
+        Ok(work(&mut snapshot.load()?))
     })
     .await
 }
@@ -223,10 +223,13 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
-    let (digest, query) = (release.contents.digest, Query::of_part(release.part, query));
+    let (digest, query) = (release.contents.digest, Query::of_part(release.part.clone(), query));
     let written = aside::light(move || {
         let _turn = turn;
-        let layout = snapshot.load()?;
+        let mut layout = snapshot.load()?;
+        if let Some(part) = release.part.filter(|part| Digest::of_part(&layout, part) != digest) {
+            loft_exchange::state_facings(&mut layout, &part);
+        }
         let is_shown_only = format == Format::Jsonl && digest.is_of_shown_only(&layout);
         Download::of(&layout, if is_shown_only { Format::ShownJsonl } else { format }, query.as_ref())
     });
