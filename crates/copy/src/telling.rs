@@ -184,7 +184,7 @@ impl LocalCopy {
     fn add_earlier_work(&self, reports: &mut [Report]) {
         let shape_of = |report: &Report| {
             let (notice, _) = self.inbox.get(&self.layout, (report.keys[0], report.side))?;
-            Some((notice.grave.as_ref()?.shape.identity(), report.side, report.colleague))
+            Some((notice.grave.as_ref()?.shape.identity(), notice.reading(), report.side, report.colleague))
         };
         let places =
             BTreeMap::from_iter(reports.iter().enumerate().filter_map(|(at, it)| Some((shape_of(it)?, at))));
@@ -193,7 +193,7 @@ impl LocalCopy {
             let kin = notice
                 .grave
                 .as_ref()
-                .map(|it| (it.shape.identity(), notice.side, other.map(|it| it.writer())));
+                .map(|it| (it.shape.identity(), notice.reading(), notice.side, other.map(|it| it.writer())));
             if let Some(&at) = kin.and_then(|kin| places.get(&kin))
                 && !reports[at].keys.contains(&notice.entry.key())
             {

@@ -42,6 +42,11 @@ impl OpenEntry {
         (self.entry.key(), self.side)
     }
 
+    /// Which of the shapes that shared an identity it takes the work to have meant. It is 0 if there was only one.
+    pub fn reading(&self) -> u32 {
+        self.entry.id.part() % loft_layout::Priority::PARTS_PER_OP
+    }
+
     /// Whether a reader of this solved layout is to be shown it.
     pub fn shows(&self, layout: &Layout) -> bool {
         !self.entry.is_moot(layout)

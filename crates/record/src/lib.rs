@@ -8,6 +8,7 @@
 //! rewritten: an entry is closed by a later row, and whole volumes pass the retention.
 
 mod entries;
+mod graves;
 mod inbox;
 mod open;
 mod pages;

@@ -11,6 +11,7 @@ use loft_wire::Author;
 use serde::{Deserialize, Serialize};
 
 use crate::Side;
+use crate::graves::readings_of;
 
 /// How many open entries a later edit can close by itself.
 pub const MAX_OPEN_ENTRIES: usize = 500_000;
@@ -120,6 +121,7 @@ impl Open {
     }
 
     pub fn named(&mut self, first: Priority, last: Priority) -> Vec<Closed> {
+        let (first, last) = (*readings_of(first).start(), *readings_of(last).end());
         let later = self.stored.entries.range((first, Key::Work(first))..).map(|(&(_, key), _)| key);
         let named = later.take_while(|key| key.priority() <= last).filter(|key| matches!(key, Key::Work(_)));
         Vec::from_iter(named).into_iter().flat_map(|key| self.close(key)).collect()
@@ -147,7 +149,9 @@ impl Open {
         let Some((writer, side)) = opening.people().find(is_theirs) else { return Vec::new() };
         let is_last =
             opening.people().all(|(_, other)| other == side || !opening.is_open_for[other as usize]);
-        if closing == Closing::Restored || is_last {
+        if let (Key::Work(id), Closing::Restored) = (key, closing) {
+            return self.named(id, id);
+        } else if closing == Closing::Restored || is_last {
             return self.close(key);
         }
         Vec::from_iter(std::mem::take(&mut opening.is_open_for[side as usize]).then_some((writer, key, side)))

@@ -11,6 +11,7 @@ use loft_settlement::{Library, Trailing};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{InboxRow, Lot};
+use crate::graves::Graves;
 use crate::open::{Closed, Open, people_of};
 use crate::series::Series;
 use crate::staged::Staged;
@@ -34,7 +35,7 @@ pub struct Terms {
 enum Topic {
     /// [`InboxRow`]s, by the writer who is told.
     Inboxes,
-    /// [`Grave`]s, by their shape's identity.
+    /// [`Grave`]s, by their shape's identity. Those of shapes that shared one lie in one row.
     Graves,
     /// What each gesture [replaced](Replaced), by the priority of its first edit.
     Changes,
@@ -117,7 +118,7 @@ impl Record {
         let mut staged = Staged::over(library);
         let library = &mut staged;
         self.whole_after_us.get_or_insert(if times_us.start == 0 { 0 } else { bound_us });
-        let (mut entries, mut graves, mut closings) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let (mut entries, mut graves, mut closings) = (Vec::new(), Graves::default(), Vec::new());
         let mut changes = Vec::new();
         for row in rows {
             match row {
@@ -126,27 +127,27 @@ impl Record {
                     Arc::make_mut(self.topics.entry(Topic::Changes).or_default()).forget(times_us.start)
                 }
                 Row::Lost(entry) => entries.push(*entry),
-                Row::Buried(grave) => _ = graves.insert(grave.shape.identity(), Arc::<Grave>::from(grave)),
+                Row::Buried(grave) => graves.add(*grave),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
                 Row::Named { .. } | Row::Wrote { .. } | Row::Closed { .. } => closings.push(row),
             }
         }
         self.append(Topic::Changes, changes.into_iter(), bound_us, terms, library)?;
-        let buried = graves.iter().map(|(&shape, grave)| (key_of(shape), encode(grave)));
+        self.graves(graves.vacated(), library)?.into_iter().for_each(|grave| graves.add(grave));
+        let buried = graves.encoded().map(|(shape, body)| (key_of(shape), body));
         self.append(Topic::Graves, buried, bound_us, terms, library)?;
-        let is_unknown = |shape: &Id| !graves.contains_key(shape) && layout.shape_with(*shape).is_none();
+        let is_unknown = |shape: &Id| graves.of(*shape).is_empty() && layout.shape_with(*shape).is_none();
         let earlier = self.graves(entries.iter().flat_map(Entry::shapes).filter(is_unknown), library)?;
-        graves.extend(earlier.into_iter().map(|grave| (grave.shape.identity(), Arc::new(grave))));
+        earlier.into_iter().for_each(|grave| graves.add(grave));
 
         let (mut replaced, mut opened) = (Vec::new(), BTreeMap::new());
-        for mut entry in entries {
-            entry.shapes().iter().filter_map(|shape| graves.get(shape)).for_each(|it| entry.recognise(it));
+        for (entry, grave) in entries.into_iter().flat_map(|entry| graves.readings(entry)) {
             replaced.extend(self.open.open(&entry, bound_us));
-            opened.insert(entry.key(), entry);
+            opened.insert(entry.key(), (entry, grave));
         }
         let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row)));
         let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
-        let lots = lots(opened.into_values(), &graves).map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
+        let lots = lots(opened.into_values()).map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
         let mut writers = BTreeSet::new();
         let rows = replaced
             .into_iter()
@@ -170,7 +171,15 @@ impl Record {
     ) -> Result<Vec<Grave>, Error> {
         let Some(series) = self.topics.get(&Topic::Graves) else { return Ok(Vec::new()) };
         let found = series.find(shapes.into_iter().map(key_of).collect(), library)?;
-        found.iter().map(|body| Ok(postcard::from_bytes(body)?)).collect()
+        let mut graves = Vec::new();
+        for mut body in found.iter().map(|body| &body[..]) {
+            while !body.is_empty() {
+                let grave;
+                (grave, body) = postcard::take_from_bytes(body)?;
+                graves.push(grave);
+            }
+        }
+        Ok(graves)
     }
 
     /// What the changes that began from a time on have replaced, in the order of settlement, as far as it still has that.
@@ -232,17 +241,15 @@ impl Record {
 }
 
 /// Each writer's entries, with those about one deleted shape together.
-fn lots(
-    entries: impl Iterator<Item = Entry>,
-    graves: &BTreeMap<Id, Arc<Grave>>,
+fn lots<'a>(
+    entries: impl Iterator<Item = (Entry, Option<&'a Arc<Grave>>)>,
 ) -> impl Iterator<Item = (Writer, Lot)> {
     let mut lots = BTreeMap::new();
-    for entry in entries {
-        let grave = entry.shape().and_then(|shape| graves.get(&shape.identity()));
+    for (entry, grave) in entries {
         for (writer, side) in people_of(&entry) {
             let about = grave.map_or(entry.id, |grave| grave.shape.identity());
             let lot = || Lot { side, entries: Vec::new(), grave: grave.cloned() };
-            let place = (writer, side, grave.is_some(), about);
+            let place = (writer, side, grave.is_some(), about, entry.id.part() % Id::PARTS_PER_OP);
             lots.entry(place).or_insert_with(lot).entries.push(entry.clone());
         }
     }

@@ -82,7 +82,10 @@ impl Report {
         for (notice, is_provisional) in notices {
             let report = Self::of(notice, is_provisional, layout);
             let deleted = matches!(report.matter, Matter::Lost { deleted: true, .. });
-            let kin = notice.entry.shape().map(|it| (it.identity(), deleted, notice.side, report.colleague));
+            let kin = notice
+                .entry
+                .shape()
+                .map(|it| (it.identity(), notice.reading(), deleted, notice.side, report.colleague));
             let place = kin.map_or(reports.len(), |kin| *places.entry(kin).or_insert(reports.len()));
             if place == reports.len() {
                 reports.push(report);

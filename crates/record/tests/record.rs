@@ -184,3 +184,27 @@ fn an_entry_that_memory_has_no_room_for_stays_open_and_each_side_can_dismiss_it(
     assert_eq!(server.count(BOB), 0);
     assert_eq!(server.record.inboxes(0).end(0), Bookmark { epoch: 0, rows: MAX_OPEN_ENTRIES as u64 + 5 });
 }
+
+#[test]
+fn work_on_a_shared_identity_has_an_entry_for_each_shape_in_any_order_and_restoring_one_closes_both() {
+    let grave = |name: &str| {
+        let shape = Shape { name: name.into(), ..shape(5) };
+        Row::Buried(Grave { deletion: shape.identity().with_part(800), shape, pieces: Vec::new() }.into())
+    };
+    let work = || lost(op(ANN, 1, 10), 5, None);
+    let orders = [["West", "East"], ["East", "West"]].into_iter().flat_map(|[first, second]| {
+        let together = vec![vec![grave(first), grave(second), work()]];
+        [together, vec![vec![grave(first)], vec![grave(second)], vec![work()]]]
+    });
+    for (cuts, chosen) in orders.zip([0, 1, 1, 0]) {
+        let mut server = Server::new(1);
+        cuts.into_iter().for_each(|rows| _ = server.cut(rows));
+        let inbox = server.read(Whose::User(ANN));
+        let reports = loft_record::Report::gather(inbox.entries().map(|it| (it, false)), &Layout::new());
+        let told = Vec::from_iter(reports.iter().map(|it| (it.matter.attributes().remove(0).0, it.sure)));
+        assert_eq!(told, ["East.x", "West.x"].map(|it| (it.to_owned(), false)));
+        assert!(inbox.entries().all(|it| it.grave.as_ref().map(|it| &it.shape) == it.entry.shape()));
+        server.cut([closed(reports[chosen].keys[0].priority(), Closing::Restored, ANN)]);
+        assert_eq!(server.count(ANN), 0);
+    }
+}

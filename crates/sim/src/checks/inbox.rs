@@ -148,8 +148,20 @@ pub fn follow_the_rule(
     if entries.iter().any(|it| !is_one_edits(&it.entry.key())) {
         tally.path("an entry's key was that of two edits");
     }
+    let (entries, further): (Vec<_>, Vec<_>) = entries.iter().partition(|it| it.reading() == 0);
+    for OpenEntry { entry, grave, .. } in further {
+        tally.path("work on a shared identity had an entry for each shape");
+        let is_shared = grave
+            .as_ref()
+            .is_some_and(|it| placed.moved.iter().any(|edit| edit.claim().contains(&it.shape.identity())));
+        ensure!(
+            is_shared && !entry.sure,
+            Check::Inbox,
+            "{entry:?} is told again, and can have meant only one shape"
+        );
+    }
     let shown =
-        Vec::from_iter(entries.iter().filter(|it| it.shows(at_rest) && is_one_edits(&it.entry.key())));
+        Vec::from_iter(entries.into_iter().filter(|it| it.shows(at_rest) && is_one_edits(&it.entry.key())));
     let keys = |side| BTreeSet::from_iter(shown.iter().filter(|it| it.side == side).map(|it| it.entry.key()));
     let (losers, winners) = (keys(Side::Loser), keys(Side::Winner));
     let is_dismissed = |key: Key, closing: Closing, user: Author| {

@@ -23,6 +23,7 @@ function lossSentence({ kind, deleted, sure, shape }: Loss, who: string): string
       ? `You deleted ${name} while ${whose} was working on it.`
       : `You changed ${name} without having seen a change by ${whose}, and yours stands.`;
   }
+  if (deleted && !sure) return `${who} deleted ${name}, and a change of yours may have gone with it.`;
   if (deleted) return `${who} deleted ${name}, so your change to it is gone too.`;
   return `${who} changed ${name} ${sure ? "at the same time as you" : "while you were out of touch"}, and their change stands.`;
 }
