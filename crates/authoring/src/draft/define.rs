@@ -48,7 +48,9 @@ impl Draft<'_> {
         let explain = |refusal: Refusal| refusal.within(name, eq);
         let source = Source { statement: Statement::new(eq).map_err(explain)?, adjust, computes };
         let statement = &source.statement;
-        let (op, may_turn_a_gear) = self.bind(name, &source).map_err(|refusal| {
+        let bound = self.bind(name, &source);
+        self.new_output = None;
+        let (op, may_turn_a_gear) = bound.map_err(|refusal| {
             // A mistake of grammar is the likelier cause of any failure, and has a place in the text as typed.
             let refusal = explain(statement.check_grammar().err().unwrap_or(refusal));
             let is_rule = statement.is_inequality() && self.bind_check(name, statement).is_ok();
@@ -154,6 +156,7 @@ impl Draft<'_> {
         let field = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?.field;
         self.check_room(shape, &field)?;
         self.layout.raw_mut().attr_or_unwritten(shape, &field);
+        self.new_output = Some((shape, field.clone()));
         self.undo.push(Undo::DropUnheld(self.layout.raw().shape_id(shape), field.into()));
         Ok(())
     }
@@ -183,8 +186,10 @@ impl Draft<'_> {
         let shape = slot.map_or_else(|| self.shape(name), Ok)?;
         let position = shorthand(field).map(|(position, ..)| position);
         let found = self.layout.raw().attr_named(shape, position.as_ref().map_or(field, Field::name));
-        let problem = match found {
-            Some((found, _)) if position.is_some() || found.name() == field => return Ok(found.is_text()),
+        let new =
+            || self.new_output.as_ref().filter(|it| (it.0, it.1.name()) == (shape, field)).map(|it| &it.1);
+        let problem = match found.map(|it| it.0).or_else(new) {
+            Some(found) if position.is_some() || found.name() == field => return Ok(found.is_text()),
             Some(_) => format!("{name}.{field} is a derived name, which a new equation cannot use"),
             None => format!("{name}, a {}, has no attribute {field:.80}", self.layout.raw().kind(shape)),
         };

@@ -63,6 +63,8 @@ struct Draft<'a> {
     overflow: Option<Size>,
     /// If present, a batch goes on past a refused definition or check, whose refusal is put here. It is not to be kept.
     passed_over: Option<&'a mut Vec<Refusal>>,
+    /// What the formula in hand computes, if its shape does not show that yet.
+    new_output: Option<(u32, loft_layout::Field)>,
 }
 
 /// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](loft_layout::Trace).
@@ -170,6 +172,7 @@ fn draft(
         size_before,
         overflow,
         passed_over,
+        new_output: None,
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));

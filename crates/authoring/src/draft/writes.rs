@@ -155,6 +155,8 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Unknown, message));
         }
         check_value(shape_name, &field, value)?;
+        // One that has been taken away still has a write to displace.
+        let attr = attr.or_else(|| raw.attr(shape, &field));
         Ok(Write { shape, attr, field, value: value.clone() })
     }
 

@@ -85,14 +85,15 @@ struct Planner<'a> {
     spared: FxHashSet<Id>,
     /// Of the constraints and checks that the step replaced, those whose replacements go.
     unreplaced: FxHashSet<Id>,
+    added: FxHashSet<Place>,
 }
 
 impl<'a> Case<'a> {
     pub fn reversal(self, held: &Held) -> Reversal {
         let (Self { step, layout, .. }, case, fitter) = (self, self, Refitter::new(self.layout));
-        let (reversal, made_ties, spared, unreplaced) = Default::default();
+        let (reversal, made_ties, spared, unreplaced, added) = Default::default();
         let mut planner =
-            Planner { case, step, layout, held, fitter, reversal, made_ties, spared, unreplaced };
+            Planner { case, step, layout, held, fitter, reversal, made_ties, spared, unreplaced, added };
         planner.find_ties();
         planner.sort_shapes();
         let replaced = planner.remove_ties();
@@ -294,15 +295,18 @@ impl<'a> Planner<'a> {
 
     fn restore_values(&mut self) {
         for (place, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
-            let Some(after) = change.after.as_ref().filter(|_| !self.step.created.contains_key(&place.shape))
-            else {
+            let is_gone = change.after.is_none() && self.case.shape(place.shape).is_none();
+            if is_gone
+                || [&self.step.created, &self.step.deleted].iter().any(|it| it.contains_key(&place.shape))
+            {
                 continue;
-            };
-            let before = change.before.clone().unwrap_or_else(|| blank_like(after));
+            }
+            let before = change.before.clone().unwrap_or(Value::Absent);
+            let name = self.case.shape(place.shape).map(|it| attribute_name(&it.name(), &place.field));
             match self.case.attribute(place) {
-                Some(attribute) if self.can_restore(place, change) => {
-                    self.reversal.values.push((attribute.name(), before, change.was_source));
-                    self.reversal.meant.extend(change.is_meant.then(|| attribute.name()));
+                _ if let Some(name) = name.filter(|_| self.can_restore(place, change)) => {
+                    self.reversal.meant.extend(change.is_meant.then(|| name.clone()));
+                    self.reversal.values.push((name, before, change.was_source));
                     self.reversal.still_shown.extend(&change.interrupters);
                 }
                 attribute if attribute.map(|it| it.value()) == change.before => {}
@@ -342,12 +346,24 @@ impl<'a> Planner<'a> {
                 continue;
             }
             if self.still_fits(id, removed) {
+                self.add_terms(removed);
                 let spares = !replaced.contains(&id) && self.is_set_by_colleague(&removed.terms[0]);
                 self.bring_back(id, if spares { &removed.as_it_flowed } else { &removed.definition });
             } else {
                 self.leave(id_of(&removed.definition), Deed::Changed);
             }
         }
+    }
+
+    /// Gives shapes again the attributes that the step took away with a constraint, which cannot be defined without them.
+    fn add_terms(&mut self, removed: &Removed) {
+        let lacking = removed.terms.iter().filter(|term| self.case.attribute(term).is_none());
+        let values = Vec::from_iter(lacking.filter_map(|term| {
+            let name = attribute_name(&self.case.shape(term.shape)?.name(), &term.field);
+            let before = self.step.values.get(term)?.before.clone()?;
+            self.added.insert(term.clone()).then_some((name, before))
+        }));
+        self.reversal.requests.extend((!values.is_empty()).then_some(Request::Set { values }));
     }
 
     /// Whether an attribute's source is a value that a colleague set, which must not become a follower.
@@ -363,7 +379,7 @@ impl<'a> Planner<'a> {
         let is_as_left =
             |term: &Place| self.step.values.get(term).is_some_and(|it| self.can_restore(term, it));
         !self.held.ties.contains(&id)
-            && removed.terms.iter().all(|term| is_restored(term) || self.case.attribute(term).is_some())
+            && removed.terms.iter().all(|term| is_restored(term) || self.case.shape(term.shape).is_some())
             && (removed.terms[..removed.adjustable].iter().all(is_restored)
                 || removed.terms.iter().all(|term| is_restored(term) || is_as_left(term)))
     }

@@ -119,7 +119,8 @@ impl Aim {
     }
 
     fn is_met_by(&self, attribute: AttributeView) -> bool {
-        attribute.value() == self.value && (attribute.is_source() || !self.is_source)
+        attribute.value() == self.value.or_empty(attribute.field())
+            && (attribute.is_source() || !self.is_source)
     }
 }
 

@@ -160,9 +160,7 @@ fn in_a_crowded_view_every_match_shows_however_small() {
     assert_eq!([inked("system = ballast"), inked("")], [30, 0]);
 }
 
-/// A known issue. No edit takes an attribute away.
 #[test]
-#[should_panic(expected = "a number is left")]
 fn undoing_a_number_that_shapes_lacked_leaves_them_without_it() {
     let mut desk = yard();
     desk.call("selectMatches", json!({"query": "has system"}));
@@ -170,4 +168,34 @@ fn undoing_a_number_that_shapes_lacked_leaves_them_without_it() {
     assert_eq!(desk.call("setAll", json!({"field": "weight", "typed": "7"})), true);
     desk.run("undo");
     assert_eq!(desk.host.layout.get("P.weight"), None, "a number is left");
+    let mut other = yard();
+    other.receive(&desk.host.edits);
+    let loaded = loft_layout::Layout::load(&desk.host.layout.snapshot()).unwrap();
+    for layout in [&other.host.layout, &loaded] {
+        assert_eq!((layout.get("P.weight"), layout.digest()), (None, desk.host.layout.digest()));
+        assert_eq!("has weight".parse::<loft_query::Query>().unwrap().shapes(layout).count(), 0);
+        assert_eq!(layout.shape("P").unwrap().request(), yard().host.layout.shape("P").unwrap().request());
+    }
+    assert_eq!((desk.run("redo"), desk.mm(["P.weight"])), (json!(null), [7.0]));
+    desk.run("undo");
+    assert!(desk.set("P", "weight", "heavy"));
+    assert_eq!(desk.text("P.weight"), "heavy");
+    assert_eq!((desk.run("undo"), desk.host.layout.get("P.weight")), (json!(null), None));
+    assert!(!desk.define("P.bore = P.weight") && desk.define("P.weight := 5"));
+    assert_eq!((desk.run("undo"), desk.host.layout.get("P.weight")), (json!(null), None));
+    assert_eq!((desk.run("redo"), desk.mm(["P.weight"])), (json!(null), [5.0]));
+}
+
+#[test]
+fn a_number_that_is_undone_reads_as_zero_for_as_long_as_a_colleagues_unseen_constraint_names_it() {
+    let mut ana = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    ana.set("A", "weight", "7");
+    let mut ben = ana.colleague();
+    ben.edit(json!({"op": "define", "constraint": "c", "eq": "B.w := A.weight + 1"}));
+    ana.run("undo");
+    ana.exchange(&mut ben);
+    assert_eq!(ana.mm(["A.weight", "B.w"]), [0.0, 1.0]);
+    ben.edit(json!({"op": "remove", "constraint": "c"}));
+    ana.exchange(&mut ben);
+    assert_eq!([&ana, &ben].map(|it| it.host.layout.get("A.weight")), [None, None]);
 }
