@@ -65,3 +65,13 @@ of them examine the last.
 
 Nine releases asked for at once, three at each site, were then all made within 5.0 s (50,000 shapes, the development build, nine
 servers on one 32-core machine at a load average of about 145).
+
+## Problems that pass
+
+Beside a generated load, about one release in three was refused for a problem that a drag had made and was about to end. Accepting such problems would release a state that nobody had approved.
+So the leader looks at the live layout twice a second until it has none, makes its point, and starts again if the point has one. It refuses once nobody is editing, or a problem has stood for 10 s, or after a minute.
+Then 16 of 16 were made, in 9 to 41 s on a loaded machine.
+
+## A part's drawings
+
+A valve is drawn in line with its pipes, and a part's file lacks those outside it. Drawing the part without them would verify, and would show the valve across its line. So a part's exports give such fittings a `facing`.

@@ -45,3 +45,13 @@ The simulator's new check found a second way, in 1 seed of 1,000: a clone's next
 
 **Cost.** An honest writer is suspected if it worked on both sides of a partition. If its copy then needs a snapshot or a patch, it shows nothing new until the audit, and saves nothing if it had to connect again.
 That is seconds, unless the logs that the audit needs are out of reach.
+
+## Which shape the work meant
+
+The record kept one grave for an identity, so a colleague's notice could name the wrong shape. The edit has the same bytes for either, and only its author knows.
+One notice that named both would have needed a way to choose in the editor, the client, the API and `loft inbox`. An entry for each shape needs none: an op has eight priorities, which give them keys, and restoring one closes the rest.
+
+## A new run, again
+
+A new run was let in on any suspicion without proof, and could lack its own saved edits. Holding it always failed the scenario of an honest resender at a cut-off server, which then never opened.
+It is now held unless the audit is stuck for logs that are out of reach. There a clone and an honest writer look the same, and the honest one must be able to work.

@@ -44,3 +44,16 @@ A valve with no `facing` lay along its longer side. Writing `facing` at a resize
 drawings it is often a signal line to the stem. The round trip through draw.io then gained a `facing` in 2 of the seeded tests, until the export said which direction needs none.
 
 Seating a fitting at a drop made a step of two edits, and the seeded undo test found an older fault: an attribute that only the second edit names was noted with its value from the middle of the step.
+
+## Declaring without an arbiter
+
+The race above came from serving before the declaration existed, and the claim was the only reason to wait for an arbiter.
+
+| option | why not, or why |
+|---|---|
+| Never serve before the claim | A site that is cut off must save |
+| Each server keeps the list from its own old folder | A new file, and nothing for a wiped disk or a backup |
+| **Declare first, and let the edit be its own mark** | Chosen. Every newer edit then depends on a declaration, so a layout without one is wholly old |
+
+The writer comes from the layout's digest and the time from its last edit, so nine servers make the same bytes, which count once. The claim and its take-over went. With no free end and no arbiter, the edit is empty.
+On nine real servers from 0.3.0, two started alone, took a new free pipe and an emptied declaration, and restarted. Then a second site started alone, and then all. None of those ends was declared.
