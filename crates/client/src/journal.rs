@@ -159,6 +159,7 @@ mod tests {
             tls: None,
             url,
             wan_ms: 0,
+            shortcut: None,
             machines: Vec::new(),
             nodes: Vec::new(),
             roster: None,

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use loft_durable::Replacement;
 pub use loft_roster::machine_of;
-pub use machines::Machine;
+pub use machines::{Machine, Shortcut};
 pub use ports::Ports;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,9 @@ pub struct ClusterFile {
     /// Machines that can say where any layout's nodes are now.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub machines: Vec<Machine>,
+    /// The layout's, once a machine has told it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortcut: Option<Shortcut>,
     /// What `loft cluster` last found, once the nodes have changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub roster: Option<loft_roster::Roster>,

@@ -25,6 +25,10 @@ pub struct Machine {
     pub command: Vec<String>,
 }
 
+/// Leads from a machine's port straight to one layout's server. It cannot be guessed, so it gives no layout away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortcut(pub [u8; 16]);
+
 impl Machine {
     /// One that `loft up` has not started.
     pub fn new(name: String, site: String, address: String) -> Self {
@@ -60,6 +64,7 @@ impl ClusterFile {
             layout: layout.into(),
             nodes,
             machines,
+            shortcut: None,
             roster: Some(roster.clone()),
             ..self.clone()
         };

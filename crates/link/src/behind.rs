@@ -12,39 +12,69 @@ use axum::response::Response;
 use axum::{Extension, Router};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::net::{TcpStream, UnixListener, UnixStream};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use crate::roaming::Roaming;
-use crate::{Caller, warn_sparingly};
+use crate::{Acceptor, Caller, shortcut, warn_sparingly};
 
-/// What each connection starts with: the caller's address, the name in its certificate, whether the port was at its
-/// limit, and the number of the last news that the child must have before it answers.
-type Introduction = (SocketAddr, Option<String>, bool, u64);
+/// What each connection starts with.
+#[derive(Serialize, Deserialize)]
+struct Introduction {
+    news: u64,
+    guest: Guest,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Guest {
+    /// The parent speaks for this caller.
+    PassedOn { address: SocketAddr, node: Option<Arc<str>>, is_spare: bool },
+    /// The caller's own connection follows.
+    HandedOver,
+}
 
 fn check_peer(stream: &UnixStream, pid: u32) -> Result<()> {
     let is_expected = stream.peer_cred()?.pid().is_some_and(|found| found.unsigned_abs() == pid);
     is_expected.then_some(()).ok_or_else(|| Error::other("another process is at the socket"))
 }
 
+/// How a parent reaches a child.
+pub struct Child {
+    /// The name of its socket.
+    pub socket: String,
+    /// Its process.
+    pub pid: u32,
+    /// The number of the last news that it must have before it answers.
+    pub news: u64,
+}
+
+impl Child {
+    async fn introduce(&self, guest: Guest) -> Result<UnixStream> {
+        let mut stream = UnixStream::connect(format!("\0{}", self.socket)).await?;
+        check_peer(&stream, self.pid)?;
+        let text = serde_json::to_vec(&Introduction { news: self.news, guest })?;
+        stream.write_all(&[&(text.len() as u32).to_be_bytes()[..], &text].concat()).await?;
+        Ok(stream)
+    }
+
+    /// Connects on behalf of a caller.
+    pub async fn open(&self, &Caller { address, ref node, is_spare, .. }: &Caller) -> Result<Inward> {
+        self.introduce(Guest::PassedOn { address, node: node.clone(), is_spare }).await.map(Inward)
+    }
+
+    pub(crate) async fn hand_over(&self, stream: TcpStream) -> Result<()> {
+        shortcut::hand_over(&self.introduce(Guest::HandedOver).await?, stream).await
+    }
+}
+
 /// The parent's end of one connection.
 pub struct Inward(UnixStream);
 
 impl Inward {
-    /// Connects to a child on behalf of a caller.
-    pub async fn open(socket: &str, pid: u32, caller: &Caller, news: u64) -> Result<Self> {
-        let mut stream = UnixStream::connect(format!("\0{socket}")).await?;
-        check_peer(&stream, pid)?;
-        let introduction: Introduction =
-            (caller.address, caller.node.as_deref().map(Into::into), caller.is_spare, news);
-        let text = serde_json::to_vec(&introduction)?;
-        stream.write_all(&[&(text.len() as u32).to_be_bytes()[..], &text].concat()).await?;
-        Ok(Self(stream))
-    }
-
     /// Sends one request. Both bodies are streamed.
     pub async fn send(self, request: Request) -> hyper::Result<Response> {
         let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(self.0)).await?;
@@ -59,19 +89,40 @@ impl Inward {
     }
 }
 
-/// Serves `router` to this process's parent, which sets the limits on callers. `heard` is the number of its last news.
-pub fn serve_behind(socket: &str, router: Router, heard: watch::Receiver<u64>) -> Result<()> {
+/// Serves `router` to this process's parent, and to the callers that it hands over. `heard` is the number of its last news.
+pub fn serve_behind(
+    socket: &str,
+    router: Router,
+    acceptor: Acceptor,
+    max_connections: usize,
+    heard: watch::Receiver<u64>,
+) -> Result<()> {
     let (listener, parent) =
         (UnixListener::bind(format!("\0{socket}"))?, std::os::unix::process::parent_id());
     let places = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
+    let (handed_over, mut taken) = mpsc::channel(1);
+    let accept =
+        move |cx: &mut std::task::Context| taken.poll_recv(cx).map(|it| Ok(it.expect("its sender lasts")));
+    tokio::spawn(crate::listener::serve_each(
+        accept,
+        router.clone(),
+        acceptor,
+        max_connections,
+        Arc::new(|_| None),
+    ));
     let converse = async move |mut stream: UnixStream| {
         check_peer(&stream, parent)?;
         let mut text = vec![0; stream.read_u32().await? as usize];
         stream.read_exact(&mut text).await?;
-        let (address, node, is_spare, news): Introduction = serde_json::from_slice(&text)?;
+        let Introduction { news, guest } = serde_json::from_slice(&text)?;
         heard.clone().wait_for(|&heard| heard >= news).await?;
+        let Guest::PassedOn { address, node, is_spare } = guest else {
+            let own = shortcut::take_over(&stream).await?;
+            let address = own.peer_addr()?;
+            return Ok(handed_over.send((own, address)).await?);
+        };
         let mut caller = Caller::of_node(address, String::new(), places.clone().acquire_owned().await?);
-        (caller.node, caller.is_spare) = (node.map(Into::into), is_spare);
+        (caller.node, caller.is_spare) = (node, is_spare);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(caller), router.clone()));
         let connection = hyper::server::conn::http1::Builder::new()
             .serve_connection(TokioIo::new(Roaming::new(stream)), service);

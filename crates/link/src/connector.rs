@@ -72,7 +72,11 @@ impl Connector {
     /// The same for another layout at the same addresses.
     pub fn for_layout(&self, layout: &str) -> Self {
         Self {
-            cluster: Arc::new(ClusterFile { layout: layout.into(), ..self.cluster().clone() }),
+            cluster: Arc::new(ClusterFile {
+                layout: layout.into(),
+                shortcut: None,
+                ..self.cluster().clone()
+            }),
             ..self.clone()
         }
     }
@@ -182,9 +186,12 @@ impl Connector {
     /// Opens a WebSocket. `path` is whole, from its first `/`.
     pub async fn dial(&self, address: &str, path: &str, config: WebSocketConfig) -> Result<Socket, Error> {
         check_plain(self.cluster.tls.as_ref(), address).map_err(io::Error::other)?;
-        let stream = tcp::connect(address).await?;
+        let mut stream = tcp::connect(address).await?;
         if self.is_for_bulk { stream.set_nodelay(true) } else { make_prompt(&stream) }?;
         let upgrade = async {
+            if let Some(shortcut) = self.cluster.shortcut {
+                crate::shortcut::write(&mut stream, shortcut).await?;
+            }
             let stream = match &self.tls {
                 Some(tls) => {
                     let host = ServerName::try_from(host_of(address).to_owned()).map_err(io::Error::other)?;

@@ -29,6 +29,7 @@ use tokio_util::either::Either;
 
 use crate::prompt::make_prompt;
 use crate::roaming::Roaming;
+use crate::shortcut::{self, Shortcuts};
 use crate::sparing::warn_sparingly;
 use crate::strangers::{Evictable, Eviction, MAX_STRANGERS, Stranger, Strangers};
 use crate::tls::Acceptor;
@@ -145,10 +146,31 @@ fn asks_for_status(path: &str) -> bool {
 
 /// Serves `router` for ever. Each request carries its [`Caller`] as an extension.
 pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, max_connections: usize) {
+    serve_with_shortcuts(listener, router, acceptor, max_connections, Arc::new(|_| None)).await
+}
+
+/// The same, but for the connections that a shortcut leads elsewhere.
+pub async fn serve_with_shortcuts(
+    listener: TcpListener,
+    router: Router,
+    acceptor: Acceptor,
+    max_connections: usize,
+    shortcuts: Shortcuts,
+) {
+    serve_each(|cx| listener.poll_accept(cx), router, acceptor, max_connections, shortcuts).await
+}
+
+pub(crate) async fn serve_each(
+    mut accept: impl FnMut(&mut std::task::Context) -> Poll<std::io::Result<(TcpStream, SocketAddr)>>,
+    router: Router,
+    acceptor: Acceptor,
+    max_connections: usize,
+    shortcuts: Shortcuts,
+) {
     let (room, spare_room) = (Room::new(max_connections), Room::new(SPARE_CONNECTIONS));
     let turns = Arc::new(Semaphore::new(1));
     for number in 0.. {
-        let (stream, address) = match listener.accept().await {
+        let (stream, address) = match poll_fn(&mut accept).await {
             Ok(accepted) => accepted,
             Err(error) => {
                 warn_sparingly(format_args!("cannot accept a connection: {error}"));
@@ -171,7 +193,8 @@ pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, ma
         let (as_stranger, turn) = (Mutex::new(Some(as_stranger)), Mutex::new(Turn::Awaited));
         let seat = Arc::new(Seat { _place: place, as_stranger, eviction: eviction.clone(), turn });
         let caller = Caller { address, node: None, is_spare, seat: seat.clone() };
-        let (connection, turns) = (converse(stream, caller, acceptor.clone(), router.clone()), turns.clone());
+        let (connection, turns) =
+            (converse(stream, caller, acceptor.clone(), router.clone(), shortcuts.clone()), turns.clone());
         let evicted = poll_fn(move |cx| eviction.check(cx).map_or(Poll::Ready(()), |()| Poll::Pending));
         tokio::spawn(async move {
             tokio::select! {
@@ -198,7 +221,13 @@ async fn converse(
     mut caller: Caller,
     acceptor: Acceptor,
     router: Router,
+    shortcuts: Shortcuts,
 ) -> Result<()> {
+    let Ok(Ok(shortcut)) = timeout(HEADER_TIMEOUT, shortcut::read(&mut stream)).await else { return Ok(()) };
+    if let Some(child) = shortcut.and_then(&*shortcuts) {
+        _ = timeout(HEADER_TIMEOUT, child.hand_over(stream)).await;
+        return Ok(());
+    }
     _ = make_prompt(&stream);
     let stream = match acceptor.0 {
         Some(configs) => {

@@ -37,13 +37,20 @@ impl Chosen {
         let patience = if layout == file.layout { REFRESH_TIMEOUT } else { Duration::MAX };
         let answer = tokio::time::timeout(patience, ask_any::<Located>(&file, &path)).await;
         Ok(match answer.map_err(Into::into).flatten() {
-            Ok(located) if layout == file.layout => file.following(&located?.roster),
-            Ok(located) => file.of_layout(&layout, &located?.roster),
+            Ok(located) => {
+                let Located { roster, shortcut } = located?;
+                let file = if layout == file.layout {
+                    file.following(&roster)
+                } else {
+                    file.of_layout(&layout, &roster)
+                };
+                ClusterFile { shortcut, ..file }
+            }
             Err(_) if layout == file.layout => file,
             Err(silence) => {
                 eprintln!("loft: {silence:#}");
                 let nodes = file.servers().cloned().collect();
-                ClusterFile { layout, nodes, roster: None, ..file }
+                ClusterFile { layout, nodes, roster: None, shortcut: None, ..file }
             }
         })
     }

@@ -77,6 +77,7 @@ pub fn new_cluster(layout: String, servers: Vec<(String, String)>) -> Result<Clu
         tls: None,
         url: String::new(),
         wan_ms: 0,
+        shortcut: None,
         machines: Vec::new(),
         nodes,
         roster: None,

@@ -102,7 +102,7 @@ pub async fn create(link: &Connector, user: String, role: Option<Role>, making: 
 
 /// The file of a token's user.
 pub fn with_token(cluster: &ClusterFile, token: String) -> ClusterFile {
-    let mut file = ClusterFile { secret: token, ..cluster.clone() };
+    let mut file = ClusterFile { secret: token, shortcut: None, ..cluster.clone() };
     file.url = loft_node::editor_url(&file);
     for node in &mut file.nodes {
         (node.pid, node.dir, node.command) = Default::default();

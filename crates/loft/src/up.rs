@@ -76,6 +76,8 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let import = args.import.as_deref().map(Import::read).transpose()?;
+    // Each machine costs this process a pipe and a claim on a port.
+    loft_node::max_connections()?;
     let dir = std::path::absolute(&args.dir)?;
     let _lock = once_released(dir.display(), || Folder::lock(&dir))
         .with_context(|| format!("cannot use {}", dir.display()))?;

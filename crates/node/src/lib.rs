@@ -64,7 +64,7 @@ pub use machine::{
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
 pub use past::Restore;
 pub use peers::peer_path;
-pub use process::{Ending, Options, REMOVED, run};
+pub use process::{Ending, Options, REMOVED, max_connections, run};
 pub use register::RegisterHandle;
 pub use restart::{installed_level, program};
 pub use status::NodeStatus;

@@ -283,11 +283,18 @@ async fn serve(options: Options) -> Result<Ending> {
     };
     match entrance {
         Entrance::Port(listener) => {
-            _ = tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections))
+            let shortcuts = machine.as_ref().map_or(Arc::new(|_| None) as _, Machine::shortcuts);
+            tokio::spawn(loft_link::serve_with_shortcuts(
+                listener,
+                router,
+                acceptor,
+                max_connections,
+                shortcuts,
+            ));
         }
         Entrance::Behind(socket, heard) => {
             tokio::spawn(brief::tell_rosters(node.listing.subscribe()));
-            loft_link::serve_behind(&socket, router, heard)?
+            loft_link::serve_behind(&socket, router, acceptor, max_connections, heard)?
         }
     }
 
@@ -318,8 +325,8 @@ enum Entrance {
     Behind(String, watch::Receiver<u64>),
 }
 
-/// Raises the limit on descriptors. A connection that is passed on takes two.
-pub(crate) fn max_connections() -> Result<usize> {
+/// Raises the limit on descriptors, and gives how many connections that leaves room for. A connection that is passed on takes two.
+pub fn max_connections() -> Result<usize> {
     let descriptors = rlimit::increase_nofile_limit(2 * MAX_CONNECTIONS + RESERVED_DESCRIPTORS)?;
     Ok(descriptors.saturating_sub(RESERVED_DESCRIPTORS).clamp(1, MAX_CONNECTIONS) as usize)
 }

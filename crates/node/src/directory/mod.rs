@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use loft_access::{AnyLayout, Guarded, Scope};
 use loft_api::Problem;
-use loft_cluster::ClusterFile;
+use loft_cluster::{ClusterFile, Shortcut};
 use loft_directory::{Directory, Planner};
 use loft_roster::machine_of;
 use loft_server::{Register, Write};
@@ -86,5 +86,6 @@ pub(crate) fn file_of(cluster: &ClusterFile, directory: &Directory, id: &str) ->
             seat.address = machine.address.clone();
         }
     }
-    Some(cluster.of_layout(id, &roster))
+    let key = blake3::derive_key("loft 2027-01-08 shortcuts", format!("{id} {}", cluster.secret).as_bytes());
+    Some(ClusterFile { shortcut: key.first_chunk().copied().map(Shortcut), ..cluster.of_layout(id, &roster) })
 }

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use loft_cluster::ClusterFile;
+use loft_cluster::{ClusterFile, Shortcut};
 use loft_roster::{Roster, Stage};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
@@ -22,6 +22,7 @@ use crate::directory::file_of;
 pub struct Running {
     pub pid: u32,
     pub socket: String,
+    pub shortcut: Option<Shortcut>,
     /// The one that it goes by.
     pub roster: Arc<Roster>,
 }
@@ -59,9 +60,10 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         .spawn()
         .context("cannot start its server")?;
     let pid = child.id().expect("it has not been waited for");
-    machine
-        .children
-        .send_modify(|all| _ = all.insert(id.into(), Running { pid, socket, roster: file.roster().into() }));
+    machine.children.send_modify(|all| {
+        _ = all
+            .insert(id.into(), Running { pid, socket, shortcut: file.shortcut, roster: file.roster().into() })
+    });
     tokio::spawn(pass_on_log(id.into(), child.stderr.take().expect("it is piped")));
     let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
 

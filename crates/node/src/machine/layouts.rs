@@ -41,6 +41,8 @@ pub struct ListedLayout {
 pub struct Located {
     /// The layout's nodes, at their machines' present addresses.
     pub roster: Roster,
+    /// The way past their doors.
+    pub shortcut: Option<loft_cluster::Shortcut>,
 }
 
 pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Json<ListedLayouts>, Problem> {
@@ -71,7 +73,8 @@ pub async fn locate(
 ) -> Result<Json<Located>, Problem> {
     let id = machine.admit(&machine.identify(&head).await?, &name).await?;
     let file = file_of(&machine.options.cluster, &machine.view().directory, &id);
-    Ok(Json(Located { roster: file.ok_or(loft_access::Denied::Layout(name))?.roster() }))
+    let file = file.ok_or(loft_access::Denied::Layout(name))?;
+    Ok(Json(Located { roster: file.roster(), shortcut: file.shortcut }))
 }
 
 /// The machine's name.

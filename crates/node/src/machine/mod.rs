@@ -7,7 +7,8 @@
 //!         view.rs ◀── following.rs ◀── the first layout's servers ◀── reporting.rs
 //! ```
 //!
-//! The door and the keeper go by the view alone, so they work while the directory is out of reach.
+//! The door and the keeper go by the view alone, so they work while the directory is out of reach. Loft's own
+//! WebSockets skip the door: the port hands them to the child whose shortcut they show.
 
 pub mod brief;
 mod child;
@@ -32,8 +33,8 @@ use axum::Router;
 use loft_access::Gate;
 use loft_cluster::ClusterFile;
 use loft_directory::Mirror;
-use loft_link::Connector;
 use loft_link::reqwest::Url;
+use loft_link::{Child, Connector, Shortcuts};
 use tokio::sync::{Notify, watch};
 
 pub use self::keeper::create_first_folder;
@@ -106,6 +107,19 @@ impl Machine {
         tokio::spawn(keeper::keep_all(machine.clone()));
         tokio::spawn(reporting::keep_reporting(machine.clone()));
         Ok((machine.clone(), door::router(&machine)))
+    }
+
+    /// For its port.
+    pub fn shortcuts(self: &Arc<Self>) -> Shortcuts {
+        let machine = self.clone();
+        Arc::new(move |shortcut| {
+            let child = machine.children.borrow().values().find(|it| it.shortcut == Some(shortcut)).cloned();
+            child.map(|child| machine.reach(child))
+        })
+    }
+
+    fn reach(&self, child::Running { socket, pid, .. }: child::Running) -> Child {
+        Child { socket, pid, news: self.view().edition }
     }
 
     /// Ends its children, and waits for them.

@@ -65,7 +65,7 @@ impl Machine {
     async fn way_to(&self, id: &str, reach: Reach, caller: &Caller) -> Result<Way, Denied> {
         let child = self.children.borrow().get(id).cloned();
         if let Some(child) = child
-            && let Ok(inward) = Inward::open(&child.socket, child.pid, caller, self.view().edition).await
+            && let Ok(inward) = self.reach(child).open(caller).await
         {
             return Ok(Way::Child(inward));
         }

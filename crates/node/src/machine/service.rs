@@ -53,7 +53,13 @@ async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<
     tracing::info!("the machine {} (version {}) listens on {listen}", own.name, env!("CARGO_PKG_VERSION"));
 
     let (machine, router) = Machine::start(options, None)?;
-    tokio::spawn(loft_link::serve(listener, router, acceptor, max_connections()?));
+    tokio::spawn(loft_link::serve_with_shortcuts(
+        listener,
+        router,
+        acceptor,
+        max_connections()?,
+        machine.shortcuts(),
+    ));
     let outcome = tokio::select! {
         Err(refusal) = join(&machine) => Err(refusal),
         _ = interrupt.recv() => Ok(Ending::Stopped),

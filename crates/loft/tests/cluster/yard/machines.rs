@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::{api, assert_refused, command, copy, listed, run};
-use crate::harness::{Api, Cluster, Copy, Process, assert_converged, eventually, free_address};
+use crate::harness::{Api, Cluster, Copy, Process, assert_converged, eventually, free_address, signal};
 
 fn is_used(file: &Path, machine: &str) -> bool {
     listed(file, "machines").iter().any(|machines| machines.as_array().unwrap().contains(&json!(machine)))
@@ -130,4 +130,15 @@ fn a_cut_off_site_opens_a_layout_and_the_directory_follows_when_it_is_abandoned(
     eventually("the directory has followed", || listed(file, "machines")[1] == json!(["a-1", "b-1"]));
     hull.sync();
     assert!(ClusterFile::read(file).unwrap() == cluster.file);
+}
+
+#[test]
+fn an_open_copys_edits_do_not_pass_through_its_machines_own_process() {
+    let cluster = Cluster::start(&["--sites", "1", "--machines", "1"]);
+    let mut main = cluster.copy("a");
+    main.save_box("A", 1);
+    signal(cluster.pid("a-1"), Signal::STOP);
+    main.save_box("B", 2);
+    signal(cluster.pid("a-1"), Signal::CONT);
+    assert_eq!(cluster.copy("a").sync().get("B.x"), 2);
 }

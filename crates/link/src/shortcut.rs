@@ -1,0 +1,66 @@
+//! Handing a whole connection from a machine's port to one of its children, so that edits do not pass through the machine.
+//!
+//! A caller that knows a layout's [`Shortcut`] sends it before anything else, even TLS. It only chooses who answers: that
+//! process judges the caller as usual. A port that does not know it answers itself.
+
+use std::io::{Error, IoSlice, IoSliceMut, Result};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use loft_cluster::Shortcut;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::{TcpStream, UnixStream};
+
+use crate::Child;
+
+/// Neither HTTP nor TLS starts with it.
+const MARK: u8 = 0;
+
+/// Finds the child that a shortcut leads to.
+pub type Shortcuts = Arc<dyn Fn(Shortcut) -> Option<Child> + Send + Sync>;
+
+pub(crate) async fn write(stream: &mut TcpStream, shortcut: Shortcut) -> Result<()> {
+    stream.write_all(&[&[MARK][..], &shortcut.0].concat()).await
+}
+
+/// Takes the shortcut from the start of a connection, if it has one.
+pub(crate) async fn read(stream: &mut TcpStream) -> Result<Option<Shortcut>> {
+    let (mut first, mut shortcut) = ([0], Shortcut::default());
+    if stream.peek(&mut first).await? == 0 || first != [MARK] {
+        return Ok(None);
+    }
+    stream.read_u8().await?;
+    stream.read_exact(&mut shortcut.0).await?;
+    Ok(Some(shortcut))
+}
+
+pub(crate) async fn hand_over(to: &UnixStream, stream: TcpStream) -> Result<()> {
+    let stream = stream.into_std()?;
+    let send = || {
+        let (descriptors, mut space) =
+            ([stream.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        Ok(sendmsg(to, &[IoSlice::new(&[MARK])], &mut control, SendFlags::NOSIGNAL).map(drop)?)
+    };
+    to.async_io(Interest::WRITABLE, send).await
+}
+
+pub(crate) async fn take_over(from: &UnixStream) -> Result<TcpStream> {
+    let receive = || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(from, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        let descriptor = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        });
+        descriptor.ok_or_else(|| Error::other("no connection came"))
+    };
+    TcpStream::from_std(from.async_io(Interest::READABLE, receive).await?.into())
+}
