@@ -72,6 +72,13 @@ impl Shapes {
         self.registry.reindex(|slot| self.ids.get(self.slab[slot].id));
     }
 
+    /// Adds a shape, but not to the registry. It takes over one use of its kind.
+    #[inline]
+    fn insert(&mut self, id: Id, kind: &HeldKind, first: Attr) -> u32 {
+        let tag = kind.slot | if kind.is_pipe { PIPE } else { 0 };
+        self.slab.insert(Shape { id: self.ids.acquire(id), tag, first })
+    }
+
     #[inline]
     fn register(&mut self, shape: u32) {
         self.registry.insert_identity(shape, |slot| self.ids.get(self.slab[slot].id));
@@ -119,15 +126,6 @@ impl Shapes {
 }
 
 impl Layout {
-    /// Adds a shape, but not to the registry. It takes over one use of its kind.
-    #[inline]
-    fn insert_shape(&mut self, id: Id, kind: &HeldKind, values: &[(i64, bool)]) -> u32 {
-        let shapes = &mut self.shapes;
-        let first = self.solver.add_attributes(shapes.slab.vacancy(), id, values);
-        let tag = kind.slot | if kind.is_pipe { PIPE } else { 0 };
-        shapes.slab.insert(Shape { id: shapes.ids.acquire(id), tag, first })
-    }
-
     pub(crate) fn create_shape<'a>(
         &mut self,
         id: Id,
@@ -140,7 +138,8 @@ impl Layout {
             kind.standard().iter().map(Field::is_text).zip(values.chain(std::iter::repeat(&Value::Error)));
         let raw: SmallVec<[_; 8]> =
             values.map(|(text, value)| (value.to_raw(text, &mut self.solver.texts), text)).collect();
-        let shape = self.insert_shape(id, &kind, &raw);
+        let first = self.solver.add_attributes(self.shapes.slab.vacancy(), id, &raw);
+        let shape = self.shapes.insert(id, &kind, first);
         self.shapes.register(shape);
         self.shapes.registry.insert_name(shape, name);
         shape

@@ -5,6 +5,7 @@
 //! are each written and read without the others. Solved values are not stored: loading solves.
 
 mod by_row;
+mod filling;
 pub(crate) mod further;
 mod load;
 mod loader;

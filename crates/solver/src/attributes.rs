@@ -51,11 +51,28 @@ impl Solver {
     /// They are written at consecutive parts from `priority` up. `owner` is the caller's to choose.
     #[inline]
     pub fn add_attributes(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
-        self.changed += values.len();
-        self.wish_bytes += values.len() * WRITE_BYTES;
         values.iter().for_each(|&(raw, is_text)| self.count_write(is_text, raw, 1));
         self.bodies.log.owner(owner);
+        self.store_attributes(owner, priority, values)
+    }
+
+    /// The same in a solver that is being opened, without looking at its texts, which the caller
+    /// [counts](Self::count_stored_texts).
+    #[inline]
+    pub fn store_attributes(&mut self, owner: u32, priority: Priority, values: &[(i64, bool)]) -> Attr {
+        self.count_added(values.len());
         self.graph.attributes.add(owner, priority, values)
+    }
+
+    /// Gives the write of such an attribute another priority. The value must be the one that it has.
+    pub fn store_write(&mut self, attr: Attr, value: i64, priority: Priority) {
+        self.graph.attributes.store_write(attr, (value, priority));
+    }
+
+    #[inline]
+    fn count_added(&mut self, attributes: usize) {
+        self.changed += attributes;
+        self.wish_bytes += attributes * WRITE_BYTES;
     }
 
     /// Removes a run of attributes that no constraint names.
@@ -79,27 +96,27 @@ impl Solver {
     ) -> Attr {
         self.bodies.log.owner(owner);
         self.count_write(column.is_text(), write.0, 1);
-        self.fill_column((owner / u64::BITS, 1 << (owner % u64::BITS)), column, &[write], key);
+        self.count_added(1);
+        self.graph.attributes.columns.add(
+            (owner / u64::BITS, 1 << (owner % u64::BITS)),
+            column,
+            &[write],
+            key,
+        );
         Attr(owner, column.0)
     }
 
-    /// Counts the length of texts that columns are [filled](Self::fill_column) with, which the caller knows sooner.
-    /// They must be from [`Texts::intern_all`](crate::Texts::intern_all).
-    pub fn count_filled_texts(&mut self, bytes: usize) {
+    /// Counts the length of stored texts. They must be from [`Texts::intern_all`](crate::Texts::intern_all).
+    pub fn count_stored_texts(&mut self, bytes: usize) {
         self.wish_bytes += bytes;
     }
 
-    /// Gives some places of a block a column that they lack, in a solver whose changes nobody has taken yet.
-    pub fn fill_column<K: Ord>(
-        &mut self,
-        places: (u32, u64),
-        column: Column,
-        writes: &[(i64, Priority)],
-        key: impl Fn(Column) -> K,
-    ) {
-        self.changed += writes.len();
-        self.wish_bytes += writes.len() * WRITE_BYTES;
-        self.graph.attributes.columns.add(places, column, writes, key);
+    /// Stores columns that were built apart, with the length of their texts. Their owner 0 becomes `first`, which starts a
+    /// block after all that have columns.
+    pub fn append_columns(&mut self, first: u32, columns: Columns, text_bytes: usize) {
+        self.count_added(columns.count());
+        self.count_stored_texts(text_bytes);
+        self.graph.attributes.columns.append(first / u64::BITS, columns);
     }
 
     /// Whether there are handles for all the terms of one more constraint to move to cells.

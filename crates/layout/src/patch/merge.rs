@@ -13,7 +13,7 @@ use crate::edit::{LATEST_TIME, is_name, require};
 use crate::envelope::{BY_COLUMN, Stored, Unpacked};
 use crate::keeps::Slot;
 use crate::snapshot::SECTION_SHAPES;
-use crate::snapshot::further::{self, FurtherReader};
+use crate::snapshot::further::{self, FurtherReader, TextReader};
 use crate::verdicts::Fate;
 use crate::{DecodeError, Field, Id, Layout, Template, Value, WrittenBy, envelope};
 
@@ -148,7 +148,8 @@ impl<'a> Merger<'_, 'a> {
     fn merge_further(&mut self, ids: &[Id], columns: &mut [Reader]) -> Result<(), DecodeError> {
         let intern =
             |texts: &[&str]| texts.iter().map(|text| self.layout.solver.texts.intern(text)).collect();
-        let (mut reader, latest_time) = (FurtherReader::new(columns, intern)?, self.other.latest_time);
+        let texts = TextReader::new(&mut columns[further::TEXTS], intern)?;
+        let (mut reader, latest_time) = (FurtherReader::new(texts), self.other.latest_time);
         let check = |it: Id| require(it.time() <= latest_time, "a priority is in the future").map(|()| it);
         while let Some(field) = reader.next_field(columns, ids, check)? {
             for (&position, &(raw, priority)) in reader.positions.iter().zip(&reader.writes) {

@@ -165,26 +165,21 @@ impl Layout {
     /// Gives a shape an attribute that it lacks.
     pub(crate) fn add_further(&mut self, shape: u32, field: &Field, raw: i64, priority: Priority) -> Attr {
         let column = Column::new(self.shapes.fields.acquire(field, || field.clone()), field.is_text());
-        let write = self.first_write(shape, field, raw, priority);
-        self.solver.add_in_column(shape, column, write, |column| self.shapes.field(column))
+        if field.is_origin() {
+            self.note_origin(shape, raw);
+        }
+        let priority =
+            if priority == UNWRITTEN { unwritten_priority(self.shapes.id(shape), field) } else { priority };
+        self.solver.add_in_column(shape, column, (raw, priority), |column| self.shapes.field(column))
     }
 
-    /// The write that a further attribute is about to be added with. If it is an origin, that is noted.
-    #[inline]
-    pub(super) fn first_write(
-        &mut self,
-        shape: u32,
-        field: &Field,
-        raw: i64,
-        priority: Priority,
-    ) -> (i64, Priority) {
-        if field.is_origin()
-            && let Some(origin) = self.solver.texts.get(raw).and_then(parse_identity)
-            && origin < self.shapes.id(shape)
-        {
-            self.shapes.lines.insert(Handle { origin, shape: self.shapes.id(shape) });
-        }
-        (raw, if priority == UNWRITTEN { unwritten_priority(self.shapes.id(shape), field) } else { priority })
+    /// Puts a shape in the line that its origin's raw value names.
+    pub(crate) fn note_origin(&mut self, shape: u32, raw: i64) {
+        let (shape, origin) = (self.shapes.id(shape), self.solver.texts.get(raw).and_then(parse_identity));
+        origin
+            .filter(|&it| it < shape)
+            .into_iter()
+            .for_each(|origin| self.shapes.lines.insert(Handle { origin, shape }));
     }
 
     /// Removes a further attribute that no constraint names.

@@ -34,7 +34,8 @@ impl Loader {
             for (index, is_text) in kind.standard().iter().map(Field::is_text).enumerate() {
                 values.push((self.value(columns, index, is_text)?, is_text));
             }
-            let first = self.layout.append_shape(id, kind, &values);
+            let first = self.layout.solver.add_attributes(self.layout.shape_slots(), id, &values);
+            self.layout.shapes.append(id, kind, first);
             for (index, &(raw, _)) in values.iter().enumerate() {
                 let flags = columns[Col::Flags as usize].take_unsigned()? as u8;
                 if flags & REWRITTEN != 0 {

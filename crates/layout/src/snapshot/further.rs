@@ -29,7 +29,8 @@ enum Col {
 }
 
 pub(crate) const COLUMNS: usize = Col::Priorities as usize + 1;
-pub(super) const TEXTS: usize = Col::Texts as usize;
+pub(super) const FIELDS: usize = Col::Fields as usize;
+pub(crate) const TEXTS: usize = Col::Texts as usize;
 
 const ERROR_CODE: usize = 0;
 const ABSENT_CODE: usize = 1;
@@ -65,9 +66,9 @@ impl TextWriter {
 }
 
 /// Reads what one [`TextWriter`] after another wrote.
-pub(super) struct TextReader {
+pub(crate) struct TextReader {
     /// The raw value and the length of each text that is in full.
-    all: Vec<(i64, usize)>,
+    all: Vec<(u32, u32)>,
     /// Those that the present writer has stated so far.
     stated: Range<usize>,
     /// The length of all that has been read.
@@ -85,7 +86,11 @@ impl TextReader {
                 })
             },
         )?;
-        let all = intern(&texts).into_iter().zip(texts.iter().map(|text| text.len())).collect();
+        let all = intern(&texts)
+            .into_iter()
+            .zip(&texts)
+            .map(|(raw, text)| (raw as u32, text.len() as u32))
+            .collect();
         Ok(Self { all, stated: 0..0, read_bytes: 0 })
     }
 
@@ -103,8 +108,8 @@ impl TextReader {
         let Some(&(raw, bytes)) = self.all.get(index) else {
             return Err(DecodeError::Invalid("a text is missing"));
         };
-        self.read_bytes = self.read_bytes.saturating_add(bytes);
-        Ok(raw)
+        self.read_bytes = self.read_bytes.saturating_add(bytes as usize);
+        Ok(raw.into())
     }
 }
 
@@ -165,6 +170,13 @@ impl Layout {
     }
 }
 
+/// The next field of a section of so many shapes, with the count of its writes.
+pub(super) fn take_field(fields: &mut Reader, shapes: usize) -> Result<(Field, usize), DecodeError> {
+    let (field, count): (Field, usize) = fields.take()?;
+    require(field.can_be_added(), "a field is reserved")?;
+    require((1..=shapes).contains(&count), "an attribute has no shape").map(|()| (field, count))
+}
+
 /// Reads those columns, a field at a time.
 pub(crate) struct FurtherReader {
     texts: TextReader,
@@ -175,17 +187,9 @@ pub(crate) struct FurtherReader {
 }
 
 impl FurtherReader {
-    pub fn new(
-        columns: &mut [Reader],
-        intern: impl FnOnce(&[&str]) -> Vec<i64>,
-    ) -> Result<Self, DecodeError> {
-        let (writers, positions, writes) = Default::default();
-        Ok(Self {
-            texts: TextReader::new(&mut columns[Col::Texts as usize], intern)?,
-            writers,
-            positions,
-            writes,
-        })
+    /// Given what has been read from the column of texts.
+    pub fn new(texts: TextReader) -> Self {
+        Self { texts, writers: Vec::new(), positions: Vec::new(), writes: Vec::new() }
     }
 
     /// The length of the last field's texts.
@@ -206,8 +210,7 @@ impl FurtherReader {
         if fields.rest.is_empty() {
             return Ok(None);
         }
-        let (field, count): (Field, usize) = fields.take()?;
-        require(field.can_be_added(), "a field is reserved")?;
+        let (field, count) = take_field(fields, ids.len())?;
         let (is_text, mut next) = (field.is_text(), 0usize);
         (self.texts.stated.start, self.texts.read_bytes) = (self.texts.stated.end, 0);
         self.positions.clear();

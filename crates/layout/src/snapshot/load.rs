@@ -2,9 +2,12 @@
 //!
 //! A section is inflated just before it is read, so opening takes little more memory than the layout does.
 
-use loft_solver::try_in_batches;
+use std::ops::Range;
 
-use super::further::{self, FurtherReader, TextReader, checked_number};
+use loft_solver::{Texts, try_in_batches};
+
+use super::filling::Filled;
+use super::further::{self, TextReader, checked_number, take_field};
 use super::loader::{Loader, load_names};
 use super::{
     CONSTRAINT_COLUMNS, COUNTS, Counts, FIRST_COLUMNS, MAGIC, OfShapes, SECTION_CONSTRAINTS, SECTION_SHAPES,
@@ -67,9 +70,7 @@ impl<'a> Sections<'a> {
     }
 
     /// Each one's slots, its column of ids and its other columns.
-    fn each(
-        self,
-    ) -> impl Iterator<Item = (std::ops::Range<usize>, &'a Stored<'a>, &'a [Stored<'a>])> + Clone {
+    fn each(self) -> impl Iterator<Item = (Range<usize>, &'a Stored<'a>, &'a [Stored<'a>])> + Clone {
         let sections =
             self.columns.chunks(self.width).filter_map(<[_]>::split_last).zip((0..).step_by(self.length));
         sections.map(move |((names, rest), first)| (first..self.total.min(first + self.length), names, rest))
@@ -84,17 +85,27 @@ impl<'a> Sections<'a> {
         Ok(names)
     }
 
-    /// Has a function read all but the ids of each, given its length.
+    /// Has a function read some of the columns of each, given its length.
     fn read(
         self,
         crew: Crew,
+        wanted: Range<usize>,
         mut read: impl FnMut(usize, &mut [Reader]) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
         crew.try_in_order(
             self.each(),
-            |(slots, _, columns)| (slots.len(), Unpacked::new(columns)),
+            |(slots, _, columns)| (slots.len(), Unpacked::new(&columns[wanted.clone()])),
             |(count, section)| section.read(|columns| read(count, columns)),
         )
+    }
+
+    /// Reads one column of texts of each.
+    fn intern(self, crew: Crew, column: usize, texts: &mut Texts) -> Result<Vec<TextReader>, DecodeError> {
+        let mut readers = Vec::new();
+        self.read(crew, column..column + 1, |_, columns| {
+            TextReader::new(&mut columns[0], |all| texts.intern_all(all)).map(|reader| readers.push(reader))
+        })?;
+        Ok(readers)
     }
 }
 
@@ -109,23 +120,13 @@ impl Loader {
         require(rest.is_empty(), "bytes follow the snapshot")?;
         let name_bytes = shapes.each().chain(constraints.each()).map(|(_, names, _)| names.plain_bytes());
         self.reserve(counts, name_bytes.fold(0, usize::saturating_add))?;
-        let in_full = [OfShapes::Texts as usize, OfShapes::Further as usize + further::TEXTS];
-        let text_bytes =
-            shapes.each().flat_map(|(_, _, columns)| in_full.map(|it| columns[it].plain_bytes()));
-        let most_texts = MOST_RESERVED_TEXTS * counts.shapes;
-        self.layout
-            .solver
-            .texts
-            .reserve(most_texts.min(text_bytes.fold(0, usize::saturating_add) / USUAL_TEXT_BYTES));
-
         let crew = Crew::for_items(counts.shapes + counts.constraints);
         let (names, loaded) = crew.both(
             || crew.both(|| shapes.names(), || constraints.names()),
             || {
-                shapes.read(crew, |count, columns| self.load_shapes(count, columns))?;
-                self.layout.shapes.register_appended();
+                self.load_shapes(shapes, crew)?;
                 Unpacked::new(&[first[SLOTS]]).read(|columns| self.load_slots(&mut columns[0]))?;
-                constraints.read(crew, |count, columns| {
+                constraints.read(crew, 0..CONSTRAINT_COLUMNS - 1, |count, columns| {
                     self.writers.clear();
                     self.load_constraints(count, columns.first_chunk_mut().expect("it has them").each_mut())
                 })
@@ -136,15 +137,65 @@ impl Loader {
         Unpacked::new(&first[FIRST_COLUMNS..]).read(|columns| self.load_checks(columns))
     }
 
-    fn load_shapes(&mut self, count: usize, columns: &mut [Reader]) -> Result<(), DecodeError> {
-        let (standard, further) = columns.split_at_mut(OfShapes::Further as usize);
-        let [identities, kinds, rewritten, priorities, labels, parts, in_full, numbers @ ..] = standard
-        else {
+    /// The further attributes are read meanwhile, by threads that have the solver's texts.
+    fn load_shapes(&mut self, sections: Sections, crew: Crew) -> Result<(), DecodeError> {
+        const FURTHER: usize = OfShapes::Further as usize;
+        const IN_FULL: [usize; 2] = [OfShapes::Texts as usize, FURTHER + further::TEXTS];
+        const FIELDS: usize = FURTHER + further::FIELDS;
+        sections.read(crew, FIELDS..FIELDS + 1, |shapes, columns| {
+            while !columns[0].rest.is_empty() {
+                self.layout.shapes.hold_field(take_field(&mut columns[0], shapes)?);
+            }
+            Ok(())
+        })?;
+        let (mut texts, fields, lasts) = (Texts::default(), self.layout.shapes.fields(), self.lasts.clone());
+        let text_bytes =
+            sections.each().flat_map(|(_, _, columns)| IN_FULL.map(|it| columns[it].plain_bytes()));
+        texts.reserve(
+            (text_bytes.fold(0, usize::saturating_add) / USUAL_TEXT_BYTES)
+                .min(MOST_RESERVED_TEXTS * sections.total),
+        );
+        let mut labels = sections.intern(crew, IN_FULL[0], &mut texts)?.into_iter();
+        let fill = |((_, _, columns), texts): ((_, _, &[Stored]), _)| {
+            let mut wanted = [&[columns[OfShapes::Ids as usize]], &columns[FURTHER..]].concat();
+            wanted[1 + further::TEXTS] = Stored::Plain(&[]);
+            Unpacked::new(&wanted).read(|columns| {
+                let (ids, columns) = columns.split_first_mut().expect("it has them");
+                Filled::new(ids, columns, texts, &fields, lasts.clone())
+            })
+        };
+        let (filled, loaded) = crew.both(
+            || {
+                sections
+                    .intern(crew, IN_FULL[1], &mut texts)
+                    .map(|all| crew.share(sections.each().zip(all).collect(), fill))
+            },
+            || {
+                sections
+                    .read(crew, 0..FURTHER, |count, columns| {
+                        self.load_standard(count, columns, labels.next().expect("each has some"))
+                    })
+                    .map(|()| self.layout.shapes.register_appended())
+            },
+        );
+        (self.layout.solver.texts, ()) = (texts, loaded?);
+        sections
+            .each()
+            .zip(filled?)
+            .try_for_each(|((slots, ..), filled)| self.take_in(slots.start as u32, filled?))
+    }
+
+    fn load_standard(
+        &mut self,
+        count: usize,
+        columns: &mut [Reader],
+        mut texts: TextReader,
+    ) -> Result<(), DecodeError> {
+        let [identities, kinds, rewritten, priorities, labels, parts, in_full, numbers @ ..] = columns else {
             unreachable!("a section has all its columns")
         };
-        let (first_slot, mut ids) = (self.layout.shape_slots(), Vec::with_capacity(count));
+        in_full.rest = &[];
         let (mut held, mut values) = (Vec::new(), Vec::new());
-        let mut texts = TextReader::new(in_full, |all| self.layout.solver.texts.intern_all(all))?;
         self.writers.clear();
         try_in_batches(0..count, |_| {
             let (id, kind) = self.next_shape([identities, kinds], &mut held)?;
@@ -152,29 +203,16 @@ impl Loader {
             for column in &mut numbers[..kind.standard().len() - 2] {
                 values.push((checked_number(column.take_near()?)?, false));
             }
-            for codes in [&mut *labels, parts] {
-                values.push((texts.take(codes)?, true));
-            }
-            ids.push(id);
-            let first = self.layout.append_shape(id, kind, &values);
+            values.extend([(texts.take(labels)?, true), (texts.take(parts)?, true)]);
+            let first = self.layout.solver.store_attributes(self.layout.shape_slots(), id, &values);
+            self.layout.shapes.append(id, kind, first);
             let rewritten = rewritten.take_unsigned()?;
             require(rewritten >> values.len() == 0, "a shape has too many attributes")?;
             loft_solver::places(rewritten)
                 .try_for_each(|index| self.rewrite(first.nth(index), values[index].0, priorities))
         })?;
+        self.layout.solver.count_stored_texts(texts.read_bytes);
         self.layout.shapes.release(held);
-
-        let mut reader = FurtherReader::new(further, |all| self.layout.solver.texts.intern_all(all))?;
-        let mut fields = rustc_hash::FxHashSet::default();
-        while let Some(field) = reader.next_field(further, &ids, |it| self.lasts.checked(it))? {
-            let is_standard =
-                |&position: &u32| self.layout.shapes.standard(first_slot + position).contains(&field);
-            let is_further = matches!(field, Field::Number(_) | Field::Text(_))
-                || !reader.positions.iter().any(is_standard);
-            require(is_further && fields.insert(field.clone()), "a shape has a field twice")?;
-            self.layout.solver.count_filled_texts(reader.text_bytes());
-            self.layout.append_column(&field, first_slot, &reader.positions, &mut reader.writes);
-        }
         Ok(())
     }
 

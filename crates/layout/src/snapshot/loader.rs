@@ -34,7 +34,7 @@ pub(super) fn load_names(
 }
 
 /// The time of each writer's last edit of which the snapshot holds something.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Lasts {
     times: FxHashMap<Writer, u64>,
     edit: Priority,
@@ -48,6 +48,10 @@ impl Lasts {
             let time = self.times.entry(priority.writer()).or_default();
             *time = priority.time().max(*time);
         }
+    }
+
+    pub fn join(&mut self, other: Self) {
+        other.times.into_iter().for_each(|(writer, time)| self.note(Priority::new(time, writer.get(), 0)));
     }
 
     #[inline(always)]
@@ -132,7 +136,7 @@ impl Loader {
     pub fn rewrite(&mut self, attr: Attr, raw: i64, priorities: &mut Reader) -> Result<(), DecodeError> {
         let priority = self.priority(priorities)?;
         require(priority >= FIRST_WRITTEN, "an attribute has no write")?;
-        self.layout.solver.write(attr, raw, priority);
+        self.layout.solver.store_write(attr, raw, priority);
         Ok(())
     }
 

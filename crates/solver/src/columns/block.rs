@@ -128,6 +128,11 @@ impl Block {
         }
     }
 
+    pub fn raise_edits(&mut self, by: i64) {
+        self.strips.iter_mut().for_each(|strip| strip.rows.raise(1, by));
+        self.leaves.iter_mut().for_each(|leaf| leaf.raise(2 + 1, by));
+    }
+
     pub fn set(&mut self, key: Key, at: At, row: Row) {
         match at {
             At::Strip(strip, rank) => self.strips[strip].rows.set(rank, row),

@@ -1,4 +1,4 @@
-//! The edits that the writes in columns come from, each held once, so that a write's priority is two small numbers.
+//! The edits that the writes in columns come from, so that a write's priority is two small numbers.
 
 use std::hash::BuildHasher;
 
@@ -44,6 +44,17 @@ impl Edits {
         let (hash, slab) = (|edit| FxBuildHasher.hash_one(edit), &mut self.slab);
         let entry = self.index.entry(hash(edit), |&slot| slab[slot].0 == edit, |&slot| hash(slab[slot].0));
         *entry.or_insert_with(|| slab.insert((edit, 0))).get()
+    }
+
+    /// Takes in others, none of which has been released, and returns the first one's slot. An edit may then have several.
+    pub fn append(&mut self, other: Self) -> i64 {
+        let first = self.slab.slots();
+        for (slot, &entry) in (first..).zip(other.slab.iter()) {
+            assert_eq!(self.slab.insert(entry), slot, "none of its own has been released");
+            let hash = |&slot: &u32| FxBuildHasher.hash_one(self.slab[slot].0);
+            self.index.insert_unique(hash(&slot), slot, hash);
+        }
+        first.into()
     }
 
     pub fn release(&mut self, edit: i64) {

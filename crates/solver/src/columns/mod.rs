@@ -160,13 +160,15 @@ impl Columns {
         mut visit: impl FnMut(Entry),
     ) {
         let Some(block) = self.blocks.get(block as usize).filter(|_| among != 0) else { return };
-        let with_moved = block.moved.iter().fold(0, |set, moved| set | 1u64 << moved.0.0);
+        // Most columns have none that has moved, and this tells so without a search.
+        let bit = |column: Column| 1u64 << (column.number() % u64::BITS);
+        let with_moved = block.moved.iter().fold(0, |set, moved| set | bit(moved.0.1));
         block.visit(
             among,
             is_wanted,
             #[inline(always)]
             |key, at| {
-                let moved = (with_moved >> key.0 & 1 != 0).then(|| block.seek_moved(key).ok()).flatten();
+                let moved = (with_moved & bit(key.1) != 0).then(|| block.seek_moved(key).ok()).flatten();
                 let moved = moved.map(|index| Attr::of_cell(block.moved[index].1));
                 visit(Entry { place: key.0.into(), column: key.1, moved, block, edits: &self.edits, at })
             },
@@ -180,7 +182,7 @@ impl Columns {
     }
 
     /// Gives some places of a block, which lack a column, a write each in it. `key` puts columns in order.
-    pub(crate) fn add<K: Ord>(
+    pub fn add<K: Ord>(
         &mut self,
         (block, present): (u32, u64),
         column: Column,
@@ -198,6 +200,14 @@ impl Columns {
         }));
         self.blocks[block as usize].insert(column, present, &rows, |other| key(other) < key(column));
         self.len += writes.len();
+    }
+
+    pub(crate) fn append(&mut self, first_block: u32, mut other: Self) {
+        let first_edit = self.edits.append(other.edits);
+        other.blocks.iter_mut().for_each(|block| block.raise_edits(first_edit));
+        self.blocks.resize_with(first_block as usize, Block::default);
+        self.blocks.append(&mut other.blocks);
+        self.len += other.len;
     }
 
     #[inline]

@@ -94,6 +94,11 @@ impl<const LANES: usize> Packed<LANES> {
         rows
     }
 
+    /// Adds to every number in a lane.
+    pub fn raise(&mut self, lane: usize, by: i64) {
+        self.bases[lane] = self.bases[lane].wrapping_add(by);
+    }
+
     pub fn set(&mut self, index: usize, row: [i64; LANES]) {
         let distances: [u64; LANES] =
             std::array::from_fn(|lane| row[lane].wrapping_sub(self.bases[lane]) as u64);
