@@ -228,6 +228,11 @@ impl Solver {
         self.is_text(self.graph.nodes[node].attr())
     }
 
+    /// Whether giving some nodes new offsets would make too many constraints stale.
+    pub(crate) fn are_much_read(&self, nodes: &[u32]) -> bool {
+        nodes.iter().flat_map(|&node| self.graph.ports_at(node)).nth(self.graph.tuning.most_readers).is_some()
+    }
+
     #[inline]
     pub(crate) fn make_ports_stale(&mut self, node: u32) {
         self.graph.ports_at(node).for_each(|port| self.bodies.make_stale(port));

@@ -79,6 +79,12 @@ fn labels_cost_a_drag_nothing_even_after_their_run_is_cut_and_joined() {
         links.push(bench.define(linear(&[1, -1], 2), &[pipe, before]));
         let valve = bench.follower(linear(&[2, -1, -1], 1), &[before, pipe]);
         bench.follower(linear(&[1, -1], 1), &[valve]);
+        let (priority, length) = (
+            bench.priority(),
+            [Step::Term(1), Step::Term(2), Step::Negate, Step::Add, Step::Abs, Step::AppendNumber],
+        );
+        let dimension = bench.solver.add_attributes(0, priority, &[(0, true)]);
+        bench.define(Relation::formula(length.into(), true), &[dimension, pipe, before]);
         pipe
     });
     bench.drag(first);
@@ -148,5 +154,16 @@ fn a_key_costs_the_same_however_many_texts_follow_and_leaves_nothing_behind() {
     }
     assert_eq!(bench.solver.texts.get(bench.solver.value(rest[2])), Some("98: 99: 98"));
     assert_eq!(bench.solver.texts.stored_bytes(), 4);
+    bench.solver.self_check().unwrap();
+}
+
+#[test]
+fn a_resize_between_two_nodes_that_thousands_follow_moves_a_slot() {
+    let mut bench = Bench::new();
+    let (left, width) = (bench.number(), bench.number());
+    let right = bench.follower(linear(&[1, -1, -1], 2), &[left, width]);
+    (0..10_000).for_each(|index| _ = bench.follower(linear(&[1, -1], 1), &[[left, right][index % 2]]));
+    bench.drag(width);
+    assert!(bench.drag(width) <= 3);
     bench.solver.self_check().unwrap();
 }

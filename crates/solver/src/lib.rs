@@ -31,7 +31,7 @@
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `blame` | does this constraint fit, and why not? |
 //! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
-//! | values | `propagate`, `roles`, `strain`, `evaluate`, `lines`, `typing`, `captions` | what is each attribute's value? |
+//! | values | `propagate`, `roles`, `prepare`, `strain`, `evaluate`, `lines`, `typing`, `captions` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
 //! three at once, and `recovery` builds them again after a panic.
@@ -63,6 +63,7 @@ mod number;
 mod parts;
 mod pile;
 mod plan;
+mod prepare;
 mod priority;
 mod propagate;
 mod recovery;

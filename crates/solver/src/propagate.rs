@@ -22,6 +22,12 @@ pub(crate) struct Agenda {
     put_off: Vec<u32>,
 }
 
+impl Agenda {
+    pub fn unlimited() -> Self {
+        Self { most_bytes: usize::MAX, ..Self::default() }
+    }
+}
+
 impl Solver {
     /// Brings every value up to date, and returns about how many attributes have changed since the last solve.
     pub fn solve(&mut self) -> usize {
@@ -64,7 +70,7 @@ impl Solver {
     /// Leaves no constraint stale and no body dirty. New lines are placed in the order of their groups, and within one
     /// as the changes came to them.
     #[inline]
-    fn follow_up(&mut self, with_twins: bool, agenda: &mut Agenda) {
+    pub(crate) fn follow_up(&mut self, with_twins: bool, agenda: &mut Agenda) {
         for next in 0.. {
             self.follow_all_stale(agenda);
             let Some(&body) = self.bodies.dirty.get(next) else { break };

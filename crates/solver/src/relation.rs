@@ -89,10 +89,10 @@ impl Relation {
         }
     }
 
-    /// Its steps, if it is a formula for a number.
-    pub(crate) fn number_steps(&self) -> Option<&[Step]> {
+    /// Its steps, if it is a formula.
+    pub(crate) fn steps(&self) -> Option<&[Step]> {
         match &self.kind {
-            Kind::Formula { steps, text: false } => Some(steps),
+            Kind::Formula { steps, .. } => Some(steps),
             _ => None,
         }
     }

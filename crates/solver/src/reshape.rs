@@ -31,12 +31,15 @@ impl Solver {
         }
         let [gone, handle] = nodes.map(|node| self.graph.nodes[node].body);
         let Body { entry, driver, wild, slot, is_frayed, .. } = self.bodies.slab[gone];
+        let moved = self.graph.reached(small, Reach::Body);
+        if (slot, self.bodies.slab[handle].slot) != (STILL, STILL) && self.are_much_read(&moved) {
+            return;
+        }
         match driver {
             NONE => self.groups.parts.touch(&self.graph, entry),
             _ => self.groups.parts.touch_constraint(&self.graph, driver),
         }
         reroot(&mut self.graph, small);
-        let moved = self.graph.reached(small, Reach::Body);
         self.graph.constraints[constraint].set_rigid(true);
         moved.iter().for_each(|&node| self.bodies.transfer(&mut self.graph.nodes[node], handle));
         self.graph.nodes[small].up = constraint;

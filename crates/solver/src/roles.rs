@@ -115,32 +115,11 @@ impl Solver {
         slot == STILL || !self.bodies.slab[handle].wild
     }
 
-    fn make_carrier(&mut self, handle: u32, agenda: &mut Agenda) {
+    pub(crate) fn make_carrier(&mut self, handle: u32, agenda: &mut Agenda) {
         let slot = self.bodies.lines.slots.add(handle);
         self.bodies.set_slot(handle, slot, Role::Carrier);
         self.list_ports(handle, &mut agenda.members, &mut agenda.ports);
         agenda.ports.iter().for_each(|&port| self.bodies.make_stale(port));
-    }
-
-    /// Gives new bodies the lines that their first drag would wait for, by making carriers of those that follow no other. One
-    /// with one constraint is mostly a size, which no drag moves.
-    #[inline]
-    pub(crate) fn prepare_rebuilt(&mut self, agenda: &mut Agenda) {
-        for handle in std::mem::take(&mut self.bodies.rebuilt) {
-            self.follow_all_stale(agenda);
-            let Body { size, entry, driver, role, .. } = self.bodies.slab[handle];
-            if size == 0 || role != Role::Still || self.holds_text(entry) {
-                continue;
-            }
-            if driver != NONE && self.reads_a_slot(driver, 0) {
-                self.bodies.mark_dirty(handle);
-            } else if size > 1 || self.graph.terms_at(entry).nth(1).is_some() {
-                self.make_carrier(handle, agenda);
-            }
-            if std::mem::take(&mut self.bodies.slab[handle].dirty) {
-                self.settle(handle, agenda);
-            }
-        }
     }
 
     /// The bodies that move with a slot.

@@ -44,12 +44,17 @@ impl Solver {
         }
     }
 
-    /// Moves a rigid constraint's follower by `error` against its other end, by shifting the smaller side.
+    /// Moves a rigid constraint's follower by `error` against its other end, by shifting the smaller side. If much
+    /// reads even that, the constraint is left loose.
     fn shift(&mut self, constraint: u32, handle: u32, error: i64) {
         let (first, second) = (self.graph.node(constraint, 0), self.graph.node(constraint, 1));
         self.graph.constraints[constraint].set_rigid(false);
         let side = self.graph.smaller_side(first, second, Reach::Body);
         self.graph.constraints[constraint].set_rigid(true);
+        if self.are_much_read(&side) {
+            let pieces = self.divide_at(handle, &mut Vec::new(), |_, link| link == constraint);
+            return pieces.into_iter().for_each(|piece| self.bodies.mark_dirty(piece));
+        }
         let distance = if side[0] == first { error } else { -error };
         for &node in &side {
             self.graph.nodes[node].offset += distance;
@@ -68,11 +73,25 @@ impl Solver {
     /// settles the pieces. That does not change the plan.
     #[inline(never)]
     pub(crate) fn loosen(&mut self, handle: u32, agenda: &mut Agenda) {
-        self.list_members(handle, &mut agenda.members);
-        self.graph.nodes[agenda.members[0].0].up = NONE;
+        let reads_node = |solver: &Self, link| solver.nodes_read(link, 2).next().is_some();
+        for piece in self.divide_at(handle, &mut agenda.members, reads_node) {
+            self.settle(piece, agenda);
+            self.follow_all_stale(agenda);
+        }
+    }
+
+    /// Divides a body at some of its constraints, and returns the pieces from its entry outwards.
+    fn divide_at(
+        &mut self,
+        handle: u32,
+        members: &mut Vec<(u32, u32)>,
+        is_loose: impl Fn(&Self, u32) -> bool,
+    ) -> Vec<u32> {
+        self.list_members(handle, members);
+        self.graph.nodes[members[0].0].up = NONE;
         let mut pieces = vec![handle];
-        for &(node, link) in &agenda.members[1..] {
-            let (body, up) = if self.nodes_read(link, 2).next().is_none() {
+        for &(node, link) in &members[1..] {
+            let (body, up) = if !is_loose(self, link) {
                 (self.graph.nodes[self.graph.across(link, node)].body, link)
             } else {
                 self.graph.constraints[link].set_rigid(false);
@@ -87,6 +106,6 @@ impl Solver {
                 self.bodies.transfer(&mut self.graph.nodes[node], body);
             }
         }
-        pieces.into_iter().for_each(|piece| self.settle(piece, agenda));
+        pieces
     }
 }

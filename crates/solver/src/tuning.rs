@@ -19,6 +19,8 @@ pub struct Tuning {
     pub(crate) part_edges: u16,
     /// With more constraints on it, an attribute or a body gets a slot of its own when it moves.
     pub(crate) most_ports: usize,
+    /// With more on some nodes, they are left as a body of their own, and not shifted or joined to another.
+    pub(crate) most_readers: usize,
     /// A term that is further down its list has the list's predecessors noted.
     pub(crate) longest_search: usize,
     /// Lines are put in a better order only once the one that they have has cost so many needless runs.
@@ -47,6 +49,7 @@ impl Tuning {
         large_body: 512,
         part_edges: 128,
         most_ports: 32,
+        most_readers: 2_048,
         longest_search: 32,
         most_waste: 1 << 12,
         dense_from: 12,
@@ -64,6 +67,7 @@ impl Tuning {
         large_body: 5,
         part_edges: 5,
         most_ports: 4,
+        most_readers: 4,
         longest_search: 2,
         most_waste: 0,
         dense_from: 1,

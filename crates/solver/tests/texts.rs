@@ -20,7 +20,21 @@ fn relation(random: &mut ChaCha8Rng) -> (Relation, usize) {
         2 => (Relation::linear(vec![1, -1], 1, 0, 1), 2),
         3 => (Relation::formula(vec![AppendTerm(1); random.random_range(1..4)], true), 2),
         4 => (Relation::formula(vec![AppendTerm(1), AppendText("é".into()), AppendTerm(2)], true), 3),
-        _ => (Relation::formula(vec![AppendTerm(2), Term(3), AppendNumber, AppendTerm(1)], true), 4),
+        _ => (
+            Relation::formula(
+                vec![
+                    AppendTerm(2),
+                    Term(3),
+                    Term(4),
+                    if random.random() { Negate } else { Abs },
+                    Add,
+                    AppendNumber,
+                    AppendTerm(1),
+                ],
+                true,
+            ),
+            5,
+        ),
     }
 }
 
@@ -34,14 +48,19 @@ fn every_change_to_texts_leaves_the_reference_solution() {
         let attrs = Vec::from_iter(
             (0..random.random_range(3..30)).map(|it| solver.add_attributes(it, at(it + 1), &[(0, true)])),
         );
-        let number = solver.add_attributes(99, at(99), &[(0, false)]);
+        let number = solver.add_attributes(99, at(98), &[(0, false); 2]);
+        let offset = solver.add_relation(Relation::linear(vec![1, -1], 2, 0, 1));
+        let tie = solver.add_constraint(at(99), offset, 7, &[number, number.nth(1)]);
+        solver.activate(tie).unwrap();
         let (mut active, mut hand, mut known) = (Vec::<Con>::new(), attrs[0], Vec::new());
         for now in (100..400).map(at) {
             let raw = text(random, solver);
             match random.random_range(0..20) {
                 0..4 => {
                     let (relation, count) = relation(random);
-                    let terms = Vec::from_iter(attrs.choose_multiple(random, 3).copied().chain([number]));
+                    let terms = Vec::from_iter(
+                        attrs.choose_multiple(random, 3).copied().chain([number, number.nth(1)]),
+                    );
                     let relation = solver.add_relation(relation);
                     let con = solver.add_constraint(now, relation, 0, &terms[..count]);
                     solver
@@ -55,7 +74,11 @@ fn every_change_to_texts_leaves_the_reference_solution() {
                     solver.deactivate(con, random.random_bool(0.5).then_some(keep));
                     solver.remove_constraint(con);
                 }
-                5 => solver.write(number, *[0, 1_500, ERROR].choose(random).unwrap(), now),
+                5 => solver.write(
+                    number,
+                    *[0, 1_500, -20, 1 << 38, 1 << 40, ERROR].choose(random).unwrap(),
+                    now,
+                ),
                 6..9 => hand = *attrs.choose(random).unwrap(),
                 _ => solver.write(hand, raw, now),
             }

@@ -31,6 +31,8 @@ impl Solver {
                 );
                 // Slots were given from the middle of the group outwards.
                 let terms = [carriers.iter().min()?.1, carriers.iter().max()?.1];
+                let is_locked = self.groups.parts.is_locked(graph, graph.node(constraint, 0));
+                let terms = if is_locked { [graph.constraints[constraint].output; 2] } else { terms };
                 Some((self.groups.of(graph, graph.node(constraint, 0)), constraint, terms))
             });
         for group in Vec::from_iter(links).chunk_by(|a, b| a.0 == b.0) {

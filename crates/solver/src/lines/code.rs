@@ -8,7 +8,7 @@ use super::program::{Monomial, Program, Then};
 use super::slots::{SCRATCH, STILL};
 use crate::number::round;
 
-/// A slot plus something fixed. Neither is more than [`MOST_SUM`].
+/// A slot plus something fixed, which is at most [`MOST_SUM`].
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed(4))]
 struct Operand {
@@ -17,13 +17,6 @@ struct Operand {
 }
 
 const UNIT: Operand = Operand { slot: STILL, rest: 1 };
-
-impl Operand {
-    #[inline(always)]
-    fn read(self, distances: &[i64]) -> i64 {
-        distances[self.slot as usize] + self.rest
-    }
-}
 
 /// A register of the program: a factor times an operand.
 type Known = (i128, Operand);
@@ -40,7 +33,7 @@ enum End {
     Clip,
 }
 
-/// Adds to a sum a factor times two operands, whose leading zeros must come to `room`.
+/// Adds to a sum a factor times two operands, whose product must leave `room` of its 128 bits.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 #[repr(Rust, packed(4))]
 pub(super) struct Instruction {
@@ -116,7 +109,7 @@ impl Writer {
         match self.code[start..] {
             [] => Some((constant, UNIT)),
             [Instruction { factor, operands: [Operand { slot, rest }, UNIT], room, .. }] => {
-                let most = rest.abs() + if SCRATCH.contains(&slot) { MOST_SUM } else { REACH };
+                let most = (!SCRATCH.contains(&slot)).then_some(rest.abs() + REACH)?;
                 (most.leading_zeros() + 63 >= room.into() && (constant == 0 || factor.abs() == 1))
                     .then_some(())?;
                 Some((factor, Operand { slot, rest: small(i128::from(rest) + constant * factor)? }))
@@ -152,19 +145,45 @@ pub(super) fn inputs(code: &[Instruction]) -> impl Iterator<Item = u32> {
 /// The formula's value. `None` if that is the error value, or if only fractions can tell.
 #[inline]
 pub(super) fn run(code: &[Instruction], distances: &mut [i64]) -> Option<i64> {
-    let (mut scratch, mut above, mut sum) = (SCRATCH.start as usize, 0, 0);
+    run_in::<false>(code, distances, &mut []).or_else(|| run_wide(code, distances))
+}
+
+#[inline(never)]
+fn run_wide(code: &[Instruction], distances: &mut [i64]) -> Option<i64> {
+    run_in::<true>(
+        code,
+        distances,
+        &mut SmallVec::<[i128; 16]>::from_elem(0, SCRATCH.start as usize + code.len()),
+    )
+}
+
+/// If `WIDE`, `wide` stands in for the scratch slots.
+#[inline(always)]
+fn run_in<const WIDE: bool>(code: &[Instruction], distances: &mut [i64], wide: &mut [i128]) -> Option<i64> {
+    let (mut scratch, mut last, mut above, mut sum) = (SCRATCH.start as usize, 0, 0, 0);
     for instruction in code {
-        let [first, second] = [0, 1].map(|side| instruction.operands[side].read(distances));
-        let zeros = (first.unsigned_abs() | 1).leading_zeros() + (second.unsigned_abs() | 1).leading_zeros();
-        (zeros >= instruction.room.into()).then_some(())?;
-        sum += i128::from(first) * i128::from(second) * instruction.factor;
+        let [first, second] = [0, 1].map(|side| {
+            let Operand { slot, rest } = instruction.operands[side];
+            if WIDE && SCRATCH.contains(&slot) {
+                let value = wide[slot as usize] + i128::from(rest);
+                return (value, (value.unsigned_abs() | 1).ilog2());
+            }
+            let value = distances[slot as usize] + rest;
+            (value.into(), (value.unsigned_abs() | 1).ilog2())
+        });
+        (first.1 + second.1 + 2 + u32::from(instruction.room) <= u128::BITS).then_some(())?;
+        sum += first.0 * second.0 * instruction.factor;
         match instruction.end {
             End::Open => {}
             End::Above => above = std::mem::take(&mut sum),
             end => {
                 (sum != 0 || !matches!(end, End::Insist)).then_some(())?;
-                let is_clipped = matches!(end, End::Clip) && (sum < 0) != (distances[scratch - 1] < 0);
-                distances[scratch] = if is_clipped { 0 } else { small(sum)? };
+                last = if matches!(end, End::Clip) && (sum < 0) != (last < 0) { 0 } else { sum };
+                if WIDE {
+                    wide[scratch] = last
+                } else {
+                    distances[scratch] = small(last)?
+                }
                 (scratch, sum) = (scratch + 1, 0);
             }
         }

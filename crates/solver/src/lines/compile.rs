@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 use super::code;
 use super::line::{Divisor, Line, MOST_SUM, REACH};
 use super::pool::{Pools, Span};
-use super::program::{Monomial, ONE, Outline};
-use super::{Origin, STILL};
+use super::program::{Monomial, ONE, Outline, Program};
+use super::{Lines, Origin, STILL};
 use crate::bodies::{Role, is_tame};
 use crate::graph::PASSIVE;
 use crate::slab::NONE;
@@ -105,6 +105,12 @@ fn linear(
     Some(sum.over(divisor, pools))
 }
 
+/// Whether each of a formula's terms is a length wherever its slot takes it, the result too.
+fn stay_lengths(terms: &Terms) -> bool {
+    let reach = |index: usize| if index == 0 || terms[index].0 != STILL { REACH } else { 0 };
+    (0..terms.len()).all(|index| terms[index].1.abs() <= MAX_LENGTH - reach(index))
+}
+
 fn formula(outline: &Outline, gap: i64, terms: &Terms, pools: &mut Pools) -> Option<Line> {
     let (divisor, mut kink) = (Some(outline.divisor).filter(|&it| it <= MOST_SUM)?, Sum::default());
     kink.add_all(&outline.kink, terms)?;
@@ -153,42 +159,54 @@ impl Solver {
         let (graph, stored) = (&self.graph, &self.graph.constraints[constraint]);
         let target = &self.bodies.slab[graph.nodes[graph.node(constraint, output.into())].body];
         (target.role == Role::Carrier).then_some(())?;
-        let (mut terms, mut is_wild) = (SmallVec::<[(u32, i64); 12]>::new(), false);
+        // The terms that no line can work with count as 0, and have their slots listed apart.
+        let (mut terms, mut apart, mut are_texts) =
+            (SmallVec::<[(u32, i64); 12]>::new(), SmallVec::new(), true);
         for index in 0..stored.terms {
-            let (slot, rest) = match graph.any_node(constraint, index.into()) {
-                PASSIVE => (STILL, graph.attributes.wished(graph.attr(constraint, index.into()))),
+            let (slot, rest, is_wild) = match graph.any_node(constraint, index.into()) {
+                PASSIVE => (STILL, graph.attributes.wished(graph.attr(constraint, index.into())), false),
                 node => {
                     let (node, body) = (&graph.nodes[node], &self.bodies.slab[graph.nodes[node].body]);
-                    is_wild |= body.wild;
-                    (if index == output { STILL } else { body.slot }, body.base.wrapping_add(node.offset))
+                    (
+                        if index == output { STILL } else { body.slot },
+                        body.base.wrapping_add(node.offset),
+                        body.wild,
+                    )
                 }
             };
-            is_wild |= !is_tame(rest);
-            terms.push((slot, rest));
+            if is_wild || !is_tame(rest) {
+                are_texts &= graph.attributes.is_text(graph.attr(constraint, index.into()));
+                apart.push(slot);
+                terms.push((STILL, 0));
+            } else {
+                terms.push((slot, rest));
+            }
         }
-        let (relation, gap) =
-            (self.relations[stored.relation()].as_ref().expect("a stored relation"), graph.gap(constraint));
-        let pools = &mut self.bodies.lines.pools;
-        let line = match relation.coefficients().zip(relation.right_side(gap)) {
-            _ if is_wild => None,
-            Some((coefficients, right_side)) => {
+        let relation = self.relations[stored.relation()].as_ref().expect("a stored relation");
+        let (gap, Lines { pools, programs, .. }) = (graph.gap(constraint), &mut self.bodies.lines);
+        let programs = relation
+            .steps()
+            .filter(|_| stay_lengths(&terms))
+            .and_then(|it| programs.get(stored.relation(), it));
+        let mut short = |program: &Program| formula(program.outline.as_ref()?, gap, &terms, pools);
+        let line = match (relation.coefficients().zip(relation.right_side(gap)), programs) {
+            (Some((coefficients, right_side)), _) if apart.is_empty() => {
                 linear(coefficients, right_side, output.into(), &terms, pools)
             }
-            None => relation.number_steps().and_then(|steps| {
-                // Then each is a length wherever its slot takes it, and so is the result.
-                let moves = |index: usize| index == 0 || terms[index].0 != STILL;
-                let most = |index| MAX_LENGTH - if moves(index) { REACH } else { 0 };
-                (0..terms.len()).all(|index| terms[index].1.abs() <= most(index)).then_some(())?;
-                let program = self.bodies.lines.programs.get(stored.relation(), steps)?;
-                let short = program.outline.as_ref().and_then(|outline| formula(outline, gap, &terms, pools));
-                short.or_else(|| {
-                    Some(Line::Formula {
-                        code: code::write(program, &terms, &mut pools.code)?,
-                        constant: gap.checked_sub(terms[0].1)?,
-                    })
-                })
+            (_, Some([program])) if apart.is_empty() => short(program).or_else(|| {
+                let code = code::write(program, &terms, &mut pools.code)?;
+                Some(Line::Formula { code, constant: gap.checked_sub(terms[0].1)? })
             }),
+            // A dimension's text need not be written again when both its ends move together.
+            (_, Some(numbers)) if are_texts => {
+                numbers.iter().map(short).collect::<Option<Vec<_>>>().map(|lines| {
+                    lines.iter().for_each(|line| line.visit_inputs(pools, |slot| apart.push(slot)));
+                    Line::Wild(apart.clone())
+                })
+            }
+            _ => None,
         };
-        Some((line.unwrap_or_else(|| Line::Wild(terms.iter().map(|term| term.0).collect())), target.slot))
+        let slots = apart.into_iter().chain(terms.iter().map(|term| term.0)).filter(|&slot| slot != STILL);
+        Some((line.unwrap_or_else(|| Line::Wild(slots.collect())), target.slot))
     }
 }

@@ -90,16 +90,20 @@ pub(super) struct Program {
 
 /// The programs of the relations that have been compiled lately.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Programs(FxHashMap<u32, Option<Program>>);
+pub(crate) struct Programs(FxHashMap<u32, Option<Vec<Program>>>);
 
 impl Programs {
     const MOST: usize = 512;
 
-    pub(super) fn get(&mut self, relation: u32, steps: &[Step]) -> Option<&Program> {
+    /// One for each number that the steps work out, or `None` if any has none.
+    pub(super) fn get(&mut self, relation: u32, steps: &[Step]) -> Option<&[Program]> {
         if self.0.len() > Self::MOST {
             self.0.clear();
         }
-        self.0.entry(relation).or_insert_with(|| Program::new(steps)).as_ref()
+        let numbers =
+            steps.split(|it| matches!(it, Step::AppendText(_) | Step::AppendTerm(_) | Step::AppendNumber));
+        let programs = || numbers.filter(|steps| !steps.is_empty()).map(Program::new).collect();
+        self.0.entry(relation).or_insert_with(programs).as_deref()
     }
 
     pub fn forget(&mut self, relation: u32) {

@@ -60,7 +60,7 @@ impl Lines {
                 true => self.run_whole(index, ahead),
                 false => self.run_marked(index, ahead),
             };
-            self.sweep.is_in_ripple = is_most(changed);
+            self.sweep.is_in_ripple = changed == ahead && self.sweep.is_in_ripple || is_most(changed);
             if log.is_on() {
                 places(index, changed).for_each(|place| log.moved(self.targets[place as usize]));
             }

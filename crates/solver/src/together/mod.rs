@@ -87,6 +87,7 @@ impl Solver {
                 }
             }
         });
+        self.prepare_opened();
         true
     }
 
