@@ -339,10 +339,12 @@ impl Client {
         while self.has_input || self.storing.is_some() {
             self.step().await?;
         }
+        let outcome = self.memos.take().map_or(Ok(()), |memos| memos.close(&self.copy));
         if let Some(stored) = self.folder.as_mut().and_then(|folder| folder.stored.take()) {
+            drop(self.copy);
             tokio::task::spawn_blocking(|| stored.close()).await?;
         }
-        self.memos.take().map_or(Ok(()), |memos| memos.close(&self.copy))
+        outcome
     }
 
     /// The layout, solved.

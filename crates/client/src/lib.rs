@@ -18,6 +18,7 @@
 
 mod client;
 mod given;
+mod image;
 mod import;
 mod journal;
 mod memos;

@@ -12,6 +12,11 @@ use std::thread::JoinHandle;
 use loft_copy::{Keep, Owner, StoredCopy};
 use loft_durable::Replacement;
 
+use crate::image::Images;
+
+/// A feed takes about as long to merge as an image does to read, if its snapshot is so many times its size.
+const SNAPSHOT_TO_FEED: usize = 32;
+
 pub(crate) struct Stored {
     files: Files,
     last_number: u64,
@@ -24,12 +29,14 @@ pub(crate) struct Stored {
 struct Files {
     dir: PathBuf,
     owner: Owner,
+    images: Images,
 }
 
 impl Stored {
     /// Reads what earlier runs left in a client folder, which must be locked.
     pub(crate) fn open(folder: &Path, owner: Owner) -> (Self, Option<StoredCopy>) {
-        let files = Files { dir: folder.join("copy"), owner };
+        let dir = folder.join("copy");
+        let files = Files { images: Images::new(&dir), dir, owner };
         _ = Replacement::remove_abandoned(&files.dir);
         let last_number = files.numbers().last().copied().unwrap_or(0);
         let copy = files.read(last_number);
@@ -41,6 +48,7 @@ impl Stored {
         let outcome = match keep {
             Keep::Append(entries) => self.append(&entries),
             Keep::Replace(entries) => {
+                self.files.images.clear();
                 self.start_file(&entries).and_then(|()| self.files.drop_before(self.last_number))
             }
             Keep::Flush => self.open.iter().try_for_each(File::sync_data),
@@ -53,9 +61,17 @@ impl Stored {
         }
     }
 
-    /// Waits for a fold, which short runs would otherwise never finish.
+    /// Waits for a fold, which short runs would otherwise never finish. Then leaves a large layout ready to open from an
+    /// image. That loads it, so drop the copy first.
     pub(crate) fn close(self) {
         self.folding.into_iter().for_each(|thread| _ = thread.join());
+        let is_due = |copy: &StoredCopy| {
+            let is_long = copy.feed_bytes() > copy.snapshot().len() / SNAPSHOT_TO_FEED;
+            self.files.images.has(copy.snapshot()).is_some_and(|has_image| !has_image || is_long)
+        };
+        if self.files.read(self.last_number).is_some_and(|copy| is_due(&copy)) {
+            self.files.fold(self.last_number);
+        }
     }
 
     fn append(&mut self, entries: &[u8]) -> io::Result<()> {
@@ -77,11 +93,7 @@ impl Stored {
         if self.folding.as_ref().is_none_or(JoinHandle::is_finished) {
             self.open = None;
             let (files, number) = (self.files.clone(), self.last_number);
-            let fold = move || {
-                if let Err(error) = files.fold(number) {
-                    tracing::warn!("cannot compact the layout in {}: {error}", files.dir.display());
-                }
-            };
+            let fold = move || files.fold(number);
             self.folding = Some(std::thread::Builder::new().name("fold".into()).spawn(fold)?);
         }
         Ok(())
@@ -114,7 +126,9 @@ impl Files {
 
     fn read(&self, last: u64) -> Option<StoredCopy> {
         let numbers = self.numbers().into_iter().filter(|&number| number <= last);
-        StoredCopy::read(self.owner, numbers.flat_map(|number| fs::read(self.path(number))))
+        let copy = StoredCopy::read(self.owner, numbers.flat_map(|number| fs::read(self.path(number))))?;
+        let images = self.images.clone();
+        Some(copy.with_built(move |snapshot| images.read(snapshot)))
     }
 
     fn write(&self, number: u64, entries: &[u8]) -> io::Result<File> {
@@ -134,9 +148,16 @@ impl Files {
         Ok(())
     }
 
-    fn fold(&self, last: u64) -> io::Result<()> {
+    fn fold(&self, last: u64) {
+        if let Err(error) = self.try_to_fold(last) {
+            tracing::warn!("cannot compact the layout in {}: {error}", self.dir.display());
+        }
+    }
+
+    fn try_to_fold(&self, last: u64) -> io::Result<()> {
         let folded = self.read(last).and_then(StoredCopy::fold).ok_or(ErrorKind::InvalidData)?;
         self.write(last, &folded.entries)?;
-        self.drop_before(last)
+        self.drop_before(last)?;
+        self.images.write(&folded.snapshot, &folded.layout)
     }
 }

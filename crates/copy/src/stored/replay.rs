@@ -1,5 +1,7 @@
 //! Reading a stored copy, and making a layout of it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use loft_layout::Layout;
 use loft_wire::{FeedItem, Position, Vector};
@@ -7,6 +9,8 @@ use loft_wire::{FeedItem, Position, Vector};
 use super::entry::{Base, Entry, Owner, Stretch};
 use crate::connection::Failure;
 use crate::receive::{Reload, edits_in, merge};
+
+type Built = dyn Fn(&[u8]) -> Option<Layout> + Send + Sync;
 
 /// What earlier runs have stored of a layout.
 #[derive(Clone)]
@@ -17,12 +21,15 @@ pub struct StoredCopy {
     pub(super) feed: Stretch,
     /// How many bytes were read besides the snapshot.
     pub(super) feed_bytes: usize,
+    built: Option<Arc<Built>>,
 }
 
 /// A stored copy as one snapshot.
 pub struct Folded {
     /// Its entries.
     pub entries: Bytes,
+    /// The snapshot in those.
+    pub snapshot: Bytes,
     /// Its layout, solved.
     pub layout: Layout,
 }
@@ -52,7 +59,22 @@ impl StoredCopy {
             }
         }
         feed.acknowledged.retain(|(at, _)| feed.holds.get(at.stream) < at.seq);
-        Some(Self { owner, feed_bytes: size_bytes - base.snapshot.len(), base, feed })
+        Some(Self { owner, feed_bytes: size_bytes - base.snapshot.len(), base, feed, built: None })
+    }
+
+    /// Has it ask a cache for the layout that its snapshot gives, before building that.
+    pub fn with_built(self, built: impl Fn(&[u8]) -> Option<Layout> + Send + Sync + 'static) -> Self {
+        Self { built: Some(Arc::new(built)), ..self }
+    }
+
+    /// Its snapshot.
+    pub fn snapshot(&self) -> &[u8] {
+        &self.base.snapshot
+    }
+
+    /// How much it has besides.
+    pub fn feed_bytes(&self) -> usize {
+        self.feed_bytes
     }
 
     /// The own saved edits that it has beyond the feed.
@@ -68,7 +90,11 @@ impl StoredCopy {
         layout.solve();
         let base =
             Base { vector, mended_upto, lasts: self.base.lasts, snapshot: layout.live_checkpoint().into() };
-        Some(Folded { entries: self.owner.encode(&[Entry::Base(base), Entry::Stretch(rest)]), layout })
+        Some(Folded {
+            snapshot: base.snapshot.clone(),
+            entries: self.owner.encode(&[Entry::Base(base), Entry::Stretch(rest)]),
+            layout,
+        })
     }
 
     /// The batches of the [acknowledged](Self::acknowledged) edits.
@@ -78,7 +104,9 @@ impl StoredCopy {
 
     pub(super) fn load(&self) -> Result<Reload, Failure> {
         let Base { vector, mended_upto, snapshot, .. } = &self.base;
-        let mut reload = Reload::new(Layout::load(snapshot)?, vector.clone(), *mended_upto);
+        let built = self.built.as_ref().and_then(|built| built(snapshot));
+        let mut reload =
+            Reload::new(built.map_or_else(|| Layout::load(snapshot), Ok)?, vector.clone(), *mended_upto);
         for item in &self.feed.items {
             if item.is_patch() {
                 reload.mended_upto = 0;
