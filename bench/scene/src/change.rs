@@ -66,9 +66,6 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Gesture(_)
         | Request::Incidental
         | Request::Close { .. } => Vec::new(),
-        Request::Origin { .. } | Request::Gesture(_) | Request::Incidental | Request::Close { .. } => {
-            Vec::new()
-        }
         Request::Place { .. } => unreachable!("a script names shapes by id"),
         Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),
     }
