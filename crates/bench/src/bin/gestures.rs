@@ -32,7 +32,9 @@ fn rows((name, row, equations, apart): (&str, usize, &[&str], usize), selected: 
     for n in 0..selected * apart {
         let (id, x, y) = (format!("s{n}"), n % row * 100, n / row * 60);
         lines.push(match name {
-            "pipes" => json!({"shape": id, "kind": "pipe", "x1": x, "y1": y, "x2": x + 100, "y2": y, "bore": 9}),
+            "pipes" => {
+                json!({"shape": id, "kind": "pipe", "x1": x, "y1": y, "x2": x + 100, "y2": y, "bore": 9})
+            }
             _ => json!({"shape": id, "kind": "box", "x": x, "y": y, "w": 40, "h": 40}),
         });
         for (index, eq) in equations.iter().enumerate().filter(|_| n % row > 0) {
@@ -69,7 +71,9 @@ impl Pair {
 fn main() -> Result<()> {
     let Args { shapes } = Args::parse();
     print!("{:10}", "ms");
-    ["press", "first step", "later step", "drop", "undo", "set all", "delete", "paste"].iter().for_each(|it| print!("{it:>14}"));
+    ["press", "first step", "later step", "drop", "undo", "set all", "delete", "paste"]
+        .iter()
+        .for_each(|it| print!("{it:>14}"));
     println!();
     for form in FORMS {
         let mut pair = Pair { editor: Editor::new(1), host: Solo::new(1), receiver: rows(form, shapes)? };

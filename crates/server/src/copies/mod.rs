@@ -39,7 +39,7 @@ use crate::workers::{LiveTask, Progress};
 use crate::{CopyId, Entry};
 
 /// A batch this large may hold thousands of definitions.
-pub const LARGE_BATCH_BYTES: usize = 256 << 10;
+pub const LARGE_BATCH_BYTES: usize = 64 << 10;
 /// While its site has relays, a server feeds copies itself at most this many edits a second in all. Copies fall
 /// back to it together after an outage, and would otherwise cause the next one.
 const DIRECT_EDITS_PER_S: u64 = 1_000_000;

@@ -75,7 +75,7 @@ fn a_full_window_of_a_gap_crosses_a_slow_link_once() {
     let copy = cluster.open(0);
     cluster.isolate(&[1]);
     for round in 0..10 {
-        let shapes = (0..1_000).map(|index| create(&format!("{round}{index:S>100}"), index));
+        let shapes = (0..1_000).map(|index| create(&format!("{index:S<100}{round}"), index));
         cluster.save(copy, Request::Batch(shapes.collect()));
     }
     cluster.slow_bytes = 300_000;
