@@ -163,11 +163,14 @@ async fn record(remote: &Remote, name: &str) -> Result<Release> {
 async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Option<Query>)> {
     let Release { contents: Contents { digest: recorded, .. }, part, .. } = record(remote, name).await?;
     let snapshot = remote.call(|node| node.get(&format!("releases/{name}/snapshot"))).await?.bytes().await?;
-    let layout = Layout::load(&snapshot).with_context(|| format!("cannot load release {name}"))?;
+    let mut layout = Layout::load(&snapshot).with_context(|| format!("cannot load release {name}"))?;
     if recorded.is_of_shown_only(&layout) {
         return Ok((layout, Format::ShownJsonl, part));
     }
-    let found = part.as_ref().map_or_else(|| Digest::of_export(&layout), |it| Digest::of_part(&layout, it));
+    let found = match &part {
+        Some(part) => recorded.open_part(&mut layout, part),
+        None => Digest::of_export(&layout),
+    };
     ensure!(found == recorded, "release {name} comes to the digest {found} here, and not to {recorded}");
     Ok((layout, Format::Jsonl, part))
 }

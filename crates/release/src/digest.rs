@@ -29,6 +29,15 @@ impl Digest {
         Self::of_written(|output| export(layout, Format::Jsonl, Some(part), output).map(drop))
     }
 
+    /// Readies a stored layout for the exports of the part that was released with this digest, and gives the one that it comes to.
+    pub fn open_part(self, layout: &mut Layout, part: &Query) -> Self {
+        if Self::of_part(layout, part) == self {
+            return self;
+        }
+        loft_exchange::state_facings(layout, part);
+        Self::of_part(layout, part)
+    }
+
     /// Whether it was taken before 0.3.0, of a layout whose file has since gained its numbers that are out of range.
     pub fn is_of_shown_only(self, layout: &Layout) -> bool {
         loft_formats::out_of_range_lines(layout.constraints()).next().is_some()

@@ -110,3 +110,27 @@ fn a_part_is_released_whatever_is_wrong_elsewhere() {
         (&json!(1), &json!("B"))
     );
 }
+
+#[test]
+fn a_parts_drawing_verifies_though_its_valve_is_turned_by_a_pipe_outside_it() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    cluster.copy("a").save(json!({"op": "batch", "edits": [
+        {"op": "create", "shape": "V", "kind": "valve", "w": 120, "h": 80},
+        {"op": "create", "shape": "P", "kind": "pipe", "y2": 900, "bore": 5, "start_open": "a", "end_open": "b"},
+        {"op": "define", "constraint": "c1", "eq": "V.cx = P.x1"},
+        {"op": "define", "constraint": "c2", "eq": "V.cy = P.y1 + 500"},
+    ]}));
+    let api = Api::at(&cluster, "a-1");
+    let made = run(&cluster, &["release", "create", "r1", "--where", "id = V", "--json"]);
+    let made: Value = serde_json::from_str(&made).unwrap();
+    let [file, drawing] = ["jsonl", "dxf"].map(|format| {
+        let text = run(&cluster, &["release", "export", "r1", "--format", format]);
+        assert_eq!(api.text(&format!("releases/r1/export?format={format}"), None), (200, text.clone()));
+        let path = cluster.dir().join("r1").with_extension(format);
+        std::fs::write(&path, text).unwrap();
+        path
+    });
+    let mut verify = loft();
+    verify.args(["release", "verify", "--digest", made["digest"].as_str().unwrap(), "--layout"]);
+    assert!(verify.args([file, drawing]).output().unwrap().status.success());
+}

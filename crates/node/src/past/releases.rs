@@ -227,9 +227,7 @@ async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> R
     let written = aside::light(move || {
         let _turn = turn;
         let mut layout = snapshot.load()?;
-        if let Some(part) = release.part.filter(|part| Digest::of_part(&layout, part) != digest) {
-            loft_exchange::state_facings(&mut layout, &part);
-        }
+        release.part.inspect(|part| _ = digest.open_part(&mut layout, part));
         let is_shown_only = format == Format::Jsonl && digest.is_of_shown_only(&layout);
         Download::of(&layout, if is_shown_only { Format::ShownJsonl } else { format }, query.as_ref())
     });
