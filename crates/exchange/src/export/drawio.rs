@@ -12,7 +12,7 @@ use loft_editor::print::{FONT, LABEL_AT, LABEL_SHIFTS, Print};
 use loft_formats::ObjectWriter;
 use loft_layout::{Field, Value, format_mm};
 
-use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm};
+use super::sheet::{HULL, Layer, PIPE_WIDTH, Sheet, mm, write_each};
 
 use super::xml::{Mm, escaped, is_allowed};
 use crate::Area;
@@ -44,12 +44,12 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     for (number, layer) in layers.iter().enumerate() {
         let (parent, name) = (format!("{OWN_IDS}layer-{number}"), escaped(layer.name()));
         writeln!(output, r#"<mxCell id="{parent}" value="{name}" parent="{OWN_IDS}root"/>"#)?;
-        for print in &layer.prints {
-            open_object(print, std::mem::take(&mut constraints[print.shape.slot() as usize]), output)?;
+        write_each(&layer.prints, output, |print, output| {
+            open_object(print, constraints[print.shape.slot() as usize].clone(), output)?;
             write!(output, r#"<mxCell parent="{parent}" style="{}"#, style(print, layer, weight))?;
             if print.symbol() == "pipe" { edge(print, &slots, output) } else { vertex(print, output) }?;
-            writeln!(output, "</mxCell></object>")?;
-        }
+            writeln!(output, "</mxCell></object>")
+        })?;
     }
     writeln!(output, "</root></mxGraphModel></diagram></mxfile>")
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use loft_editor::print::Print;
 use loft_layout::{Value, WrittenBy, format_mm};
 
-use super::sheet::Sheet;
+use super::sheet::{Sheet, write_each};
 use crate::Area;
 use crate::parts::merge::as_text;
 use crate::parts::stamp::{MARKED, Mark, NUL, STAMP, Stamp};
@@ -32,13 +32,17 @@ pub const ERROR: &str = "#error";
 
 pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     output.write_all("\u{feff}".as_bytes())?;
+    write_rows([COLUMNS], output)?;
+    let pages = Vec::from_iter(sheet.prints.chunks(16));
+    write_each(&pages, output, |page, output| write_rows(page.iter().map(row), output))
+}
+
+fn write_rows<T: AsRef<[u8]>>(
+    rows: impl IntoIterator<Item = [T; 12]>,
+    output: &mut impl Write,
+) -> io::Result<()> {
     let mut table = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
-    let cause = |error: csv::Error| match error.into_kind() {
-        csv::ErrorKind::Io(error) => error,
-        other => io::Error::other(format!("{other:?}")),
-    };
-    table.write_record(COLUMNS).map_err(cause)?;
-    sheet.prints.iter().try_for_each(|print| table.write_record(row(print))).map_err(cause)?;
+    rows.into_iter().try_for_each(|row| table.write_record(row))?;
     table.flush()
 }
 

@@ -1,10 +1,11 @@
 //! The shapes that an export holds, sorted into a layer for each system, and the editor's colours for them.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 
 use loft_editor::print::{Print, prints};
 use loft_formats::{check_line, constraint_line};
-use loft_layout::{ConstraintView, Layout, ShapeView};
+use loft_layout::{ConstraintView, Crew, Layout, ShapeView};
 use loft_query::{Matcher, Query};
 
 use crate::Area;
@@ -16,6 +17,9 @@ pub const NO_SYSTEM: &str = "no system";
 /// The part of its bore that a pipe is drawn with, so that what sits on it shows.
 pub const PIPE_WIDTH: f64 = 0.6;
 const HEAVIEST_LINE_MM: f64 = 13.0;
+const JOB_LENGTH: usize = 512;
+/// Drawing a shape is that much more work than reading one.
+const JOB_ITEMS_PER_SHAPE: usize = 10;
 
 pub struct Sheet<'a> {
     layout: &'a Layout,
@@ -73,7 +77,9 @@ impl<'a> Sheet<'a> {
         let line = move |it: ConstraintView<'a>| {
             Some((newest(&mut it.terms().map(|term| term.shape()))?, constraint_line(it)?))
         };
-        self.layout.constraints().filter_map(line).chain(checks)
+        let all = Vec::from_iter(self.layout.constraints());
+        let lines = |job: &[ConstraintView<'a>]| Vec::from_iter(job.iter().copied().filter_map(&line));
+        Crew::for_items(all.len()).map(all.chunks(JOB_LENGTH), lines).into_iter().flatten().chain(checks)
     }
 
     /// One for each system.
@@ -121,6 +127,22 @@ impl<'a> Sheet<'a> {
         let median = if sides.is_empty() { 25_000 } else { *sides.select_nth_unstable(middle).1 };
         (mm(median) / 18.0).clamp(0.01, HEAVIEST_LINE_MM)
     }
+}
+
+/// Writes what `write` makes of each of some shapes, in order. Many are shared among threads.
+pub fn write_each<P: Sync>(
+    prints: &[P],
+    output: &mut impl Write,
+    write: impl Fn(&P, &mut Vec<u8>) -> io::Result<()> + Sync,
+) -> io::Result<()> {
+    let written = |job: &[P]| {
+        job.iter().try_fold(Vec::new(), |mut bytes, print| write(print, &mut bytes).map(|()| bytes))
+    };
+    Crew::for_items(JOB_ITEMS_PER_SHAPE * prints.len()).try_in_order(
+        prints.chunks(JOB_LENGTH),
+        written,
+        |bytes| output.write_all(&bytes?),
+    )
 }
 
 pub fn mm(micrometres: i64) -> f64 {

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use loft_editor::print::Print;
 
-use super::sheet::{Colour, HULL, Layer, PIPE_WIDTH, Sheet, mm};
+use super::sheet::{Colour, HULL, Layer, PIPE_WIDTH, Sheet, mm, write_each};
 use super::symbols::{Fill, Form, Stroke, strokes};
 use super::xml::{Mm, escaped};
 use crate::Area;
@@ -30,11 +30,11 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     // As on the screen, every valve lies on every pipe whatever their systems, and labels on all.
     for layer in sheet.layers_by(Print::tier).iter().filter(|layer| layer.prints[0].symbol() != "text") {
         open_layer(layer, output)?;
-        for print in &layer.prints {
+        write_each(&layer.prints, output, |print, output| {
             write!(output, r#"<g data-shape="{}">"#, escaped(&print.shape.name()))?;
             symbol(print, layer, weight, output)?;
-            writeln!(output, "</g>")?;
-        }
+            writeln!(output, "</g>")
+        })?;
         writeln!(output, "</g>")?;
     }
     for layer in sheet.layers().iter().filter(|layer| layer.prints.iter().any(|it| !it.label().is_empty())) {
