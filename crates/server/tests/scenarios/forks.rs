@@ -584,6 +584,27 @@ fn so_does_one_whose_server_merges_a_patch_from_its_twins_side_whether_it_is_con
     }
 }
 
+/// A known issue. That server cannot tell a clone from a writer who sent its edits by two ways.
+#[test]
+#[should_panic(expected = "it lacks its own saved edit")]
+fn so_does_a_new_run_at_a_server_that_is_cut_off_again_before_it_has_mended() {
+    let (mut cluster, _, twins) = start(by_patches);
+    cluster.isolate(&[0]);
+    cluster.save(twins[0], create("West", 1));
+    cluster.save(twins[1], create("East", 2));
+    (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
+    cluster.run(2 * SECOND);
+    cluster.cut.clear();
+    cluster.until("it is patched", |it| it.noticed(0, is_merge));
+    cluster.isolate(&[0]);
+    let next_run = cluster.copies.len();
+    cluster.copies.push(Copy::new(FORKER));
+    cluster.connect(next_run, 0);
+    cluster.run(30 * SECOND);
+    let run = &cluster.copies[next_run];
+    assert!(!run.is_caught_up || run.get("West.x") == Some(1), "it lacks its own saved edit");
+}
+
 #[test]
 fn a_lock_whose_removal_lands_on_neither_side_is_judged_again_against_the_next() {
     for is_late in [false, true] {

@@ -243,7 +243,21 @@ fn a_rebase_keeps_the_entries_and_a_later_write_still_closes_one() {
 
 #[test]
 fn a_write_that_arrives_after_its_users_later_one_is_not_lost() {
-    let mut cluster = Cluster::tuned(1, 1, small);
+    bring_an_earlier_write_last(Cluster::tuned(1, 1, small), 0);
+}
+
+/// A known issue. No server then knows that she wrote again.
+#[test]
+#[should_panic(expected = "a write that was not her last is called lost")]
+fn nor_is_it_once_the_later_one_has_left_the_stored_past() {
+    let with_little_room = |config: &mut Config| {
+        small(config);
+        config.disk_budget_bytes = 16_000;
+    };
+    bring_an_earlier_write_last(Cluster::tuned(1, 1, with_little_room), 1_000);
+}
+
+fn bring_an_earlier_write_last(mut cluster: Cluster, edits_meanwhile: i64) {
     let [laptop, desk, bob] = [ANN, ANN, BOB].map(|user| open(&mut cluster, 0, user));
     cluster.save(bob, create("S0", 7));
     [laptop, desk].into_iter().for_each(|copy| cluster.sync(copy));
@@ -255,6 +269,8 @@ fn a_write_that_arrives_after_its_users_later_one_is_not_lost() {
         cluster.save(copy, set("S0.y", value));
         cluster.sync(copy);
     }
+    (0..edits_meanwhile).for_each(|x| cluster.save(bob, set("S0.x", x)));
+    cluster.sync(bob);
     cluster.connect(laptop, 0);
     cluster.sync(laptop);
     assert_eq!(lost(&cluster, laptop), [], "a write that was not her last is called lost");
