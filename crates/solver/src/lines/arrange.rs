@@ -18,7 +18,7 @@ pub(super) struct Holes {
 }
 
 impl Solver {
-    /// Gives places to new lines, which are in the order of their groups, and to a twin for each link between two carriers.
+    /// Gives places to new lines, which are in the order of their groups, and to a twin for each link of a large one.
     /// A group's lines inwards go first and backwards, and then those outwards. That suits every plan.
     pub(crate) fn make_places(&mut self, constraints: &[u32]) {
         let (graph, bodies) = (&mut self.graph, &mut self.bodies);
@@ -36,9 +36,12 @@ impl Solver {
                 Some((self.groups.of(graph, graph.node(constraint, 0)), constraint, terms))
             });
         for group in Vec::from_iter(links).chunk_by(|a, b| a.0 == b.0) {
-            let inwards = group.iter().rev().filter(|it| it.2[0] != it.2[1]).map(|it| (it.1, it.2[0]));
+            let is_large = group.len() >= graph.tuning.large_body as usize / 8;
+            let inwards =
+                group.iter().rev().filter(|it| is_large && it.2[0] != it.2[1]).map(|it| (it.1, it.2[0]));
             for (constraint, output) in inwards.chain(group.iter().map(|it| (it.1, it.2[1]))) {
                 let (stored, lines) = (&mut graph.constraints[constraint], &mut bodies.lines);
+                let output = if is_large { output } else { stored.output };
                 let place = lines.append(Origin { constraint, twin: NONE, output, is_reached: false });
                 lines.put_first(stored, place);
             }
