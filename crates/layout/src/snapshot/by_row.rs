@@ -39,7 +39,8 @@ impl Loader {
             for (index, &(raw, _)) in values.iter().enumerate() {
                 let flags = columns[Col::Flags as usize].take_unsigned()? as u8;
                 if flags & REWRITTEN != 0 {
-                    self.rewrite(first.nth(index), raw, &mut columns[Col::Priorities as usize])?;
+                    let priority = self.priority(&mut columns[Col::Priorities as usize])?;
+                    self.rewrite(first.nth(index), raw, priority)?;
                 }
                 if flags & HAS_SLOT != 0 {
                     self.set_slot(first.nth(index), &columns[Col::Slots as usize].take()?)?;

@@ -195,7 +195,7 @@ impl Loader {
             unreachable!("a section has all its columns")
         };
         in_full.rest = &[];
-        let (mut held, mut values) = (Vec::new(), Vec::new());
+        let (mut held, mut values, mut rewriters) = (Vec::new(), Vec::new(), Vec::new());
         self.writers.clear();
         try_in_batches(0..count, |_| {
             let (id, kind) = self.next_shape([identities, kinds], &mut held)?;
@@ -208,8 +208,10 @@ impl Loader {
             self.layout.shapes.append(id, kind, first);
             let rewritten = rewritten.take_unsigned()?;
             require(rewritten >> values.len() == 0, "a shape has too many attributes")?;
-            loft_solver::places(rewritten)
-                .try_for_each(|index| self.rewrite(first.nth(index), values[index].0, priorities))
+            loft_solver::places(rewritten).try_for_each(|index| {
+                let priority = self.lasts.checked(priorities.take_priority(&mut rewriters)?)?;
+                self.rewrite(first.nth(index), values[index].0, priority)
+            })
         })?;
         self.layout.solver.count_stored_texts(texts.read_bytes);
         self.layout.shapes.release(held);

@@ -132,9 +132,8 @@ impl Loader {
         Ok((id, kinds.take_listed(held, hold)?))
     }
 
-    /// Gives a standard attribute's write the next priority in a column.
-    pub fn rewrite(&mut self, attr: Attr, raw: i64, priorities: &mut Reader) -> Result<(), DecodeError> {
-        let priority = self.priority(priorities)?;
+    /// Gives a standard attribute's write a later priority.
+    pub fn rewrite(&mut self, attr: Attr, raw: i64, priority: Priority) -> Result<(), DecodeError> {
         require(priority >= FIRST_WRITTEN, "an attribute has no write")?;
         self.layout.solver.store_write(attr, raw, priority);
         Ok(())

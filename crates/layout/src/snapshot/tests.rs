@@ -155,6 +155,27 @@ fn attributes_that_were_taken_away_stay_so() {
     }
 }
 
+#[test]
+fn a_snapshot_opens_whichever_column_first_has_each_writer() {
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(3);
+    let (mut layout, fields) = (Layout::new(), [Field::X, Field::named("weight", false)]);
+    for time in 1..200 {
+        let priority = op_priority(Id::new(time, random.random_range(1..40), 0), 0);
+        match fields.get(random.random_range(0..3)).filter(|_| time > 1) {
+            Some(field) => layout.merge_write(
+                random.random_range(0..layout.shape_slots()),
+                field,
+                &Value::Number(1),
+                priority,
+            ),
+            None => _ = layout.create_shape(priority, "s", "box", [].iter()),
+        }
+        layout.latest_time = time;
+    }
+    layout.solve();
+    assert_is_equal(&Layout::load(&layout.checkpoint()).unwrap(), &layout);
+}
+
 fn read_image(label: &[u8], image: &[u8]) -> std::io::Result<Layout> {
     Layout::read_image(label, image.len() as u64, |to, at| {
         std::io::Read::read_exact(&mut &image[at as usize..], to)

@@ -70,6 +70,8 @@ impl Layout {
         let mut out: [Column; SHAPE_COLUMNS] = Default::default();
         let (mut writers, mut kinds, mut texts) =
             (Dictionary::new(), Dictionary::new(), TextWriter::default());
+        // The identities are also read by themselves, so they state their own writers.
+        let mut rewriters = Dictionary::new();
         for &shape in shapes {
             let (id, kind, mut rewritten) = (self.shapes.id(shape), self.shapes.kind(shape), 0);
             out[OfShapes::Ids as usize].put_priority(id, &mut writers);
@@ -84,7 +86,7 @@ impl Layout {
                 }
                 if priority != created_at(id, index) {
                     rewritten |= 1 << index;
-                    out[OfShapes::Priorities as usize].put_priority(priority, &mut writers);
+                    out[OfShapes::Priorities as usize].put_priority(priority, &mut rewriters);
                 }
             }
             out[OfShapes::Rewritten as usize].put_unsigned(rewritten);
