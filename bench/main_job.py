@@ -14,6 +14,8 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HEADS = "p50 p99 max saved local verdict late join server MB cores"
@@ -47,16 +49,42 @@ def usage(pids: list[int]) -> tuple[float, float, float]:
     return time.monotonic(), ticks / os.sysconf("SC_CLK_TCK"), pages * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
+def threads(pids: list[int]) -> Counter[tuple[str, int]]:
+    """By the threads' name, a server's ms of running (0), ms of waiting for a processor (1), and wake-ups (2)."""
+    total: Counter[tuple[str, int]] = Counter()
+    for thread in (each for pid in pids for each in Path(f"/proc/{pid}/task").iterdir()):
+        try:
+            name, fields = (thread / "comm").read_text().strip(), (thread / "schedstat").read_text().split()
+        except OSError:
+            continue  # It has just ended.
+        for index, unit in enumerate((10**6, 10**6, 1)):
+            total[name, index] += int(fields[index]) // unit // len(pids)
+    return total
+
+
+def busiest(pids: list[int], seconds: float) -> str:
+    """Waits for so long, and then watches the threads for as long."""
+    time.sleep(seconds)
+    before = threads(pids)
+    time.sleep(seconds)
+    used = threads(pids) - before
+    names = sorted({name for name, _ in used}, key=lambda name: -used[name, 0])[:5]
+    return "".join(f" {name} " + "/".join(f"{used[name, at] / seconds:.0f}" for at in range(3)) for name in names)
+
+
 def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tuple[str, bool]:
     """A row of figures, and whether the run ended right."""
     pids = [node["pid"] for node in json.loads(cluster.read_text())["nodes"]]
     command = ["timeout", str(args.timeout), loft, "load", f"--cluster={cluster}", f"--script={folder}/script.jsonl"]
     report, log = folder / "report", folder / "log"
     samples: list[tuple[float, float, float]] = []
+    watch = None
     with report.open("w") as out, log.open("w") as errors, subprocess.Popen(command, stdout=out, stderr=errors) as run:
         while run.poll() is None:
             if samples or "playing" in log.read_text():
                 samples.append(usage(pids))
+                if args.threads and not watch:
+                    watch = ThreadPoolExecutor().submit(busiest, pids, args.seconds / 2)
             time.sleep(SAMPLE_SECONDS)
     if not (lines := report.read_text().splitlines()):
         return f"no report, status {run.returncode}: {log.read_text()[-200:]!r}", False
@@ -66,7 +94,10 @@ def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tu
     figures += [found[f"{name}_ms"]["p99"] for name in ("saved", "local", "verdict", "late", "join")]
     figures += [1e3 * (busy[-1][1] - busy[0][1]) / (busy[-1][0] - busy[0][0]), max(each[2] for each in samples)]
     figures.append(found["windows"][0]["cores"])
-    return "".join(f" {figure:7.{int(figure < 1000)}f}" for figure in figures), run.returncode == 0
+    row = "".join(f" {figure:7.{int(figure < 1000)}f}" for figure in figures)
+    if args.windows:
+        row += f" {[round(window['visible_ms']['p99']) for window in found['windows']]}"
+    return row + (watch.result() if watch else ""), run.returncode == 0
 
 
 def measure(args: argparse.Namespace, loft: str, folder: Path) -> tuple[str, bool]:
@@ -88,6 +119,8 @@ def main() -> int:
     parser.add_argument("--generator", help="the program that makes the inputs; default the first")
     parser.add_argument("--up", action="append", default=[], help="a flag for `loft up`, as in --up=--port=7400")
     parser.add_argument("--dir", default=".", help="where the servers keep their data")
+    parser.add_argument("--windows", action="store_true", help="add the p99 of each 10 s")
+    parser.add_argument("--threads", action="store_true", help="add a server's busiest: running/waiting/wake-ups")
     for name, default in ("runs", 1), ("seed", 1), ("clients", 96), ("seconds", 15), ("timeout", 120):
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
     args = parser.parse_args()
