@@ -11,11 +11,15 @@ use rustc_hash::FxHashMap;
 use crate::upstream::{Basins, Upstream};
 
 const MAX_WAITING_WRITES: usize = 1_000;
+/// After so many removals, solving for all the writes costs less than looking upstream of each further one.
+const MAX_SEARCHES: usize = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct Deferred {
     /// The highest write of a number to each attribute. It is empty between cuts.
     writes: FxHashMap<Attr, (Priority, i64)>,
+    /// How often it has looked upstream since it was last emptied.
+    searches: usize,
     pub basins: Basins,
 }
 
@@ -52,6 +56,10 @@ impl Deferred {
 
     /// Makes every write that can decide what a constraint computes, or the value of that.
     pub fn make_for(&mut self, layout: &mut Layout, con: Con) {
+        self.searches += 1;
+        if self.writes.is_empty() || self.searches > MAX_SEARCHES {
+            return self.make_all(layout);
+        }
         let Upstream { attrs, basins } = self.basins.upstream(layout, con);
         for attr in attrs {
             self.writes.remove(&attr).into_iter().for_each(|write| make(layout, attr, write));
@@ -78,6 +86,7 @@ impl Deferred {
     }
 
     pub fn make_all(&mut self, layout: &mut Layout) {
+        self.searches = 0;
         std::mem::take(&mut self.writes).into_iter().for_each(|(attr, write)| make(layout, attr, write));
     }
 }
