@@ -14,6 +14,10 @@ use crate::process::Node;
 /// The live lane gets a job for every batch, and nothing waits for those. So it wakes for them at most this often.
 const LIVE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The log's fsyncs begin at least this far apart. Each costs a message to every neighbour, and then to every copy, and
+/// a disk that is asked for more only answers later. See journal/one-thread-for-an-edit.md.
+const LOG_INTERVAL: Duration = Duration::from_micros(1_500);
+
 /// Looks at a worker that has done all the jobs that its server had given when it had this status.
 pub type Visit = Box<dyn FnOnce(&mut Worker, Status) + Send>;
 
@@ -81,6 +85,8 @@ pub fn spawn<'scope>(
             durations.observe(started.elapsed().as_secs_f64());
             if may_rest {
                 thread::park_timeout(LIVE_INTERVAL.saturating_sub(started.elapsed()));
+            } else if lane == Lane::Log {
+                thread::sleep(LOG_INTERVAL.saturating_sub(started.elapsed()));
             }
         }
     })?;

@@ -46,7 +46,8 @@ impl Packer {
         if self.edits.len() > MAX_EDIT_SLOTS / 2 || self.streams.len() > MAX_STREAM_SLOTS / 2 {
             *self = Self::default();
         }
-        let mut out = vec![u8::from(!std::mem::replace(&mut self.is_continuing, true))];
+        let mut out = Vec::with_capacity(ROOM_BYTES);
+        out.push(u8::from(!std::mem::replace(&mut self.is_continuing, true)));
         for item in items {
             match item {
                 &FeedItem::Batch { stream, seq, ref edits } if self.fits(stream, seq, edits) => {

@@ -33,7 +33,7 @@ impl Server {
             self.stop_if_retired();
         }
         self.apply_embargo();
-        std::mem::take(&mut self.cx.actions)
+        self.cx.actions.drain(..).collect()
     }
 
     /// When to poll next if no input comes first, on the monotonic clock.
