@@ -30,10 +30,12 @@ use crate::nodes::Nodes;
 use crate::socket::Socket;
 use crate::stored::Stored;
 use crate::upgrade::Upgrade;
-use crate::{free_core, heavy};
+use crate::{free_core, heavy, turn_to_open};
 
 /// The most frames that are merged before a solve.
 const MAX_FRAMES_PER_SOLVE: usize = 1024;
+/// A copy that cannot keep up opens all the same.
+const MAX_CATCHING_UP_SOLVES: usize = 64;
 
 /// A large layout needs longer, so this doubles.
 const FIRST_FETCH_PATIENCE: Duration = Duration::from_secs(20);
@@ -410,6 +412,18 @@ impl Client {
         }
     }
 
+    /// Takes in what has arrived while the layout was loading, and waits for nothing more. Its events are kept.
+    pub async fn catch_up(&mut self) -> Result<()> {
+        for _ in 0..MAX_CATCHING_UP_SOLVES {
+            tokio::task::yield_now().await;
+            if poll_fn(|context| Poll::Ready(self.poll_news(context))).await?.is_pending() {
+                break;
+            }
+            self.step().await?;
+        }
+        Ok(())
+    }
+
     /// Waits for input or the timer, and advances the copy once.
     async fn step(&mut self) -> Result<()> {
         if !self.has_input && !self.copy.has_patch_waiting() {
@@ -433,6 +447,7 @@ impl Client {
                 }
             }
         } else if self.copy.has_heavy_work(self.now_us()) {
+            let _turn = if self.copy.is_ready() { None } else { Some(turn_to_open().await) };
             heavy(|| self.advance()).await;
         } else {
             self.advance();

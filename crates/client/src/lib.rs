@@ -46,8 +46,18 @@ pub async fn heavy<T>(work: impl FnOnce() -> T) -> T {
     tokio::task::block_in_place(work)
 }
 
+/// A turn at loading a whole layout, which takes several threads. Copies that are open keep the other cores, and
+/// never queue behind these.
+async fn turn_to_open() -> SemaphorePermit<'static> {
+    static TURNS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores().div_ceil(4)));
+    TURNS.acquire().await.expect("it is never closed")
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 async fn free_core() -> SemaphorePermit<'static> {
-    static CORES: LazyLock<Semaphore> =
-        LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
+    static CORES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores()));
     CORES.acquire().await.expect("it is never closed")
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use loft_client::{Client, ClusterFile};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -19,14 +19,25 @@ use super::reader::{Line, Op};
 /// A player this many lines behind holds up the script, which every later latency then shows.
 const MAX_QUEUED_LINES: usize = 1 << 16;
 
+/// Each copy has a thread, as it would have a machine, up to this many for each core. In a shared pool, a copy's packets
+/// wait while the worker that would notice them solves for another.
+const THREADS_PER_CORE: usize = 8;
+
 pub(super) struct Cast<'a> {
     runtime: Handle,
+    /// One thread each.
+    stages: Vec<Runtime>,
+    most_stages: usize,
     cluster: Arc<ClusterFile>,
     options: &'a Options,
     clock: Clock,
     tracker: mpsc::Sender<Notes>,
     players: BTreeMap<u32, mpsc::Sender<Command>>,
     tasks: JoinSet<Result<()>>,
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl<'a> Cast<'a> {
@@ -37,15 +48,24 @@ impl<'a> Cast<'a> {
         tracker: mpsc::Sender<Notes>,
     ) -> Self {
         let (runtime, cluster) = (Handle::current(), Arc::new(cluster.clone()));
-        Cast { runtime, cluster, options, clock, tracker, players: BTreeMap::new(), tasks: JoinSet::new() }
+        Cast {
+            runtime,
+            stages: Vec::new(),
+            most_stages: THREADS_PER_CORE * cores(),
+            cluster,
+            options,
+            clock,
+            tracker,
+            players: BTreeMap::new(),
+            tasks: JoinSet::new(),
+        }
     }
 
     /// Opens the clients that are there from the start, as many at a time as there are cores.
     pub async fn open(&mut self, clients: &[u32]) -> Result<()> {
-        let at_once = std::thread::available_parallelism().map_or(1, usize::from);
         let (mut opened, mut shown) = (0, Instant::now());
-        for wave in clients.chunks(at_once) {
-            for is_open in wave.iter().map(|&client| self.spawn(client, None)).collect::<Vec<_>>() {
+        for wave in clients.chunks(cores()) {
+            for is_open in wave.iter().map(|&client| self.spawn(client, None)).collect::<Result<Vec<_>>>()? {
                 if is_open.await.is_err() {
                     return Err(self.failure().await);
                 }
@@ -59,7 +79,13 @@ impl<'a> Cast<'a> {
         Ok(())
     }
 
-    fn spawn(&mut self, number: u32, joins_at_us: Option<u64>) -> oneshot::Receiver<()> {
+    fn spawn(&mut self, number: u32, joins_at_us: Option<u64>) -> Result<oneshot::Receiver<()>> {
+        let stage = self.players.len() % self.most_stages;
+        if stage == self.stages.len() {
+            self.stages.push(
+                Builder::new_multi_thread().worker_threads(1).thread_name("copies").enable_all().build()?,
+            );
+        }
         let ((sender, commands), (opened, is_open)) = (mpsc::channel(MAX_QUEUED_LINES), oneshot::channel());
         let seat = Seat {
             number,
@@ -74,7 +100,8 @@ impl<'a> Cast<'a> {
             let (sites, began) = (cluster.sites(), Instant::now());
             let mut options = loft_client::Options { report_applied: true, ..Default::default() };
             options.check_interval = check_interval.unwrap_or(options.check_interval);
-            let client = Client::open(&cluster, sites[number as usize % sites.len()], options).await?;
+            let mut client = Client::open(&cluster, sites[number as usize % sites.len()], options).await?;
+            client.catch_up().await?;
             let took_us =
                 joins_at_us.map_or(began.elapsed().as_micros() as u64, |at| seat.clock.now_us() - at);
             let player = Player::new(client, seat, Note::Opened { took_us, joined: joins_at_us.is_some() });
@@ -82,15 +109,17 @@ impl<'a> Cast<'a> {
             opened.send(()).ok();
             player.run(commands).await
         };
-        self.tasks
-            .spawn_on(async move { play.await.with_context(|| format!("client {number}")) }, &self.runtime);
-        is_open
+        self.tasks.spawn_on(
+            async move { play.await.with_context(|| format!("client {number}")) },
+            self.stages[stage].handle(),
+        );
+        Ok(is_open)
     }
 
     /// Hands a line that is due to its player. Call it from outside the runtime.
     pub fn play(&mut self, line: Line) -> Result<()> {
         if matches!(line.op, Op::Join) {
-            drop(self.spawn(line.client, Some(line.at_us)));
+            drop(self.spawn(line.client, Some(line.at_us))?);
         }
         let Line { number, client, .. } = line;
         let player = self.players.get(&client).with_context(|| {
@@ -120,7 +149,7 @@ impl<'a> Cast<'a> {
     }
 
     /// Ends every player. The lowest-numbered one writes the export.
-    pub async fn finish(mut self, mut export: Option<File>) -> Result<()> {
+    pub async fn finish(&mut self, mut export: Option<File>) -> Result<()> {
         for player in self.players.values() {
             player.send(Command::Finish(export.take())).await.ok();
         }

@@ -58,6 +58,8 @@ pub fn play(cluster: &ClusterFile, options: &Options) -> Result<Report> {
     let (reader, from_start) = Reader::open(&options.script, options.share)?;
     let (history, export, result) =
         (create(&options.history)?, create(&options.export)?, create(&options.result)?);
+    // Each copy has two connections, and its thread a few descriptors more.
+    rlimit::increase_nofile_limit(u64::MAX)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let (clock, (notes, inbox)) = (Clock::default(), mpsc::channel(MAX_QUEUED_NOTES));
     let tracker = Tracker::new(options.share, clock.clone(), history);
@@ -104,6 +106,8 @@ pub fn play(cluster: &ClusterFile, options: &Options) -> Result<Report> {
         cast.finish(export).await.map(|()| has_met)
     })?;
 
+    // The tracker ends with its last sender.
+    drop(cast);
     let (part, history_written) = tracker.join().map_err(|_| anyhow!("the tracker failed"))?;
     let mut part = Part { run, sites: cluster.sites().len() as u32, script_hash, memory, ..part };
     if !has_met {
