@@ -6,7 +6,8 @@
 //! status ── http.rs ────┘         (one thread)└── two outboxes for each peer, emptied by dial.rs
 //! ```
 //!
-//! The engine never waits for a socket or a disk. Readers wait for it, each within its own allowance of bytes,
+//! The engine shares its thread with the connections that edits travel on.
+//! It never waits for a socket or a disk. Readers wait for it, each within its own allowance of bytes,
 //! and a full outbox loses its messages or its connection.
 
 mod access;

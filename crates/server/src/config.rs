@@ -16,7 +16,7 @@ pub struct Config {
     /// Fresh randomness for each start. It names the new stream.
     pub seed: u64,
 
-    /// How often timers are checked. Keep it under [`loft_wire::HEARTBEAT_US`].
+    /// How often timers are checked, unless the server rests. Keep it under [`loft_wire::HEARTBEAT_US`].
     pub tick_us: u64,
     /// The least time between two batches. An edit that arrives after a pause does not wait.
     pub batch_interval_us: u64,
@@ -27,7 +27,7 @@ pub struct Config {
     pub feed_interval_per_copy_us: u64,
     /// But the feed waits no longer than this, unless there are very many edits.
     pub feed_interval_us: u64,
-    /// How often each peer is sent a report. With many servers at other sites, those take turns.
+    /// How often an alert server sends each peer a report. With many servers at other sites, those take turns.
     pub report_interval_us: u64,
     /// How long a batch that a peer has may be missing here before it is asked for. A quarter of it, if the peer
     /// is of this site.

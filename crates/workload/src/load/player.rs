@@ -1,4 +1,4 @@
-//! One client of a script: a full copy with its own connection, on its own task.
+//! One client of a script: a full copy with its own connection, on its own thread.
 //!
 //! It takes a time once for all that one solve produced, and sends its notes in batches.
 
