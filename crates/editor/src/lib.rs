@@ -45,6 +45,8 @@ mod ties;
 
 use loft_layout::{Refusal, Request, Role, Sight, Writer};
 
+use self::history::Step;
+
 pub use call::Call;
 pub use geometry::Camera;
 pub use host::{Host, Solo};
@@ -121,9 +123,25 @@ impl Editor {
 
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
+        self.edit_noted(host, request, None)
+    }
+
+    /// The same, given the notes on what it will change, if those have been made.
+    fn edit_noted(
+        &mut self,
+        host: &mut impl Host,
+        request: &Request,
+        notes: Option<Step>,
+    ) -> Result<(), Refusal> {
         let cleared = gesture::clearing_declarations(host, request);
         let request = cleared.as_ref().unwrap_or(request);
-        self.edit_as(host, request, Role::Do, self.history.sight().cloned())
+        self.edit_as(
+            host,
+            request,
+            Role::Do,
+            self.history.sight().cloned(),
+            notes.filter(|_| cleared.is_none()),
+        )
     }
 
     fn edit_as(
@@ -132,9 +150,11 @@ impl Editor {
         request: &Request,
         role: Role,
         sight: Option<Sight>,
+        notes: Option<Step>,
     ) -> Result<(), Refusal> {
         self.removals.note(host.layout(), request);
-        let before = self.history.before(host.layout(), request, &self.writers);
+        let notes = notes.unwrap_or_else(|| Step::before(host.layout(), request));
+        let before = self.history.before(host.layout(), request, notes, &self.writers);
         let writer =
             host.edit_from(&request.clone().in_gesture(self.history.gesture(role)), sight.as_ref())?;
         self.note_writer(writer);
@@ -151,7 +171,12 @@ impl Editor {
 
     /// As [`edit`](Self::edit), but a refusal becomes the problem on show.
     fn attempt(&mut self, host: &mut impl Host, request: &Request) -> bool {
-        let (refusal, had_problem) = (self.edit(host, request).err(), self.trouble.problem.is_some());
+        self.attempt_noted(host, request, None)
+    }
+
+    fn attempt_noted(&mut self, host: &mut impl Host, request: &Request, notes: Option<Step>) -> bool {
+        let (refusal, had_problem) =
+            (self.edit_noted(host, request, notes).err(), self.trouble.problem.is_some());
         self.trouble.problem =
             refusal.map(|refusal| explain::Problem::refused(host.layout(), request, &refusal));
         if had_problem || self.trouble.problem.is_some() {
@@ -163,7 +188,8 @@ impl Editor {
     /// Attempts an edit as one step of the history.
     fn commit(&mut self, host: &mut impl Host, label: &str, request: &Request) -> bool {
         self.end_drag();
-        let done = self.has_room_for(host, request) && self.attempt(host, request);
+        let notes = Step::before(host.layout(), request);
+        let done = self.has_room_for(host, request, &notes) && self.attempt_noted(host, request, Some(notes));
         self.history.close(label);
         self.focus.invalidate();
         done

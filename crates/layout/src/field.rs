@@ -78,8 +78,26 @@ impl Field {
 
     /// The standard field of this name, or else a further one of the given type.
     pub fn named(name: &str, text: bool) -> Self {
-        let standard = BOX.iter().chain(&PIPE).find(|field| field.name() == name).cloned();
-        standard.unwrap_or_else(|| if text { Self::Text(name.into()) } else { Self::Number(name.into()) })
+        Self::standard_named(name)
+            .unwrap_or_else(|| if text { Self::Text(name.into()) } else { Self::Number(name.into()) })
+    }
+
+    #[inline]
+    pub(crate) fn standard_named(name: &str) -> Option<Self> {
+        Some(match name.as_bytes() {
+            b"x" => Self::X,
+            b"y" => Self::Y,
+            b"w" => Self::W,
+            b"h" => Self::H,
+            b"x1" => Self::X1,
+            b"y1" => Self::Y1,
+            b"x2" => Self::X2,
+            b"y2" => Self::Y2,
+            b"bore" => Self::Bore,
+            b"label" => Self::Label,
+            b"part" => Self::Part,
+            _ => return None,
+        })
     }
 
     /// Its name.

@@ -76,7 +76,7 @@ pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
 pub use load::{ImportStep, Load};
 pub use loft_solver::{
-    BLOCK_SLOTS, Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, places,
+    Attr, BLOCK_SLOTS, Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, places,
     recovers_from_panic,
 };
 pub use names::Run;

@@ -84,9 +84,13 @@ impl Draft<'_> {
 
     pub(super) fn set(&mut self, values: &[(String, Value)]) -> Result<(), Refusal> {
         let mut writes = Vec::with_capacity(values.len());
-        for (name, value) in values {
-            let (shape, field) = split_attribute(name)?;
-            writes.push(self.checked_write(self.shape(&shape)?, &field, value)?);
+        for values in values.chunks(FETCHED_OPS) {
+            let names = SmallVec::<[_; 4]>::from_iter(values.iter().map(|(name, _)| split_attribute(name)));
+            self.layout.raw().fetch_shapes(names.iter().flatten().map(|(shape, _)| &**shape));
+            for (name, (_, value)) in names.into_iter().zip(values) {
+                let (shape, field) = name?;
+                writes.push(self.checked_write(self.shape(&shape)?, &field, value)?);
+            }
         }
         self.refuse_if_all_locked(writes.iter().map(|it| it.attr))?;
         self.write_together(writes)

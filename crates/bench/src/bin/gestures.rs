@@ -13,6 +13,11 @@ struct Args {
     /// How many shapes are selected.
     #[arg(long, default_value_t = 5_000)]
     shapes: usize,
+    /// How many steps a drag has.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(2..))]
+    steps: u32,
+    /// The one form of selection to time. [default: all]
+    only: Option<String>,
 }
 
 /// A selection's name, the shapes in each of its rows, the equations from one of those to the next, and how far apart the
@@ -25,7 +30,6 @@ const FORMS: [(&str, usize, &[&str], usize); 6] = [
     ("scattered", 50, &["B.x = A.x + 100", "B.y = A.y"], 3),
     ("pipes", 20, &["B.x1 = A.x2", "B.y1 = A.y2", "B.y2 = B.y1"], 1),
 ];
-const STEPS: u32 = 30;
 
 fn rows((name, row, equations, apart): (&str, usize, &[&str], usize), selected: usize) -> Result<Layout> {
     let mut lines = Vec::new();
@@ -69,13 +73,13 @@ impl Pair {
 }
 
 fn main() -> Result<()> {
-    let Args { shapes } = Args::parse();
+    let Args { shapes, steps, only } = Args::parse();
     print!("{:10}", "ms");
     ["press", "first step", "later step", "drop", "undo", "set all", "delete", "paste"]
         .iter()
         .for_each(|it| print!("{it:>14}"));
     println!();
-    for form in FORMS {
+    for form in FORMS.into_iter().filter(|form| only.as_ref().is_none_or(|it| it == form.0)) {
         let mut pair = Pair { editor: Editor::new(1), host: Solo::new(1), receiver: rows(form, shapes)? };
         pair.host.layout = pair.receiver.clone();
         pair.editor.layout_reloaded(&pair.host.layout);
@@ -84,7 +88,7 @@ fn main() -> Result<()> {
         let text = pair.call(json!({"op": "copy"}))?.0;
         let mut times = vec![pair.call(json!({"op": "beginDrag", "handle": null}))?.1];
         let step = |n| Ok(pair.call(json!({"op": "dragTo", "delta": [n, n], "snap": false}))?.1);
-        let mut steps = (1..=STEPS).map(step).collect::<Result<Vec<_>>>()?;
+        let mut steps = (1..=steps).map(step).collect::<Result<Vec<_>>>()?;
         steps[1..].sort_by(|a, b| a[0].total_cmp(&b[0]));
         times.extend([steps[0], steps[steps.len() / 2]]);
         times.extend([pair.call(json!({"op": "drop"}))?.1, pair.call(json!({"op": "undo"}))?.1]);

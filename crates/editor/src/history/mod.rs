@@ -57,9 +57,8 @@ pub fn in_deleting_order(mut shapes: Vec<ShapeView>) -> impl Iterator<Item = Req
 }
 
 impl History {
-    /// Notes what an edit is about to change, for [`record`](Self::record).
-    pub fn before(&self, layout: &Layout, request: &Request, own: &[Writer]) -> Step {
-        let mut edit = Step::before(layout, request);
+    /// Completes the notes on what an edit is about to change, for [`record`](Self::record).
+    pub fn before(&self, layout: &Layout, request: &Request, mut edit: Step, own: &[Writer]) -> Step {
         if let Some(open) = &self.open {
             open.mark_interruptions(&mut edit, layout, own);
             if !matches!(request, Request::Set { .. }) {

@@ -11,9 +11,11 @@
 //! Later steps of one's own have been taken back by then, so what differs is a colleague's doing, whoever wrote it last.
 //! This only proposes. A [trial](super::trial) finds what the edit would really move, and has it proposed again without that.
 
+use std::cell::RefCell;
+
 use loft_authoring::{Fit, Refitter};
 use loft_layout::{
-    AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
+    Attr, AttributeView, Handle, Id, Layout, Overheard, Piece, Request, ShapeView, Value, Writer, WrittenBy,
     attribute_name, shown_values, takes_back,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -85,6 +87,8 @@ struct Planner<'a> {
     spared: FxHashSet<Id>,
     /// Of the constraints and checks that the step replaced, those whose replacements go.
     unreplaced: FxHashSet<Id>,
+    /// The answers of [`Self::follows_new_tie`] so far, so that a chain is walked once.
+    followers: RefCell<FxHashMap<Attr, bool>>,
     added: FxHashSet<Place>,
 }
 
@@ -92,8 +96,19 @@ impl<'a> Case<'a> {
     pub fn reversal(self, held: &Held) -> Reversal {
         let (Self { step, layout, .. }, case, fitter) = (self, self, Refitter::new(self.layout));
         let (reversal, made_ties, spared, unreplaced, added) = Default::default();
-        let mut planner =
-            Planner { case, step, layout, held, fitter, reversal, made_ties, spared, unreplaced, added };
+        let mut planner = Planner {
+            followers: RefCell::default(),
+            case,
+            step,
+            layout,
+            held,
+            fitter,
+            reversal,
+            made_ties,
+            spared,
+            unreplaced,
+            added,
+        };
         planner.find_ties();
         planner.sort_shapes();
         let replaced = planner.remove_ties();
@@ -280,12 +295,26 @@ impl<'a> Planner<'a> {
         *renamed = self.fitter.renamed().to_vec();
     }
 
+    /// Whether an attribute has its value by way of a constraint that a colleague has since made.
+    fn follows_new_tie(&self, attribute: AttributeView) -> bool {
+        let (mut known, mut path) = (self.followers.borrow_mut(), vec![attribute.attr()]);
+        let follows = known.get(&path[0]).copied().or_else(|| {
+            attribute.derivation().find_map(|(tie, input)| {
+                if self.case.is_new_tie(tie.id()) {
+                    return Some(true);
+                }
+                path.push(input?.attr());
+                known.get(&input?.attr()).copied()
+            })
+        });
+        known.extend(path.into_iter().map(|attr| (attr, follows == Some(true))));
+        follows == Some(true)
+    }
+
     fn can_restore(&self, place: &Place, change: &Change) -> bool {
         let attribute = self.case.attribute(place);
-        let is_colleagues = |it: AttributeView| {
-            self.case.is_colleagues(it, change.write)
-                || it.derivation().any(|(tie, _)| self.case.is_new_tie(tie.id()))
-        };
+        let is_colleagues =
+            |it: AttributeView| self.case.is_colleagues(it, change.write) || self.follows_new_tie(it);
         attribute.map(|it| it.value()) == change.after
             && attribute.is_none_or(|it| {
                 (self.held.attributes.is_empty() || !self.held.attributes.contains(&it.name()))

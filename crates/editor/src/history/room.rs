@@ -11,9 +11,8 @@ use crate::{Editor, Host, count, items};
 const SMALL_RECORDS: usize = MOST_RECORDS / MOST_STEPS / 2;
 
 impl Editor {
-    /// Whether an edit may be made as a step. If not, the problem says why, and a second try goes ahead.
-    pub(crate) fn has_room_for(&mut self, host: &impl Host, request: &Request) -> bool {
-        let step = Step::before(host.layout(), request);
+    /// Whether an edit may be made as a step, given the notes on it. If not, the problem says why, and a second try goes ahead.
+    pub(crate) fn has_room_for(&mut self, host: &impl Host, request: &Request, step: &Step) -> bool {
         let count_of = |is_it: fn(&&Request) -> bool| items(request).iter().filter(is_it).count();
         let defined = count_of(|it| matches!(it, Request::Define { .. }));
         let made = defined + count_of(|it| matches!(it, Request::Create { .. } | Request::Check { .. }));

@@ -110,7 +110,7 @@ pub fn definition_of(constraint: &ConstraintView) -> Request {
 
 impl Step {
     /// Notes all that a request is about to change.
-    pub(super) fn before(layout: &Layout, request: &Request) -> Self {
+    pub fn before(layout: &Layout, request: &Request) -> Self {
         let (mut step, mut is_meant) = (Self::default(), true);
         for item in items(request) {
             match item {

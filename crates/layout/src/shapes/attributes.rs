@@ -108,7 +108,8 @@ impl Layout {
     /// The attribute that shows a name.
     pub(crate) fn attr_named(&self, shape: u32, name: &str) -> Option<(&Field, Attr)> {
         let shows = |(field, _): &(&Field, Attr)| !field.is_hidden() && self.field_name(shape, field) == name;
-        let standard = self.shapes.standard_attrs(shape).find(|(field, _)| field.name() == name);
+        let standard = Field::standard_named(name)
+            .and_then(|it| self.shapes.standard_attrs(shape).find(|(field, _)| **field == it));
         let plain =
             || [false, true].into_iter().find_map(|text| self.further_named(shape, name, text).filter(shows));
         standard.or_else(plain).or_else(|| match name.strip_suffix("~text")? {

@@ -28,6 +28,8 @@ pub(super) struct Write {
 pub(super) struct Open {
     shapes: FxHashMap<Id, SmallVec<[(Priority, Write); 1]>>,
     edits: BTreeMap<Priority, Listing>,
+    /// The edits whose listings are to be shortened, unless the edit in hand goes on to empty them.
+    sparse: Vec<Priority>,
     len: usize,
 }
 
@@ -37,6 +39,18 @@ struct Listing {
     /// Each one's part and shape, in order, among some that are no longer open.
     parts: SmallVec<[(u32, Id); 1]>,
     open: usize,
+}
+
+impl Listing {
+    /// Lists a write if it comes after all the others, and returns whether it did.
+    fn append(&mut self, write: Priority, shape: Id) -> bool {
+        let is_last = self.parts.last().is_none_or(|last| last.0 < write.part());
+        if is_last {
+            self.parts.push((write.part(), shape));
+            self.open += 1;
+        }
+        is_last
+    }
 }
 
 /// A listing is shortened once it is this many times as long as it need be.
@@ -68,6 +82,7 @@ impl Open {
             });
             self.replace(shape, field, priority, write);
         }
+        self.shorten_listings();
     }
 
     /// Takes in a write that is not to be watched.
@@ -78,39 +93,46 @@ impl Open {
     /// Ends the writer's earlier write of an attribute, and tells other writers' of the new one. That takes its place, unless the
     /// writer has a later write there already, as the other side of a fork can.
     fn replace(&mut self, shape: Id, field: &Field, new: Priority, mut write: Option<Write>) {
-        let mut earlier = SmallVec::<[Priority; 1]>::new();
-        let there = self.shapes.get_mut(&shape).into_iter().flatten();
-        for (other, Write { later, .. }) in there.filter(|(_, it)| it.place.1 == *field) {
+        let (mut earlier, mut there) = (SmallVec::<[_; 1]>::new(), self.shapes.get_mut(&shape));
+        let all = there.iter_mut().flat_map(|it| it.iter_mut()).enumerate();
+        for (index, (other, Write { later, .. })) in all.filter(|(_, it)| it.1.place.1 == *field) {
             if other.writer() != new.writer() {
                 later.extend(
                     (*other < new && later.iter().all(|it| it.writer() != new.writer())).then_some(new),
                 );
             } else if *other < new {
-                earlier.push(*other);
+                earlier.push((index, *other));
             } else if *other > new {
                 write = None;
             }
         }
-        write.into_iter().for_each(|write| self.insert(new, write));
-        earlier.into_iter().for_each(|earlier| drop(self.remove_from(shape, earlier)));
+        if let Some(write) = write {
+            let listing = self.edits.entry(new.with_part(0)).or_default();
+            // A step of a drag takes the last one's room.
+            if let (Some(there), &[(index, old)]) = (there, &earlier[..])
+                && listing.append(new, shape)
+            {
+                there[index] = (new, write);
+                return self.unlist(old);
+            }
+            self.insert(new, write);
+        }
+        earlier.into_iter().for_each(|(_, earlier)| drop(self.remove_from(shape, earlier)));
     }
 
     fn insert(&mut self, priority: Priority, write: Write) {
-        let (item, mut listing) =
-            ((priority.part(), write.place.0), self.edits.entry(priority.with_part(0)).or_default());
-        if listing.parts.last().is_none_or(|last| last.0 < item.0) {
-            listing.parts.push(item);
-        } else {
+        let (edit, shape) = (priority.with_part(0), write.place.0);
+        if !self.edits.entry(edit).or_default().append(priority, shape) {
             self.remove(priority);
-            listing = self.edits.entry(priority.with_part(0)).or_default();
-            match listing.parts.binary_search_by_key(&item.0, |it| it.0) {
-                Ok(index) => listing.parts[index] = item,
-                Err(index) => listing.parts.insert(index, item),
+            let Listing { parts, open } = self.edits.entry(edit).or_default();
+            match parts.binary_search_by_key(&priority.part(), |it| it.0) {
+                Ok(index) => parts[index].1 = shape,
+                Err(index) => parts.insert(index, (priority.part(), shape)),
             }
+            *open += 1;
         }
-        listing.open += 1;
         self.len += 1;
-        self.shapes.entry(item.1).or_default().push((priority, write));
+        self.shapes.entry(shape).or_default().push((priority, write));
     }
 
     pub fn remove(&mut self, priority: Priority) -> Option<Write> {
@@ -123,18 +145,29 @@ impl Open {
         if there.is_empty() {
             self.shapes.remove(&shape);
         }
+        self.len -= 1;
+        self.unlist(priority);
+        Some(write)
+    }
+
+    fn unlist(&mut self, priority: Priority) {
         let edit = priority.with_part(0);
         let listing = self.edits.get_mut(&edit).expect("an open write is listed");
         listing.open -= 1;
-        self.len -= 1;
         if listing.open == 0 {
             self.edits.remove(&edit);
-        } else if listing.open * MOST_SLACK < listing.parts.len() {
-            let on = |shape: &Id| self.shapes.get(shape).into_iter().flatten();
-            listing.parts.retain(|(part, shape)| on(shape).any(|it| it.0 == edit.with_part(*part)));
-            listing.parts.shrink_to_fit();
+        } else if listing.open == listing.parts.len() / MOST_SLACK {
+            self.sparse.push(edit);
         }
-        Some(write)
+    }
+
+    fn shorten_listings(&mut self) {
+        while let Some(edit) = self.sparse.pop() {
+            let Some(listing) = self.edits.get_mut(&edit) else { continue };
+            let on = |shape: &Id| self.shapes.get(shape).into_iter().flatten();
+            let is_open = |&(part, shape): &(u32, Id)| on(&shape).any(|it| it.0 == edit.with_part(part));
+            listing.parts = listing.parts.iter().copied().filter(is_open).collect();
+        }
     }
 
     /// Drops the writes in a run, and returns how many there were.
