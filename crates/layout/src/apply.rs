@@ -51,12 +51,21 @@ impl Layout {
         }
         let mut context = Context::new(edit.priority());
         let mut last_removed = Priority::default();
-        for (index, (priority, op)) in edit.parts().enumerate() {
-            if index % FETCHED_OPS == 0 && edit.ops.len() - index >= ANTICIPATE_FROM_WRITES {
-                self.fetch(context.edit, &edit.ops[index..edit.ops.len().min(index + FETCHED_OPS)]);
+        let mut parts = edit.parts();
+        for ops in edit.ops.chunks(FETCHED_OPS) {
+            let written = if ops.len() < ANTICIPATE_FROM_WRITES {
+                SmallVec::new()
+            } else {
+                self.fetch(context.edit, ops)
+            };
+            for (index, (priority, op)) in parts.by_ref().take(ops.len()).enumerate() {
+                if let (Op::Write { field, value, .. }, Some(&shape)) = (op, written.get(index)) {
+                    self.merge_write(shape, field, value, priority);
+                } else {
+                    self.note_removed(context.edit, op, &mut last_removed);
+                    self.apply_op(&mut context, priority, op);
+                }
             }
-            self.note_removed(context.edit, op, &mut last_removed);
-            self.apply_op(&mut context, priority, op);
         }
         self.release_templates(context);
         self.count_edit(edit);
@@ -75,12 +84,29 @@ impl Layout {
         }
     }
 
-    fn fetch(&self, edit: Priority, ops: &[Op]) {
-        let written = self.written_by(ops.iter().map(|op| (edit, op)));
-        self.solver.fetch_wishes(&written);
-        if written.len() + ANTICIPATE_FROM_WRITES > ops.len() {
-            return;
+    /// Brings into the cache what some ops need. Returns the shapes of the writes that they begin with, as far as those are here.
+    fn fetch(&self, edit: Priority, ops: &[Op]) -> SmallVec<[u32; FETCHED_OPS]> {
+        let (mut shapes, mut last) = (SmallVec::new(), None);
+        for op in ops {
+            let Op::Write { shape, .. } = op else { break };
+            last = last
+                .filter(|&(it, _)| it == shape)
+                .or_else(|| Some((shape, self.shapes.find(shape.resolve(edit))?)));
+            let Some((_, slot)) = last else { break };
+            shapes.push(slot);
         }
+        let attrs = shapes.iter().zip(ops).filter_map(|(&shape, op)| match op {
+            Op::Write { field, .. } => self.attr(shape, field),
+            _ => None,
+        });
+        self.solver.fetch_wishes(&SmallVec::<[_; FETCHED_OPS]>::from_iter(attrs));
+        if shapes.len() + ANTICIPATE_FROM_WRITES <= ops.len() {
+            self.fetch_ids(edit, ops);
+        }
+        shapes
+    }
+
+    fn fetch_ids(&self, edit: Priority, ops: &[Op]) {
         self.shapes.registry.fetch(ops.iter().filter_map(|op| match op {
             Op::Create { name, .. } => Some(&**name),
             Op::Delete { shape } => Some(self.shapes.given_name(self.shapes.find(shape.resolve(edit))?)),

@@ -97,6 +97,8 @@ impl<'a> Raw<'a> {
 
     // Attributes.
     forward! {
+        /// Whether a shape could be near [`MAX_ATTRIBUTES`].
+        fn has_many_fields() -> bool = shapes.has_many_fields;
         /// One of a shape's attributes.
         fn attr(shape: u32, field: &Field) -> Option<Attr> = attr;
         /// The same, of the shape with an identity.

@@ -54,6 +54,11 @@ pub(crate) struct Shapes {
 loft_solver::reindexed!([] Shapes);
 
 impl Shapes {
+    /// Whether there are so many fields that one shape could have nearly the most attributes.
+    pub fn has_many_fields(&self) -> bool {
+        self.fields.slab.slots() as usize >= crate::bounds::MAX_ATTRIBUTES / 2
+    }
+
     pub fn len(&self) -> usize {
         self.registry.len()
     }

@@ -298,6 +298,9 @@ impl Draft<'_> {
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
         let priority = self.admit(&op)?;
+        if !matches!(op, Op::Gesture(_) | Op::Incidental) {
+            self.exposed.own.clear();
+        }
         self.prepare_undo(priority, &op);
         self.layout.raw_mut().apply_op(&mut self.context, priority, &op);
         self.ops.push(op);

@@ -26,6 +26,8 @@ pub(super) struct Exposed {
     writes: Vec<(Priority, Id, Field)>,
     /// What is sure to be named: colleagues' sources that it writes, and the checks of the shapes that it deletes.
     fallen: Vec<Id>,
+    /// The indices and attributes of its own writes since the last op that could have changed a handle.
+    pub own: Vec<(u32, Attr)>,
     visited: FxHashSet<Attr>,
     has_waiting: bool,
     has_all: bool,
@@ -40,6 +42,10 @@ fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
 }
 
 impl Exposed {
+    pub fn note_own(&mut self, op: usize, attr: Attr) {
+        self.own.push((op as u32, attr));
+    }
+
     fn add(&mut self, layout: &Layout, attr: Attr) {
         if let Some(write) = nameable(layout, attr) {
             let (shape, field) = layout.raw().place(attr);
@@ -103,24 +109,31 @@ impl Draft<'_> {
     pub(super) fn name_displaced(&mut self) -> Result<(), Refusal> {
         self.solve();
         let (layout, edit, exposed) = (&*self.layout, self.context.edit, &self.exposed);
-        let own = (self.first_op()..).zip(&self.ops).filter_map(|(index, op)| {
-            let Op::Write { shape, field, .. } = op else { return None };
-            let (write, shape) = (super::op_priority(edit, index), shape.resolve(edit));
-            (shape.with_part(0) != edit).then_some((write, shape, field))
-        });
-        let has_fallen = |&(write, shape, field): &(Priority, Id, &Field)| {
-            let shape = layout.raw().find_shape(shape).filter(|it| !self.doomed.shapes.contains(it));
-            shape.and_then(|it| layout.raw().attr(it, field)).is_none_or(|attr| {
-                let latest = layout.raw().solver().written(attr).1;
+        let (raw, start) = (layout.raw(), self.first_op());
+        let has_fallen = |write: Priority, attr: Option<Attr>| {
+            attr.is_none_or(|attr| {
+                let latest = raw.solver().written(attr).1;
                 let is_replaced = latest != write && latest.writer() == write.writer();
-                !is_replaced && layout.raw().write_in_force(attr) != Some(write)
+                !is_replaced && raw.write_in_force(attr) != Some(write)
             })
         };
+        let find = |shape: Id, field: &Field| {
+            raw.attr(raw.find_shape(shape).filter(|it| !self.doomed.shapes.contains(it))?, field)
+        };
+        let mut known = exposed.own.iter().peekable();
+        let own = self.ops.iter().enumerate().filter_map(|(index, op)| {
+            let Op::Write { shape, field, .. } = op else { return None };
+            let (write, shape) = (super::op_priority(edit, start + index), shape.resolve(edit));
+            let attr = known.next_if(|it| it.0 as usize == index).map(|it| it.1);
+            (shape.with_part(0) != edit && has_fallen(write, attr.or_else(|| find(shape, field))))
+                .then_some(write)
+        });
         let is_seen = |it: &Priority| {
             it.writer() == edit.writer() || self.sight.is_none_or(|sight| sight.includes(layout, *it))
         };
-        let writes = exposed.writes.iter().map(|(write, shape, field)| (*write, *shape, field)).chain(own);
-        let named = writes.filter(has_fallen).map(|(write, ..)| write).chain(exposed.fallen.iter().copied());
+        let others =
+            exposed.writes.iter().filter(|(write, shape, field)| has_fallen(*write, find(*shape, field)));
+        let named = others.map(|it| it.0).chain(exposed.fallen.iter().copied()).chain(own);
         ops_naming(edit, named.filter(is_seen).collect()).into_iter().try_for_each(|op| self.push(op))
     }
 }

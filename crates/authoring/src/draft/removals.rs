@@ -105,6 +105,7 @@ impl Draft<'_> {
 
     /// Deletes the doomed shapes, in this order.
     fn delete_doomed(&mut self, shapes: &[u32]) -> Result<(), Refusal> {
+        self.exposed.own.clear();
         self.solve();
         shapes.iter().for_each(|&shape| self.expose_shape(shape));
         let (raw, mut seen) =

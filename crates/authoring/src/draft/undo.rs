@@ -76,6 +76,7 @@ impl Draft<'_> {
     pub(super) fn take_back_writes(&mut self, (ops, notes): (usize, usize)) {
         self.undo_from(notes);
         self.ops.truncate(ops);
+        self.exposed.own.clear();
     }
 
     pub(super) fn roll_back(&mut self) {

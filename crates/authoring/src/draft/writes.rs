@@ -186,17 +186,20 @@ impl Draft<'_> {
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() {
             self.solve();
         }
-        let attrs = SmallVec::<[Attr; 4]>::from_iter(writes.iter().filter_map(|it| it.attr));
-        attrs.chunks(FETCHED_OPS).for_each(|attrs| self.layout.raw().solver().fetch_wishes(attrs));
-        let gears = self.gears_near(attrs.iter().copied());
-        self.expose(&attrs, if gears.is_empty() { Threat::Write } else { Threat::Any });
-        let (solver, mark) = (self.layout.raw().solver(), self.mark());
-        let is_follower = |&index: &usize| writes[index].attr.is_some_and(|attr| !solver.is_source(attr));
-        let (followers, sources): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
-            (0..writes.len()).rev().partition(is_follower);
+        let (gears, mark) = (self.gears_near(writes.iter().filter_map(|it| it.attr)), self.mark());
+        let [mut followers, mut sources] = [(); 2].map(|()| SmallVec::<[usize; 4]>::new());
+        for (first, some) in (0..).step_by(FETCHED_OPS).zip(writes.chunks(FETCHED_OPS)) {
+            let attrs = SmallVec::<[Attr; FETCHED_OPS]>::from_iter(some.iter().filter_map(|it| it.attr));
+            self.layout.raw().solver().fetch_wishes(&attrs);
+            self.expose(&attrs, if gears.is_empty() { Threat::Write } else { Threat::Any });
+            for (index, write) in (first..).zip(some) {
+                let is_source = write.attr.is_none_or(|attr| self.layout.raw().solver().is_source(attr));
+                if is_source { &mut sources } else { &mut followers }.push(index);
+            }
+        }
         self.ops.reserve(writes.len() + NOTES);
         self.undo.reserve(writes.len());
-        followers.into_iter().chain(sources).try_for_each(|index| self.write(&mut writes[index]))?;
+        sources.into_iter().chain(followers).rev().try_for_each(|index| self.write(&mut writes[index]))?;
         self.steady_writes(&gears, mark)
     }
 
@@ -215,13 +218,17 @@ impl Draft<'_> {
         let (new, (raw, priority)) = (self.admit(&op)?, self.layout.raw().solver().written(attr));
         self.undo.push(Undo::RestoreNumber { op: self.ops.len() as u32, raw, priority });
         self.layout.raw_mut().set_write(attr, number, new);
+        self.exposed.note_own(self.ops.len(), attr);
         self.ops.push(op);
         Ok(())
     }
 
     pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {
         let raw = self.layout.raw();
-        if raw.attr(shape, field).is_none() && raw.shown_attrs(shape).nth(MAX_ATTRIBUTES - 1).is_some() {
+        if raw.has_many_fields()
+            && raw.attr(shape, field).is_none()
+            && raw.shown_attrs(shape).nth(MAX_ATTRIBUTES - 1).is_some()
+        {
             let message =
                 format!("{} would have more than {MAX_ATTRIBUTES} attributes", raw.shape_given_name(shape));
             return Err(Refusal::new(Reason::Limit, message));

@@ -3,6 +3,7 @@
 use super::{Kind, Part, Parts};
 use crate::graph::Graph;
 use crate::slab::NONE;
+use crate::walk::Reach;
 
 impl Parts {
     /// Attaches a constraint's next term, which is its follower or is adjustable and in another group.
@@ -81,8 +82,11 @@ impl Parts {
             Some(junction) => (junction, [follower, node]),
             None => {
                 let is_leaf = |node| graph.nodes[node].part == part && graph.adjusters(node).nth(1).is_none();
-                let starts =
-                    if index == 1 && is_leaf(follower) { [node, follower] } else { [follower, node] };
+                let is_near_smaller = index == 1
+                    && (is_leaf(follower)
+                        || self.vertex(part).is_none()
+                            && graph.smaller_side(node, follower, Reach::Group)[0] == follower);
+                let starts = if is_near_smaller { [node, follower] } else { [follower, node] };
                 (self.split_off(graph, part, starts), starts)
             }
         };
