@@ -296,6 +296,12 @@ impl Inbox {
         self.findings.values().any(|it| matches!(it.1, Stage::Shown { .. }))
     }
 
+    /// Stops watching the own work from before a time, unless it has a finding that is not settled.
+    pub(crate) fn forget_before(&mut self, time_us: u64) {
+        self.tracker
+            .forget_before(time_us, |key| self.findings.get(key).is_some_and(|it| it.1 != Stage::Settled));
+    }
+
     /// How many notices the next look and telling will go through.
     pub(crate) fn backlog(&self) -> usize {
         self.untold.len() + self.findings.len()

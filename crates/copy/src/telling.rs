@@ -152,7 +152,7 @@ impl LocalCopy {
         if is_apart || is_unsaved || self.connection.is_none() || self.inbox.is_waiting() {
             self.telling.unsure_us = now_us;
         } else if now_us > self.telling.unsure_us + WATCH_US {
-            self.inbox.tracker.forget_before(old_us);
+            self.inbox.forget_before(old_us);
         }
         let entries = self.inbox.take_withdrawn();
         self.events.extend((!entries.is_empty()).then_some(Event::Withdrawn { entries }));

@@ -533,3 +533,22 @@ fn an_author_hears_once_that_an_id_has_gone_to_a_colleague() {
     script.settle_and_feed();
     assert_eq!((notices(&mut script), script.copy.inbox().len()), (Vec::new(), 1));
 }
+
+#[test]
+fn old_work_is_left_to_the_record_unless_the_copy_has_been_cut_off_since() {
+    for was_cut_off in [false, true] {
+        let mut script = Script::open(|_| {});
+        let mut apart = script.saved.clone();
+        script.set("A.x", 1);
+        script.save_and_feed();
+        for is_cut_off in [false, was_cut_off] {
+            script.now_us += 150_000;
+            script.receive([script.heartbeat(is_cut_off)]);
+            script.idle_ms(200_000);
+        }
+        let feed = script.saved_from(&mut apart, &set("A.x", 2));
+        script.receive([feed]);
+        let (provisional, settled) = (notices(&mut script), losses(&mut script));
+        assert_eq!([provisional.len(), settled.len()], [was_cut_off, !was_cut_off].map(usize::from));
+    }
+}

@@ -235,6 +235,8 @@ fn a_long_run_forgets_its_old_work_but_for_what_is_lost() {
     ben.set("A", "x", "6");
     ann.exchange(&mut ben);
     assert_eq!((ann.told(), ann.host.lost.held()), (vec!["A.x".into()], 60));
-    ann.host.lost.forget_before(1_000);
+    ann.host.lost.forget_before(1_000, |_| true);
     assert_eq!((ann.host.lost.entries().count(), ann.host.lost.held()), (1, 2));
+    ann.host.lost.forget_before(1_000, |_| false);
+    assert_eq!(ann.host.lost.held(), 0);
 }

@@ -147,13 +147,20 @@ impl Provisional {
         (self.has_news, self.may_have_ended) = (!self.writers.is_empty(), true);
     }
 
-    /// Leaves to the record the work from before a time that has no entry, so that the watch does not grow with a long run.
-    pub fn forget_before(&mut self, time_us: u64) {
+    /// Leaves to the record the work from before a time that has no entry on which that `is_awaited`, so that the watch does not
+    /// grow with a long run.
+    pub fn forget_before(&mut self, time_us: u64, is_awaited: impl Fn(&Key) -> bool) {
         let end = Priority::new(time_us, 0, 0);
-        let is_calm = |id| ![Key::Work(id), Key::Name(id)].iter().any(|key| self.entries.contains_key(key));
+        let is_calm = |id| {
+            ![Key::Work(id), Key::Name(id)]
+                .iter()
+                .any(|key| self.entries.contains_key(key) && is_awaited(key))
+        };
         let old = self.open.within(Id::default()..=end).map(|(id, _)| id).filter(|&id| is_calm(id));
         let old = Vec::from_iter(old).into_iter().filter_map(|id| self.open.remove(id)).count();
-        self.forgotten += old + self.made.extract_if(..end, |&id, _| is_calm(id)).count();
+        let old = old + self.made.extract_if(..end, |&id, _| is_calm(id)).count();
+        self.may_have_ended |= old > 0;
+        self.forgotten += old;
         if self.forgotten > self.shapes.len() / 2 {
             let stated = self.made.iter().filter_map(|(id, made)| Some((id, &made.stated.as_ref()?.0)));
             let tied = stated.flat_map(|(id, op)| shapes_in(op).iter().map(|it| it.resolve(id.with_part(0))));
