@@ -32,8 +32,11 @@ on it stale. A convoy became a body that names another's slot, with no lists. Po
 | a resize between two nodes that thousands read | 135 | 6 | 4.7, 5.9 |
 | such a node joined to a run and cut off again | 51 | 3.5 | 12, 0.4 |
 
-A dense ripple costs what it did: 110 to 230 µs for 40,000 lines. Fifteen minutes of the ship's traffic went from 9.0 ms a second in the first three to 10.1 in the last,
-and the heap from 128 to 136 MB.
+A dense ripple costs about what it did: 110 to 230 µs for 40,000 lines. On a seed that we had not used, one second of each of `worst`'s 336 cases took 6.5 s in all against 15.3, and 61 took over 30 ms against 83.
+Some took twice as long as with pages: partly their first step, and partly noise, which we did not separate.
+
+An hour of the ship's traffic went from 10.3 ms a second in its first fifth to 12.7 in its last, in one run under a changing load, and the heap from 128 to 145 MB. Slots are never given back, and loosened links never
+made rigid again, so some of that is likely to be real.
 
 ## What each step gained
 
@@ -74,6 +77,6 @@ moving factor, which overflowed 64 bits and took 1 µs a line. That cliff got a 
 
 - The code is no smaller: about 2,750 lines for values against 2,610. Summaries and repair take what pages and convoys did.
 - Slopes cost 28 ns, of which a 128-bit division is a good part. At 60 steps a second through 40,000, that is 70 ms a second.
-- The first change of an attribute that a large rigid group reads still stalls for 15 to 70 ms, once. A repair of 40,000 lines takes 10 ms or more. The first step of any large ripple makes its summaries, in 1 to 2 ms, which pages did not need.
+- The first change of an attribute that a large rigid group reads still stalls for 15 to 110 ms, once, and that of one which 40,000 still formulas read for 30 to 40. A repair of 40,000 lines takes 10 ms or more. The first step of any large ripple makes its summaries, in 1 to 2 ms, which pages did not need.
 - Moving 2,000 scattered shapes of a scaled tree takes 15 to 30 ms, nearly all in planning: each part is walked for each of its ends, and once more for the plan. One walk of the whole group is untried.
 - An error that comes or goes costs 0.5 µs for each body that it passes.
