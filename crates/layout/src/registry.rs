@@ -15,7 +15,7 @@ use crate::identities::Identities;
 use crate::{Id, Writer, WrittenBy};
 
 const IDENTITY_BYTES: usize = 8;
-const NAMES_A_PAGE: usize = 64;
+const NAMES_A_PAGE: usize = loft_solver::BLOCK_SLOTS;
 const _: () = assert!(NAMES_A_PAGE * MAX_NAME_BYTES <= u16::MAX as usize);
 
 /// A name with a suffix, cut short if need be so that an import will take it.

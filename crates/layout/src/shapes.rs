@@ -26,14 +26,22 @@ struct Shape {
     id: Stamp,
     /// Its kind, below the `PIPE` flag. `NONE` in a free slot.
     tag: u32,
-    first: Attr,
+    /// The index of its first attribute.
+    first: u32,
 }
 
 impl Shape {
+    #[inline]
+    fn first(&self) -> Attr {
+        Attr::of_cell(self.first)
+    }
+
+    #[inline]
     fn kind(&self) -> u32 {
         self.tag & !PIPE
     }
 
+    #[inline]
     fn is_pipe(&self) -> bool {
         self.tag & PIPE != 0
     }
@@ -81,7 +89,7 @@ impl Shapes {
     #[inline]
     fn insert(&mut self, id: Id, kind: &HeldKind, first: Attr) -> u32 {
         let tag = kind.slot | if kind.is_pipe { PIPE } else { 0 };
-        self.slab.insert(Shape { id: self.ids.acquire(id), tag, first })
+        self.slab.insert(Shape { id: self.ids.acquire(id), tag, first: first.index() as u32 })
     }
 
     #[inline]
@@ -153,7 +161,7 @@ impl Layout {
     /// Removes a shape that no constraint names.
     pub(crate) fn drop_shape(&mut self, shape: u32) {
         self.columns_of(shape).into_iter().for_each(|column| self.drop_from_column(shape, column));
-        let Shape { id, first, .. } = self.shapes.slab[shape];
+        let (id, first) = (self.shapes.slab[shape].id, self.shapes.slab[shape].first());
         let count = self.shapes.standard(shape).len();
         (0..count).for_each(|index| _ = self.slot_versions.remove(&first.nth(index)));
         self.solver.remove_attributes(first, count);

@@ -4,6 +4,7 @@ use loft_layout::{BLOCK_SLOTS, Cell, Column, Layout, Scan, places};
 use loft_piping::Problem;
 
 use crate::condition::{Condition, Reach, Region, Subject, Test};
+use crate::text::may_contain;
 use crate::{Area, Query};
 
 /// A condition remembers its answers for about so many texts.
@@ -32,15 +33,42 @@ enum Node<'a> {
 struct Judge<'a> {
     test: &'a Test,
     answers: Box<[Option<(u32, bool)>; REMEMBERED]>,
+    /// By page of texts, whether any of them may pass.
+    pages: Vec<Option<bool>>,
     room: String,
 }
 
 impl<'a> Judge<'a> {
     fn new(test: &'a Test) -> Self {
-        Self { test, answers: Box::new([None; REMEMBERED]), room: String::new() }
+        Self { test, answers: Box::new([None; REMEMBERED]), pages: Vec::new(), room: String::new() }
     }
 
-    #[inline]
+    fn may_pass(&mut self, page: &str) -> bool {
+        if let Test::Contains(words) = self.test { may_contain(page, words, &mut self.room) } else { true }
+    }
+
+    /// Words are looked for in a whole page of texts first, which is several times as quick as in each.
+    #[inline(always)]
+    fn passes_text(&mut self, key: u32, scan: &Scan) -> bool {
+        if matches!(self.test, Test::Contains(_))
+            && let Some((number, page)) = scan.text_page(key)
+        {
+            let may_pass = self.pages.get(number).copied().flatten();
+            if !may_pass.unwrap_or_else(|| self.judge_page(number, page)) {
+                return false;
+            }
+        }
+        self.passes(key, || scan.text(key))
+    }
+
+    #[inline(never)]
+    fn judge_page(&mut self, number: usize, page: &str) -> bool {
+        let may_pass = self.may_pass(page);
+        self.pages.resize(self.pages.len().max(number + 1), None);
+        *self.pages[number].insert(may_pass)
+    }
+
+    #[inline(always)]
     fn passes<'t>(&mut self, key: u32, text: impl FnOnce() -> &'t str) -> bool {
         let answer = &mut self.answers[key as usize % REMEMBERED];
         match *answer {
@@ -126,7 +154,10 @@ impl<'a> Node<'a> {
                 parts.iter_mut().fold(0, |held, part| held | part.holds(scan, among & !held, cells))
             }
             Self::Not(part) => among & !part.holds(scan, among, cells),
-            Self::Id(judge) => those(among, |place| judge.test.passes_text(&scan.id(place), &mut judge.room)),
+            Self::Id(judge) => {
+                let among = if scan.id_page().is_none_or(|page| judge.may_pass(page)) { among } else { 0 };
+                those(among, |place| judge.test.passes_text(&scan.id(place), &mut judge.room))
+            }
             Self::Kind(judge) => {
                 those(among, |place| judge.passes(scan.kind_key(place), || scan.kind(place)))
             }
@@ -134,12 +165,16 @@ impl<'a> Node<'a> {
                 scan.read(*column, among, cells);
                 those(among, |place| match cells[place] {
                     Cell::Number(number) => judge.test.passes_number(number),
-                    Cell::Text(key) => judge.passes(key, || scan.text(key)),
+                    Cell::Text(key) => judge.passes_text(key, scan),
                     Cell::Missing => judge.passes(0, || ""),
                     Cell::Error => judge.test.passes_error(),
                 })
             }
-            Self::Texts(judge) => scan.with_text(among, |key| judge.passes(key, || scan.text(key))),
+            Self::Texts(judge) => scan.with_text(
+                among,
+                #[inline(always)]
+                |key| judge.passes_text(key, scan),
+            ),
             Self::Place(Reach::Inside, area) => {
                 those(among, |it| area.contains(Area::between(ends(scan, it).1)))
             }

@@ -43,6 +43,13 @@ pub(crate) fn contains(text: &str, words: &str, room: &mut String) -> bool {
     room.contains(words)
 }
 
+/// Whether any of some texts that lie end to end may [contain](contains) the words.
+pub(crate) fn may_contain(texts: &str, words: &str, room: &mut String) -> bool {
+    texts.clone_into(room);
+    room.make_ascii_lowercase();
+    !texts.is_ascii() || words.split(' ').all(|word| room.contains(word))
+}
+
 pub(crate) fn folded(text: &str) -> String {
     let mut folded = String::new();
     fold(text, &mut folded);

@@ -118,6 +118,12 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
         text_at(&self.pages, slot)
     }
 
+    /// The number of a slot's page, and all that page's strings, end to end.
+    #[inline]
+    pub fn page(&self, slot: u32) -> (usize, &str) {
+        (slot as usize / SLOTS, &self.pages[slot / SLOTS as u32].text)
+    }
+
     /// The slots that are not empty.
     pub fn slots(&self) -> impl Iterator<Item = u32> {
         self.pages.iter().zip((0..).step_by(SLOTS)).flat_map(|(page, first)| {
@@ -285,6 +291,12 @@ impl Texts {
             1.. => Some(self.arena.get((value - 1) as u32)),
             _ => None,
         }
+    }
+
+    /// The [page](Arena::page) that has a value's string, if one does.
+    #[inline]
+    pub fn page(&self, value: i64) -> Option<(usize, &str)> {
+        (1..FIRST_CAPTION).contains(&value).then(|| self.arena.page((value - 1) as u32))
     }
 
     /// Whether two values stand for the same text, or are both the error value.

@@ -1,5 +1,7 @@
 //! Times all that passes over a whole layout, on a real ship of any size.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -82,7 +84,12 @@ fn main() -> Result<()> {
     let mut layout = timed("open", || Layout::load(&snapshot))?;
     ensure!(layout.shape_count() == args.shapes, "that snapshot is of another ship");
     ensure!(timed("snapshot", || layout.snapshot()) == snapshot, "the snapshots differ");
-    let mut behind = timed("clone", || layout.clone());
+    let path = args.snapshot.with_extension("image");
+    timed("write image", || layout.write_image(&[], File::create(&path)?))?;
+    let image = File::open(&path)?;
+    std::fs::remove_file(path)?;
+    let read = || Layout::read_image(&[], image.metadata()?.len(), |to, at| image.read_exact_at(to, at));
+    let mut behind = timed("read image", read)?;
     timed("updates", || update(&mut layout))?;
     let patch = timed("patch", || layout.patch(behind.base()));
     timed("merge", || behind.merge(&patch).map(|()| behind.solve()))?;

@@ -20,7 +20,7 @@ impl Shapes {
     /// Those, with their attributes.
     #[inline]
     pub fn standard_attrs<'a>(&self, shape: u32) -> impl Iterator<Item = (&'a Field, Attr)> + use<'a> {
-        let first = self.slab[shape].first;
+        let first = self.slab[shape].first();
         self.standard(shape).iter().enumerate().map(move |(index, field)| (field, first.nth(index)))
     }
 
@@ -72,7 +72,7 @@ impl Layout {
     #[inline]
     pub(crate) fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
         match field.standard_index(self.shapes.slab[shape].is_pipe()) {
-            Some(index) => Some(self.shapes.slab[shape].first.nth(index)),
+            Some(index) => Some(self.shapes.slab[shape].first().nth(index)),
             None => self.further_attr(shape, field).map(|(_, attr)| attr),
         }
     }
@@ -126,7 +126,7 @@ impl Layout {
         match self.solver.column(attr) {
             Some(column) => (shape, self.shapes.field(column)),
             None => {
-                (shape, &self.shapes.standard(shape)[attr.index() - self.shapes.slab[shape].first.index()])
+                (shape, &self.shapes.standard(shape)[attr.index() - self.shapes.slab[shape].first().index()])
             }
         }
     }

@@ -67,7 +67,7 @@ impl Layout {
         move |slot| {
             let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
             let tag = tag.and_then(|tag| self.solver.columns().find(slot, tag));
-            Some((shape.first, shape.is_pipe().then(|| shape.first.nth(4)), tag))
+            Some((shape.first(), shape.is_pipe().then(|| shape.first().nth(4)), tag))
         }
     }
 }

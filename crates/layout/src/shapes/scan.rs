@@ -121,7 +121,7 @@ impl<'a> Scan<'a> {
 
     #[inline]
     fn standard(&self, place: usize, index: usize) -> Attr {
-        self.layout.shapes.slab[self.slot(place)].first.nth(index)
+        self.layout.shapes.slab[self.slot(place)].first().nth(index)
     }
 
     /// Reads a column at some places. The other cells are left as they are.
@@ -179,10 +179,16 @@ impl<'a> Scan<'a> {
             None => Some(entry.value()).filter(|&raw| raw != ABSENT),
             Some(attr) => Some(solver.value(attr)).filter(|&raw| raw != 0 || !self.layout.is_absent(attr)),
         };
-        solver.columns().visit(self.first_slot / u64::BITS, among, is_wanted, |it| {
-            let place = it.place;
-            solved(it).into_iter().for_each(|raw| visit(place, raw));
-        });
+        solver.columns().visit(
+            self.first_slot / u64::BITS,
+            among,
+            is_wanted,
+            #[inline(always)]
+            |it| {
+                let place = it.place;
+                solved(it).into_iter().for_each(|raw| visit(place, raw));
+            },
+        );
     }
 
     #[inline(always)]
@@ -196,13 +202,27 @@ impl<'a> Scan<'a> {
         self.layout.solver.texts.get(key.into()).expect("only the error value has no text")
     }
 
+    /// A small number for some texts that lie end to end, this one among them, and all of those.
+    #[inline]
+    pub fn text_page(&self, key: u32) -> Option<(usize, &'a str)> {
+        self.layout.solver.texts.page(key.into())
+    }
+
+    /// All the ids in a block that has a shape, end to end, unless one may be derived.
+    pub fn id_page(&self) -> Option<&'a str> {
+        let is_plain =
+            self.namesakes.is_empty() || (0..BLOCK_SLOTS).all(|it| !self.namesakes.contains(&self.slot(it)));
+        is_plain.then(|| self.layout.shapes.registry.names.page(self.first_slot).1)
+    }
+
     /// Those of some places whose shape has a text that passes a test, which is given its key.
     pub fn with_text(&self, among: u64, mut passes: impl FnMut(u32) -> bool) -> u64 {
         let (mut passes, mut passed) = (|raw: i64| raw.try_into().is_ok_and(&mut passes), 0);
         self.visit(
             among,
             |column| self.is_shown_text[column.number() as usize],
-            |place, raw| passed |= u64::from(passed >> place & 1 == 0 && passes(raw)) << place,
+            #[inline(always)]
+            |place, raw| passed |= u64::from(passes(raw)) << place,
         );
         for field in [Field::Part, Field::Label] {
             for place in places(among & !passed) {

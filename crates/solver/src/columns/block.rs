@@ -3,13 +3,13 @@
 //! Each of the first columns to come has a *strip*: the set of places that have it, and their rows in order. Rows of
 //! any further columns are *loose*: they carry their place and column, and lie in that order in a few sorted leaves.
 
-use super::packed::{MOST_ROWS, Packed};
-use super::{Column, places};
+use super::packed::{Lanes, MOST_ROWS, Packed};
+use super::{BLOCK_SLOTS, Column, places};
 
 /// A strip takes 64 bytes however few rows it has.
 const MOST_STRIPS: usize = 40;
 
-/// A value, and the edit and part of its priority.
+/// A value, the edit of its priority, and how far the part of that is from its place's anchor.
 pub(super) type Row = [i64; 3];
 /// A place in the block, and a column.
 pub(super) type Key = (u8, Column);
@@ -48,6 +48,8 @@ pub(super) struct Block {
     /// In the caller's order of columns.
     pub strips: Vec<Strip>,
     leaves: Vec<Packed<5>>,
+    /// By place, the part that its first row had. Owners that are made alike have each column equally far from that.
+    anchors: Box<[u32]>,
     /// In order, the rows whose attributes have moved to cells, with those. Such a row's write is out of date.
     pub moved: Vec<(Key, u32)>,
 }
@@ -105,16 +107,25 @@ impl Block {
 
     /// Visits the rows at some places, of the columns that are wanted.
     #[inline]
-    pub fn visit(&self, among: u64, is_wanted: impl Fn(Column) -> bool, mut visit: impl FnMut(Key, At)) {
-        for (index, strip) in self.strips.iter().enumerate().filter(|(_, strip)| is_wanted(strip.column)) {
+    pub fn visit(
+        &self,
+        among: u64,
+        is_wanted: impl Fn(Column) -> bool,
+        mut visit: impl FnMut(Key, &Lanes, usize),
+    ) {
+        for strip in self.strips.iter().filter(|strip| is_wanted(strip.column)) {
+            let lanes = strip.rows.lanes();
             for place in places(strip.present & among).map(|place| place as u8) {
-                visit((place, strip.column), At::Strip(index, strip.rank(place)));
+                visit((place, strip.column), &lanes, strip.rank(place));
             }
         }
         let from_first = self.loose_from((among.trailing_zeros() as u8, Column(0)));
         for (key, at) in from_first.take_while(|(key, _)| among >> key.0 != 0) {
-            if among >> key.0 & 1 != 0 && is_wanted(key.1) {
-                visit(key, at);
+            if among >> key.0 & 1 != 0
+                && is_wanted(key.1)
+                && let At::Loose(leaf, index) = at
+            {
+                visit(key, &self.leaves[leaf].lanes(), index);
             }
         }
     }
@@ -137,6 +148,27 @@ impl Block {
         match at {
             At::Strip(strip, rank) => self.strips[strip].rows.set(rank, row),
             At::Loose(leaf, index) => self.leaves[leaf].set(index, loose(key, row)),
+        }
+    }
+
+    #[inline(always)]
+    pub fn anchor(&self, place: u8) -> i64 {
+        self.anchors[usize::from(place)].into()
+    }
+
+    /// Turns the parts of new rows for some places into distances from their anchors.
+    pub fn moor(&mut self, present: u64, rows: &mut [Row]) {
+        if self.anchors.is_empty() {
+            self.anchors = [0; BLOCK_SLOTS].into();
+        }
+        let in_strips = self.strips.iter().fold(0, |set, strip| set | strip.present);
+        for (place, row) in places(present).map(|place| place as u8).zip(rows) {
+            let has_loose =
+                || self.loose_from((place, Column(0))).next().is_some_and(|(key, _)| key.0 == place);
+            if in_strips >> place & 1 == 0 && !has_loose() {
+                self.anchors[usize::from(place)] = row[2] as u32;
+            }
+            row[2] -= self.anchor(place);
         }
     }
 
@@ -192,6 +224,7 @@ impl Block {
         let strips = self.strips.iter().map(|strip| strip.rows.heap_bytes());
         strips.chain(self.leaves.iter().map(Packed::heap_bytes)).sum::<usize>()
             + self.strips.capacity() * size_of::<Strip>()
+            + size_of_val(&*self.anchors)
             + self.leaves.capacity() * size_of::<Packed<5>>()
             + self.moved.capacity() * size_of::<(Key, u32)>()
     }

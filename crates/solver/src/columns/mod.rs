@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use self::block::{At, Block, Key};
 use self::edits::Edits;
+use self::packed::Lanes;
 use crate::{Attr, Priority};
 
 /// How many neighbouring owners make a block. A `u64` is a set of places in one.
@@ -64,20 +65,22 @@ pub struct Entry<'a> {
     pub moved: Option<Attr>,
     block: &'a Block,
     edits: &'a Edits,
-    at: At,
+    lanes: &'a Lanes<'a>,
+    index: usize,
 }
 
 impl Entry<'_> {
     /// The raw value of its write.
     #[inline(always)]
     pub fn value(&self) -> i64 {
-        self.block.lane(self.at, 0)
+        self.lanes.get(self.index, 0)
     }
 
     /// The priority of that.
     #[inline(always)]
     pub fn priority(&self) -> Priority {
-        self.edits.priority(self.block.lane(self.at, 1), self.block.lane(self.at, 2))
+        let part = self.block.anchor(self.place as u8) + self.lanes.get(self.index, 2);
+        self.edits.priority(self.lanes.get(self.index, 1), part)
     }
 }
 
@@ -167,10 +170,18 @@ impl Columns {
             among,
             is_wanted,
             #[inline(always)]
-            |key, at| {
+            |key, lanes, index| {
                 let moved = (with_moved & bit(key.1) != 0).then(|| block.seek_moved(key).ok()).flatten();
                 let moved = moved.map(|index| Attr::of_cell(block.moved[index].1));
-                visit(Entry { place: key.0.into(), column: key.1, moved, block, edits: &self.edits, at })
+                visit(Entry {
+                    place: key.0.into(),
+                    column: key.1,
+                    moved,
+                    block,
+                    edits: &self.edits,
+                    lanes,
+                    index,
+                })
             },
         );
     }
@@ -198,6 +209,7 @@ impl Columns {
             let [edit, part] = self.edits.acquire(priority);
             [value, edit, part]
         }));
+        self.blocks[block as usize].moor(present, &mut rows);
         self.blocks[block as usize].insert(column, present, &rows, |other| key(other) < key(column));
         self.len += writes.len();
     }
@@ -224,9 +236,9 @@ impl Columns {
 
     #[inline(never)]
     pub(crate) fn written(&self, owner: u32, column: Column) -> (i64, Priority) {
-        let (block, _, at) = self.at(owner, column);
+        let (block, key, at) = self.at(owner, column);
         let block = &self.blocks[block];
-        (block.lane(at, 0), self.edits.priority(block.lane(at, 1), block.lane(at, 2)))
+        (block.lane(at, 0), self.edits.priority(block.lane(at, 1), block.anchor(key.0) + block.lane(at, 2)))
     }
 
     /// Replaces a write, and returns the old value.
@@ -235,7 +247,7 @@ impl Columns {
         let (block, [edit, part]) = (&mut self.blocks[block], self.edits.acquire(priority));
         let before = block.lane(at, 0);
         self.edits.release(block.lane(at, 1));
-        block.set(key, at, [value, edit, part]);
+        block.set(key, at, [value, edit, part - block.anchor(key.0)]);
         before
     }
 

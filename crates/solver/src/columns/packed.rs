@@ -23,11 +23,27 @@ fn mask(width: u8) -> u64 {
 }
 
 /// The eight bytes from `at` on, with zeros for any past the end.
-#[inline]
+#[inline(always)]
 fn word_at(bytes: &[u8], at: usize) -> u64 {
     match bytes[at..].first_chunk() {
         Some(&word) => u64::from_le_bytes(word),
         None => bytes[at..].iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
+/// The last three lanes of a list, made ready for reading many rows.
+pub(super) struct Lanes<'a> {
+    bytes: &'a [u8],
+    row_bytes: usize,
+    /// Each one's place in a row, its mask and its base.
+    lanes: [(usize, u64, i64); 3],
+}
+
+impl Lanes<'_> {
+    #[inline(always)]
+    pub fn get(&self, index: usize, lane: usize) -> i64 {
+        let (before, mask, base) = self.lanes[lane];
+        base.wrapping_add_unsigned(word_at(self.bytes, index * self.row_bytes + before) & mask)
     }
 }
 
@@ -81,6 +97,14 @@ impl<const LANES: usize> Packed<LANES> {
         let before: usize = self.widths[..lane].iter().map(|&width| usize::from(width)).sum();
         let word = word_at(&self.bytes, index * self.row_bytes() + before);
         self.bases[lane].wrapping_add_unsigned(word & mask(self.widths[lane]))
+    }
+
+    #[inline]
+    pub fn lanes(&self) -> Lanes<'_> {
+        let before = |lane| self.widths[..lane].iter().map(|&width| usize::from(width)).sum();
+        let lanes =
+            [LANES - 3, LANES - 2, LANES - 1].map(|it| (before(it), mask(self.widths[it]), self.bases[it]));
+        Lanes { bytes: &self.bytes, row_bytes: self.row_bytes(), lanes }
     }
 
     #[inline]

@@ -61,7 +61,10 @@ fn bytes_each(mut pick: impl FnMut(u32, &mut ChaCha8Rng) -> u32) -> [usize; 2] {
 fn an_attribute_takes_a_few_bytes_even_after_updates_or_among_thousands_of_columns() {
     let dense = bytes_each(|index, _| index);
     let sparse = bytes_each(|index, random| index * 400 + random.random_range(0..400));
-    assert!(dense.iter().all(|&it| it <= 7) && sparse.iter().all(|&it| it <= 16), "{dense:?} {sparse:?}");
+    assert!(
+        dense[0] <= 4 && dense.iter().all(|&it| it <= 8) && sparse.iter().all(|&it| it <= 16),
+        "{dense:?} {sparse:?}"
+    );
 }
 
 #[test]
