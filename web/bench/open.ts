@@ -73,6 +73,7 @@ async function time(figure: string, work: () => Promise<unknown>): Promise<void>
 
 async function use(tab: Tab): Promise<void> {
   await time("problems", () => eventually(async () => assert((await tab.latest("tally")).complete)));
+  await tab.press("/");
   for (const words of SEARCHES) {
     await tab.the("search").fill("");
     await time(`search ${words}`, () =>
@@ -82,6 +83,8 @@ async function use(tab: Tab): Promise<void> {
         .then(() => tab.selection()),
     );
   }
+  await tab.the("search").fill("");
+  await tab.press("Escape");
   await time("digest", () => tab.page.evaluate("loft.digest()"));
   await tab.setOnline(false);
   await tab.the("status").click();

@@ -92,7 +92,7 @@ test("a day's offline work survives a killed browser, and merges", {
   let ann = await restart(`${cluster.urlAt(0)}&view=0,0,1280,800`);
   const colleague = await cluster.native(1);
   await keep(ann);
-  await becomes(async () => (await kept(ann, "notes"))?.length, 2);
+  await becomes(async () => (await kept(ann, "notes"))?.length, 3);
   await colleague.ask({ op: "create", ...box("C", 450, 450) }, "saved");
   await ann.has({ "C.x": 450 });
   await ann.move("C", [30, 0]);
@@ -255,3 +255,32 @@ scenario(
     }
   },
 );
+
+scenario("an image is used until it is damaged, and is then made again", { layout }, async ({ ann, bob }) => {
+  let workers = 0;
+  const choresEnd = () => becomes(async () => ann.page.workers().length, 1);
+  await keep(ann);
+  await becomes(async () => (await kept(ann, "notes"))?.length, 3);
+  await choresEnd();
+  ann.page.on("worker", () => workers++);
+  await reload(ann);
+  await ann.move("A", [50, 0]);
+  await bob.has({ "A.x": 500 });
+  await ann.is("saved");
+  assert.equal(workers, 1);
+
+  await ann.page.evaluate(async () => {
+    const name = (await indexedDB.databases()).find(({ name }) => name?.startsWith("kept-by-"))?.name;
+    const opening = indexedDB.open(name as string);
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const notes = opening.result.transaction("notes", "readwrite").objectStore("notes");
+    const reading = notes.get("image");
+    await new Promise((resolve) => reading.addEventListener("success", resolve));
+    for (const part of reading.result.parts) part.blob = new Blob([new Uint8Array(part.blob.size).fill(7)]);
+    notes.put(reading.result, "image");
+    await new Promise((resolve) => notes.transaction.addEventListener("complete", resolve));
+  });
+  await reload(ann);
+  await ann.has({ "A.x": 500 });
+  await becomes(async () => workers, 3);
+});

@@ -12,14 +12,14 @@ const PIECE_BYTES: usize = 1 << 20;
 #[wasm_bindgen]
 extern "C" {
     /// An object of the page's that takes a file's pieces.
-    pub type Pieces;
+    pub type Sink;
 
     /// The bytes hold only during the call.
     #[wasm_bindgen(method)]
-    fn add(this: &Pieces, piece: &[u8]);
+    fn add(this: &Sink, piece: &[u8]);
 }
 
-impl Write for Pieces {
+impl Write for Sink {
     fn write(&mut self, piece: &[u8]) -> io::Result<usize> {
         self.add(piece);
         Ok(piece.len())
@@ -34,7 +34,7 @@ impl Write for Pieces {
 impl Session {
     /// Writes this copy as a layout file, unsaved edits included.
     #[wasm_bindgen(js_name = writeLayout)]
-    pub fn write_layout(&self, pieces: Pieces) -> Result<(), JsError> {
+    pub fn write_layout(&self, pieces: Sink) -> Result<(), JsError> {
         Ok(loft_formats::write_layout(self.copy.layout(), BufWriter::with_capacity(PIECE_BYTES, pieces))?)
     }
 

@@ -23,8 +23,9 @@ const SILENCE_US: u64 = 400_000;
 const STALL_US: u64 = 600_000;
 /// A digest of the full layout stops drawing for a good part of a second.
 const CHECK_INTERVAL_US: u64 = 600_000_000;
-/// So it also waits until the user has paused for this long.
+/// So it also waits until the user has paused for this long, or for about twenty times as long as it will take.
 const PAUSE_US: u64 = 5_000_000;
+const PAUSE_US_PER_SHAPE: u64 = 100;
 
 #[wasm_bindgen]
 extern "C" {
@@ -42,6 +43,9 @@ pub struct Session {
     /// The site that the tab works at.
     #[wasm_bindgen(getter_with_clone)]
     pub site: String,
+    /// Whether an image of the stored copy is yet to be made.
+    #[wasm_bindgen(js_name = lacksImage)]
+    pub lacks_image: bool,
     copy: Timed,
     editor: Editor,
     picture: loft_editor::Picture,
@@ -59,6 +63,11 @@ struct Timed {
 }
 
 impl Timed {
+    fn await_pause(&mut self) {
+        let pause_us = PAUSE_US.max(self.copy.layout().shape_count() as u64 * PAUSE_US_PER_SHAPE);
+        self.copy.postpone_check(self.now_us + pause_us);
+    }
+
     fn at(&mut self, now: f64) -> (&mut LocalCopy, u64) {
         self.now_us = self.now_us.max((now * 1000.0) as u64);
         let date_us = (date_ms() * 1000.0) as u64;
@@ -130,12 +139,15 @@ impl Session {
             ..Config::new(layout, secret, (relays + near + far).max(1), seed)
         };
         let now_us = (now * 1000.0) as u64;
-        let copy = match pieces {
-            Some(pieces) => LocalCopy::resume(config, journal.into_records(), pieces.read(), now_us)?,
+        let (owner, stored) = pieces.map(Pieces::read).unzip();
+        let (stored, has_image) = stored::with_image(stored.flatten());
+        let copy = match owner {
+            Some(owner) => LocalCopy::resume(config, journal.into_records(), (owner, stored), now_us)?,
             None => LocalCopy::new(config, journal.into_records(), now_us)?,
         };
         Ok(Self {
             site: String::new(),
+            lacks_image: !has_image,
             copy: Timed { copy, now_us, release: None },
             editor: Editor::new(seed),
             picture: loft_editor::Picture::default(),
@@ -152,8 +164,8 @@ impl Session {
 
     /// Says that the user is at work.
     pub fn touch(&mut self, now: f64) {
-        let (copy, now_us) = self.copy.at(now);
-        copy.postpone_check(now_us + PAUSE_US);
+        self.copy.at(now);
+        self.copy.await_pause();
         self.listing.is_stale = true;
     }
 

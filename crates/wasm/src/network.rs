@@ -122,6 +122,7 @@ impl Session {
         Some(match event {
             Event::Ready | Event::Reloaded | Event::Patched => {
                 self.editor.layout_reloaded(layout);
+                self.copy.await_pause();
                 json!({"type": if event == Event::Ready { "ready" } else { "changed" }})
             }
             Event::Verdict { verdict, own: true } => {

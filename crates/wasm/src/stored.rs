@@ -1,9 +1,15 @@
 //! The stored copy, as the browser reads and folds it.
 
+use std::sync::Mutex;
+
 use loft_copy::{Owner, StoredCopy};
+use loft_layout::Layout;
 use wasm_bindgen::prelude::*;
 
 use crate::Session;
+
+/// A layout, and the hash of its snapshot. It reaches a later instance in an image of the whole memory.
+static BUILT: Mutex<Option<(blake3::Hash, Layout)>> = Mutex::new(None);
 
 /// What a browser has stored of a layout.
 #[wasm_bindgen]
@@ -25,6 +31,14 @@ impl Pieces {
         self.pieces.push(piece);
     }
 
+    /// Builds the layout of their snapshot, for an image, and says whether that worked.
+    pub fn build(self) -> bool {
+        let build = |it: StoredCopy| Some((blake3::hash(it.snapshot()), Layout::load(it.snapshot()).ok()?));
+        let mut built = BUILT.lock().expect("there is one thread");
+        *built = self.read().1.and_then(build);
+        built.is_some()
+    }
+
     /// One piece to put in the place of all these, unless they do not load.
     pub fn fold(self) -> Option<Vec<u8>> {
         Some(self.read().1?.fold()?.entries.into())
@@ -34,6 +48,17 @@ impl Pieces {
 impl Pieces {
     pub(crate) fn read(self) -> (Owner, Option<StoredCopy>) {
         (self.owner, StoredCopy::read(self.owner, self.pieces))
+    }
+}
+
+/// Gives a stored copy the image's layout, and says whether that is the right one.
+pub(crate) fn with_image(stored: Option<StoredCopy>) -> (Option<StoredCopy>, bool) {
+    match (stored, BUILT.lock().expect("there is one thread").take()) {
+        (Some(stored), Some((hash, layout))) if hash == blake3::hash(stored.snapshot()) => {
+            let layout = Mutex::new(Some(layout));
+            (Some(stored.with_built(move |_| layout.lock().ok()?.take())), true)
+        }
+        (stored, _) => (stored, false),
     }
 }
 

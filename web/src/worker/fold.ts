@@ -1,13 +1,15 @@
-/** A worker that folds the stored copy and then ends, so that editing does not wait, and the memory is given back. */
+/** A worker that does one long chore on the stored copy and then ends, so that editing does not wait, and the memory is given back. */
 
 import init from "loft-wasm";
-import { keptName, type Owner, openKept } from "../model/kept";
-import { change, gather, read } from "./kept";
+import { keptName, openKept } from "../model/kept";
+import { storeImage } from "./image";
+import { type Chore, change, gather, read } from "./kept";
 
-async function fold(owner: Owner): Promise<void> {
-  await init({ module_or_path: `loft.wasm${location.search}` });
+async function work({ kind, owner }: Chore): Promise<void> {
+  const { memory } = await init({ module_or_path: `loft.wasm${location.search}` });
   const database = await openKept(keptName(owner));
   const { pieces, lastKey } = await read(database);
+  if (kind === "image") return gather(owner, pieces).build() ? storeImage(database, memory) : undefined;
   const folded = gather(owner, pieces).fold();
   if (!folded) return;
   await change(database, (store) => {
@@ -16,12 +18,12 @@ async function fold(owner: Owner): Promise<void> {
   });
 }
 
-addEventListener("message", ({ data: owner }: MessageEvent<Owner>) => {
+addEventListener("message", async ({ data: chore }: MessageEvent<Chore>) => {
   // One tab's is enough. A page on plain HTTP has no locks.
-  const once = navigator.locks?.request(
-    keptName(owner),
-    { ifAvailable: true },
-    (lock) => lock && fold(owner),
+  const name = keptName(chore.owner);
+  const once = navigator.locks?.request(name, { ifAvailable: true }, (lock) => lock && work(chore));
+  await (once ?? work(chore)).catch((error) =>
+    console.warn(`The stored copy's ${chore.kind} failed: ${error}`),
   );
-  void (once ?? fold(owner)).finally(() => close());
+  postMessage(null);
 });

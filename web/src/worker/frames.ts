@@ -17,6 +17,8 @@ const BUDGET_MS = 2.5;
 /** Each kind still gets a slice, unless the frame would pass this. No more than a few frames in a row go without. */
 const LATE_MS = 3;
 const MOST_STARVED = 3;
+/** Until the problem list has been read once, it has this long in each frame in which the user does nothing. */
+const FIRST_SURVEY_MS = 12;
 /** How often the panels follow changes that the user did not just ask for. */
 const PANEL_MS = 200;
 const MOST_TIMINGS = 20_000;
@@ -118,12 +120,14 @@ export class Frames {
     const deadline = start + BUDGET_MS;
     const isPanelDue = start - this.panelAt >= PANEL_MS;
     if (isPanelDue) this.publishPanel();
-    const isLate = performance.now() + view.drawingMs > start + LATE_MS && this.starved < MOST_STARVED;
+    const drawingMs = changed ? view.drawingMs : 0;
+    const isLate = performance.now() + drawingMs > start + LATE_MS && this.starved < MOST_STARVED;
     this.starved = isLate ? this.starved + 1 : 0;
 
     // The problem list has a slice in some frames, and any time to spare.
     const isSurveyTurn = !isLate && this.unsurveyed >= MOST_STARVED;
-    const spare = isLate || stage.gesture.busy ? 0 : deadline - view.drawingMs - performance.now();
+    const left = isLate ? 0 : deadline - drawingMs - performance.now();
+    const spare = stage.gesture.busy ? 0 : forced || stage.problems.isComplete ? left : FIRST_SURVEY_MS;
     const surveys = isSurveyTurn || spare > 0;
     const surveying = !surveys || stage.problems.work(performance.now() + spare);
     this.unsurveyed = surveys ? 0 : this.unsurveyed + 1;

@@ -38,12 +38,20 @@ export class Keeping {
     const { kept } = this;
     if (!kept) return;
     if (kind === "connect") kept.noteDial();
-    else if (kind === "keep-fold") kept.fold();
+    else if (kind === "keep-fold") kept.start("fold");
     else if (kind === "keep-append" || kind === "keep-replace") kept.add(bytes, kind === "keep-replace");
     else if (kind === "keep-flush") void this.confirm(Number(hasEdited));
     else if (kind === "keep-erase") {
       this.kept = null;
       tell("kept", false);
+    }
+    if (
+      kind === "keep-replace" ||
+      kind === "keep-fold" ||
+      (kind === "keep-flush" && this.session.lacksImage)
+    ) {
+      this.session.lacksImage = false;
+      kept.start("image");
     }
   }
 

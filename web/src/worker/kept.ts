@@ -3,7 +3,9 @@
 import { Pieces } from "loft-wasm";
 import { committed, result } from "../model/database";
 import { keptName, type Owner, openKept, PIECES } from "../model/kept";
+import { restoreImage } from "./image";
 
+export type Chore = { kind: "fold" | "image"; owner: Owner };
 export type Read = { pieces: Uint8Array[]; lastKey: IDBValidKey };
 
 function lastKeyOf(store: IDBObjectStore): Promise<IDBValidKey> {
@@ -36,6 +38,8 @@ export class Kept {
   written: Promise<unknown> = Promise.resolve();
   onFailure = (_error: unknown) => {};
   private readonly database: Promise<IDBDatabase>;
+  private chores: Promise<unknown> = Promise.resolve();
+  private readonly waiting = new Set<Chore["kind"]>();
   private keyAtDial: IDBValidKey = 0;
 
   constructor(private readonly owner: Owner) {
@@ -45,6 +49,11 @@ export class Kept {
   /** What cannot be read counts as missing. */
   async read(): Promise<Uint8Array[]> {
     return (await this.database.then(read).catch(() => null))?.pieces ?? [];
+  }
+
+  /** It too. */
+  async restoreImage(memory: WebAssembly.Memory): Promise<void> {
+    await this.database.then((database) => restoreImage(database, memory)).catch(() => {});
   }
 
   noteDial(): void {
@@ -62,13 +71,20 @@ export class Kept {
     );
   }
 
-  fold(): void {
+  /** Has another worker do a chore, once the changes and chores so far are done. */
+  start(kind: Chore["kind"]): void {
+    if (this.waiting.has(kind)) return;
+    this.waiting.add(kind);
     const { cluster, layout, user, secret } = this.owner;
-    this.inTurn(() => {
+    this.chores = Promise.all([this.chores, this.written]).then(async () => {
+      this.waiting.delete(kind);
       const worker = new Worker(`fold.js${location.search}`, { type: "module" });
-      // The pieces stay as they are, and are folded later.
-      worker.onerror = (event) => event.preventDefault();
-      worker.postMessage({ cluster, layout, user, secret } satisfies Owner);
+      worker.postMessage({ kind, owner: { cluster, layout, user, secret } } satisfies Chore);
+      const end = await new Promise<Event>((onmessage) =>
+        Object.assign(worker, { onmessage, onerror: onmessage }),
+      );
+      end.preventDefault();
+      worker.terminate();
     });
   }
 

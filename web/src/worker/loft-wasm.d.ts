@@ -9,6 +9,7 @@ declare module "loft-wasm" {
   export class Pieces {
     constructor(cluster: string, layout: string, secret: string);
     add(piece: Uint8Array): void;
+    build(): boolean;
     fold(): Uint8Array | undefined;
   }
 
@@ -37,6 +38,7 @@ declare module "loft-wasm" {
       now: number,
     );
     site: string;
+    lacksImage: boolean;
     call(now: number, call: string): string;
     touch(now: number): void;
     linesAside(): string[];

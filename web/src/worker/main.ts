@@ -39,12 +39,17 @@ async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store
 }
 
 async function start(setup: Start): Promise<void> {
-  const journal = wasm.then(() => new Journal());
   const kept = setup.isKept ? new Kept(setup) : null;
   const reading = kept?.read();
+  const journal = wasm.then(async ({ memory }) => {
+    const start = performance.now();
+    await kept?.restoreImage(memory);
+    performance.measure("image", { start });
+    return new Journal();
+  });
   // A former editor's unsaved edits stay where they are until they can be saved.
   const store = setup.readOnly ? null : await openStore(setup, journal);
-  const { memory } = await wasm;
+  const [{ memory }] = await Promise.all([wasm, journal]);
   const [seed] = crypto.getRandomValues(new BigUint64Array(1));
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
   const far = setup.nodes.filter(({ site }) => site !== setup.nodes[0].site).length;

@@ -6,6 +6,8 @@ import type { Stage } from "./stage";
 export class Problems {
   /** Whether the page shows the list, and not only its count. */
   isOpen = false;
+  /** Whether all of the layout had been read when the page was last told. */
+  isComplete = false;
   /** The version of the list that the page has. */
   private told: number | null = null;
 
@@ -19,6 +21,7 @@ export class Problems {
 
   publish(): void {
     const { count, complete, version } = this.stage.call("tally", {});
+    this.isComplete = complete;
     publish("filter", this.stage.call("filter", {}));
     publish("tally", { count, complete });
     if (this.isOpen && version !== this.told) publish("problems", this.stage.call("problems", {}));
