@@ -14,7 +14,8 @@ export const MARKER = {
   system: "a",
   colour: colours["system-9"].light,
   corner: [440, 120] as Point,
-  size: [48, 64] as Point,
+  // It is on no pipe, and the label that says so must hide little of it.
+  size: [48, 160] as Point,
 };
 /** Places at which it can be held, and where the cursor's name hides neither its top nor its bottom. */
 export const GRIPS = [14, 20, 8].flatMap((down) =>
