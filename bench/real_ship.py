@@ -219,6 +219,8 @@ def voyage(args: argparse.Namespace, folder: Path) -> None:
             script = generate(args, folder / "script.jsonl", "script", size, *traffic, "--laptops=0", "--joiners=0")
         if "block" in args.parts:
             added = block(args, folder, "added_")
+            with load(cluster, script, "load alone"):
+                pass
             with load(cluster, script, "import under load"):
                 cluster.run("import", added)
         if "faults" in args.parts:
@@ -268,7 +270,7 @@ def main() -> None:
         "servers": 3,
         "clients": 6,
         "rate": 1000,
-        "seconds": 20,
+        "seconds": 25,
     }
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")

@@ -123,6 +123,9 @@ fn one_that_stopped_can_be_repeated_at_once_and_is_swept_away() {
     sweep(&mut layout);
     assert_eq!(shown(&layout), shown(&as_one_edit()));
     assert_eq!(layout.raw().shapes().count(), layout.shape_count() + 1);
+    for size in [layout.size(), Layout::load(&layout.snapshot()).unwrap().size()] {
+        assert_eq!((size.shapes, size.constraints), (5, 6));
+    }
 }
 
 #[test]

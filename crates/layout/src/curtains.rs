@@ -154,7 +154,7 @@ impl Layout {
 
     /// How many shapes are behind curtains.
     pub fn hidden_shape_count(&self) -> usize {
-        self.shapes.registry.hidden.len() - self.shapes.registry.given(CURTAIN).count()
+        self.shapes.registry.hidden.len() - self.shapes.registry.reserved
     }
 
     /// It changes whenever shapes are hidden or shown, which [`take_changes`](Self::take_changes) does not list.

@@ -43,6 +43,8 @@ pub(crate) struct Registry<const HASH_ALL: bool> {
     pub names: Names,
     by_id: Identities<HASH_ALL>,
     pub hidden: Hidden,
+    /// How many have a reserved id. They count towards no limit.
+    pub reserved: usize,
 }
 
 impl<const HASH_ALL: bool> Registry<HASH_ALL> {
@@ -78,12 +80,16 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     #[inline]
     pub fn insert_name(&mut self, slot: u32, name: &str) {
-        self.hidden.is_current &= !is_reserved(name);
+        if is_reserved(name) {
+            (self.hidden.is_current, self.reserved) = (false, self.reserved + 1);
+        }
         self.names.insert(slot, name);
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {
-        self.hidden.is_current &= !is_reserved(self.given_name(slot));
+        if is_reserved(self.given_name(slot)) {
+            (self.hidden.is_current, self.reserved) = (false, self.reserved - 1);
+        }
         self.hidden.remove(slot);
         self.by_id.remove(slot, id);
         self.names.remove(slot);

@@ -105,9 +105,9 @@ impl Layout {
     #[inline]
     pub fn size(&self) -> Size {
         Size {
-            shapes: self.shapes.len(),
+            shapes: self.shapes.len() - self.shapes.registry.reserved,
             attributes: self.solver.columns().count(),
-            constraints: self.constraints.len() + self.checks.len(),
+            constraints: self.constraints.len() - self.constraints.reserved + self.checks.len(),
             written_bytes: self.size_bytes() - self.solver.computed_bytes(),
             computed_bytes: self.solver.computed_bytes(),
         }

@@ -8,10 +8,10 @@ use super::given_up;
 use super::rehearsal::GESTURE;
 
 /// Loads start at least this far apart, which leaves every copy time for other people's edits.
-pub const LOAD_INTERVAL_US: u64 = 16_000;
+pub const LOAD_INTERVAL_US: u64 = 10_000;
 /// While colleagues edit, an import is spread over this long if it can be, so that slow copies keep up too.
 const GENTLE_SPAN_US: u64 = 25_000_000;
-const LONGEST_INTERVAL_US: u64 = 100_000;
+const LONGEST_INTERVAL_US: u64 = 250_000;
 /// It waits while the arbiter is this far behind.
 const MOST_UNJUDGED: usize = 100_000;
 

@@ -1,6 +1,6 @@
 //! Making an import on a clone of the layout, load by load.
 
-use loft_layout::{Edit, Gesture, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer};
+use loft_layout::{Crew, Edit, Gesture, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer};
 use loft_solver::Con;
 use rustc_hash::FxHashMap;
 
@@ -22,11 +22,17 @@ pub fn weight_of(request: &Request) -> usize {
     (THING_WEIGHT + values).max(size.expect("a request is plain data") / BYTES_PER_WEIGHT)
 }
 
+fn packed((edit, _): (Edit, Request)) -> Load {
+    Load { rehearsed: edit.encode().into(), withheld: Vec::new(), times: Vec::new() }
+}
+
 /// An import in the making. Nothing else may edit its layout meanwhile.
 pub struct Rehearsal {
     writer: Writer,
     first_us: u64,
     loads: Vec<Load>,
+    /// The newest, which is packed and freed while the next is made.
+    last: Option<(Edit, Request)>,
     /// Its constraints and checks that name a shape which was there before.
     outward: Vec<Id>,
     /// How many of its definitions did not hold on the values that they found.
@@ -36,8 +42,8 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Starts one, in which `writer` makes the edits.
     pub fn new(layout: &Layout, writer: Writer) -> Self {
-        let (loads, outward, moved) = Default::default();
-        Self { writer, first_us: layout.latest_time() + 1, loads, outward, moved }
+        let (loads, last, outward, moved) = Default::default();
+        Self { writer, first_us: layout.latest_time() + 1, loads, last, outward, moved }
     }
 
     /// Whether it made what has an identity.
@@ -47,15 +53,15 @@ impl Rehearsal {
 
     /// Makes the next load. Its requests may make things, and write to the shapes that the import has made.
     pub fn add(&mut self, layout: &mut Layout, requests: Vec<Request>) -> Result<(), Refusal> {
-        let authored = layout.author(self.writer, 0, &Request::Batch(requests).in_gesture(GESTURE))?;
+        let (request, last) = (Request::Batch(requests).in_gesture(GESTURE), self.last.take());
+        let crew = Crew::for_items(last.as_ref().map_or(0, |(edit, _)| THING_WEIGHT * edit.ops.len()));
+        let (packed, authored) = crew.both(|| last.map(packed), || layout.author(self.writer, 0, &request));
+        self.loads.extend(packed);
+        let authored = authored?;
         assert_eq!(authored.edit.time, self.first_us + self.loads.len() as u64, "somebody else has edited");
         self.moved += authored.moved;
         self.note_outward(&authored.edit);
-        self.loads.push(Load {
-            rehearsed: authored.edit.encode().into(),
-            withheld: Vec::new(),
-            times: Vec::new(),
-        });
+        self.last = Some((authored.edit, request));
         Ok(())
     }
 
@@ -72,6 +78,7 @@ impl Rehearsal {
     /// What is tied to the layout cannot be hidden, so it waits for the last edit. So do the later definitions in its
     /// group, since their order decides what moves.
     pub fn finish(mut self, layout: &Layout) -> Delivery {
+        self.loads.extend(self.last.map(packed));
         let (raw, mut withheld) = (layout.raw(), self.outward);
         let group_of = |con: Con| raw.solver().group_of(raw.solver().term(con, 0));
         let tied = withheld.iter().rev().filter_map(|&id| Some((group_of(raw.find_constraint(id)?)?, id)));

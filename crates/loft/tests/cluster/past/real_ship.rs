@@ -1,5 +1,7 @@
 //! A small ship with a real one's data, which is still too large for one edit.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use loft_client::{Import, Progress};
 use serde_json::{Value, json};
 
@@ -17,23 +19,22 @@ fn generate(cluster: &Cluster, name: &str, words: &str) -> String {
 /// Imports the ship, and calls `half_way` once half of it is sent. The importer dies there unless that says to go on.
 fn import(cluster: &mut Cluster, half_way: impl FnOnce(&mut Cluster) -> bool) {
     let (file, import) = (cluster.file.clone(), Import::read(&beside(cluster, "ship.jsonl")).unwrap());
-    let (death, mut half_way) = (tokio::sync::Notify::new(), Some(half_way));
+    struct Death;
+    let mut half_way = Some(half_way);
     let watch = |Progress { stage, share }: Progress| {
         let is_due = stage == "saving" && share.is_some_and(|(done, of)| 2 * done >= of);
         if half_way
             .take_if(|_| is_due)
             .is_some_and(|half_way| !tokio::task::block_in_place(|| half_way(cluster)))
         {
-            death.notify_one();
+            resume_unwind(Box::new(Death));
         }
     };
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        tokio::select! {
-            biased;
-            () = death.notified() => {}
-            imported = import.send(&file, "a", watch) => assert_eq!(imported.unwrap().rejected, []),
-        }
-    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    match catch_unwind(AssertUnwindSafe(|| runtime.block_on(import.send(&file, "a", watch)))) {
+        Ok(imported) => assert_eq!(imported.unwrap().rejected, []),
+        Err(cause) => assert!(cause.is::<Death>()),
+    }
 }
 
 fn shapes(cluster: &Cluster) -> usize {
