@@ -154,7 +154,7 @@ impl Layout {
 
     /// How many shapes are behind curtains.
     pub fn hidden_shape_count(&self) -> usize {
-        self.shapes.registry.hidden.len() - self.shapes.registry.reserved
+        self.shapes.registry.counted_len() - self.shape_count()
     }
 
     /// It changes whenever shapes are hidden or shown, which [`take_changes`](Self::take_changes) does not list.

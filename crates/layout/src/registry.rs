@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use loft_solver::Arena;
 
-use crate::curtains::{Hidden, is_reserved};
+use crate::curtains::{ABANDONED, CURTAIN, Hidden, RAISED, is_reserved};
 use crate::edit::MAX_NAME_BYTES;
 use crate::identities::Identities;
 use crate::{Id, Writer, WrittenBy};
@@ -43,13 +43,19 @@ pub(crate) struct Registry<const HASH_ALL: bool> {
     pub names: Names,
     by_id: Identities<HASH_ALL>,
     pub hidden: Hidden,
-    /// How many have a reserved id. They count towards no limit.
-    pub reserved: usize,
 }
 
 impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     pub fn len(&self) -> usize {
         self.by_id.len()
+    }
+
+    /// How many count towards the limits, which curtains and their locks do not.
+    pub fn counted_len(&self) -> usize {
+        if self.hidden.is_current && self.hidden.len() == 0 {
+            return self.len();
+        }
+        self.len() - [CURTAIN, RAISED, ABANDONED].into_iter().flat_map(|name| self.given(name)).count()
     }
 
     pub fn shown_len(&self) -> usize {
@@ -80,16 +86,12 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
 
     #[inline]
     pub fn insert_name(&mut self, slot: u32, name: &str) {
-        if is_reserved(name) {
-            (self.hidden.is_current, self.reserved) = (false, self.reserved + 1);
-        }
+        self.hidden.is_current &= !is_reserved(name);
         self.names.insert(slot, name);
     }
 
     pub fn remove(&mut self, slot: u32, id: Id) {
-        if is_reserved(self.given_name(slot)) {
-            (self.hidden.is_current, self.reserved) = (false, self.reserved - 1);
-        }
+        self.hidden.is_current &= !is_reserved(self.given_name(slot));
         self.hidden.remove(slot);
         self.by_id.remove(slot, id);
         self.names.remove(slot);

@@ -105,9 +105,9 @@ impl Layout {
     #[inline]
     pub fn size(&self) -> Size {
         Size {
-            shapes: self.shapes.len() - self.shapes.registry.reserved,
+            shapes: self.shapes.registry.counted_len(),
             attributes: self.solver.columns().count(),
-            constraints: self.constraints.len() - self.constraints.reserved + self.checks.len(),
+            constraints: self.constraints.counted_len() + self.checks.len(),
             written_bytes: self.size_bytes() - self.solver.computed_bytes(),
             computed_bytes: self.solver.computed_bytes(),
         }
