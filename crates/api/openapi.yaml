@@ -709,6 +709,7 @@ paths:
                       required: [name, machines, state, role]
                       properties:
                         name: { type: string }
+                        id: { type: string, description: The name that it was created with. }
                         machines: { type: array, items: { type: string } }
                         state: { enum: [creating, open, archived] }
                         role: { enum: [viewer, editor, administrator] }

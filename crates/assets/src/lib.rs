@@ -1,8 +1,9 @@
 //! The browser editor, embedded in the binary and served by every node.
 //!
-//! The page and its files are public, and hold nothing of the cluster.
+//! The page and its files are public, and hold nothing of the cluster but its first layout's name.
 
 use axum::Router;
+use axum::body::Bytes;
 use axum::http::header::{self, HeaderName};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
@@ -35,18 +36,25 @@ const FILES: [(&str, &str, &[u8]); 8] = [
 /// The routes of the editor: `/`, and `/layouts/<layout>/` with its files.
 pub fn router<S: Clone + Send + Sync + 'static>(cluster: &ClusterFile) -> Router<S> {
     let home = format!("/layouts/{}/", cluster.layout);
-    let redirect = Redirect::temporary(&home);
-    let redirect = get(async move || redirect);
-    let mut router = Router::new().route("/", redirect.clone()).route(home.trim_end_matches('/'), redirect);
+    let to = |path: &str| {
+        let redirect = Redirect::temporary(path);
+        get(async move || redirect)
+    };
+    let mut router =
+        Router::new().route("/", to(&format!("{home}?layouts"))).route(home.trim_end_matches('/'), to(&home));
     for (path, kind, bytes) in FILES {
-        let tag = format!("\"{}\"", blake3::hash(bytes));
+        let bytes = match path {
+            "" => String::from_utf8_lossy(bytes).replace("LOFT_FIRST_LAYOUT", &cluster.layout).into(),
+            _ => Bytes::from_static(bytes),
+        };
+        let tag = format!("\"{}\"", blake3::hash(&bytes));
         router = router
             .route(&format!("{home}{path}"), get(async move |headers| file(&headers, &tag, kind, bytes)));
     }
     router
 }
 
-fn file(request: &HeaderMap, tag: &str, kind: &str, bytes: &'static [u8]) -> Response {
+fn file(request: &HeaderMap, tag: &str, kind: &str, bytes: Bytes) -> Response {
     let headers = [
         (header::CONTENT_TYPE, kind),
         (header::ETAG, tag),

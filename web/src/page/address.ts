@@ -9,6 +9,8 @@ import { type Camera, viewOf } from "../model/camera";
 import type { Node } from "../model/messages";
 
 export const layout = decodeURIComponent(location.pathname.split("/").at(-2) ?? "");
+/** The cluster's first layout. A sign-in is for every layout, and is kept under this name. */
+export const firstLayout = document.querySelector<HTMLMetaElement>("meta[name=loft-first-layout]")?.content;
 
 /** With `?release=NAME` the tab shows that release, and has no connection and no way to edit. */
 export const releaseName = () => new URLSearchParams(location.search).get("release");

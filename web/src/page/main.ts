@@ -20,7 +20,7 @@ import { lastView, rememberViews } from "./last-view";
 import { mentionLeftBehind } from "./left-behind";
 import { shareMemos } from "./memos";
 import { Offline } from "./offline";
-import { cover, hideCover, showFailure, showPicture } from "./panels/cover";
+import { cover, hideCover, showCover, showFailure, showPicture } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { filterBar, filterPanel } from "./panels/filter";
 import { header } from "./panels/header";
@@ -28,6 +28,7 @@ import { listenToDrops } from "./panels/import";
 import { inbox } from "./panels/inbox";
 import { inspector } from "./panels/inspector";
 import { keepSwitch } from "./panels/keep";
+import { fetchLayouts, layoutList } from "./panels/layouts";
 import { minimapCanvas, navigator } from "./panels/navigator";
 import { problemCard } from "./panels/problem";
 import { problemCount, problemList } from "./panels/problem-list";
@@ -56,15 +57,24 @@ async function followAddress(animate: boolean, last?: Rect): Promise<void> {
   await (area ? ask("setView", area) : ask("show", "all", animate));
 }
 
+/** A tab that came by the cluster's bare address is shown the user's layouts, if there are several. */
+async function offerLayouts(): Promise<boolean> {
+  if (location.search !== "?layouts") return false;
+  const layouts = await fetchLayouts().catch(() => []);
+  if (layouts.length > 1) showCover("Layouts", layoutList(layouts));
+  else history.replaceState(null, "", location.pathname + location.hash);
+  return layouts.length > 1;
+}
+
 async function open(): Promise<void> {
   await recover();
   const welcome = await signIn();
-  if (!welcome) return;
-  const { cluster, node, nodes, user } = welcome;
+  if (!welcome || (await offerLayouts())) return;
+  const { cluster, node, nodes, user, renamed_to: title = layout } = welcome;
   const [secret, readOnly] = [user.token ?? ownSecret(), !canEdit()];
   document.body.classList.toggle("view-only", readOnly);
   const shown = releaseName();
-  document.title = [shown, layout, "Loft"].filter(Boolean).join(" · ");
+  document.title = [shown, title, "Loft"].filter(Boolean).join(" · ");
   document.body.classList.toggle("release", shown !== null);
   const release = shown === null ? null : await fetchRelease(shown);
   if (release === undefined) return;
@@ -120,6 +130,7 @@ async function open(): Promise<void> {
     canvas,
     emptyState(),
     ...header(
+      title,
       ...status(here, nodes, offline, !release && keepSwitch(kept, welcome.may_keep)),
       problemCount(),
       inboxCount,

@@ -26,6 +26,8 @@ pub struct ListedLayouts {
 /// One of them.
 #[derive(Serialize, Deserialize)]
 pub struct ListedLayout {
+    /// The name that it was created with.
+    pub id: String,
     /// Its present name.
     pub name: String,
     /// Those that have one of its servers.
@@ -61,7 +63,7 @@ pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Js
         let role = machine.gate.role_on(&user, &view.terms.layouts[id].scope)?;
         let mut machines = Vec::from_iter(layout.machines().into_iter().map(String::from));
         machines.sort();
-        Some(ListedLayout { name: layout.name().into(), machines, state: state.into(), role })
+        Some(ListedLayout { id: id.clone(), name: layout.name().into(), machines, state: state.into(), role })
     });
     Ok(Json(ListedLayouts { layouts: listed.collect(), complete }))
 }

@@ -1,13 +1,14 @@
 /** Signing in through the cluster's OpenID Connect provider. This tab keeps the state and verifier meanwhile. */
 
-import { layout } from "../address";
+import { firstLayout } from "../address";
 import { postJson, requestJson } from "../server";
 import { keepEdits } from "../unsaved";
 import { offerSecret } from "./secret";
 
-const KEY = `loft/${layout}/signing-in`;
-const INVITATION = `loft/${layout}/invitation`;
-const redirect = location.origin + location.pathname;
+const KEY = `loft/${firstLayout}/signing-in`;
+const INVITATION = `loft/${firstLayout}/invitation`;
+/** The provider knows only the first layout's page, which sends its answer on. */
+const redirect = new URL(`../${firstLayout}/`, location.href).href;
 
 type Begun = { url: string; state: string; verifier: string };
 
@@ -28,7 +29,13 @@ export async function goToProvider(): Promise<void> {
   const { url, state, verifier } = await postJson<Begun>("sign-in/begin", { redirect });
   sessionStorage.setItem(
     KEY,
-    JSON.stringify({ state, verifier, search: location.search, hash: location.hash }),
+    JSON.stringify({
+      state,
+      verifier,
+      path: location.pathname,
+      search: location.search,
+      hash: location.hash,
+    }),
   );
   await keepEdits();
   location.assign(url);
@@ -38,9 +45,19 @@ export async function goToProvider(): Promise<void> {
 export async function returnFromProvider(): Promise<void> {
   const query = new URLSearchParams(location.search);
   if (!query.has("state")) return;
-  const { state, verifier, search = "", hash = "" } = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
+  const {
+    state,
+    verifier,
+    path = location.pathname,
+    search = "",
+    hash = "",
+  } = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
+  if (path !== location.pathname) {
+    location.replace(path + location.search);
+    return new Promise(() => {});
+  }
   sessionStorage.removeItem(KEY);
-  history.replaceState(null, "", redirect + search + hash);
+  history.replaceState(null, "", path + search + hash);
   if (query.get("state") !== state) throw new Error("this tab did not begin that sign-in");
   const code = query.get("code");
   if (!code) throw new Error(`the provider refused: ${query.get("error_description") ?? query.get("error")}`);

@@ -6,13 +6,13 @@
  * signing out leaves no secret in a tab that is closed or asleep.
  */
 
-import { layout } from "../address";
+import { firstLayout, layout } from "../address";
 import { erase } from "../keeping";
 import type { Welcome } from "./session";
 import { lastSignOut, noteSignOut } from "./sign-outs";
 
-const LATEST = `loft/${layout}/secret`;
-const [USER, OFFERED] = [`loft/${layout}/user`, `loft/${layout}/offered`];
+const LATEST = `loft/${firstLayout}/secret`;
+const [USER, OFFERED] = [`loft/${firstLayout}/user`, `loft/${firstLayout}/offered`];
 /** The cluster that the secrets are for, and the last sign-out from it before they were stored. */
 const SINCE = `${LATEST}/since`;
 /** With a user's number, the last welcome, and the secret that it was for. */

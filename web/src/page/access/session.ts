@@ -24,7 +24,14 @@ export type User = {
   token: string | null;
   expires_s: number | null;
 };
-export type Welcome = { cluster: string; node: string; nodes: Node[]; user: User; may_keep: boolean };
+export type Welcome = {
+  renamed_to?: string;
+  cluster: string;
+  node: string;
+  nodes: Node[];
+  user: User;
+  may_keep: boolean;
+};
 
 /** Known before any panel is built. Until then it allows nothing. */
 export const me: User = { name: "", number: 0, role: "viewer", token: null, expires_s: null };

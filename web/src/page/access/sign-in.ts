@@ -5,6 +5,7 @@ import { layout, releaseName, takeFromAddress } from "../address";
 import { fill, h, whenChanged } from "../dom";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
+import { fetchLayouts, layoutList } from "../panels/layouts";
 import { Refused, sentence } from "../server";
 import { finishTyping, hasDraft, keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
@@ -84,6 +85,7 @@ function controls(problem: string): HTMLElement {
 /** What this node tells a signed-in user. Anybody else is asked to sign in, and gets `null`. */
 export async function signIn(): Promise<Welcome | null> {
   let problem = "";
+  let others: HTMLElement | undefined;
   addEventListener("hashchange", followLink);
   try {
     await returnFromProvider();
@@ -104,8 +106,10 @@ export async function signIn(): Promise<Welcome | null> {
   } catch (error) {
     withdrawOffer();
     problem = sentence(error);
+    if (error instanceof Refused && error.status === 404)
+      others = layoutList(await fetchLayouts().catch(() => []));
   }
-  showCover(`Sign in to ${layout}`, controls(problem || takeFarewell()));
+  showCover(`Sign in to ${layout}`, others, controls(problem || takeFarewell()));
   cover.querySelector("input")?.focus();
   return null;
 }

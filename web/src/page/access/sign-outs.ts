@@ -3,8 +3,6 @@
  * other ports of the host can read, and other hosts in its domain.
  */
 
-import { layout } from "../address";
-
 /** The longest that browsers keep one. */
 const LIFETIME_S = 400 * 24 * 3600;
 
@@ -18,7 +16,7 @@ export function lastSignOut(cluster: string): number {
 
 export function noteSignOut(cluster: string): void {
   const value = Math.max(Date.now(), lastSignOut(cluster) + 1);
-  const cookie = `${nameOf(cluster)}=${value}; path=/layouts/${layout}/; max-age=${LIFETIME_S}; samesite=lax`;
+  const cookie = `${nameOf(cluster)}=${value}; path=/layouts/; max-age=${LIFETIME_S}; samesite=lax`;
   // The browser drops those for a public suffix, or for part of an IP address.
   const domains = location.hostname
     .split(".")

@@ -53,13 +53,14 @@ export function showUsers(): void {
   function row({ name: user, role }: Listed): HTMLElement {
     const setRole = () =>
       change(
-        { op: "set_role", user, role: select.value },
+        select.value ? { op: "set_role", user, role: select.value } : { op: "remove_role", user },
         `${user} has a new role. A higher one needs a new sign-in.`,
       );
     const select: HTMLSelectElement = roleSelect(role as Role, {
       testid: "user-role",
       on: { change: setRole },
     });
+    select.append(h("option", { value: "" }, "no role here"));
     const link = async () => {
       const body = { op: "create_token", user, lifetime_s: LINK_DAYS * 86_400 };
       const { token } = await postJson<{ token: string }>("access", body);
@@ -75,7 +76,7 @@ export function showUsers(): void {
     const remove = () =>
       askFirst(
         `Remove ${user}?`,
-        "Their tokens and sign-ins end at once. Their edits keep their name.",
+        "Their tokens and sign-ins end at once, on every layout. Their edits keep their name.",
         "Remove",
         () => change({ op: "remove_user", user }, `Removed ${user}.`),
       );

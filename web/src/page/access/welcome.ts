@@ -18,7 +18,7 @@ export async function askWelcome(): Promise<Welcome> {
     return await requestJson<Welcome>("nodes");
   } catch (error) {
     const old = rememberedWelcome();
-    if (old && error instanceof Refused && error.status === 401) {
+    if (old && error instanceof Refused && [401, 404].includes(error.status)) {
       forgetWelcome();
       const hasExpired = old.user.expires_s !== null && old.user.expires_s * 1000 <= Date.now();
       const name = keptName({ cluster: old.cluster, layout, user: old.user.number });

@@ -2,7 +2,7 @@
 
 import type { Camera } from "../../model/camera";
 import { userBadge } from "../access/badge";
-import { layout, viewLink } from "../address";
+import { viewLink } from "../address";
 import { copyLink } from "../clipboard";
 import { commands, travel } from "../commands";
 import { type Child, fill, h } from "../dom";
@@ -26,7 +26,7 @@ function historyButton(way: "undo" | "redo", verb: string): HTMLElement {
   return button;
 }
 
-export function header(...states: Child[]): HTMLElement[] {
+export function header(layout: string, ...states: Child[]): HTMLElement[] {
   const theme = iconButton("dark", "Light or dark", toggleTheme, { testid: "theme" });
   watchTheme(() => fill(theme, icon(isDark() ? "light" : "dark")));
   return [

@@ -9,6 +9,7 @@ import { type Icon, icon } from "../icons";
 import { showExport } from "./export";
 import { showHelp } from "./help";
 import { showImport } from "./import";
+import { showLayouts } from "./layouts";
 import { exportRelease, showReleases } from "./releases";
 
 export type MenuItem = { label: string; icon: Icon; testid: string; run: () => unknown; keys?: string };
@@ -18,6 +19,7 @@ function groups(): (MenuItem | false)[][] {
   return [
     // Files
     [
+      { label: "Layouts…", icon: "duplicate", testid: "menu-layouts", run: showLayouts },
       canEdit() && { label: "Import…", icon: "import", testid: "menu-import", run: () => showImport() },
       {
         label: "Export…",

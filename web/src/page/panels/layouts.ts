@@ -1,0 +1,42 @@
+/** The layouts that the user has a role on, as links. */
+
+import { offerSecret, secret } from "../access/secret";
+import { h } from "../dom";
+import { requestJson, sentence } from "../server";
+import { openSheet } from "./dialog";
+
+/** From this many on, there is a box to find one by. */
+const MANY = 9;
+
+type Listed = { id: string; name: string; state: "creating" | "open" | "archived"; role: string };
+
+export async function fetchLayouts(): Promise<Listed[]> {
+  const { layouts } = await requestJson<{ layouts: Listed[] }>("../../layouts");
+  return ["open", "archived"].flatMap((wanted) => layouts.filter(({ state }) => state === wanted));
+}
+
+export function layoutList(layouts: Listed[]): HTMLElement {
+  // The browser has not remembered a secret that this page's layout refused.
+  const click = () => offerSecret(secret());
+  // What the browser stores for a layout goes by its address, which a new name must not change.
+  const links = layouts.map(({ id, name, state, role }) =>
+    h(
+      "a",
+      { class: "button", testid: "layout", href: `../${id}/`, on: { click } },
+      name,
+      h("span", { class: "note" }, state === "open" ? role : state),
+    ),
+  );
+  const input = () => {
+    for (const [index, { name }] of layouts.entries())
+      links[index].hidden = !name.toLowerCase().includes(wanted.value.trim().toLowerCase());
+  };
+  const label = "Find a layout";
+  const wanted = h("input", { type: "search", placeholder: label, "aria-label": label, on: { input } });
+  return h("nav", { class: "layouts", "aria-label": "Layouts" }, layouts.length >= MANY && wanted, ...links);
+}
+
+export async function showLayouts(): Promise<void> {
+  const list = await fetchLayouts().then(layoutList, (cause) => h("p", { class: "error" }, sentence(cause)));
+  openSheet("Layouts", { testid: "layouts" }, list);
+}

@@ -1,0 +1,98 @@
+/** Several layouts on one cluster. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import { after } from "node:test";
+import { promisify } from "node:util";
+import { LOFT } from "./harness/cluster";
+import { CLIENT, logIn, startProvider } from "./harness/provider";
+import { box, scenario } from "./harness/scenario";
+import { Tab } from "./harness/tab";
+
+const layout = [box("A", 450, 150)];
+const VIEW = "#view=0,0,1280,800";
+
+Tab.expected = /^Presence: (the sign-in has|.* now has the)/;
+
+scenario(
+  "one sign-in opens each layout, from a list, and each has its own edits",
+  { layout },
+  async (scene) => {
+    const { ann, bob, cluster, openTab } = scene;
+    cluster.command("release", "create", "first");
+    cluster.command("layout", "create", "hull", "--from", "main@first", "--sites", "b,c");
+    cluster.command("layout", "rename", "hull", "aurora");
+    // The first site has no server of it, and passes everything on.
+    const [far, near] = await Promise.all(
+      [0, 1].map((site) => openTab(site, new URL(`../hull/${VIEW}`, cluster.urlAt(site)).href)),
+    );
+    await far.move("A", [50, 0]);
+    await near.has({ "A.x": 500 });
+    await ann.move("A", [100, 0]);
+    await bob.has({ "A.x": 550 });
+
+    cluster.command("layout", "archive", "aurora");
+    await near.page.locator("body.view-only").waitFor({ state: "attached" });
+    await near.opened();
+    await far.page.close();
+    await near.page.goto(new URL("/", cluster.urlAt(1)).href);
+    await near.the("layout").filter({ hasText: "aurora" }).click();
+    await near.opened();
+    await near.says("menu", /aurora/);
+    await near.has({ "A.x": 500 });
+    await near.choose("layouts");
+    await near.the("layout").first().click();
+    await near.says("menu", /main/);
+    await near.opened();
+  },
+);
+
+scenario(
+  "the provider needs no address for each layout, and signing out covers all",
+  { layout },
+  async (scene) => {
+    const { ann, cluster } = scene;
+    const main = cluster.urlAt(0).split("#")[0];
+    const [provider, file] = [
+      await startProvider([main], false),
+      join(dirname(cluster.file), "client-secret"),
+    ];
+    after(provider.stop);
+    writeFileSync(file, CLIENT.secret);
+    const options = ["--client-id", CLIENT.id, "--client-secret-file", file, "--cluster", cluster.file];
+    await promisify(execFile)(LOFT, ["user", "provider", provider.issuer, ...options]);
+    cluster.command("layout", "create", "hull");
+    const invitation = cluster.command(
+      "user",
+      "add",
+      "kari@yard.example",
+      "--role",
+      "editor",
+      "--layout",
+      "hull",
+    );
+    await ann.choose("sign-out");
+    await ann.the("provider").waitFor();
+    await ann.page.goto(invitation.trim());
+    await ann.the("provider").click();
+    await logIn(ann.page, "kari");
+    await ann.page.waitForURL(/layouts\/hull/);
+    await ann.says("me", /kari@yard.example/);
+    await ann.opened();
+
+    await ann.page.goto(main);
+    await ann.says("sign-in-problem", /no role/);
+    assert.deepEqual(await ann.the("layout").allTextContents(), ["hulleditor"]);
+    await ann.the("layout").click();
+    await ann.says("menu", /hull/);
+    await ann.opened();
+    await ann.choose("sign-out");
+    await ann.the("provider").waitFor();
+    await ann.page.goto(main);
+    await ann.says("cover", /Sign in to main/);
+    assert.equal(await ann.the("layout").count(), 0);
+    await ann.page.close();
+  },
+);
