@@ -155,3 +155,18 @@ fn two_peoples_heights_decide_the_length_of_a_slope_that_adjusts_every_position(
     let [_, from, to, _] = run_after_two_heights(None);
     assert_eq!(to - from, (32_345 - 40_000) * 1_000);
 }
+
+#[test]
+fn it_keeps_its_length_among_so_many_slopes_that_its_own_is_found_by_a_walk() {
+    let others = (0..300).flat_map(|n| {
+        let pipe = Request::Create { shape: format!("Q{n}"), kind: "pipe".into(), values: vec![] };
+        [pipe, define(&format!("Q{n}.y2 = Q{n}.y1 + (Q{n}.x2 - Q{n}.x1) / 1000"))]
+    });
+    let mut layout = made(&[vec![Request::Batch(others.collect())], drain()].concat());
+    for index in 0..9 {
+        let (across, [y1]) = (numbers(&layout, ACROSS), numbers(&layout, ["P.y1"]));
+        let (request, [dx, _]) = moves(y1).swap_remove(index);
+        edit(&mut layout, 1, &request);
+        assert_eq!(numbers(&layout, ACROSS), across.map(|x| x + dx), "{request:?}");
+    }
+}

@@ -15,6 +15,9 @@ pub(super) struct Gear {
     before: Vec<i64>,
 }
 
+/// About how many gears can be looked at in the time of one step through a group.
+const GEARS_A_STEP: usize = 16;
+
 /// An attribute, and the number that is written to it.
 type Wish = (Attr, i64);
 
@@ -25,7 +28,10 @@ impl Draft<'_> {
         if gears.is_empty() {
             return Vec::new();
         }
-        let groups = FxHashSet::from_iter(attrs.filter_map(|attr| solver.group_of(attr)));
+        let mut groups = FxHashSet::default();
+        let starts =
+            attrs.filter(|&attr| solver.group_of(attr).is_some_and(|it| groups.insert(it))).collect();
+        let near = self.gears_within(starts, gears.len() / GEARS_A_STEP);
         let is_near = |con: &Con| {
             solver.is_active(*con)
                 && solver.group_of(solver.term(*con, 0)).is_some_and(|it| groups.contains(&it))
@@ -34,7 +40,27 @@ impl Draft<'_> {
             let before = solver.terms(con).take(solver.adjustable(con)).map(|term| solver.value(term));
             Gear { con, before: before.collect() }
         };
-        gears.values().copied().filter(is_near).map(gear).collect()
+        let near = near.unwrap_or_else(|| gears.values().copied().filter(is_near).collect());
+        near.into_iter().map(gear).collect()
+    }
+
+    /// The same by a walk from one attribute of each group, unless that takes more than so many steps.
+    fn gears_within(&self, starts: Vec<Attr>, mut steps: usize) -> Option<Vec<Con>> {
+        let (raw, solver) = (self.layout.raw(), self.layout.raw().solver());
+        let (mut stack, mut found) =
+            (Vec::from_iter(starts.into_iter().map(|attr| (attr, None))), Vec::new());
+        while let Some((attr, via)) = stack.pop() {
+            for con in solver.constraints_at(attr).filter(|&con| Some(con) != via) {
+                steps = steps.checked_sub(1)?;
+                let adjustable = || solver.terms(con).take(solver.adjustable(con));
+                if adjustable().any(|it| it == attr) {
+                    stack.extend(adjustable().filter(|&it| it != attr).map(|it| (it, Some(con))));
+                    found.extend(raw.form(solver.equation(con).0).is_gear().then_some(con));
+                }
+            }
+        }
+        found.sort_unstable_by_key(|&con| solver.priority(con));
+        Some(found)
     }
 
     /// Steadies some gears after a definition.
