@@ -57,7 +57,9 @@ We expected to make frames write only sources. They already did, and so did the 
 Three things grew. Each slice's digest sorted all that had been made since opening, which we found by reading. A copy watched all the work of its run. And it went through every loss that it had ever
 found at each look, though the record had long settled them. Strays now lie on sorted shelves, and work is left to the record after five minutes in touch.
 
-DRIFT
+We replayed an hour at 500 edits a second, a twelfth of them the copy's own and seen by nobody. The replay has no record, so for that run alone we had each finding settle when it would
+have shown. The cost stayed at about 7 ms a second from the sixth minute on. With findings that never settle, as in a long cut, it rose from 7 to 14 in half an hour. The heap
+grew by 24 MB. We put 15 of those down to the edits that the replay keeps, and did not trace the rest. An attribute does take 24 bytes more from its first write.
 
 ## Not done
 
