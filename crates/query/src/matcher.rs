@@ -54,7 +54,7 @@ impl<'a> Judge<'a> {
             && let Some((number, page)) = scan.text_page(key)
         {
             let may_pass = self.pages.get(number).copied().flatten();
-            if !may_pass.unwrap_or_else(|| self.judge_page(number, page)) {
+            if !may_pass.unwrap_or_else(|| self.judge_page(number, page())) {
                 return false;
             }
         }

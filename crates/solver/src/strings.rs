@@ -118,10 +118,10 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
         text_at(&self.pages, slot)
     }
 
-    /// The number of a slot's page, and all that page's strings, end to end.
+    /// The number of a slot's page, and what gives all that page's strings, end to end.
     #[inline]
-    pub fn page(&self, slot: u32) -> (usize, &str) {
-        (slot as usize / SLOTS, &self.pages[slot / SLOTS as u32].text)
+    pub fn page<'a>(&'a self, slot: u32) -> (usize, impl Fn() -> &'a str) {
+        (slot as usize / SLOTS, move || &*self.pages[slot / SLOTS as u32].text)
     }
 
     /// The slots that are not empty.
@@ -295,7 +295,7 @@ impl Texts {
 
     /// The [page](Arena::page) that has a value's string, if one does.
     #[inline]
-    pub fn page(&self, value: i64) -> Option<(usize, &str)> {
+    pub fn page<'a>(&'a self, value: i64) -> Option<(usize, impl Fn() -> &'a str)> {
         (1..FIRST_CAPTION).contains(&value).then(|| self.arena.page((value - 1) as u32))
     }
 

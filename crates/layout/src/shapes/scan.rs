@@ -202,9 +202,9 @@ impl<'a> Scan<'a> {
         self.layout.solver.texts.get(key.into()).expect("only the error value has no text")
     }
 
-    /// A small number for some texts that lie end to end, this one among them, and all of those.
+    /// A small number for some texts that lie end to end, this one among them, and what gives them all.
     #[inline]
-    pub fn text_page(&self, key: u32) -> Option<(usize, &'a str)> {
+    pub fn text_page(&self, key: u32) -> Option<(usize, impl Fn() -> &'a str + use<'a>)> {
         self.layout.solver.texts.page(key.into())
     }
 
@@ -212,7 +212,7 @@ impl<'a> Scan<'a> {
     pub fn id_page(&self) -> Option<&'a str> {
         let is_plain =
             self.namesakes.is_empty() || (0..BLOCK_SLOTS).all(|it| !self.namesakes.contains(&self.slot(it)));
-        is_plain.then(|| self.layout.shapes.registry.names.page(self.first_slot).1)
+        is_plain.then(self.layout.shapes.registry.names.page(self.first_slot).1)
     }
 
     /// Those of some places whose shape has a text that passes a test, which is given its key.
