@@ -60,6 +60,15 @@ its own layout has gone, which makes that closing take 4 s. A client that is onl
 A hash of the new sections would take about as long as a snapshot, 0.3 s. But releases and backups are known by their digests, and people
 compare digests across an upgrade. So the encoding stays, and is shared among threads by column: 1.0 to 1.4 s, with 335 MB in passing.
 
+## Growth
+
+| ms of processor time, in all threads | open | image read | snapshot | patch | digest |
+|---|--:|--:|--:|--:|--:|
+| 100,000 shapes | 432 | 190 | 244 | 89 | 449 |
+| 1,000,000 | 4,499 | 2,205 | 2,538 | 774 | 4,828 |
+
+Five million were not timed: generating them had not ended after 15 minutes on the full machine.
+
 ## Limits
 
 An allowance of bytes for each shape would have been one number. But deleting lean shapes could then leave a layout that cannot be imported
@@ -69,4 +78,4 @@ again. One flat limit of 3 GiB would let a single key compute that much text. So
 
 Six conditions on a million shapes take 91 to 160 ms, from 101 to 163. Looking for words in a whole page of texts first took
 `label contains` from 80 ms to 30 in a layout just opened. It did nothing for `mentions`, which still takes 200 to 300 ms for its 11 million
-values. Nor did working out a strip's masks once. The cause was not found.
+values. Nor did working out a strip's masks once. A profile points at waits for memory: each strip is a small allocation of its own.
