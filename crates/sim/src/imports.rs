@@ -66,7 +66,7 @@ impl World<'_> {
                 self.step_import(import)?;
             }
         }
-        let looks = if self.dice.percent(8) { 10 } else { 0 };
+        let looks = if self.dice.percent(8) { 30 } else { 0 };
         self.sweep(copy, looks).map(drop)
     }
 
@@ -161,7 +161,7 @@ impl World<'_> {
         for _ in 0..10 * MOST_IMPORTS {
             self.sync(copy)?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
-            if !self.sweep(copy, 10)? {
+            if !self.sweep(copy, 30)? {
                 break;
             }
         }

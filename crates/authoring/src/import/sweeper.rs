@@ -8,15 +8,16 @@ use super::behind;
 
 /// How far apart a driver has its sweeper [look](Sweeper::look).
 pub const LOOK_INTERVAL_US: u64 = 5_000_000;
-/// An import is given up when so many looks in a row have found it where it was.
-const PATIENCE_LOOKS: usize = 6;
+/// An import is given up when so many looks in a row have found it where it was. One that has sent more gets longer.
+const PATIENCE_LOOKS: std::ops::Range<u64> = 6..24;
+const EDITS_PER_LOOK: u64 = 10;
 const SHAPES_PER_SWEEP: usize = 400;
 
 /// Gives up the imports that stand still, deletes what they leave, and takes away the curtains of those that show.
 #[derive(Clone, Default)]
 pub struct Sweeper {
     /// For each curtain that is down, its writer's last edit, and how many looks have found no newer one.
-    idle: BTreeMap<Id, (u64, usize)>,
+    idle: BTreeMap<Id, (u64, u64)>,
 }
 
 impl Sweeper {
@@ -40,7 +41,8 @@ impl Sweeper {
         let step = layout.curtains().into_iter().find_map(|curtain| match curtain.hanging {
             Hanging::Down => {
                 let &(seq, looks) = self.idle.get(&curtain.id)?;
-                let is_dead = looks >= PATIENCE_LOOKS && seq == layout.last_seq(curtain.id.writer());
+                let patience = (PATIENCE_LOOKS.start + seq / EDITS_PER_LOOK).min(PATIENCE_LOOKS.end);
+                let is_dead = looks >= patience && seq == layout.last_seq(curtain.id.writer());
                 is_dead.then_some(ImportStep::Abandon(curtain.id))
             }
             Hanging::Pending => None,
