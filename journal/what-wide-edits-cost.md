@@ -61,6 +61,9 @@ We replayed an hour at 500 edits a second, a twelfth of them the copy's own and 
 have shown. The cost stayed at about 7 ms a second from the sixth minute on. With findings that never settle, as in a long cut, it rose from 7 to 14 in half an hour. The heap
 grew by 24 MB. We put 15 of those down to the edits that the replay keeps, and did not trace the rest. An attribute does take 24 bytes more from its first write.
 
+Once merging was cheaper, reading 400 own writes at each look made a lagging editor's merging 1.19 to 1.27 times a watcher's on moves of selections. With 100 while it is
+in touch, that is 1.08 to 1.12.
+
 ## Not done
 
 Small edits still wait behind a large one on a copy. The feed does not say whether a later edit names what the large one makes, so it cannot simply go first, and applying the large one in slices would

@@ -22,8 +22,9 @@ use crate::Link;
 
 /// Settlement usually speaks within this. A finding waits so long before it asks, and as long again before it shows.
 const PATIENCE_US: u64 = 1_000_000;
-/// How many own writes are read at one look.
+/// How many own writes are read at one look while the copy is apart, and while the record is likely to speak first.
 const LOOK_BUDGET: usize = 400;
+const CALM_LOOK_BUDGET: usize = 100;
 
 /// One person's side of an entry.
 pub(crate) type Half = (Key, Side);
@@ -203,7 +204,8 @@ impl Inbox {
         is_apart: bool,
         mut ask: impl FnMut() -> u64,
     ) {
-        let changes = if self.tracker.is_due() { self.tracker.look(layout, LOOK_BUDGET) } else { Vec::new() };
+        let budget = if is_apart { LOOK_BUDGET } else { CALM_LOOK_BUDGET };
+        let changes = if self.tracker.is_due() { self.tracker.look(layout, budget) } else { Vec::new() };
         for change in changes {
             match change {
                 lost::Change::Found(entry) => self.find(*entry, now_us),
