@@ -41,11 +41,12 @@ A real ship, in Chromium with software rendering and the profiler on, at a load 
 | | |
 |---|---|
 | cold | 6.5 to 10 s: 1 to 3 s until the snapshot has come, 5.2 s or more to build the layout, 0.3 s for the scene's index, 0.2 s to draw |
-| with an image of the memory | 3.2 to 3.6 s: 2.1 s to read 750 MB, of which 0.7 s is copying into fresh pages and 0.2 s the checksum; 0.4 s for the index |
+| with an image of the memory, in IndexedDB | 3.2 to 3.6 s: 2.1 s to read 750 MB, of which 0.7 s is copying into fresh pages and 0.2 s the checksum; 0.4 s for the index |
+| with the image in a file, read straight into the memory (no profiler) | 1.7 to 2.4 s, against 3.6: 0.5 s until the worker starts, 0.6 to 1 s for the image, 0.2 s for the snapshot, 0.3 s for the index |
 | the first problem list, before | not done after 90 s. Where drawing took a frame's whole budget, it got one part of 1,954 in every fourth frame |
 | with 12 ms of each frame in which the user does nothing | 7 to 10 s |
 
-A stored snapshot alone saves only the download. The image's floor is touching its pages, so the next gains are a smaller layout, and reading a file of the
-origin's private file system straight into the memory. The latter was not tried, since it would be a second place to erase.
+A stored snapshot alone saves only the download. The image's floor is touching its pages, which took 0.6 s by itself. The next gains
+would be a smaller layout, and an image that has the scene's index too.
 
 A whole digest takes a tab 7 s. Checking a stored copy at the first pause of 5 s would have frozen every opening, so the pause now grows with the layout.

@@ -28,11 +28,11 @@ async function keep(tab: Tab): Promise<void> {
   await installed(tab);
 }
 
-/** The lengths of the values in a table of the kept layout, or `null` if there is none. */
+/** The lengths of the values in a table of the kept layout, or `null` if there is neither that nor an image. */
 function kept(tab: Tab, table = "pieces"): Promise<number[] | null> {
   return tab.page.evaluate(async (table) => {
     const name = (await indexedDB.databases()).find(({ name }) => name?.startsWith("kept-by-"))?.name;
-    if (!name) return null;
+    if (!name) return (await (await navigator.storage.getDirectory()).keys().next()).done ? null : [];
     const opening = indexedDB.open(name);
     opening.onupgradeneeded = () => opening.transaction?.abort();
     await new Promise((onsuccess, onerror) => Object.assign(opening, { onsuccess, onerror }));
@@ -270,15 +270,12 @@ scenario("an image is used until it is damaged, and is then made again", { layou
   assert.equal(workers, 1);
 
   await ann.page.evaluate(async () => {
-    const name = (await indexedDB.databases()).find(({ name }) => name?.startsWith("kept-by-"))?.name;
-    const opening = indexedDB.open(name as string);
-    await new Promise((resolve) => opening.addEventListener("success", resolve));
-    const notes = opening.result.transaction("notes", "readwrite").objectStore("notes");
-    const reading = notes.get("image");
-    await new Promise((resolve) => reading.addEventListener("success", resolve));
-    for (const part of reading.result.parts) part.blob = new Blob([new Uint8Array(part.blob.size).fill(7)]);
-    notes.put(reading.result, "image");
-    await new Promise((resolve) => notes.transaction.addEventListener("complete", resolve));
+    const folder = await navigator.storage.getDirectory();
+    for await (const name of folder.keys()) {
+      const file = await (await folder.getFileHandle(name)).createWritable({ keepExistingData: true });
+      await file.write(new Uint8Array(2 << 20).fill(7));
+      await file.close();
+    }
   });
   await reload(ann);
   await ann.has({ "A.x": 500 });

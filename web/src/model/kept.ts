@@ -16,10 +16,11 @@ export function keptName({ cluster, layout, user }: Omit<Owner, "secret">): stri
   return `${KEPT_PREFIX}loft/${cluster}/${layout}/${user}`;
 }
 
-/** The connection closes by itself when the database is to be erased. */
-export async function openKept(name: string): Promise<IDBDatabase> {
+/** The connection closes by itself when the database is to be erased. Without `create`, it fails if that has been. */
+export async function openKept(name: string, create = true): Promise<IDBDatabase> {
   const request = indexedDB.open(name, 1);
   request.onupgradeneeded = () => {
+    if (!create) return request.transaction?.abort();
     request.result.createObjectStore(PIECES, { autoIncrement: true });
     request.result.createObjectStore(NOTES);
   };

@@ -53,6 +53,15 @@ export async function choose(name: string, signIn: Items): Promise<void> {
   await note(name, ITEMS, { ...signIn, [name]: setChoice(name, true) });
 }
 
+/** One that is being written is erased by its writer. */
+async function eraseImages(): Promise<void> {
+  const folder = await navigator.storage.getDirectory();
+  for await (const file of folder.keys()) {
+    if (file.startsWith(KEPT_PREFIX) && !isChosen(decodeURIComponent(file)))
+      await folder.removeEntry(file).catch(() => {});
+  }
+}
+
 /** Ends the choice for some names, and erases all that is not chosen. */
 export async function erase(goes: (name: string) => boolean): Promise<void> {
   for (const name of Object.keys(localStorage)) {
@@ -60,6 +69,7 @@ export async function erase(goes: (name: string) => boolean): Promise<void> {
   }
   const unchosen = (await databases()).filter((name) => !isChosen(name));
   await Promise.allSettled(unchosen.map((name) => result(indexedDB.deleteDatabase(name))));
+  await eraseImages().catch(() => {});
 }
 
 /** Finishes any choosing or erasing that was cut short. Call it before anything else here. */

@@ -7,7 +7,7 @@ import { type Chore, change, gather, read } from "./kept";
 
 async function work({ kind, owner }: Chore): Promise<void> {
   const { memory } = await init({ module_or_path: `loft.wasm${location.search}` });
-  const database = await openKept(keptName(owner));
+  const database = await openKept(keptName(owner), false);
   const { pieces, lastKey } = await read(database);
   if (kind === "image") return gather(owner, pieces).build() ? storeImage(database, memory) : undefined;
   const folded = gather(owner, pieces).fold();

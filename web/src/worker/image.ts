@@ -9,12 +9,9 @@ import { NOTES } from "../model/kept";
 const IMAGE = "image";
 const PAGE_BYTES = 1 << 16;
 const PART_BYTES = 8 << 20;
-/** So many parts are read at a time. */
-const READERS = 12;
 
-type Part = { at: number; sum: string; blob: Blob };
-/** It leaves out the parts that are all zeros. */
-type Image = { edition: string; bytes: number; parts: Part[] };
+/** This is in the database, and the memory is in a file of the same name. */
+type Image = { edition: string; bytes: number; sums: string[] };
 
 /** Not in Rust, since no code may run in a memory that is yet to be checked. Any change to one word changes it. */
 function checksum(words: Int32Array): string {
@@ -28,31 +25,58 @@ function checksum(words: Int32Array): string {
   return [a, b, c, d].join();
 }
 
-export async function storeImage(database: IDBDatabase, { buffer }: WebAssembly.Memory): Promise<void> {
-  const image: Image = { edition: location.search, bytes: buffer.byteLength, parts: [] };
-  for (let at = 0; at < image.bytes; at += PART_BYTES) {
-    const words = new Int32Array(buffer, at, Math.min(PART_BYTES, image.bytes - at) / 4);
-    if (words.some((word) => word !== 0))
-      image.parts.push({ at, sum: checksum(words), blob: new Blob([words]) });
-  }
+/** Only one may be open at a time. A page on plain HTTP has no files, and so no image. */
+async function openFile(database: IDBDatabase, create: boolean): Promise<FileSystemSyncAccessHandle> {
+  const folder = await navigator.storage.getDirectory();
+  return (await folder.getFileHandle(encodeURIComponent(database.name), { create })).createSyncAccessHandle();
+}
+
+async function describe(database: IDBDatabase, image: Image | null): Promise<void> {
   const transaction = database.transaction(NOTES, "readwrite");
-  transaction.objectStore(NOTES).put(image, IMAGE);
+  if (image) transaction.objectStore(NOTES).put(image, IMAGE);
+  else transaction.objectStore(NOTES).delete(IMAGE);
   await committed(transaction);
 }
 
-/** Call it before any other use of the instance. Without a sound image, that stays as it was. */
+const partAt = (buffer: ArrayBuffer, at: number): Int32Array =>
+  new Int32Array(buffer, at, Math.min(PART_BYTES, buffer.byteLength - at) / 4);
+
+export async function storeImage(database: IDBDatabase, { buffer }: WebAssembly.Memory): Promise<void> {
+  const image: Image = { edition: location.search, bytes: buffer.byteLength, sums: [] };
+  const file = await openFile(database, true);
+  try {
+    await describe(database, null);
+    file.truncate(0);
+    for (let at = 0; at < image.bytes; at += PART_BYTES) {
+      image.sums.push(checksum(partAt(buffer, at)));
+      file.write(partAt(buffer, at), { at });
+    }
+    file.close();
+    await describe(database, image);
+  } catch (error) {
+    // The disk is full, or the database has been erased meanwhile.
+    file.close();
+    await (await navigator.storage.getDirectory()).removeEntry(encodeURIComponent(database.name));
+    throw error;
+  }
+}
+
+/** Call it before any other use of the instance. If it fails, that is as it was. */
 export async function restoreImage(database: IDBDatabase, memory: WebAssembly.Memory): Promise<void> {
   const image: Image | undefined = await result(database.transaction(NOTES).objectStore(NOTES).get(IMAGE));
   if (image?.edition !== location.search) return;
-  const fresh = new Uint8Array(memory.buffer).slice();
-  memory.grow((image.bytes - fresh.length) / PAGE_BYTES);
-  const read = async () => {
-    for (let part = image.parts.pop(); part; part = image.parts.pop()) {
-      const words = new Int32Array(await part.blob.arrayBuffer());
-      if (checksum(words) !== part.sum) throw new Error("the image is damaged");
-      new Int32Array(memory.buffer, part.at).set(words);
+  const [file, fresh] = [await openFile(database, false), new Uint8Array(memory.buffer).slice()];
+  try {
+    memory.grow((image.bytes - fresh.length) / PAGE_BYTES);
+    for (const [index, sum] of image.sums.entries()) {
+      const part = partAt(memory.buffer, index * PART_BYTES);
+      file.read(part, { at: part.byteOffset });
+      if (checksum(part) !== sum) throw new Error("the image is damaged");
     }
-  };
-  const outcomes = await Promise.allSettled(Array.from({ length: READERS }, read));
-  if (outcomes.some(({ status }) => status === "rejected")) new Uint8Array(memory.buffer).set(fresh);
+  } catch (error) {
+    new Uint8Array(memory.buffer).set(fresh);
+    throw error;
+  } finally {
+    file.close();
+  }
 }

@@ -51,7 +51,7 @@ export class Keeping {
       (kind === "keep-flush" && this.session.lacksImage)
     ) {
       this.session.lacksImage = false;
-      kept.start("image");
+      if (isSecureContext) kept.start("image");
     }
   }
 

@@ -35,8 +35,9 @@ export function keepSwitch(name: string, mayKeep: boolean): HTMLElement {
   addEventListener("storage", ({ key }) => (key === name || key === null) && follow());
   on("kept", (isKept) => {
     isStored = isKept;
-    if (!isKept) void erase((it) => it === name);
-    show();
+    if (isKept) return show();
+    void erase((it) => it === name);
+    follow();
   });
   show();
   return h("div", { class: "keep" }, h("label", {}, box, "Keep the layout on this computer"), note);
