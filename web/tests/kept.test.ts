@@ -226,7 +226,9 @@ scenario(
         const body = Buffer.concat(await answer.toArray()).toString("latin1");
         response.writeHead(answer.statusCode ?? 500, { ...answer.headers, "loft-edition": edition });
         response.end(body.replaceAll(first, edition), "latin1");
-      }).end();
+      })
+        .on("error", () => response.destroy())
+        .end();
     }).listen(own, host);
     proxy.on("upgrade", ({ url, headers }, socket) => {
       const [node, lines] = [connect(Number(port), host), Object.entries(headers).map((it) => it.join(": "))];
