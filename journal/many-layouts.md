@@ -85,3 +85,8 @@ The layout's own roster stays the truth: children report theirs, so an abandoned
 ## Names
 
 A name is never used again, and old ones go on working. An offline copy delivers by name, and would otherwise put its edits into a stranger's ship, or lose its way after a rename.
+
+## A planner that forgot too soon
+
+Under a disk that stalled for seconds, the arbiter stood down every few seconds, and a test waited 90 s in vain for a dead machine's servers to be replaced. Each new planner had started the wait afresh.
+A planner now goes on taking reports through an election, and ends only if another server wins, or after 20 s.

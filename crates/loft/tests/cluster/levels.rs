@@ -1,6 +1,6 @@
 //! Upgrading a running cluster, node by node.
 
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, TryRecvError};
@@ -22,12 +22,10 @@ impl Programs {
         let programs = Self(tempfile::tempdir().unwrap());
         for level in [OLD, NEW] {
             let (path, real) = (programs.on(&level.to_string()), env!("CARGO_BIN_EXE_loft"));
-            std::fs::write(
-                &path,
-                format!("#!/bin/bash\nLOFT_LEVEL={level} exec -a \"$0\" '{real}' \"$@\"\n"),
-            )
-            .unwrap();
-            std::fs::set_permissions(&path, PermissionsExt::from_mode(0o755)).unwrap();
+            let script = format!("#!/bin/bash\nLOFT_LEVEL={level} exec -a \"$0\" '{real}' \"$@\"\n");
+            std::fs::write(programs.on("script"), script).unwrap();
+            // Another test's child may still hold a file that this process wrote, and it could then not be run.
+            assert!(Command::new("install").arg(programs.on("script")).arg(path).status().unwrap().success());
         }
         programs
     }

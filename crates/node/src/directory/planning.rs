@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Json;
@@ -21,6 +21,8 @@ use crate::process::Node;
 
 /// Between looks while something is being created or moved.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
+/// It goes on taking reports through an election this long. A new planner starts every wait for a death afresh.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
 const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -141,7 +143,16 @@ pub(super) async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Js
 
 async fn plan(node: Arc<Node>) {
     let (mut registers, mut steering) = (node.register.watch(), BTreeMap::<String, JoinHandle<()>>::new());
-    while let Ok(None) = node.other_arbiter().await {
+    let mut last_ruled = Instant::now();
+    loop {
+        match node.other_arbiter().await {
+            Ok(None) => last_ruled = Instant::now(),
+            Err(_) if last_ruled.elapsed() < ELECTION_PATIENCE => {
+                tokio::time::sleep(BUSY_INTERVAL).await;
+                continue;
+            }
+            Ok(Some(_)) | Err(_) => break,
+        }
         let register = registers.borrow_and_update().clone();
         let Some((Ok(directory), register)) = register.map(|it| (node.directory_in(&it), it)) else { break };
         let next =

@@ -35,7 +35,15 @@ fn a_role_is_for_one_layout_and_without_one_a_layout_looks_like_none_at_all() {
             socket.send(crate::door::hello(secret, layout).into()).unwrap();
             format!("{answers:#?} {:?}", socket.read().unwrap()).replace(layout, "")
         };
-        assert_eq!(told("navy"), told("nemo"), "at {machine}");
+        let for_certain = |layout| {
+            let mut all = String::new();
+            eventually("the directory confirms each refusal", || {
+                all = told(layout);
+                !all.contains("cannot reach the directory")
+            });
+            all
+        };
+        assert_eq!(for_certain("navy"), for_certain("nemo"), "at {machine}");
         assert_eq!(api(&cluster, machine, ann, "main").text("shapes", None).0, 404);
         assert_eq!(
             api(&cluster, machine, ann, "main")
