@@ -1,28 +1,78 @@
-//! The end of a move, which writes every position of the selection.
+//! The passengers of a move: the positions of the selection that its steps do not write, since ties carry them.
 //!
-//! Its steps write one position of each set that is tied together. By themselves they would leave some shapes behind if a
-//! colleague removed a tie at the same time.
+//! Those that a colleague cuts loose are picked up once that is heard of. The drop writes them all, in case it has not been.
 
-use loft_layout::{AttributeView, Request, Value};
+use loft_layout::{AttributeView, Layout, Request, Value, WrittenBy};
 
-use super::translate::Translation;
+use super::translate::{Lever, Translation};
 use crate::geometry::Point;
 use crate::{Editor, Host};
 
+/// How many passengers a step looks at, so that its cost does not grow with the selection.
+const WATCHED: usize = 256;
+
+impl Translation {
+    /// Where some passengers are that a step from `made` to `delta` should carry. Successive steps take turns over all.
+    pub(super) fn watched(&self, layout: &Layout, step: usize, made: Point, delta: Point) -> Vec<Value> {
+        let stride = self.passengers.len() / WATCHED + 1;
+        (self.passengers.iter().skip(step % stride).step_by(stride))
+            .filter(|it| delta[it.axis] != made[it.axis])
+            .filter_map(|it| Some(it.target.attribute(layout)?.value()))
+            .collect()
+    }
+}
+
 impl Editor {
+    /// Gives each set of passengers that has been cut loose a lever, and brings it as far as the move has gone.
+    /// One that a colleague has put elsewhere stays there.
+    pub(super) fn pick_up(&mut self, host: &mut impl Host, translation: &mut Translation, made: Point) {
+        if translation.passengers.is_empty() {
+            return;
+        }
+        let (layout, axes) = (host.layout(), translation.written_axes());
+        let [mut aboard, mut taken] = [(); 2].map(|()| layout.reach());
+        for position in translation.levers.iter().filter_map(|it| it.target.attribute(layout)) {
+            aboard.add_tied(position);
+        }
+        let mut values = Vec::new();
+        for passenger in std::mem::take(&mut translation.passengers) {
+            let Some(position) = passenger.target.attribute(layout).filter(|&it| !aboard.contains(it)) else {
+                translation.passengers.push(passenger);
+                continue;
+            };
+            let is_chosen = |it: &AttributeView| {
+                it.kept().is_none()
+                    && !self.writers.contains(&it.written().writer())
+                    && self.history.sight().is_some_and(|sight| !sight.includes(layout, it.written()))
+            };
+            if taken.contains(position) || layout.sources_behind([position].into_iter()).iter().any(is_chosen)
+            {
+                taken.add_tied(position);
+                continue;
+            }
+            aboard.add_tied(position);
+            let has_written = axes[passenger.axis as usize];
+            if has_written {
+                self.history.note_carried(position, passenger.start);
+                values.push(passenger.target.placed(passenger.at(made)));
+            }
+            translation.levers.push(passenger.promoted(has_written));
+        }
+        self.place_again(host, values);
+    }
+
     /// Writes the passengers of a move that has gone so far. What a colleague has put elsewhere since stays there.
-    pub(super) fn land(&mut self, host: &mut impl Host, translation: &Translation, made: Point) {
+    pub(super) fn land(&mut self, host: &mut impl Host, translation: &mut Translation, made: Point) {
+        self.pick_up(host, translation, made);
         if translation.passengers.is_empty() {
             return;
         }
         let layout = host.layout();
-        let [mut aboard, mut taken, mut interrupted] = [(); 3].map(|()| layout.reach());
+        let [mut aboard, mut interrupted] = [(); 2].map(|()| layout.reach());
         let mut targets = Vec::new();
-        for lever in translation.levers.iter().filter(|it| it.has_written) {
+        for lever in translation.levers.iter().filter(|it| it.has_written && it.has_passengers) {
             let Some(position) = lever.target.attribute(layout) else { continue };
-            if position.value() != Value::Number(lever.at(made)) {
-                taken.add_tied(position);
-            } else if lever.has_passengers {
+            if position.value() == Value::Number(lever.at(made)) {
                 aboard.add_tied(position);
                 targets.push(&lever.target);
                 if self.history.was_interrupted(position) {
@@ -30,30 +80,14 @@ impl Editor {
                 }
             }
         }
-        let (mut stranded, axes) = (Vec::new(), translation.written_axes());
-        for passenger in translation.passengers.iter().filter(|it| axes[it.axis as usize]) {
-            let Some(position) = passenger.target.attribute(layout).filter(|&it| !taken.contains(it)) else {
-                continue;
-            };
-            if !aboard.contains(position) {
-                let is_chosen = |it: &AttributeView| {
-                    it.kept().is_none()
-                        && self.history.sight().is_some_and(|sight| !sight.includes(layout, it.written()))
-                };
-                if layout.sources_behind([position].into_iter()).iter().any(is_chosen) {
-                    taken.add_tied(position);
-                    continue;
-                }
-                aboard.add_tied(position);
-                stranded.push(passenger.target.placed(passenger.at(made)));
-            }
+        for Lever { target, start, .. } in &translation.passengers {
+            let Some(position) = target.attribute(layout).filter(|&it| aboard.contains(it)) else { continue };
             // Undo returns to the colleague's value, and nothing says where that had put the passengers.
             if !interrupted.contains(position) {
-                self.history.note_carried(position, passenger.start);
+                self.history.note_carried(position, *start);
             }
-            targets.push(&passenger.target);
+            targets.push(target);
         }
-        self.place_again(host, stranded);
         let values =
             targets.into_iter().filter_map(|target| match target.attribute(host.layout())?.value() {
                 Value::Number(number) => Some(target.placed(number)),

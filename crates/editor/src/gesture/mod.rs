@@ -32,6 +32,7 @@ pub(crate) struct Drag {
     snapper: Snapper,
     /// How far it had gone at its last edit.
     made: Point,
+    steps: usize,
 }
 
 /// An attribute that a drag writes. Its shape may show another id by the next step.
@@ -112,7 +113,7 @@ impl Editor {
         let layout = host.layout();
         self.history.begin(layout);
         let snapper = Snapper::new(self, layout);
-        self.drag = Some(Drag { motion, snapper, made: Point::default() });
+        self.drag = Some(Drag { motion, snapper, made: Point::default(), steps: 0 });
         if self.trouble.problem.take().is_some() {
             self.focus.invalidate();
         }
@@ -136,7 +137,16 @@ impl Editor {
             (delta, guides) = (port.at - held.0.min, Vec::new());
         }
         let delta = drag.motion.within_room(delta);
+        let (step, made) = (drag.steps, drag.made);
+        let watched = |drag: &Option<Drag>, layout: &Layout| match drag {
+            Some(Drag { motion: Motion::Translate(it), .. }) => it.watched(layout, step, made, delta),
+            _ => Vec::new(),
+        };
+        let before = watched(&self.drag, host.layout());
         self.step_drag(host, delta, wanted);
+        if watched(&self.drag, host.layout()).iter().zip(&before).any(|(after, before)| after == before) {
+            self.with_move(host, Self::pick_up);
+        }
         Progress { guides, delta, moving: self.focus.moving(), port: port.map(|port| port.at) }
     }
 
@@ -147,6 +157,7 @@ impl Editor {
         if let Motion::Translate(translation) = &drag.motion {
             self.trouble.remark = translation.left_behind(delta);
         }
+        drag.steps += 1;
         let made = std::mem::replace(&mut drag.made, delta);
         if let Motion::Translate(translation) = &drag.motion
             && self.trouble.problem.is_none()
@@ -178,17 +189,18 @@ impl Editor {
         }
     }
 
-    fn land_drag(&mut self, host: &mut impl Host) {
-        let drag = self.drag.take();
-        if let Some(Drag { motion: Motion::Translate(translation), made, .. }) = &drag {
-            self.land(host, translation, *made);
+    /// Does something to the drag, if that is a move.
+    fn with_move<H: Host>(&mut self, host: &mut H, act: fn(&mut Self, &mut H, &mut Translation, Point)) {
+        let mut drag = self.drag.take();
+        if let Some(Drag { motion: Motion::Translate(translation), made, .. }) = &mut drag {
+            act(self, host, translation, *made);
         }
         self.drag = drag;
     }
 
     /// Lets go. A loose pipe end that is on a port is attached there, and a fitting that is on a pipe is seated.
     pub(crate) fn drop_drag(&mut self, host: &mut impl Host) {
-        self.land_drag(host);
+        self.with_move(host, Self::land);
         if let Some(Drag { motion: Motion::Resize(resize), made, .. }) = &self.drag
             && let Some(port) = self.port_for_end(host.layout(), resize, *made)
             && port.at == resize.snapping().0.min + *made
@@ -205,6 +217,7 @@ impl Editor {
     /// Takes the drag back.
     pub(crate) fn cancel_drag(&mut self, host: &mut impl Host) {
         if self.drag.is_some() {
+            self.with_move(host, Self::pick_up);
             self.abandon_step(host);
         }
         self.end_drag();
@@ -224,7 +237,7 @@ impl Editor {
                 self.history.reopen("Move");
             }
             self.step_drag(host, delta, delta);
-            self.land_drag(host);
+            self.with_move(host, Self::land);
             self.end_drag();
         }
     }

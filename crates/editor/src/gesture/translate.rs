@@ -39,6 +39,11 @@ impl Lever {
         }
     }
 
+    /// A passenger as the lever of those that are still tied to it.
+    pub fn promoted(self, has_written: bool) -> Self {
+        Self { has_passengers: true, has_written, ..self }
+    }
+
     /// Its value once the drag has gone so far.
     pub fn at(&self, delta: Point) -> i64 {
         self.start + delta[self.axis] * MM / self.response

@@ -83,6 +83,44 @@ fn a_drop_leaves_what_a_colleague_has_since_put_elsewhere() {
 }
 
 #[test]
+fn what_is_cut_loose_goes_on_following_and_escape_takes_it_back() {
+    let removals = ["c1", "c2", "c3"].map(|it| json!({"op": "remove", "constraint": it}));
+    let deletions = ["A", "B", "C", "D"].map(|it| json!({"op": "delete", "shape": it}));
+    for cut in removals.iter().chain(&deletions) {
+        let is_at = |desk: &mut Desk, places: [f64; 4]| {
+            for (name, place) in XS.into_iter().zip(places).filter(|it| cut["shape"] != it.0[..1]) {
+                assert_eq!(desk.mm([name]), [place], "{name} after {cut}");
+            }
+        };
+        for goes_on in [false, true] {
+            let (mut ann, mut ben) = half_way();
+            ben.edit(cut.clone());
+            ann.exchange(&mut ben);
+            if goes_on {
+                drag_through(&mut ann, &[40, 50]);
+                is_at(&mut ann, MOVED);
+            }
+            ann.run("cancelDrag");
+            ann.exchange(&mut ben);
+            is_at(&mut ben, START);
+            assert_eq!((ann.told(), ben.told()), (vec![], vec![]));
+        }
+    }
+}
+
+#[test]
+fn escape_leaves_what_a_colleague_has_cut_loose_and_put_elsewhere() {
+    let (mut ann, mut ben) = half_way();
+    ben.edit(json!({"op": "remove", "constraint": "c2"}));
+    ben.edit(json!({"op": "set", "values": {"D.x": 1000}}));
+    ann.exchange(&mut ben);
+    drag_through(&mut ann, &[40, 50]);
+    ann.run("cancelDrag");
+    ann.exchange(&mut ben);
+    assert_eq!((ben.mm(XS), ben.told()), ([0.0, 200.0, 800.0, 1000.0], vec![]));
+}
+
+#[test]
 fn a_nudge_is_whole_too() {
     let (mut ann, mut ben) = half_way();
     ann.run("cancelDrag");
