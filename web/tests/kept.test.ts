@@ -16,6 +16,8 @@ import { becomes, eventually, PATIENCE_MS } from "./harness/wait";
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 const viewport = { width: 1280, height: 800 };
 
+Tab.expected = /^Presence: the user has/;
+
 async function installed(tab: Tab): Promise<void> {
   await tab.page.waitForFunction(() => navigator.serviceWorker.controller !== null);
 }
@@ -211,6 +213,104 @@ scenario(
     await bob.the("status").click();
     await bob.says("keep-note", /forbidden/);
     assert(await bob.the("keep").isDisabled());
+  },
+);
+
+scenario("a tab that has heard of the ban cannot store again", { layout }, async ({ ann, cluster }) => {
+  await keep(ann);
+  cluster.command("user", "stored-copies", "forbid");
+  await becomes(() => kept(ann), null);
+  const choice = () =>
+    ann.page.evaluate(
+      () => Object.entries<string>(localStorage).find(([key]) => key.startsWith("kept-by-"))?.[1],
+    );
+  const before = await choice();
+  await ann.the("status").click();
+  await ann.the("keep").click();
+  await eventually(async () => assert.notEqual(await choice(), before));
+  await becomes(() => ann.the("keep").isChecked(), false);
+  await becomes(() => kept(ann), null);
+});
+
+scenario("a removed user's is erased though the page's node is dead", { layout }, async (scene) => {
+  const { ann, cluster, openTab } = scene;
+  await ann.page.close();
+  cluster.command("user", "add", "kari", "--role", "editor");
+  const token = cluster.command("token", "create", "kari").trim();
+  const page = (site: number) => cluster.urlAt(site).split("#")[0];
+  const answer = async (site: number) =>
+    (await fetch(`${page(site)}nodes`, { headers: { authorization: `Bearer ${token}` } })).status;
+  const kari = await openTab(0, `${page(0)}#secret=${token}`);
+  await keep(kari);
+  await kari.page.goto("about:blank");
+  cluster.command("user", "remove", "kari");
+  for (const site of [1, 2]) await becomes(() => answer(site), 401);
+  await cluster.kill(cluster.at(0)[0].name);
+  await kari.page.goto(page(0));
+  await becomes(() => kept(kari), null);
+  await kari.page.close();
+  await cluster.restart(cluster.at(0)[0].name);
+});
+
+scenario(
+  "a sign-out outlasts the loss of the latest cookies and local storage",
+  { layout },
+  async ({ ann }) => {
+    await keep(ann);
+    const items = await ann.page.evaluate(() => Object.entries<string>(localStorage));
+    await ann.choose("sign-out");
+    await ann.the("secret").waitFor();
+    await ann.page.context().clearCookies();
+    await ann.page.evaluate((items) => void Object.assign(localStorage, Object.fromEntries(items)), items);
+    await ann.page.reload();
+    await ann.the("secret").waitFor();
+    assert.equal(await kept(ann), null);
+    await ann.page.close();
+  },
+);
+
+scenario("the editor's files are kept again after the browser clears them", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  const files = () =>
+    ann.page.evaluate(async () => {
+      const [name] = await caches.keys();
+      return name ? (await (await caches.open(name)).keys()).length : 0;
+    });
+  await keep(ann);
+  const all = await files();
+  await ann.page.evaluate(async () => caches.delete((await caches.keys())[0]));
+  await reload(ann);
+  await becomes(files, all);
+  await cluster.kill(cluster.at(0)[0].name);
+  await reload(ann);
+  await cluster.restart(cluster.at(0)[0].name);
+});
+
+scenario(
+  "a renamed layout has one store under both names, and forbidding reaches it from another layout",
+  { layout },
+  async ({ ann, cluster, openTab }) => {
+    const at = (name: string) => new URL(`../${name}/#view=0,0,1280,800`, cluster.urlAt(0)).href;
+    cluster.command("release", "create", "first");
+    cluster.command("layout", "create", "hull", "--from", "main@first");
+    const before = await openTab(0, at("hull"));
+    await keep(before);
+    await before.setOnline(false);
+    await before.move("A", [50, 0]);
+    await before.stored();
+    await before.page.close();
+
+    cluster.command("layout", "rename", "hull", "aurora");
+    const secret = new URLSearchParams(cluster.urlAt(0).split("#")[1]).get("secret");
+    const welcome = () =>
+      fetch(new URL("nodes", at("aurora")), { headers: { authorization: `Bearer ${secret}` } });
+    await becomes(async () => (await welcome()).status, 200);
+    const after = await openTab(0, at("aurora"));
+    await after.has({ "A.x": 500 });
+    await after.page.close();
+
+    cluster.command("user", "stored-copies", "forbid");
+    await becomes(() => reload(ann).then(() => kept(ann)), null);
   },
 );
 

@@ -74,6 +74,7 @@ pub struct LocalCopy {
     /// From when the whole digest is to be checked.
     pub(crate) check_us: u64,
     pub(crate) keeper: Option<Keeper>,
+    pub(crate) may_keep: bool,
     pub(crate) opening: Option<Box<Opening>>,
     pub(crate) date_us: u64,
     pub(crate) events: VecDeque<Event>,
@@ -137,6 +138,7 @@ impl LocalCopy {
             level: loft_wire::Level::own().lowest_spoken(),
             check_us: now_us,
             keeper: None,
+            may_keep: true,
             opening: None,
             date_us: 0,
             events: VecDeque::new(),

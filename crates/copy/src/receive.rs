@@ -89,7 +89,7 @@ impl LocalCopy {
         }
         match (message, reload.as_mut()) {
             (ToCopy::Level(level), _) => self.hear_level(level),
-            (ToCopy::KeepNothing, _) => self.stop_keeping(),
+            (ToCopy::KeepNothing, _) => self.forbid_keeping(),
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
                 self.opening = None;

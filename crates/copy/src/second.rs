@@ -36,7 +36,7 @@ impl LocalCopy {
                 ) => {}
                 (_, ToCopy::Level(level)) => self.hear_level(level),
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
-                (_, ToCopy::KeepNothing) => self.stop_keeping(),
+                (_, ToCopy::KeepNothing) => self.forbid_keeping(),
                 // The inbox is followed on the first, which is asked for every sync again.
                 (_, ToCopy::Inbox { .. }) => {}
                 (_, ToCopy::Synced { .. }) if self.inbox.is_wanted() => {}

@@ -8,6 +8,7 @@ import type { Node } from "../model/messages";
 import { secret as ownSecret } from "./access/secret";
 import { canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
+import { settleSignOuts } from "./access/sign-outs";
 import { destination, filterInAddress, layout, putFilterInAddress, releaseName, viewLink } from "./address";
 import { canvas, listenToCanvas, sendSize } from "./canvas";
 import { listenToPaste } from "./clipboard";
@@ -67,9 +68,12 @@ async function offerLayouts(): Promise<boolean> {
 }
 
 async function open(): Promise<void> {
-  await recover();
+  await Promise.all([recover(), settleSignOuts()]);
   const welcome = await signIn();
   if (!welcome || (await offerLayouts())) return;
+  // All that the browser stores goes by the address, so a layout must have only one.
+  if (welcome.layout !== layout)
+    return location.replace(`../${welcome.layout}/${location.search}${location.hash}`);
   const { cluster, node, nodes, user, renamed_to: title = layout } = welcome;
   const [secret, readOnly] = [user.token ?? ownSecret(), !canEdit()];
   document.body.classList.toggle("view-only", readOnly);
@@ -94,7 +98,7 @@ async function open(): Promise<void> {
   const isOffline = !release && offline.join();
   const kept = keptName({ cluster, layout, user: user.number });
   const isObsolete = (name: string) =>
-    name.split("/")[2] === layout && (!welcome.may_keep || name.split("/")[1] !== cluster);
+    name.split("/")[1] === cluster ? !welcome.may_keep : name.split("/")[2] === layout;
   void erase(isObsolete);
   const last = release ? undefined : lastView(kept);
   void last?.then((it) => it && showPicture(it.picture)).catch(() => {});
@@ -141,7 +145,7 @@ async function open(): Promise<void> {
     h("div", { class: "left-column" }, problemCard(), inboxList, problemList()),
     bottom,
   );
-  watchSignIn();
+  watchSignIn(nodes);
   followUpgrades();
   guardAgainstEviction();
   await started;

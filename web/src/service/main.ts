@@ -16,15 +16,15 @@ const { scope } = self.registration;
 const cacheName = scope + EDITION;
 const addresses = ["", "icon.svg", ...FILES].map((file) => scope + file);
 
-async function install(): Promise<void> {
-  const cache = await caches.open(cacheName);
+/** Fetches the files that are not kept. A browser may clear them and leave this worker installed. */
+async function fill(): Promise<void> {
   const add = async (address: string) => {
+    if (await caches.match(address, { cacheName, ignoreVary: true })) return;
     const answer = await fetch(address);
     if (answer.headers.get("loft-edition") !== EDITION) throw new Error(`${address} is of another edition`);
-    await cache.put(address, answer);
+    await (await caches.open(cacheName)).put(address, answer);
   };
   await Promise.all(addresses.map(add));
-  await self.skipWaiting();
 }
 
 async function activate(): Promise<void> {
@@ -48,12 +48,14 @@ async function file(request: Request): Promise<Response> {
   return (await caches.match(request.url, { cacheName, ignoreVary: true })) ?? fetch(request);
 }
 
-self.addEventListener("install", (event) => event.waitUntil(install()));
+self.addEventListener("install", (event) => event.waitUntil(fill().then(() => self.skipWaiting())));
 self.addEventListener("activate", (event) => event.waitUntil(activate()));
 self.addEventListener("fetch", (event) => {
   const { request } = event;
-  if (request.mode === "navigate" && request.url.split(/[?#]/)[0] === scope) event.respondWith(page(request));
-  else if (addresses.includes(request.url)) event.respondWith(file(request));
+  if (request.mode === "navigate" && request.url.split(/[?#]/)[0] === scope) {
+    event.respondWith(page(request));
+    event.waitUntil(fill().catch(() => {}));
+  } else if (addresses.includes(request.url)) event.respondWith(file(request));
 });
 
 export {};

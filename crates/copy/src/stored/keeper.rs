@@ -73,6 +73,15 @@ impl LocalCopy {
     /// snapshot of it once all is saved.
     pub fn start_keeping(&mut self, owner: Owner) {
         self.keeper.get_or_insert(Keeper::new(owner, None));
+        if !self.may_keep {
+            self.stop_keeping();
+        }
+    }
+
+    /// A node says so only once, so it holds for the rest of this run.
+    pub(crate) fn forbid_keeping(&mut self) {
+        self.may_keep = false;
+        self.stop_keeping();
     }
 
     /// Erases the stored copy, and stores no more.

@@ -9,6 +9,7 @@ import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { latest } from "../worker";
 import { forgetSecretsEverywhere } from "./secret";
+import { settleSignOuts } from "./sign-outs";
 
 const SIGN_OUT_MS = 5000;
 const FAREWELL = "loft/farewell";
@@ -25,6 +26,8 @@ export type User = {
   expires_s: number | null;
 };
 export type Welcome = {
+  /** The name that the layout was created with. */
+  layout: string;
   renamed_to?: string;
   cluster: string;
   node: string;
@@ -64,6 +67,7 @@ export async function leave(): Promise<void> {
   if (unsaved > 0 && canStore) sessionStorage.setItem(FAREWELL, farewell);
   await Promise.allSettled([
     request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
+    settleSignOuts(),
     // A frozen tab can hold it up, and it then goes on without this one.
     Promise.race([erase(() => true), new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS))]),
   ]);

@@ -1,5 +1,6 @@
 /** Signing in: before the layout opens, and again when a sign-in ends while it is open. */
 
+import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
 import { layout, releaseName, takeFromAddress } from "../address";
 import { fill, h, whenChanged } from "../dom";
@@ -20,7 +21,7 @@ import {
 } from "./provider";
 import { chooseSecret, offerSecret, onForgotten, rememberSecret, secret, withdrawOffer } from "./secret";
 import { canEdit, leave, me, takeFarewell, type Welcome } from "./session";
-import { askWelcome, welcome } from "./welcome";
+import { askWelcome, askWhyRefused, welcome } from "./welcome";
 
 const ASK_AGAIN_MS = 10_000;
 
@@ -147,7 +148,7 @@ async function askAgain(): Promise<void> {
 }
 
 /** Says so when the cluster stops taking this tab's sign-in or lowers its role, once for each cause. */
-export function watchSignIn(): void {
+export function watchSignIn(nodes: Node[]): void {
   let [told, wasAway] = ["", false];
   // A tab that shows a release has no connection for the cluster to end.
   if (releaseName() !== null) setInterval(askAgain, ASK_AGAIN_MS);
@@ -161,7 +162,7 @@ export function watchSignIn(): void {
     if (fate.isConnected && state === "refused") showFate(fateOfWork());
     if (cause === told || !(state === "refused" || isDemotion(cause))) return;
     told = cause;
-    if (state === "refused") askWelcome().catch(() => {});
+    if (state === "refused") askWhyRefused(nodes);
     void (isDemotion(cause) ? followDemotion(cause) : showSignedOut());
   });
 }

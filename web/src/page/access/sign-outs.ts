@@ -1,10 +1,16 @@
 /**
  * When this browser last signed out of a cluster. Storage belongs to one address, so this is a cookie, which
  * other ports of the host can read, and other hosts in its domain.
+ *
+ * A browser that is killed loses its latest cookies and local storage, so there is a duplicate that is flushed to disk.
  */
+
+import { SharedValue } from "../shared-value";
 
 /** The longest that browsers keep one. */
 const LIFETIME_S = 400 * 24 * 3600;
+
+const flushed = new SharedValue<Record<string, number>>("loft/sign-outs", {});
 
 const nameOf = (cluster: string) => `loft-signed-out-${encodeURIComponent(cluster)}`;
 
@@ -16,6 +22,19 @@ export function lastSignOut(cluster: string): number {
 
 export function noteSignOut(cluster: string): void {
   const value = Math.max(Date.now(), lastSignOut(cluster) + 1);
+  setCookie(cluster, value);
+  void flushed.change((all) => ({ ...all, [cluster]: value }));
+}
+
+/** Waits until each sign-out is on disk, and brings back any that only the disk has. */
+export async function settleSignOuts(): Promise<void> {
+  await flushed.change();
+  for (const [cluster, value] of Object.entries(flushed.value)) {
+    if (value > lastSignOut(cluster)) setCookie(cluster, value);
+  }
+}
+
+function setCookie(cluster: string, value: number): void {
   const cookie = `${nameOf(cluster)}=${value}; path=/layouts/; max-age=${LIFETIME_S}; samesite=lax`;
   // The browser drops those for a public suffix, or for part of an IP address.
   const domains = location.hostname

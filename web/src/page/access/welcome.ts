@@ -1,6 +1,7 @@
 /** What a node tells a signed-in user. The browser remembers it, for when the node in the page's address does not answer. */
 
 import { keptName } from "../../model/kept";
+import type { Node } from "../../model/messages";
 import { layout } from "../address";
 import { erase } from "../keeping";
 import { Refused, requestJson } from "../server";
@@ -13,9 +14,9 @@ const PATIENCE_MS = 3000;
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A sign-in that is refused no longer opens the layout. If it was ended before its time, the layout is erased too. */
-export async function askWelcome(): Promise<Welcome> {
+export async function askWelcome(path = "nodes"): Promise<Welcome> {
   try {
-    return await requestJson<Welcome>("nodes");
+    return await requestJson<Welcome>(path);
   } catch (error) {
     const old = rememberedWelcome();
     if (old && error instanceof Refused && [401, 404].includes(error.status)) {
@@ -26,6 +27,12 @@ export async function askWelcome(): Promise<Welcome> {
     }
     throw error;
   }
+}
+
+/** A refused copy has no node, and the one in the page's address may be dead. So this asks them all. */
+export function askWhyRefused(nodes: Node[]): void {
+  const paths = nodes.map(({ address }) => `//${address}${location.pathname}nodes`);
+  for (const path of ["nodes", ...paths]) askWelcome(path).catch(() => {});
 }
 
 /** With nothing remembered, it waits out a node that is starting, and so cannot tell who is who yet. */
