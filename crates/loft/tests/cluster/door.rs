@@ -179,8 +179,9 @@ fn a_copy_that_stops_reading_is_dropped_while_others_go_on() {
     copy.save_box("A", 1);
     let _stuck = send(&cluster, &copy_path("main"), &[&hello(&cluster.file.secret, "main")]);
     eventually("both copies are connected", || cluster.status_of("a-1")["server"]["copies"] == 2);
-    let notes: serde_json::Map<_, _> =
-        (0..200).map(|number| (format!("A.note{number}"), "x".repeat(1000).into())).collect();
+    let notes: serde_json::Map<_, _> = (0..200)
+        .map(|number| (format!("A.note{number}"), format!("{number:04}").repeat(250).into()))
+        .collect();
     eventually("the node drops the stuck copy", || {
         (0..10).for_each(|_| copy.save(json!({"op": "set", "values": notes})));
         cluster.log("a-1").contains("MiB behind")

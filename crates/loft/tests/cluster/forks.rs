@@ -145,11 +145,12 @@ fn work_on_an_identity_that_both_sides_claim_lands_on_neither_and_can_be_brought
     assert_eq!(["West1.y", "East1.y"].map(|it| copies[0].get(it)), [0, 0]);
 
     let inbox = ann.get("inbox?sync=true&timeout_ms=60000");
-    let [entry] = &inbox["entries"].as_array().unwrap()[..] else { panic!("{inbox}") };
+    let [entry, _other_side] = &inbox["entries"].as_array().unwrap()[..] else { panic!("{inbox}") };
     run(&file, &["inbox", "--restore", entry["entries"][0].as_str().unwrap()]);
     let exported = output(&cluster, "export").1;
 
     assert_eq!((exported.lines().count(), exported.matches(r#""y":5"#).count()), (3, 1), "{exported}");
+    assert_eq!(ann.get("inbox?sync=true&timeout_ms=60000")["entries"], json!([]));
 }
 
 #[test]
