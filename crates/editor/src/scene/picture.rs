@@ -79,7 +79,10 @@ impl Editor {
             .collect();
         let print = |slot, figure| Print { shape: layout.shape_at(slot).expect("it has a figure"), figure };
         let is_dimmed = |slot| !self.filter.matches(slot) && !self.selection.contains(slot);
-        shown.sort_by_cached_key(|&(slot, figure)| (!is_dimmed(slot), print(slot, figure).depth(), slot));
+        shown.sort_by_cached_key(|&(slot, figure)| {
+            let print = print(slot, figure);
+            (!is_dimmed(slot), print.depth(), print.shape.id())
+        });
         let in_view = shown.iter().map(|(slot, _)| *slot).filter(|_| !self.scene.crowded);
         self.survey.attend(in_view.chain(self.selection.slots().take(MOST_MARKED)));
 

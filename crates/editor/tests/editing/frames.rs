@@ -202,3 +202,15 @@ fn every_frame_equals_one_drawn_from_nothing() {
         "{repaired} frames repainted a part, and {symbols} had only symbols"
     );
 }
+
+#[test]
+fn of_two_like_shapes_the_newer_is_on_top_though_it_has_an_earlier_slot() {
+    let mut desk = Desk::boxes(&[(0, 0), (10, 0)], &[]);
+    desk.edit(json!({"op": "delete", "shape": "A"}));
+    desk.edit(json!({"op": "create", "shape": "C", "kind": "box", "x": 20, "w": 100, "h": 100}));
+    desk.edit(json!({"op": "set", "values": {"B.w": 100, "B.h": 100}}));
+    let slot = |name| desk.host.layout.shape(name).unwrap().slot();
+    assert!(slot("C") < slot("B"));
+    let shapes = desk.editor.picture(&desk.host.layout).shapes;
+    assert!(shapes[3] < shapes[8 + 3]);
+}
