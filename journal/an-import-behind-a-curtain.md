@@ -18,7 +18,7 @@ Only the last was built.
 | plain edits, deleted again after a crash | People see half a ship, and build on it |
 | **plain edits that are hidden until the last** | Readers must pass over what is hidden, and somebody must clear up |
 
-With the last, no stage ever sees a large edit, so the log, the feed, the judge, the trailing copy and the history needed no change. Hiding took one bit set in each registry, since
+With the last, no stage ever sees a large edit, so the log, the feed, the judge and the trailing copy needed no change. Hiding took one bit set in each registry, since
 nearly all readers go through ids or slots. Identities still find hidden things, or settlement would take them for deleted.
 
 The curtain is a shape and not a new table, so no format changed. The hard part was the race between a slow importer and whoever clears up. If raising wins, a half-swept import shows. If abandoning
@@ -56,3 +56,11 @@ A copy of the real ship merges one load in 5 to 16 ms, and lowers or raises a cu
 **Pace.** Those runs had loads at least 16 ms apart, and up to 100 ms while colleagues edit. Importing 50,000 real shapes at 3,000 edits a second with nine servers, the longest wait was 497 ms with 12 copies of a million shapes, and
 3.4 s with 96 copies of 250,000. There, over 100 layouts merge each load on one machine, which by our sums filled it. The intervals are now 10 and 250 ms, and a second thread packs each load. Those changes were not timed on an idle machine.
 A fixed pace cannot suit every copy: one that is slower than the importer falls behind until the loads end. Only word from the copies could mend that.
+
+## The history
+
+It was thought to need no change. But after an importer was killed, `loft history` said that its user had created shapes which never showed, and once the file was imported again, each had
+"another shape with this id" in its past. The history now leaves out a shape that was made behind a curtain with no accepted lock to raise it. It finds that in its own rows, so no format changes, and
+the answer is still the same at every server.
+
+Verdicts are the one thing that still passes a curtain. Dropping them would break the rule that a copy prints each one, and holding them back would put millions into the moment that an import shows.

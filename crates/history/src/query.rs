@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use loft_layout::raw::{CURTAIN, RAISED};
 use loft_layout::{Field, Id, Priority, Role, Value, identity_in};
 
 use crate::History;
@@ -135,6 +136,10 @@ impl History {
             let is_shape = rows.iter().any(|row| matches!(row.fact, Fact::Created { .. } | Fact::Deleted));
             shapes.extend(is_shape.then_some(twin));
         }
+        let curtains = state.unraised_curtains()?;
+        let is_hidden =
+            |shape: Id| curtains.iter().any(|&it| it.writer_number() == shape.writer_number() && it <= shape);
+        shapes.retain(|&shape| question.shape == Some(shape) || !is_hidden(shape));
         let origins = state.lines(&mut shapes)?;
         let legacy = state.legacy();
         let (mut changes, mut unended) = state.structure(&shapes)?;
@@ -264,6 +269,18 @@ impl State {
         rows.sort_unstable();
         rows.dedup();
         Ok(rows)
+    }
+
+    /// The curtains of the imports that have not shown. What their writers made since was never in the layout.
+    fn unraised_curtains(&mut self) -> io::Result<Vec<Id>> {
+        let mut named = self.find_all(vec![Key::name(CURTAIN)])?;
+        named.retain(|row| matches!(&row.fact, Fact::Named(name) if **name == *CURTAIN));
+        let curtains = BTreeSet::from_iter(named.iter().map(|row| row.at));
+        let (mut raisings, _) = self.structure(&curtains)?;
+        raisings.retain(
+            |it| matches!(&it.event, Event::Defined { constraint, rejected: None } if constraint == RAISED),
+        );
+        Ok(curtains.into_iter().filter(|&curtain| raisings.iter().all(|it| it.shape != curtain)).collect())
     }
 
     /// Adds the other shapes of their lines to some, and returns the origins of those that are not the first.

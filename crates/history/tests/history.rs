@@ -4,9 +4,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use loft_authoring::{Authoring, Restoring};
+use loft_authoring::{Authoring, Next, Rehearsal, Restoring};
 use loft_history::{Answer, Event, History, Limits, Question, Sighting};
-use loft_layout::{Edit, Gesture, Layout, Op, Request, Role, Ruling, Value, Writer};
+use loft_layout::{Edit, Gesture, ImportStep, Layout, Op, Request, Role, Ruling, Value, Writer};
 use loft_server::{Batch, Decision, Entry, Item};
 use loft_wire::{StreamId, Vector};
 use tempfile::TempDir;
@@ -119,6 +119,39 @@ fn lines(answer: Answer) -> Vec<String> {
         Event::Deleted => "deleted".into(),
     };
     answer.changes.iter().map(|it| format!("{} {}", it.at.writer_number(), words(&it.event))).collect()
+}
+
+#[test]
+fn an_import_is_listed_only_once_it_shows() {
+    let mut past = Past::default();
+    let listed = |past: &Past| {
+        let answer = recorded(&past.items, ROOMY).1.ask(&about("A")).unwrap();
+        answer.is_known.then(|| lines(answer))
+    };
+    let make = |past: &mut Past, writer, request| {
+        past.edit(writer, past.layout.latest_time() + SECOND, request);
+        past.rule();
+    };
+    let import = |past: &mut Past, number, edits| {
+        let writer = Writer::from_random(number);
+        let (mut clone, mut rehearsal) = (past.layout.clone(), Rehearsal::new(&past.layout, writer));
+        rehearsal.add(&mut clone, vec![create("A")]).unwrap();
+        let mut delivery = rehearsal.finish(&clone);
+        Vec::from_iter((0..edits).map(|_| {
+            let Ok(Next::Make(request)) = delivery.next(&past.layout, writer) else { panic!() };
+            make(past, number, request);
+            listed(past)
+        }))
+    };
+
+    assert_eq!(import(&mut past, 1, 2), [None, None]);
+    let curtain = past.layout.curtains()[0].id;
+    for step in [ImportStep::Abandon(curtain), ImportStep::Sweep(curtain, 1)] {
+        make(&mut past, 9, Request::Import(step));
+        assert_eq!(listed(&past), None);
+    }
+    let shown = Some(vec!["2 created".to_owned()]);
+    assert_eq!(import(&mut past, 2, 4), [None, None, shown.clone(), shown]);
 }
 
 #[test]
