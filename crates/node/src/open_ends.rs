@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request as HttpRequest, State};
+use axum::http::header::UPGRADE;
 use axum::middleware::Next;
 use axum::response::Response;
 use loft_api::{Draft, Live, Problem};
@@ -40,13 +41,24 @@ fn is_done(register: &Register) -> bool {
     register.get(KEY).is_some_and(|it| it.value == DONE)
 }
 
-/// Holds back a request for the layout while this server may have ends to declare.
-pub(crate) async fn hold_back(State(node): State<Arc<Node>>, request: HttpRequest, next: Next) -> Response {
+/// Holds back a request for the layout while this server may have ends to declare. That has no end while it cannot serve, so
+/// then it says so. Whoever opens a WebSocket has a time limit of its own.
+pub(crate) async fn hold_back(
+    State(node): State<Arc<Node>>,
+    request: HttpRequest,
+    next: Next,
+) -> Result<Response, Problem> {
     let is_peers = request.uri().path().split('/').nth(3) == Some("peer");
     if !is_peers && node.register.read().is_ok() {
-        _ = node.is_upgrading.subscribe().wait_for(|is_upgrading| !is_upgrading).await;
+        let (mut is_upgrading, is_socket) =
+            (node.is_upgrading.subscribe(), request.headers().contains_key(UPGRADE));
+        while timeout(RETRY_INTERVAL, is_upgrading.wait_for(|it| !it)).await.is_err() {
+            if !is_socket {
+                crate::live::of(&node).read(|_| ()).await?;
+            }
+        }
     }
-    next.run(request).await
+    Ok(next.run(request).await)
 }
 
 /// Runs from a server's start until the register says that it is done.

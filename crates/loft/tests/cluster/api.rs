@@ -240,3 +240,10 @@ fn an_unknown_path_is_refused_like_any_other_request() {
         assert_eq!([&refusal["event"], &refusal["reason"]], ["refused", "unknown"]);
     }
 }
+
+#[test]
+fn a_server_that_loses_its_site_just_after_it_starts_says_so() {
+    let mut cluster = Cluster::start(&["--wan-ms", "200"]);
+    ["a-2", "a-3"].into_iter().for_each(|node| cluster.kill(node));
+    eventually("it refuses a read", || Api::at(&cluster, "a-1").text("digest", None).0 == 503);
+}
