@@ -75,7 +75,9 @@ mod tests {
     fn an_edit_that_would_pass_for_a_small_one_is_not_deflated() {
         let edit = creations(200_000, |_| "the same".into());
         assert!(deflate(&edit, &postcard::to_stdvec(&edit).unwrap()).is_none());
-        assert!(edit.encode().len() > MIN_STREAM_BYTES && is_light(&edit.ops, edit.encode().len()));
+        let bytes = edit.encode();
+        assert!(bytes.len() > MIN_STREAM_BYTES && is_light(&edit.ops, bytes.len()));
+        assert!(Edit::decode_new(&bytes) == Ok(edit));
     }
 
     #[test]

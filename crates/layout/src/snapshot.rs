@@ -10,6 +10,8 @@ pub(crate) mod further;
 mod load;
 mod loader;
 #[cfg(test)]
+mod oversized;
+#[cfg(test)]
 mod tests;
 mod write;
 

@@ -110,7 +110,7 @@ impl<'a> Sections<'a> {
 }
 
 impl Loader {
-    fn load(&mut self, columns: &[Stored]) -> Result<(), DecodeError> {
+    pub(super) fn load(&mut self, columns: &[Stored]) -> Result<(), DecodeError> {
         let (first, mut rest) = columns.split_at(FIRST_COLUMNS + CHECK_COLUMNS);
         let counts: Counts;
         (counts, self.layout.unjudged) = Unpacked::new(&[first[COUNTS]]).read(|columns| columns[0].take())?;

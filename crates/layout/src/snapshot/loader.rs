@@ -70,7 +70,7 @@ pub(super) struct Loader {
     pub writers: Vec<u64>,
     last_shape: Id,
     last_constraint: Id,
-    terms: usize,
+    pub terms: usize,
 }
 
 impl Loader {

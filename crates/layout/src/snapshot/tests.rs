@@ -2,16 +2,13 @@
 
 use std::sync::LazyLock;
 
-use loft_solver::{MAX_HANDLES, MAX_STAMPS};
 use rand::prelude::*;
 
-use super::loader::Loader;
-use super::{Counts, MAGIC, SECTION_CONSTRAINTS, SECTION_SHAPES};
+use super::{MAGIC, SECTION_CONSTRAINTS, SECTION_SHAPES};
 use crate::digest::{COLUMNS, Sink};
 use crate::edit::op_priority;
-use crate::envelope::TOO_LARGE;
 use crate::keeps::Slot;
-use crate::{DecodeError, Edit, Field, Id, Layout, Priority, Template, Value, Writer};
+use crate::{Edit, Field, Id, Layout, Priority, Template, Value, Writer};
 
 const SHAPES: usize = 2 * SECTION_SHAPES + 1_000;
 
@@ -239,17 +236,5 @@ fn a_snapshot_that_is_cut_short_or_damaged_in_any_section_is_refused() {
         bytes[at] ^= 0xff;
         assert!(Layout::load(&bytes).is_err());
         bytes[at] ^= 0xff;
-    }
-}
-
-#[test]
-fn more_than_there_are_handles_for_is_refused_before_room_is_made() {
-    let none = Counts::default();
-    for counts in [
-        Counts { shapes: MAX_STAMPS, ..none },
-        Counts { constraints: MAX_STAMPS, ..none },
-        Counts { terms: MAX_HANDLES, ..none },
-    ] {
-        assert_eq!(Loader::default().reserve(counts, usize::MAX), Err(DecodeError::Invalid(TOO_LARGE)));
     }
 }

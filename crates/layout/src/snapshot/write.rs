@@ -66,7 +66,7 @@ impl Layout {
         seal(MAGIC, &self.bookkeeping(listed), columns, removed)
     }
 
-    fn shape_section(&self, shapes: &[u32]) -> [Vec<u8>; SHAPE_COLUMNS] {
+    pub(super) fn shape_section(&self, shapes: &[u32]) -> [Vec<u8>; SHAPE_COLUMNS] {
         let mut out: [Column; SHAPE_COLUMNS] = Default::default();
         let (mut writers, mut kinds, mut texts) =
             (Dictionary::new(), Dictionary::new(), TextWriter::default());

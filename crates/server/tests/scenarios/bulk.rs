@@ -69,17 +69,31 @@ fn no_site_asks_for_an_import_that_its_origin_is_the_last_to_show() {
     assert_eq!(sites_sent_to(&cluster), [1, 2]);
 }
 
-#[test]
-fn a_full_window_of_a_gap_crosses_a_slow_link_once() {
+/// How often a gap of 10,000 new shapes is sent in 20 s, while its first answer is still arriving.
+fn crossings_of_a_gap(name: fn(i64, i64) -> String) -> usize {
     let mut cluster = Cluster::new(2, 1);
     let copy = cluster.open(0);
     cluster.isolate(&[1]);
     for round in 0..10 {
-        let shapes = (0..1_000).map(|index| create(&format!("{index:S<100}{round}"), index));
+        let shapes = (0..1_000).map(|index| create(&name(round, index), index));
         cluster.save(copy, Request::Batch(shapes.collect()));
     }
     cluster.slow_bytes = 300_000;
     cluster.cut.clear();
     cluster.run(20 * SECOND);
-    assert_eq!(cluster.slow.len(), 1);
+    assert!(!cluster.slow.is_empty());
+    cluster.slow.len()
+}
+
+#[test]
+fn a_full_window_of_a_gap_crosses_a_slow_link_once() {
+    assert_eq!(crossings_of_a_gap(|round, index| format!("{index:S<100}{round}")), 1);
+}
+
+/// A known issue. These ids pack to less than `bulk_bytes`, so the answer is not announced.
+#[test]
+#[should_panic(expected = "it is asked for again while it arrives")]
+fn so_does_a_smaller_answer() {
+    let crossings = crossings_of_a_gap(|round, index| format!("{round}{index:S>100}"));
+    assert_eq!(crossings, 1, "it is asked for again while it arrives");
 }

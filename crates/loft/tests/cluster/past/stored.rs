@@ -15,6 +15,8 @@ use crate::access::{add, connect};
 use crate::harness::{Api, Cluster, Copy, assert_converged, eventually, free_address};
 
 const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf778ce7";
+/// The writers of edits that declare free ends.
+const DECLARERS: std::ops::Range<u64> = 0x7ffe_0000_0000..0x7ffe_0010_0000;
 
 /// One release's files, and the digests that it gave for them.
 struct Sample {
@@ -217,6 +219,14 @@ fn the_upgrade_declares_once_the_free_ends_that_were_not_listed() {
         assert_eq!(problems(&cluster), now);
         run(&cluster, "backup create new.loftbackup");
         let backup = beside(&cluster, "new.loftbackup");
+        let layout = Backup::open(&backup).unwrap().layout().unwrap();
+        let declarers = layout.last_edits().filter(|(writer, ..)| DECLARERS.contains(&writer.get()));
+        assert_eq!(Vec::from_iter(declarers.map(|(_, seq, _)| seq)), [1], "all servers made one edit");
+        let secret = format!("Authorization: Bearer {}", cluster.file.secret);
+        for node in &cluster.file.nodes {
+            let metrics = crate::door::http(&node.address, "/metrics", &[&secret]);
+            assert!(metrics.contains(r#"loft_incidents_total{kind="forked"} 0"#), "their edits differ");
+        }
         assert_eq!(problems(&Cluster::start(&["--sites", "1", "--restore", backup.to_str().unwrap()])), now);
     }
 }
