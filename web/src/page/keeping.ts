@@ -33,7 +33,7 @@ async function databases(): Promise<string[]> {
 /** Reads a note from a database, or first writes it. One that cannot be had counts as missing. */
 export async function note<Value>(name: string, key: string, value?: Value): Promise<Value | undefined> {
   try {
-    const database = await openKept(name);
+    const database = await openKept(name, value !== undefined);
     const transaction = database.transaction(NOTES, value ? "readwrite" : "readonly", {
       durability: "strict",
     });

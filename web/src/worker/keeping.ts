@@ -28,7 +28,7 @@ export class Keeping {
   }
 
   choose(isChosen: boolean): void {
-    if (isChosen) this.kept ??= new Kept(this.owner);
+    if (isChosen) this.kept ??= new Kept(this.owner, false);
     this.watch();
     this.session.keep(isChosen ? gather(this.owner, []) : undefined);
   }

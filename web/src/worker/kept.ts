@@ -42,8 +42,13 @@ export class Kept {
   private readonly waiting = new Set<Chore["kind"]>();
   private keyAtDial: IDBValidKey = 0;
 
-  constructor(private readonly owner: Owner) {
-    this.database = openKept(keptName(owner));
+  constructor(
+    private readonly owner: Owner,
+    create = true,
+  ) {
+    this.database = openKept(keptName(owner), create);
+    // Its first use reports a failure.
+    this.database.catch(() => {});
   }
 
   /** What cannot be read counts as missing. */

@@ -5,12 +5,17 @@
  * A browser that is killed loses its latest cookies and local storage, so there is a duplicate that is flushed to disk.
  */
 
-import { SharedValue } from "../shared-value";
+import { note } from "../keeping";
 
 /** The longest that browsers keep one. */
 const LIFETIME_S = 400 * 24 * 3600;
 
-const flushed = new SharedValue<Record<string, number>>("loft/sign-outs", {});
+/** Opening waits for this database, so it holds nothing that a frozen tab may be busy with. */
+const [DATABASE, LAST] = ["sign-outs-of-loft", "last"];
+
+type SignOut = { cluster: string; value: number };
+
+let flushed: Promise<SignOut | undefined> | undefined;
 
 const nameOf = (cluster: string) => `loft-signed-out-${encodeURIComponent(cluster)}`;
 
@@ -23,15 +28,13 @@ export function lastSignOut(cluster: string): number {
 export function noteSignOut(cluster: string): void {
   const value = Math.max(Date.now(), lastSignOut(cluster) + 1);
   setCookie(cluster, value);
-  void flushed.change((all) => ({ ...all, [cluster]: value }));
+  flushed = note(DATABASE, LAST, { cluster, value });
 }
 
-/** Waits until each sign-out is on disk, and brings back any that only the disk has. */
+/** Waits until the last sign-out is on disk, and brings it back if only the disk has it. */
 export async function settleSignOuts(): Promise<void> {
-  await flushed.change();
-  for (const [cluster, value] of Object.entries(flushed.value)) {
-    if (value > lastSignOut(cluster)) setCookie(cluster, value);
-  }
+  const last = await (flushed ?? note<SignOut>(DATABASE, LAST));
+  if (last && last.value > lastSignOut(last.cluster)) setCookie(last.cluster, last.value);
 }
 
 function setCookie(cluster: string, value: number): void {
