@@ -236,6 +236,7 @@ scenario("so they do if both tabs are reloaded before they meet", { layout }, as
     await tab.stored();
     await tab.page.reload();
     await tab.opened();
+    await tab.setOnline(true);
   }
   cluster.isolate();
   for (const tab of [ann, bob, ann]) await tab.sync();
