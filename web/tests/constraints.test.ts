@@ -286,7 +286,8 @@ scenario(
     for (const tab of [ann, dan]) await tab.setOnline(false);
     await ann.define("B.y = A.bottom + 140");
     await dan.define("B.y = A.bottom + 140");
-    for (const tab of [ann, dan]) await tab.setOnline(true);
+    // Tabs of one browser go online together.
+    await ann.setOnline(true);
     await dan.select("B");
     await dan.says("constraint", /below A\s*Waiting/);
     await dan.shows("--link", [585, 302], [615, 318]);
