@@ -53,7 +53,7 @@ impl StoredCopy {
         let mut feed = Stretch { holds: base.vector.clone(), ..Stretch::default() };
         loop {
             let count = stretches.len();
-            stretches.retain_mut(|next| !feed.go_on_with(next));
+            stretches.retain_mut(|next| next.may_be_sealed_in(&base) || !feed.go_on_with(next));
             if stretches.len() == count {
                 break;
             }
@@ -118,6 +118,21 @@ impl StoredCopy {
 }
 
 impl Stretch {
+    /// Whether it has a batch from before the snapshot's last ruling, of a stream that is not listed. A snapshot's vector
+    /// leaves sealed streams out, and an edit that is applied again can bring back what has been deleted since.
+    fn may_be_sealed_in(&self, base: &Base) -> bool {
+        let rulings = base.vector.rulings;
+        let is_earlier =
+            |item: &&FeedItem| !matches!(item, FeedItem::Ruling { number, .. } if *number >= rulings);
+        let fed = self.items.iter().take_while(is_earlier).filter_map(|item| match item {
+            FeedItem::Batch { stream, .. } => Some(*stream),
+            _ => None,
+        });
+        let acknowledged = self.acknowledged.iter().filter(|_| self.holds.rulings < rulings);
+        let mut streams = fed.chain(acknowledged.map(|(at, _)| at.stream));
+        self.from.rulings < rulings && streams.any(|stream| base.vector.get(stream) == 0)
+    }
+
     /// Takes in another, if that follows from it, and says whether it does.
     fn go_on_with(&mut self, next: &mut Stretch) -> bool {
         if !self.holds.covers(&next.from) {
