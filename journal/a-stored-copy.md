@@ -50,3 +50,11 @@ A stored snapshot alone saves only the download. The image's floor is touching i
 would be a smaller layout, and an image that has the scene's index too.
 
 A whole digest takes a tab 7 s. Checking a stored copy at the first pause of 5 s would have frozen every opening, so the pause now grows with the layout.
+
+## An old stretch after a new snapshot
+
+A fixed seed (2615) opened with two shapes twice over. Its store held a snapshot at ruling 40 and, from before a gap, stretches from rulings 12 to 26. A snapshot's vector leaves sealed streams out,
+and the running total still listed one of them at an old position, so the old stretches seemed to follow on and their batches seemed new. Their writers had been retired, so the layout could not tell.
+
+Asking whether the running total lists the stream was tried first, and mended only half: that total is what is stale. Now a stretch is passed over if it has a batch from before the snapshot's last
+ruling, of a stream that the snapshot's own vector does not list. That can also drop a stream that another tab saw first, which the next connection brings again.

@@ -82,3 +82,10 @@ Nor did the release show the throttle there after an outage of 15 s: its longest
 - Playwright has the browser report every WebSocket message, and keeps its storage in memory, so the measurement drives Chromium by itself.
 - Looking for the marker's edges failed when a label lay over them. The place whose outline holds most of its colour is found instead.
 - Raising the measurement's priority with `nice` did not quiet it.
+
+## A frame that is still unexplained
+
+A native copy has a move after 50 ms, and a bare page adds 23, yet the screen's median is 87. The suspect is that every frame rasters the whole canvas in software, and so misses the compositor.
+Clipping each frame to the marker's area would show whether drawing only what has changed is worth building. That probe was built, but ran only at a load of over 100, which says nothing.
+
+The measurement itself had broken: the marker is a flange on no pipe, which became a problem, and its label hid it. A marker that was tied to a pipe never reached its last place, and a lower threshold found it in wrong places. It is now taller.
