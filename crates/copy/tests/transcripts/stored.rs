@@ -146,3 +146,29 @@ fn it_is_erased_when_a_node_says_so() {
     script.idle_ms(3_000);
     assert!(script.pieces.is_empty());
 }
+
+/// A known issue. Tabs share a store, and one that replaces it drops what another has saved beyond the feed.
+#[test]
+#[should_panic(expected = "an edit shows without the one before it")]
+fn edits_that_were_never_fed_stay_in_order_though_another_tab_replaces_the_store() {
+    let mut script = worked();
+    let others = script.pieces.clone();
+    for attribute in ["B.x", "B.y"] {
+        script.pieces.clone_from(&others);
+        script.set(attribute, 8);
+        script.stored();
+        let prints = vec![loft_wire::print(&script.sent[0])];
+        script.save();
+        let at = Position { stream: STREAM, seq: script.vector.get(STREAM) };
+        script.receive([ToCopy::Saved { at, prints }]);
+        script.copy.tidy_journal();
+        script.advance();
+        script.stored();
+    }
+    open_apart(&mut script, 2);
+    let is_in_order = script.mm("B.y") != 8 || script.mm("B.x") == 8;
+    script.wait_ms(20);
+    script.serve();
+    assert_eq!([script.mm("B.x"), script.mm("B.y")], [8, 8]);
+    assert!(is_in_order, "an edit shows without the one before it");
+}

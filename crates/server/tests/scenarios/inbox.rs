@@ -275,3 +275,30 @@ fn bring_an_earlier_write_last(mut cluster: Cluster, edits_meanwhile: i64) {
     cluster.sync(laptop);
     assert_eq!(lost(&cluster, laptop), [], "a write that was not her last is called lost");
 }
+
+/// A known issue. A sweep removes it as a person would who had seen it.
+#[test]
+#[should_panic(expected = "she is not told")]
+fn a_constraint_on_an_import_that_showed_and_was_then_abandoned_is_lost_work() {
+    use loft_layout::ImportStep::{Abandon, Lower, Raise, Sweep};
+    let mut cluster = Cluster::new(3, 1);
+    let arbiter = cluster.arbiter().unwrap();
+    let apart = (arbiter + 1) % 3;
+    let (importer, sweeper) = (cluster.open(apart), cluster.open(arbiter));
+    let ann = open(&mut cluster, apart, ANN);
+    cluster.save(importer, Request::Import(Lower));
+    cluster.sync(sweeper);
+    let curtain = cluster.copies[sweeper].layout.curtains()[0].id;
+    cluster.isolate(&[apart]);
+    cluster.save(importer, Request::Batch(vec![Request::Import(Raise(curtain)), create("A", 1)]));
+    cluster.until("the import shows", |it| it.copies[ann].get("A.x").is_some());
+    cluster.save(ann, define("hers", "A.x = A.y"));
+    cluster.save(sweeper, Request::Import(Abandon(curtain)));
+    cluster.run(3 * SECOND);
+    cluster.cut.clear();
+    cluster.sync(sweeper);
+    cluster.save(sweeper, Request::Import(Sweep(curtain, 9)));
+    cluster.sync(ann);
+    let work = Vec::from_iter(inbox(&cluster, ann).entries().map(|it| &it.entry.work));
+    assert!(matches!(work[..], [Work::Tie { .. }]), "she is not told: {work:?}");
+}
