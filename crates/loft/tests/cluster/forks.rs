@@ -105,7 +105,13 @@ fn start(options: &[&str]) -> (Cluster, String) {
 #[test]
 fn a_fork_is_mended_without_losing_any_edit_and_its_user_is_named() {
     let (cluster, token) = start(&["--relays", "1"]);
-    let mut copies = ["a", "b", "c"].map(|site| cluster.copy(site));
+    // A copy that had failed over to another site before the cut would be shown the other side.
+    let mut copies = ["a", "b", "c"].map(|site| {
+        let (mut file, path) = (cluster.file.clone(), cluster.dir().join(format!("only-{site}.json")));
+        file.nodes.retain(|node| node.site == site);
+        file.write(&path).unwrap();
+        crate::harness::Copy::open(&path, site)
+    });
     fork(&cluster, &token, 1);
     for (copy, name) in copies.iter_mut().zip(["West", "East"]) {
         eventually("the copy shows its side", || copy.get(&format!("{name}1.x")) == 1);
