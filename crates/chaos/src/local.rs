@@ -213,6 +213,22 @@ impl LocalCluster {
         Ok(fs::rename(draft, self.dir.join("cuts.json"))?)
     }
 
+    /// Adds rules to those for the lines between sites, for as long as `meanwhile` takes.
+    pub(crate) fn with_lines(
+        &self,
+        rules: impl Iterator<Item = Value>,
+        meanwhile: impl FnOnce(),
+    ) -> Result<()> {
+        let (file, draft) = (self.dir.join("lines.json"), self.dir.join("lines.new"));
+        let usual: Vec<Value> =
+            if file.exists() { serde_json::from_slice(&fs::read(&file)?)? } else { Vec::new() };
+        let write =
+            |rules: Value| fs::write(&draft, rules.to_string()).and_then(|()| fs::rename(&draft, &file));
+        write(usual.iter().cloned().chain(rules).collect())?;
+        meanwhile();
+        Ok(write(usual.into())?)
+    }
+
     fn log(&self, name: &str) -> PathBuf {
         self.dir.join(format!("{name}.log"))
     }

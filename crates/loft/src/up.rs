@@ -1,6 +1,7 @@
 //! `loft up`: a whole cluster on this machine, each node in its own process.
 
 mod children;
+mod lines;
 mod plan;
 
 use std::convert::Infallible;
@@ -53,9 +54,8 @@ pub struct Args {
     /// The first of consecutive ports, one for each node [default: free ones, or those of the last run]
     #[arg(long, value_name = "BASE")]
     port: Option<u16>,
-    /// Delay the links between sites to this round trip [default: 0, or that of the last run]
-    #[arg(long, value_name = "RTT", value_parser = clap::value_parser!(u64).range(..=10_000))]
-    wan_ms: Option<u64>,
+    #[command(flatten)]
+    lines: lines::Lines,
     /// A layout file to load, unless the cluster has taken edits already
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,

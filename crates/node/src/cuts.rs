@@ -17,6 +17,7 @@ use loft_roster::MAX_SEATS;
 use serde::Deserialize;
 
 use crate::process::Node;
+use crate::wan::Lines;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HUNG_MS: u64 = 60_000;
@@ -25,6 +26,7 @@ pub struct Cuts {
     /// For each server, whether this one is deaf to it.
     links: Vec<AtomicBool>,
     pub disk: DiskDelay,
+    pub lines: Lines,
 }
 
 /// How much longer each `fsync` takes, in milliseconds.
@@ -57,7 +59,11 @@ enum Entry {
 
 impl Cuts {
     pub fn none() -> Self {
-        Self { links: (0..MAX_SEATS).map(|_| AtomicBool::new(false)).collect(), disk: DiskDelay::default() }
+        Self {
+            links: (0..MAX_SEATS).map(|_| AtomicBool::new(false)).collect(),
+            disk: DiskDelay::default(),
+            lines: Lines::default(),
+        }
     }
 
     pub fn is_cut(&self, from: usize) -> bool {
@@ -110,6 +116,7 @@ fn obey(node: &Node, path: &Path) -> Result<Option<String>> {
             tracing::warn!("the link from {} is {}", peer.name, if is_cut { "cut" } else { "mended" });
         }
     }
+    node.cuts.lines.obey(path)?;
     let mut names = pairs.into_iter().flat_map(<[String; 2]>::from).chain(slowed);
     Ok(names.find(|name| !listing.file.nodes.iter().any(|node| is_called(node, name))))
 }

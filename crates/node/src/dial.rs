@@ -14,14 +14,14 @@ use futures_util::future::OptionFuture;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use loft_link::Socket;
-use loft_server::{PeerMessage, Roster};
+use loft_server::{Channel, PeerMessage, Roster};
 use loft_wire::{Decoder, MAX_HELLO_BYTES, ToCopy};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::express::{self, Express};
+use crate::express::Express;
 use crate::inbox::Input;
 use crate::outbox::{Drain, Outbox, outbox};
 use crate::peers::{BEAT_INTERVAL, PeerHello, Traffic, peer_path};
@@ -71,9 +71,9 @@ impl Links {
         });
         links.used = Instant::now();
         let size_bytes = message.size_bytes();
-        if size_bytes > express::MAX_MESSAGE_BYTES {
+        if message.channel() == Channel::Large {
             links.large.push(message, size_bytes);
-        } else if !(message.is_urgent() && links.express.send(&message)) {
+        } else if !(message.channel().is_quic() && links.express.send(&message)) {
             links.small.push(message, size_bytes);
         }
     }

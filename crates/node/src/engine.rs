@@ -35,7 +35,7 @@ pub struct Engine {
     /// Visits that go to their lanes after the jobs of the next poll.
     visits: Vec<(Lane, Visit)>,
     copies: CopyLinks,
-    /// Messages from other sites that `wan_ms` still holds back. They wait here because the engine's timer is exact.
+    /// Messages from other sites that a [modelled line](crate::wan) holds back. They wait here because the engine's timer is exact.
     delayed: VecDeque<Arrival>,
     changes: Changes,
     findings: watch::Receiver<Findings>,
@@ -95,7 +95,10 @@ impl Engine {
                 self.delayed.front().and_then(|arrival| arrival.due).map_or(timer, |due| due.min(timer));
             for input in inputs.until(deadline).await {
                 match input {
-                    Input::FromPeer(arrival) if arrival.due.is_some() => self.delayed.push_back(arrival),
+                    Input::FromPeer(arrival) if arrival.due.is_some() => {
+                        let place = self.delayed.partition_point(|earlier| earlier.due <= arrival.due);
+                        self.delayed.insert(place, arrival);
+                    }
                     input => {
                         self.handle(input);
                         is_due = true;

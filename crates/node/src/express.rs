@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use loft_link::quinn::{Connection, RecvStream};
 use loft_link::{Caller, Quic};
-use loft_server::PeerMessage;
+use loft_server::{Channel, PeerMessage};
 use loft_wire::MAX_HELLO_BYTES;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -24,8 +25,6 @@ use crate::peers::{ALLOWANCE_BYTES, PeerHello, Traffic};
 use crate::process::Node;
 use crate::socket::{self, Allowance, HELLO_TIMEOUT};
 
-/// A larger message goes with the bulk.
-pub const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The sending end. Clones share it.
@@ -38,7 +37,7 @@ impl Express {
         let Some(connection) = &*self.0.borrow() else { return false };
         let bytes = Bytes::from(postcard::to_stdvec(message).expect("a message is plain data"));
         ACTIVITY.express_bytes.inc_by(bytes.len() as u64);
-        if connection.max_datagram_size() >= Some(bytes.len()) {
+        if message.channel() == Channel::Datagram && connection.max_datagram_size() >= Some(bytes.len()) {
             return connection.send_datagram(bytes).is_ok();
         }
         if let Some(Ok(mut stream)) = connection.open_uni().now_or_never()
@@ -108,21 +107,28 @@ pub async fn serve(node: Arc<Node>, caller: Caller, connection: Connection) {
 }
 
 async fn read(node: &Node, hello: &PeerHello, connection: &Connection) -> Result<Infallible> {
-    let (allowance, mut streams) = (Allowance::new(ALLOWANCE_BYTES), FuturesUnordered::new());
-    let read_whole = async |mut stream: RecvStream| stream.read_to_end(MAX_MESSAGE_BYTES).await;
+    let allowance = Allowance::new(ALLOWANCE_BYTES);
+    let hand_in = async |bytes: Bytes, channel| {
+        let read = (postcard::from_bytes(&bytes)?, allowance.share(bytes.len()).await);
+        hello.hand_in(node, read, channel, &mut None).await
+    };
+    let read_stream = async |mut stream: RecvStream| match stream.read_to_end(Channel::MAX_SMALL_BYTES).await
+    {
+        Ok(bytes) => hand_in(bytes.into(), Channel::Stream).await,
+        // Its sender has given it up.
+        Err(_) => Ok(()),
+    };
+    let mut streams = FuturesUnordered::new();
+    let mut datagrams = pin!(async {
+        loop {
+            hand_in(connection.read_datagram().await?, Channel::Datagram).await?;
+        }
+    });
     loop {
-        let bytes = tokio::select! {
-            datagram = connection.read_datagram() => datagram?,
-            stream = connection.accept_uni() => {
-                streams.push(read_whole(stream?));
-                continue;
-            }
-            // Its sender may have given it up.
-            Some(whole) = streams.next() => match whole {
-                Ok(bytes) => bytes.into(),
-                Err(_) => continue,
-            },
-        };
-        hello.hand_in(node, postcard::from_bytes(&bytes)?, allowance.share(bytes.len()).await);
+        tokio::select! {
+            ended = &mut datagrams => return ended,
+            stream = connection.accept_uni() => streams.push(read_stream(stream?)),
+            Some(outcome) = streams.next() => outcome?,
+        }
     }
 }

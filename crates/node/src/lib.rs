@@ -51,6 +51,7 @@ mod supervisor;
 mod survey;
 mod sweeping;
 mod tls;
+mod wan;
 mod watchdog;
 
 pub use access::NamedFork;
@@ -71,3 +72,4 @@ pub use restart::{installed_level, program};
 pub use status::NodeStatus;
 pub use survey::StatusClient;
 pub use tls::Certificates;
+pub use wan::{LINES_FILE, read_rules};

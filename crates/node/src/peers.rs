@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::stream::SplitSink;
 use futures_util::{SinkExt, Stream, StreamExt};
 use loft_roster::MAX_SEATS;
-use loft_server::PeerMessage;
+use loft_server::{Channel, PeerMessage};
 use loft_wire::ErrorKind;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
@@ -23,6 +23,7 @@ use crate::inbox::{Arrival, Input};
 use crate::members::cluster_id;
 use crate::process::Node;
 use crate::socket::{self, Reader, Refusal};
+use crate::wan::{self, Fate};
 
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Enough for all that is in flight on a delayed link.
@@ -82,13 +83,24 @@ impl PeerHello {
         Ok(())
     }
 
-    /// Gives the engine a message from the peer that said this hello.
-    pub fn hand_in(&self, node: &Node, message: PeerMessage, share: OwnedSemaphorePermit) {
-        if !node.cuts.is_cut(self.from) && node.outage().is_none() {
-            let is_delayed = node.cluster.wan_ms > 0 && self.sender.site != node.own().site;
-            let due = is_delayed.then(|| Instant::now() + Duration::from_millis(node.cluster.wan_ms) / 2);
-            node.send(Input::FromPeer(Arrival { from: self.from, message, due, _share: share }));
+    /// Gives the engine a message from the peer that said this hello. `last_due` keeps a TCP connection's in order.
+    pub async fn hand_in(
+        &self,
+        node: &Node,
+        (message, share): (PeerMessage, OwnedSemaphorePermit),
+        channel: Channel,
+        last_due: &mut Option<Instant>,
+    ) -> Result<()> {
+        if node.cuts.is_cut(self.from) || node.outage().is_some() {
+            return Ok(());
         }
+        *last_due = match wan::cross(node, &self.sender.site, &message, channel).await? {
+            Fate::Prompt => None,
+            Fate::Due(due) => Some(due).max(*last_due),
+            Fate::Lost => return Ok(()),
+        };
+        node.send(Input::FromPeer(Arrival { from: self.from, message, due: *last_due, _share: share }));
+        Ok(())
     }
 }
 
@@ -133,8 +145,10 @@ async fn read(
     hello: &PeerHello,
     mut reader: Reader<impl Stream<Item = Result<Message, axum::Error>> + Unpin>,
 ) -> Result<()> {
-    while let Some((message, share)) = reader.next().await? {
-        hello.hand_in(node, message, share);
+    let channel = if hello.traffic == Traffic::Large { Channel::Large } else { Channel::Small };
+    let mut last_due = None;
+    while let Some(read) = reader.next().await? {
+        hello.hand_in(node, read, channel, &mut last_due).await?;
     }
     Ok(())
 }

@@ -72,7 +72,7 @@ pub use driver::{Action, CopyId, Notice, Now};
 pub use forks::{Checkup, FORKS_ALLOWED, Fork, Forks};
 pub use item::{Batch, Cut, Decision, Entry, Item, Source};
 pub use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage};
-pub use message::PeerMessage;
+pub use message::{Channel, PeerMessage};
 pub use recovery::{StartError, start};
 pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;

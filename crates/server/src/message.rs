@@ -29,9 +29,36 @@ impl PeerMessage {
         self.0.size_bytes()
     }
 
-    /// Whether it brings new edits or rulings, which are worth sending by the quickest way.
-    pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Message::Push(_))
+    /// How it is best sent.
+    pub fn channel(&self) -> Channel {
+        match &self.0 {
+            _ if self.size_bytes() > Channel::MAX_SMALL_BYTES => Channel::Large,
+            Message::Push(_) => Channel::Datagram,
+            _ => Channel::Small,
+        }
+    }
+}
+
+/// The ways from one server to another. Within a site, or where QUIC is down, `Small` stands in for that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Channel {
+    /// QUIC, and never sent again. A message that is too large for a packet takes a stream.
+    Datagram,
+    /// A QUIC stream of its own, so a lost packet is sent again and holds up no other message.
+    Stream,
+    /// A TCP connection.
+    Small,
+    /// A second one, so that small messages pass large ones.
+    Large,
+}
+
+impl Channel {
+    /// Only `Large` takes a larger message.
+    pub const MAX_SMALL_BYTES: usize = 512 << 10;
+
+    /// Whether it needs QUIC.
+    pub fn is_quic(self) -> bool {
+        matches!(self, Channel::Datagram | Channel::Stream)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The links between servers. They lose, repeat and reorder messages, and can be cut in either direction.
 
 use loft_server::PeerMessage;
+use loft_wan::{Passage, Wan};
 
 use crate::queue::{MS, SECOND};
 use crate::world::{Event, World};
@@ -10,6 +11,8 @@ pub struct Network {
     /// By sender, then receiver.
     cut_until_us: Vec<Vec<u64>>,
     pub weather: Weather,
+    /// The lines between sites, while they are [limited](crate::lines).
+    pub wan: Option<Wan>,
 }
 
 /// A spell in which every link misbehaves.
@@ -23,7 +26,7 @@ pub struct Weather {
 
 impl Network {
     pub fn whole(servers: usize) -> Self {
-        Self { cut_until_us: vec![vec![0; servers]; servers], weather: Weather::default() }
+        Self { cut_until_us: vec![vec![0; servers]; servers], weather: Weather::default(), wan: None }
     }
 
     /// Loses all that the servers in `from` send to the others, and with `both_ways` the reverse too.
@@ -79,7 +82,11 @@ impl World<'_> {
                 loft_wire::encode(&message).into_iter().find_map(|frame| decoder.push(&frame).transpose());
             message = decoded.expect("the last frame ends a message").expect("a peer's message decodes");
         }
-        let far = self.scenario.site_of(from) != self.scenario.site_of(to);
+        let sites = [from, to].map(|server| self.scenario.site_of(server));
+        let far = sites[0] != sites[1];
+        if far && self.network.wan.is_some() {
+            return self.advance_lines(Some(Passage { from, to, sites, message }));
+        }
         let mut delay_us = self.lan_us() + if far { self.scenario.wan_us } else { 0 };
         if self.dice.percent(weather.repeat_percent) {
             self.tally.fault("message repeated");

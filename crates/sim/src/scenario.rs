@@ -7,6 +7,7 @@ use loft_server::Config;
 use crate::changes::Plan;
 use crate::dice::Dice;
 use crate::faults::Fault;
+use crate::lines::FAR_FLUNG;
 use crate::queue::{MS, SECOND};
 use crate::rings::RINGS;
 use crate::workload::Habits;
@@ -44,6 +45,7 @@ pub struct Scenario {
     pub server: Config,
     pub plan: Plan,
     pub is_ring: bool,
+    pub is_thin: bool,
     pub copies: usize,
     /// How long edits and faults go on.
     pub storm_us: u64,
@@ -62,8 +64,14 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice, is_ring: bool) -> Self {
-        let cluster = dice.pick(if is_ring { RINGS } else { CLUSTERS });
+    pub fn draw(dice: &mut Dice, is_ring: bool, is_thin: bool) -> Self {
+        let cluster = dice.pick(if is_ring {
+            RINGS
+        } else if is_thin {
+            FAR_FLUNG
+        } else {
+            CLUSTERS
+        });
         let sites = cluster.iter().enumerate().flat_map(|(site, &servers)| [site].repeat(servers)).collect();
         let length = if dice.percent(3) { 5 } else { 1 };
         let storm_us = length * dice.within(3 * SECOND..=9 * SECOND);
@@ -73,6 +81,7 @@ impl Scenario {
         Self {
             plan: Plan::none(&server.roster),
             is_ring,
+            is_thin,
             server,
             copies: dice.within(2..=5) as usize,
             storm_us,
@@ -105,6 +114,7 @@ impl Scenario {
     /// Whether nothing should keep an edit from its cut.
     pub fn is_calm(&self) -> bool {
         self.faults.is_empty()
+            && !self.is_thin
             && self.plan.last().version == 0
             && self.server.grace_us >= 300 * MS
             && self.server.disk_budget_bytes == ROOMY_BYTES

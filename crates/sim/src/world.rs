@@ -15,6 +15,7 @@ use crate::faults::{Ambush, Fault};
 use crate::forker::{FIRST_FORKING_SEED, Forker};
 use crate::history::History;
 use crate::imports::{Imports, has_imports};
+use crate::lines::is_thin;
 use crate::network::Network;
 use crate::queue::{Queue, SECOND};
 use crate::relays::{Post, RelayEvent, has_relays};
@@ -39,6 +40,8 @@ pub enum Event {
         direction: Direction,
         frame: Option<Bytes>,
     },
+    /// A line has room again.
+    Lines,
     Relay(usize, RelayEvent),
     Start {
         server: usize,
@@ -136,7 +139,7 @@ pub(crate) use note;
 impl<'a> World<'a> {
     pub fn new(seed: u64, options: &'a Options) -> Self {
         let mut dice = Dice::new(seed);
-        let mut scenario = Scenario::draw(&mut dice, is_ring(seed));
+        let mut scenario = Scenario::draw(&mut dice, is_ring(seed), is_thin(seed));
         if seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED {
             scenario.plan = Plan::draw(&mut dice, &scenario.server.roster);
         }
@@ -190,6 +193,9 @@ impl<'a> World<'a> {
         if self.scenario.is_ring {
             self.cut_across_the_ring(self.scenario.storm_us);
         }
+        if self.scenario.is_thin {
+            self.limit_lines();
+        }
         self.queue.after(0, Event::Act);
         self.schedule_fault();
         self.schedule_administration();
@@ -218,6 +224,10 @@ impl<'a> World<'a> {
         match event {
             Event::Frame { connection, frame: Some(_), .. } if self.connections[connection].broken => Ok(()),
             Event::Frame { connection, direction, frame } => self.deliver(connection, direction, frame),
+            Event::Lines => {
+                self.advance_lines(None);
+                Ok(())
+            }
             Event::Relay(relay, event) => self.relay_event(relay, event),
             Event::Peer { to: server, .. }
             | Event::Poll { server, .. }

@@ -218,3 +218,10 @@ fn a_clone_that_reloads_repeats_no_verdict() {
 fn a_definition_on_two_shapes_with_one_identity_is_refused() {
     assert_passes(2_999_200_780);
 }
+
+#[test]
+fn seeds_with_thin_and_lossy_lines_keep_every_promise() {
+    let seeds = (0..45).map(|seed| loft_sim::FIRST_THIN_SEED + seed + seed % 3 * FIRST_CHANGING_SEED);
+    let summary = run_many(seeds, &Options::default(), |_, _| {});
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+}

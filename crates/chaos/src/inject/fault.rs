@@ -29,6 +29,8 @@ pub enum Fault {
     Partition,
     /// The same, in one direction only
     OneWay,
+    /// Make the lines to one site thin and lossy
+    ThinLines,
     /// Cut a site off for a quarter of --patience. A busy cluster, or one with a small disk budget, heals by a patch
     LongPartition,
     /// Put a new server in the place of one that runs, or of one that is gone with its disk
@@ -113,7 +115,7 @@ impl Fault {
     }
 
     pub(crate) fn hits_links(self) -> bool {
-        matches!(self, Fault::Partition | Fault::OneWay | Fault::LongPartition)
+        matches!(self, Fault::Partition | Fault::OneWay | Fault::ThinLines | Fault::LongPartition)
     }
 }
 

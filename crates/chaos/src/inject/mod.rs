@@ -21,6 +21,7 @@ use anyhow::Result;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_json::json;
 
 pub use fault::Fault;
 pub use folders::copy_folder;
@@ -88,7 +89,10 @@ impl Injector<'_> {
     }
 
     fn strike(&self, fault: Fault, rng: &mut ChaCha8Rng) -> Result<()> {
-        if fault.hits_links() {
+        if fault == Fault::ThinLines {
+            wait_ms(rng.random_range(1000..3000));
+            self.thin_lines(rng)?;
+        } else if fault.hits_links() {
             wait_ms(rng.random_range(1000..5000));
             let (roster, is_long) = (self.cluster.present(), fault == Fault::LongPartition);
             let (from, to) = if is_long { roster.site_and_rest(rng) } else { roster.sides(rng) };
@@ -119,6 +123,16 @@ impl Injector<'_> {
         }
         self.stage.recorder.record(Event::Healed { kind: fault.to_string() });
         Ok(())
+    }
+
+    fn thin_lines(&self, rng: &mut ChaCha8Rng) -> Result<()> {
+        let roster = self.cluster.present();
+        let sites = roster.sites();
+        let site = sites.choose(rng).expect("not empty");
+        let (mbit, loss) = *[(0.1, 0), (0.3, 5), (1.0, 1), (1.0, 15)].choose(rng).expect("not empty");
+        self.announce(Fault::ThinLines, format!("{mbit} Mbit/s and {loss}% loss to {site}"));
+        let rule = |other| json!({"between": [site, other], "mbit": mbit, "loss_percent": loss});
+        self.cluster.with_lines(sites.iter().map(rule), || wait_ms(rng.random_range(2000..6000)))
     }
 
     fn strike_relays(&self, fault: Fault, rng: &mut ChaCha8Rng) -> Result<()> {

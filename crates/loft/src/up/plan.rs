@@ -39,7 +39,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     if let Some(relays) = args.relays {
         set_relays(&mut cluster, relays.into())?;
     }
-    cluster.wan_ms = args.wan_ms.unwrap_or(cluster.wan_ms);
+    let has_lines = args.lines.record(&mut cluster, dir)?;
     let has_machines = !cluster.machines.is_empty();
     let has_port = |node: &&mut Node| !has_machines || node.role == Role::Relay;
     let nodes = cluster.nodes.iter_mut().filter(has_port).map(|node| (&node.name, &mut node.address));
@@ -83,7 +83,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     if let Some(budget) = args.disk_budget_mb {
         options.extend(["--disk-budget-mb".into(), budget.to_string()]);
     }
-    if args.allow_faults {
+    if args.allow_faults || has_lines {
         options.extend(["--cuts".into(), text(&dir.join(CUTS_FILE))?]);
     }
     for Machine { name, dir: folder, command, .. } in &mut cluster.machines {

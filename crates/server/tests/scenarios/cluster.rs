@@ -9,6 +9,7 @@ use loft_server::{
     Status, Worker, Write,
 };
 use loft_store::{Folder, Identity, Store};
+use loft_wan::{Passage, Wan};
 use loft_wire::ToServer;
 use tempfile::TempDir;
 
@@ -71,6 +72,8 @@ pub struct Cluster {
     /// Messages between sites first wait this long in `crossing`, each with the time at which that ends.
     pub wan_us: u64,
     crossing: VecDeque<(u64, (usize, usize, PeerMessage))>,
+    /// Lines of limited speed, in place of `wan_us`.
+    pub wan: Option<Wan>,
     /// Pairs of sender and receiver whose messages are lost.
     pub cut: BTreeSet<(usize, usize)>,
     /// Messages that are lost on any link.
@@ -108,6 +111,7 @@ impl Cluster {
             step_us: STEP_US,
             in_flight: VecDeque::new(),
             wan_us: 0,
+            wan: None,
             crossing: VecDeque::new(),
             cut: BTreeSet::new(),
             is_lost: |_| false,
@@ -379,6 +383,10 @@ impl Cluster {
 
     /// Every message and job takes one step.
     fn step(&mut self) {
+        for (due_us, it) in self.wan.iter_mut().flat_map(|wan| wan.advance(self.now_us)) {
+            let place = self.crossing.partition_point(|(earlier_us, _)| *earlier_us <= due_us);
+            self.crossing.insert(place, (due_us, (it.from, it.to, it.message)));
+        }
         self.now_us += self.step_us;
         while let Some((_, sent)) = self.crossing.pop_front_if(|(due_us, _)| *due_us < self.now_us) {
             self.in_flight.push_back(sent);
@@ -416,7 +424,14 @@ impl Cluster {
             done.into_iter().for_each(|done| server.handle_done(now, done));
         }
         for action in server.poll(now) {
+            let site = |seat: usize| server.roster().seats[seat].site;
             match action {
+                Action::ToPeer { to, message }
+                    if let Some(wan) = &mut self.wan
+                        && site(at) != site(to) =>
+                {
+                    wan.send(Passage { from: at, to, sites: [at, to].map(site), message })
+                }
                 Action::ToPeer { to, message }
                     if message.size_bytes() > self.slow_bytes
                         && node.roster.seats[at].site != node.roster.seats[to].site =>
