@@ -63,6 +63,7 @@ pub struct LocalCopy {
     pub(crate) redial: Redial,
     /// The second connection is to become the first, once it is live.
     pub(crate) wants_to_move: bool,
+    pub(crate) relocation: crate::relocation::Relocation,
     /// The layout may have retired writers to forget.
     pub(crate) has_retired: bool,
     /// The last edit that may have been sent to another site.
@@ -131,6 +132,7 @@ impl LocalCopy {
             second: None,
             redial: Redial::default(),
             wants_to_move: false,
+            relocation: Default::default(),
             has_retired: false,
             elsewhere_ticket: 0,
             holdup: Holdup::default(),
@@ -213,6 +215,7 @@ impl LocalCopy {
         if servers.is_empty() {
             return;
         }
+        self.relocation.draw(now_us, relays, |relay| !self.dialer.has(relay), &mut self.random);
         self.dialer.set_nodes(relays, servers, far, &mut self.random);
         if self.second.as_ref().is_some_and(|it| !self.dialer.has(it.node)) {
             self.close_second();

@@ -36,6 +36,7 @@ mod output;
 mod own;
 pub mod pair;
 mod receive;
+mod relocation;
 mod room;
 mod saving;
 mod second;

@@ -83,9 +83,18 @@ impl LocalCopy {
         else {
             return;
         };
+        let may_dial = self.config.has_second && self.parting == Parting::No;
+        if may_dial
+            && !self.wants_to_move
+            && let Some((node, is_first)) = self.relocation.take_due(now_us)
+            && node != first.node
+        {
+            self.close_second();
+            (self.second, self.wants_to_move) = (Some(self.dial(now_us, node, true)), is_first);
+            return self.outbox.rewind_spares();
+        }
         let Some(second) = &self.second else {
-            if self.config.has_second
-                && self.parting == Parting::No
+            if may_dial
                 && now_us >= self.redial.at_us
                 && let Some(node) = self.dialer.second(self.redial.avoid, &mut self.random)
             {

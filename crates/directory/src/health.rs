@@ -5,8 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_roster::Roster;
+use loft_roster::{Roster, Stage, machine_of};
 use serde::{Deserialize, Serialize};
+
+use crate::Crowd;
 
 /// A machine is a suspect once it has missed this many reports.
 const MISSED_REPORTS: u64 = 3;
@@ -25,8 +27,10 @@ pub struct Usage {
 pub struct Report {
     /// What it has.
     pub capacity: Usage,
-    /// What each layout's server takes, by id.
+    /// What each layout's server or relay takes, by id.
     pub servers: BTreeMap<String, Usage>,
+    /// The copies of each server that has any, by id.
+    pub crowds: BTreeMap<String, Crowd>,
     /// The layouts being founded whose data folders it has made.
     pub founded: BTreeSet<String>,
     /// The rosters that its servers go by, where the directory has an older one.
@@ -63,8 +67,28 @@ impl Health {
         self.0.get(machine).map(|heard| &heard.report)
     }
 
-    pub fn has_missed(&self, witness: &str, suspect: &str, for_ms: u64) -> bool {
+    /// Whether most of these servers are on machines that report.
+    pub fn hears_most(&self, roster: &Roster, servers: impl Iterator<Item = usize> + Clone) -> bool {
+        is_majority(roster, servers, |machine| self.0.contains_key(machine))
+    }
+
+    /// Whether a silent machine has been missed for so long by most of a layout's servers at its site.
+    pub fn is_dead(&self, roster: &Roster, site: usize, suspect: &str, for_ms: u64) -> bool {
+        let has_missed = |witness: &str| self.has_missed(witness, suspect, for_ms);
+        !self.0.contains_key(suspect) && is_majority(roster, roster.set(site, Stage::is_old), has_missed)
+    }
+
+    fn has_missed(&self, witness: &str, suspect: &str, for_ms: u64) -> bool {
         let missed_ms = |heard: &Heard| Some(heard.at_ms - heard.missed_since_ms.get(suspect)?);
         self.0.get(witness).and_then(missed_ms).is_some_and(|missed_ms| missed_ms >= for_ms)
     }
+}
+
+/// Whether most of these servers are on machines that pass a test.
+pub(crate) fn is_majority(
+    roster: &Roster,
+    servers: impl Iterator<Item = usize> + Clone,
+    passes: impl Fn(&str) -> bool,
+) -> bool {
+    2 * servers.clone().filter(|&seat| passes(machine_of(&roster.seats[seat].name))).count() > servers.count()
 }

@@ -13,9 +13,11 @@ mod mirror;
 mod placing;
 mod planner;
 mod records;
+mod relays;
 
 pub use change::{Change, Refusal};
 pub use health::{Report, Usage};
 pub use mirror::{Mirror, Taken, Update};
 pub use planner::{MOVES_PER_SITE, Planner, Step};
 pub use records::{Directory, Duty, Layout, Life, Machine, Move, Placement, Source, Wanted};
+pub use relays::Crowd;

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use loft_roster::machine_of;
+
 use crate::health::Health;
 use crate::{Directory, Layout, Usage};
 
-/// The least that a server counts for, so that idle ones are spread too.
+/// In choosing a machine, each server counts for this much more than it takes, so that resting ones are spread too.
 const SMALLEST: Usage = Usage { memory_mib: 64, millicores: 20 };
+const RELAY: Usage = Usage { memory_mib: 128, millicores: 300 };
 const WHOLE: u64 = 1_000_000;
 
 /// What each machine carries, with the servers that are on their way to it.
@@ -14,6 +17,8 @@ pub(crate) struct Loads<'a> {
     directory: &'a Directory,
     health: &'a Health,
     carried: BTreeMap<&'a str, Usage>,
+    /// How many servers that is.
+    counts: BTreeMap<&'a str, u32>,
 }
 
 impl Usage {
@@ -32,10 +37,15 @@ impl Usage {
 
 impl<'a> Loads<'a> {
     pub fn new(directory: &'a Directory, health: &'a Health) -> Self {
-        let mut loads = Self { directory, health, carried: BTreeMap::new() };
+        let mut loads = Self { directory, health, carried: BTreeMap::new(), counts: BTreeMap::new() };
         for (id, layout) in &directory.layouts {
             let need = loads.need(id, layout);
             layout.machines().into_iter().for_each(|machine| loads.add(machine, need));
+            for relay in layout.placement().into_iter().flat_map(|it| it.roster.placed_relays()) {
+                let machine = machine_of(&relay.name);
+                let reported = health.report(machine).and_then(|it| it.servers.get(id));
+                loads.carry(machine, reported.map_or(RELAY, |it| it.combine(RELAY, u32::max)));
+            }
         }
         loads
     }
@@ -43,10 +53,37 @@ impl<'a> Loads<'a> {
     /// Each server of a layout counts for as much as its busiest, since it may have to take over from that.
     pub fn need(&self, id: &str, layout: &Layout) -> Usage {
         let reported = layout.machines().into_iter().filter_map(|it| self.health.report(it)?.servers.get(id));
-        reported.fold(SMALLEST, |most, usage| most.combine(*usage, u32::max))
+        reported.fold(Usage::default(), |most, usage| most.combine(*usage, u32::max))
     }
 
     pub fn add(&mut self, machine: &'a str, need: Usage) {
+        *self.counts.entry(machine).or_default() += 1;
+        self.carry(machine, need);
+    }
+
+    pub fn add_relay(&mut self, machine: &'a str) {
+        self.carry(machine, RELAY);
+    }
+
+    /// The working machines of a site that can take one, the least busy first.
+    pub fn with_room_for_a_relay(&self, site: &'a str) -> Vec<&'a str> {
+        let mut machines = self.ranked(site, RELAY);
+        machines.retain(|it| {
+            self.health.report(it).is_some() && self.shares(it, RELAY).iter().all(|&it| it <= WHOLE)
+        });
+        machines.sort_by_cached_key(|machine| self.shares(machine, RELAY)[1]);
+        machines
+    }
+
+    /// The parts of a machine's memory and of its processor that would be taken, with this much more.
+    fn shares(&self, machine: &str, more: Usage) -> [u64; 2] {
+        let after = self.carried.get(machine).map_or(more, |it| it.plus(more));
+        let capacity = self.health.report(machine).map_or(SMALLEST, |it| it.capacity);
+        let share = |part: u32, all: u32| WHOLE * u64::from(part) / u64::from(all.max(1));
+        [share(after.memory_mib, capacity.memory_mib), share(after.millicores, capacity.millicores)]
+    }
+
+    fn carry(&mut self, machine: &'a str, need: Usage) {
         let carried = self.carried.entry(machine).or_default();
         *carried = carried.plus(need);
     }
@@ -55,12 +92,11 @@ impl<'a> Loads<'a> {
     pub fn ranked(&self, site: &'a str, need: Usage) -> Vec<&'a str> {
         let mut machines = Vec::from_iter(self.directory.working_at(site));
         machines.sort_by_cached_key(|machine| {
-            let after = self.carried.get(machine).map_or(need, |it| it.plus(need));
-            let report = self.health.report(machine);
-            let capacity = report.map_or(SMALLEST, |it| it.capacity);
-            let share = |part: u32, all: u32| WHOLE * u64::from(part) / u64::from(all.max(1));
-            let memory = share(after.memory_mib, capacity.memory_mib);
-            (report.is_none(), memory > WHOLE, memory + share(after.millicores, capacity.millicores))
+            let count = 1 + self.counts.get(machine).unwrap_or(&0);
+            let margin =
+                Usage { memory_mib: count * SMALLEST.memory_mib, millicores: count * SMALLEST.millicores };
+            let taken: u64 = self.shares(machine, need.plus(margin)).iter().sum();
+            (self.health.report(machine).is_none(), self.shares(machine, need)[0] > WHOLE, taken)
         });
         machines
     }

@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_roster::{Node, Request, Roster, Stage, machine_of};
+use loft_roster::{Request, Roster, Seat, Stage, machine_of};
 
-use crate::health::Health;
+use crate::health::{Health, is_majority};
 use crate::placing::Loads;
+use crate::relays::Relays;
 use crate::{Directory, Duty, Layout, Life, Move, Placement, Report, Wanted};
 
 /// The most moves under way at one site. A machine receives one server at a time.
@@ -36,6 +37,7 @@ pub enum Step {
 pub struct Planner {
     started_ms: u64,
     health: Health,
+    relays: Relays,
     /// The suspects that each machine is to call.
     calls: BTreeMap<String, BTreeSet<String>>,
     /// The newest roster that a layout's servers have shown, until the directory has it.
@@ -50,6 +52,7 @@ impl Planner {
         Self {
             started_ms: now_ms,
             health: Health::default(),
+            relays: Relays::default(),
             calls: BTreeMap::new(),
             seen: BTreeMap::new(),
             ready_since_ms: BTreeMap::new(),
@@ -68,18 +71,29 @@ impl Planner {
         self.health.report(machine)
     }
 
-    /// Takes the roster that a server of a moving layout has shown, which may be old.
+    /// Whether a layout's servers should be asked for their roster, and [told what to do](Self::handle_roster).
+    pub fn is_steering(&self, id: &str, layout: &Layout) -> bool {
+        layout.moving().is_some() || layout.placement().is_some() && self.relays.has_plan(id)
+    }
+
+    /// Takes the roster that a server of such a layout has shown, which may be old.
     pub fn handle_roster(&mut self, directory: &Directory, id: &str, roster: Roster) -> Step {
-        let Some(moving) = directory.layouts.get(id).and_then(Layout::moving) else { return Step::Wait };
+        let Some(placement) = directory.layouts.get(id).and_then(Layout::placement) else {
+            return Step::Wait;
+        };
         let is_lost = |seat: usize| {
             roster.seats[seat].stage == Stage::Joining
                 && self.is_dead(&roster, seat, directory.replace_after_ms)
         };
-        let step = match roster.index_of(&moving.to.name) {
-            None => Step::Begin(moving.request()),
-            Some(seat) if is_lost(seat) => Step::Cancel,
-            Some(_) => Step::Wait,
-        };
+        let of_move = placement.moving.as_ref().and_then(|moving| match roster.index_of(&moving.to.name) {
+            None => Some(Step::Begin(moving.request(&roster))),
+            Some(seat) => is_lost(seat).then_some(Step::Cancel),
+        });
+        let of_relays = self
+            .relays
+            .request(directory, id, &roster)
+            .filter(|_| roster.version == placement.roster.version);
+        let step = of_move.or(of_relays.map(Step::Begin)).unwrap_or(Step::Wait);
         self.see(id, roster);
         step
     }
@@ -116,6 +130,7 @@ impl Planner {
                     placement.moving = Some(new);
                 }
             }
+            self.relays.plan(now_ms, directory, &self.health, &mut loads);
         }
         next.put_off_excess(directory);
         next
@@ -126,23 +141,20 @@ impl Planner {
     }
 
     fn is_dead(&self, roster: &Roster, seat: usize, for_ms: u64) -> bool {
-        let suspect = machine_of(&roster.seats[seat].name);
-        let has_missed = |witness: &str| self.health.has_missed(witness, suspect, for_ms);
-        !self.is_heard(suspect)
-            && is_majority(roster, roster.set(roster.seats[seat].site, Stage::is_old), has_missed)
+        let Seat { name, site, .. } = &roster.seats[seat];
+        self.health.is_dead(roster, *site, machine_of(name), for_ms)
     }
 
     fn calls_for(&self, directory: &Directory) -> BTreeMap<String, BTreeSet<String>> {
         let mut calls = BTreeMap::<String, BTreeSet<String>>::new();
         for Placement { roster, .. } in directory.layouts.values().filter_map(Layout::placement) {
-            for suspect in roster.present().map(|it| &roster.seats[it]).filter(|it| !self.is_heard(&it.name))
-            {
-                let witnesses = roster.set(suspect.site, Stage::is_old).map(|it| &roster.seats[it].name);
+            let servers =
+                roster.present().map(|it| (&roster.seats[it].name, &roster.sites[roster.seats[it].site]));
+            let nodes = servers.clone().chain(roster.placed_relays().map(|it| (&it.name, &it.site)));
+            for (suspect, site) in nodes.filter(|(name, _)| !self.is_heard(name)) {
+                let witnesses = servers.clone().filter(|it| it.1 == site).map(|(name, _)| name);
                 for witness in witnesses.filter(|it| self.is_heard(it)) {
-                    calls
-                        .entry(machine_of(witness).into())
-                        .or_default()
-                        .insert(machine_of(&suspect.name).into());
+                    calls.entry(machine_of(witness).into()).or_default().insert(machine_of(suspect).into());
                 }
             }
         }
@@ -166,7 +178,7 @@ impl Planner {
         let rank =
             |name: &str| wanted.sites.iter().position(|(site, _)| *site == directory.machines[name].site);
         chosen.sort_by_key(|&name| (rank(name), name));
-        let servers = chosen.into_iter().map(|machine| server_on(directory, machine, machine.into()));
+        let servers = chosen.into_iter().filter_map(|machine| directory.node_on(machine, machine.into()));
         Some(Life::Founding(Roster::founding(servers, []), wanted.source.clone()))
     }
 
@@ -205,9 +217,8 @@ impl Planner {
 
     /// Whether enough of a layout's servers are up for a change at this site to end.
     fn can_change(&self, roster: &Roster, site: usize) -> bool {
-        let is_heard = |machine: &str| self.is_heard(machine);
-        is_majority(roster, roster.set(site, Stage::is_old), is_heard)
-            && is_majority(roster, roster.servers(Stage::is_old), is_heard)
+        self.health.hears_most(roster, roster.set(site, Stage::is_old))
+            && self.health.hears_most(roster, roster.servers(Stage::is_old))
     }
 
     /// The servers that should move, the dead ones first.
@@ -256,27 +267,14 @@ impl Planner {
             let (need, used) = (loads.need(id, layout), layout.machines());
             let is_free =
                 |machine: &&str| self.is_heard(machine) && !used.contains(machine) && !busy.contains(machine);
-            if let Some(machine) = loads.ranked(site, need).into_iter().find(is_free) {
+            if let Some(machine) = loads.ranked(site, need).into_iter().find(is_free)
+                && let Some(to) = directory.node_on(machine, roster.name_on(machine))
+            {
                 loads.add(machine, need);
                 busy.push(machine);
-                let to = server_on(directory, machine, roster.name_on(machine));
                 moves.insert(id, Move { from: roster.seats[seat].name.clone(), to });
             }
         }
         moves
     }
-}
-
-/// Whether most of these servers are on machines that pass a test.
-fn is_majority(
-    roster: &Roster,
-    servers: impl Iterator<Item = usize> + Clone,
-    passes: impl Fn(&str) -> bool,
-) -> bool {
-    2 * servers.clone().filter(|&seat| passes(machine_of(&roster.seats[seat].name))).count() > servers.count()
-}
-
-fn server_on(directory: &Directory, machine: &str, name: String) -> Node {
-    let machine = &directory.machines[machine];
-    Node { name, site: machine.site.clone(), address: machine.address.clone() }
 }

@@ -103,8 +103,10 @@ pub struct Move {
 
 impl Move {
     /// What to ask of the layout's servers.
-    pub fn request(&self) -> Request {
-        Request { add_servers: vec![self.to.clone()], remove: vec![self.from.clone()], ..Request::default() }
+    pub fn request(&self, roster: &Roster) -> Request {
+        let relay = roster.relay_on(machine_of(&self.to.name)).map(|it| it.name.clone());
+        let remove = relay.into_iter().chain([self.from.clone()]).collect();
+        Request { add_servers: vec![self.to.clone()], remove, ..Request::default() }
     }
 }
 
@@ -235,6 +237,7 @@ impl Directory {
             Some(Life::Wanted(_)) => false,
             Some(Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) => {
                 roster.seats.iter().any(|seat| machine_of(&seat.name) == machine)
+                    || roster.relay_on(machine).is_some()
             }
             Some(Life::Deleted) | None => !key.starts_with(MACHINES),
         }
@@ -255,6 +258,10 @@ impl Directory {
     /// The layouts that have a server on a machine, or are about to.
     pub fn layouts_on<'a>(&'a self, machine: &'a str) -> impl Iterator<Item = &'a Layout> {
         self.layouts.values().filter(move |layout| layout.machines().contains(&machine))
+    }
+
+    pub(crate) fn node_on(&self, machine: &str, name: String) -> Option<Node> {
+        self.machines.get(machine).map(|it| Node { name, site: it.site.clone(), address: it.address.clone() })
     }
 
     /// How often each machine reports.

@@ -17,6 +17,7 @@ mod changes;
 mod checkups;
 mod copies;
 mod copy_links;
+mod crowd;
 mod cuts;
 mod dial;
 mod digest;

@@ -293,7 +293,7 @@ async fn serve(options: Options) -> Result<Ending> {
             ));
         }
         Entrance::Behind(socket, heard) => {
-            tokio::spawn(brief::tell_rosters(node.listing.subscribe()));
+            tokio::spawn(brief::keep_telling(node.clone()));
             loft_link::serve_behind(&socket, router, acceptor, max_connections, heard)?
         }
     }

@@ -135,6 +135,21 @@ impl Roster {
         self.index_of(machine).map_or_else(|| machine.into(), |_| format!("{machine}.{}", self.version))
     }
 
+    /// The name of a new relay on a machine.
+    pub fn relay_name_on(&self, machine: &str) -> String {
+        format!("{machine}.r{}", self.version)
+    }
+
+    /// The relays that machines run. An administrator runs the rest.
+    pub fn placed_relays(&self) -> impl Iterator<Item = &Node> {
+        self.relays.iter().filter(|relay| machine_of(&relay.name) != relay.name)
+    }
+
+    /// The one that this machine runs.
+    pub fn relay_on(&self, machine: &str) -> Option<&Node> {
+        self.placed_relays().find(|relay| machine_of(&relay.name) == machine)
+    }
+
     /// Where its nodes listen, or once did. A page that a node served may outlive the node.
     pub fn addresses(&self) -> impl Iterator<Item = &str> {
         let relays = self.relays.iter().map(|relay| &relay.address).chain(&self.former_relays);

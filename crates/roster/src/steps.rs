@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_RELAYS, MAX_SEATS, MAX_SITE_SERVERS, MAX_SITES, Node, Roster, Stage};
+use crate::{MAX_RELAYS, MAX_SEATS, MAX_SITE_SERVERS, MAX_SITES, Node, Roster, Stage, machine_of};
 
 /// A smaller site cannot lose a server and go on saving.
 const MIN_SAFE_SERVERS: usize = 3;
@@ -70,8 +70,9 @@ impl Roster {
                 next.seats[server].stage = Stage::Leaving;
             } else {
                 require!(self.relays.iter().any(|relay| relay.name == *name), "there is no node {name:?}");
-                next.former_relays
-                    .extend(next.relays.extract_if(.., |it| it.name == *name).map(|it| it.address));
+                // A machine's address is known without this.
+                let removed = next.relays.extract_if(.., |it| it.name == *name);
+                next.former_relays.extend(removed.filter(|_| machine_of(name) == name).map(|it| it.address));
                 next.former_relays.drain(..next.former_relays.len().saturating_sub(MAX_FORMER_RELAYS));
             }
         }

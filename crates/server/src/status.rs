@@ -48,6 +48,12 @@ pub struct Status {
     pub routed: Vec<usize>,
     /// The copies that are connected.
     pub copies: usize,
+    /// Those that it feeds, by itself or through relays.
+    #[serde(default)]
+    pub fed_copies: usize,
+    /// The rate at which edits became visible a moment ago.
+    #[serde(default)]
+    pub edits_per_s: u64,
     /// What it has fsynced.
     pub held: Vector,
     /// What its copies have been shown.

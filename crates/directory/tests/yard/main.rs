@@ -27,12 +27,14 @@ fn storm(seed: u64) {
             (0..5, Some(server)) => world.machine(loft_roster::machine_of(&server)).down_until_ms = until_ms,
             (0..3, _) => world.machine(&name).down_until_ms = until_ms,
             (3, _) => world.machine(&name).unheard_until_ms = until_ms,
-            (4 | 5, _) => _ = world.cut_until_ms.insert(site, until_ms),
+            (4 | 5, _) => _ = world.cut_until_ms.insert(site.clone(), until_ms),
             (6, _) => world.replace_planner(),
             (7, _) => world.create(&format!("late-{round}")),
             (8, _) => _ = world.directory.apply(&Change::DrainMachine { machine: format!("{site}-0") }),
             _ => world.directory.apply(&Change::ResumeMachine { machine: format!("{site}-0") }).unwrap(),
         }
+        let copies = world.random.random_range(0..600);
+        world.open_copies(&format!("hull-{}", round % 3), &site, copies, 3_000);
         let pause_ms = world.random.random_range(1_000..MINUTE_MS) >> world.random.random_range(0..4);
         world.run(pause_ms);
     }
@@ -41,6 +43,50 @@ fn storm(seed: u64) {
     world.run_until_whole(10 * MINUTE_MS);
     world.run(2 * MINUTE_MS);
     assert!(world.is_whole(), "a late request has changed a layout behind the directory's back");
+    world.crowds.clear();
+    world.run(5 * MINUTE_MS);
+    assert!(world.layouts.values().all(|it| it.roster().relays.is_empty()));
+}
+
+#[test]
+fn relays_follow_the_copies_and_outlast_a_cut_and_a_new_planner() {
+    let mut world = yard(8, 3, 90, 4);
+    let relays_after = |world: &mut World, copies, edits_per_s, time_ms| {
+        world.open_copies("main", "s1", copies, edits_per_s);
+        world.run(time_ms);
+        world.relays("main")
+    };
+    assert_eq!(relays_after(&mut world, 135, 3_000, MINUTE_MS).len(), 0);
+    assert_eq!(relays_after(&mut world, 252, 3_000, 15_000).len(), 6);
+    let relays = relays_after(&mut world, 252, 10_000, 15_000);
+    assert!(relays.len() == 19 && relays.iter().all(|it| it.starts_with("s1")), "{relays:?}");
+
+    let version = world.layouts["main"].roster().version;
+    relays_after(&mut world, 252, 0, 30_000);
+    world.replace_planner();
+    relays_after(&mut world, 230, 10_000, 2 * MINUTE_MS);
+    world.cut_until_ms.insert("s1".into(), world.now_ms + 5 * MINUTE_MS);
+    world.run(10 * MINUTE_MS);
+    assert_eq!(world.layouts["main"].roster().version, version);
+
+    world.machine(&relays[0]).down_until_ms = u64::MAX;
+    world.directory.apply(&Change::DrainMachine { machine: relays[1].clone() }).unwrap();
+    world.run_until_whole(2 * MINUTE_MS);
+    assert_eq!(world.relays("main").len(), 19);
+    assert_eq!(relays_after(&mut world, 0, 0, 2 * MINUTE_MS).len(), 0);
+}
+
+#[test]
+fn relays_go_only_where_there_is_room_and_only_if_there_is_room_for_enough() {
+    for (machines, expected) in [(24, 0), (30, 4)] {
+        let mut world = yard(9, 3, machines, 1);
+        world.usage.insert("hull-0".into(), Usage { memory_mib: 100, millicores: 800 });
+        world.run(MINUTE_MS);
+        world.open_copies("main", "s0", 900, 10_000);
+        world.run(MINUTE_MS);
+        assert_eq!(world.relays("main").len(), expected);
+        assert!(world.relays("main").iter().all(|it| world.directory.layouts_on(it).next().is_none()));
+    }
 }
 
 #[test]

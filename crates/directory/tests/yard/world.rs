@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_directory::{Change, Directory, Duty, Life, MOVES_PER_SITE, Planner, Report, Step, Usage};
+use loft_directory::{Change, Crowd, Directory, Duty, Life, MOVES_PER_SITE, Planner, Report, Step, Usage};
 use loft_roster::{Node, Roster, Stage, machine_of};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -15,7 +15,6 @@ const STEP_MS: u64 = 1_000;
 /// As measured on a layout of 250,000 shapes.
 const CATCHING_UP_MS: u64 = 6_000;
 pub const CAPACITY: Usage = Usage { memory_mib: 4_096, millicores: 1_000 };
-const AT_REST: Usage = Usage { memory_mib: 20, millicores: 1 };
 
 #[derive(Default)]
 pub struct Machine {
@@ -63,6 +62,8 @@ pub struct World {
     pub layouts: BTreeMap<String, Servers>,
     /// The layouts that are not at rest.
     pub usage: BTreeMap<String, Usage>,
+    /// The copies of a layout at a site.
+    pub crowds: BTreeMap<(String, String), Crowd>,
     /// Until when each site is cut off from the others and the planner.
     pub cut_until_ms: BTreeMap<String, u64>,
     /// The chance that a write fails, an answer is old, or a request is late.
@@ -89,6 +90,7 @@ impl World {
             machines: BTreeMap::new(),
             layouts: BTreeMap::new(),
             usage: BTreeMap::new(),
+            crowds: BTreeMap::new(),
             cut_until_ms: BTreeMap::new(),
             mishaps: 0.0,
             writes: 0,
@@ -113,6 +115,15 @@ impl World {
         self.directory
             .apply(&Change::CreateLayout { name: name.into(), sites, servers: Some(3), from: None })
             .unwrap();
+    }
+
+    /// The machines that have a layout's relays.
+    pub fn relays(&self, id: &str) -> Vec<String> {
+        self.layouts[id].roster().relays.iter().map(|it| machine_of(&it.name).into()).collect()
+    }
+
+    pub fn open_copies(&mut self, id: &str, site: &str, copies: u32, edits_per_s: u32) {
+        self.crowds.insert((id.into(), site.into()), Crowd { copies, edits_per_s });
     }
 
     pub fn any_machine(&mut self) -> String {
@@ -142,6 +153,7 @@ impl World {
                 && placement.roster == *servers.roster()
                 && (0..3).all(|site| placement.roster.set(site, Stage::is_old).count() == 3)
                 && layout.machines().iter().all(is_fit)
+                && placement.roster.relays.iter().all(|it| is_fit(&machine_of(&it.name)))
         })
     }
 
@@ -193,7 +205,14 @@ impl World {
                 match (reports.get_mut(machine), &layout.life) {
                     (Some(report), Life::Founding(..)) => _ = report.founded.insert(id.clone()),
                     (Some(report), _) => {
-                        _ = report.servers.insert(id.clone(), *self.usage.get(id).unwrap_or(&AT_REST))
+                        report.servers.extend(self.usage.get(id).map(|it| (id.clone(), *it)));
+                        let crowd = self.crowds.get(&(id.clone(), self.machines[machine].site.clone()));
+                        report
+                            .crowds
+                            .extend(crowd.map(|it| (id.clone(), Crowd { copies: it.copies / 3, ..*it })));
+                        let roster = self.layouts.get(id).map(Servers::roster);
+                        let roster = roster.filter(|it| self.directory.is_behind(id, it));
+                        report.rosters.extend(roster.map(|it| (id.clone(), it.clone())));
                     }
                     (None, _) => {}
                 }
@@ -250,7 +269,10 @@ impl World {
     }
 
     fn steer(&mut self) {
-        for (id, _) in self.directory.layouts.iter().filter(|(_, layout)| layout.moving().is_some()) {
+        for (id, layout) in &self.directory.layouts {
+            if !self.planner.is_steering(id, layout) {
+                continue;
+            }
             let rosters = &self.layouts[id].rosters;
             let age = if self.random.random_bool(self.mishaps) {
                 self.random.random_range(0..rosters.len())

@@ -165,7 +165,7 @@ async fn until_open(node: &Node, id: &str) -> Result<(), Problem> {
 
 /// Checks a change of the first layout's servers, which are machines too.
 pub fn check_request(directory: &Directory, request: &Request) -> anyhow::Result<()> {
-    if directory.layouts[&directory.first].moving().is_some_and(|it| it.request() == *request) {
+    if directory.layouts[&directory.first].moving().is_some_and(|it| request.add_servers == [it.to.clone()]) {
         return Ok(());
     }
     for name in

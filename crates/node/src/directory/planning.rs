@@ -21,6 +21,8 @@ use crate::process::Node;
 
 /// Between looks while something is being created or moved.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
+/// Otherwise. Copies that need relays wait for the next look.
+const CALM_INTERVAL: Duration = Duration::from_secs(1);
 /// It goes on taking reports through an election this long. A new planner starts every wait for a death afresh.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -163,21 +165,23 @@ async fn plan(node: Arc<Node>) {
             continue;
         }
         steering.retain(|_, task| !task.is_finished());
-        for (id, _) in directory.layouts.iter().filter(|(_, layout)| layout.moving().is_some()) {
+        let is_steered = |(id, layout): &(&String, &Layout)| {
+            node.planner().as_ref().is_some_and(|it| it.is_steering(id, layout))
+        };
+        for (id, _) in directory.layouts.iter().filter(is_steered) {
             let (node, directory, id) = (node.clone(), directory.clone(), id.clone());
             steering.entry(id.clone()).or_insert_with(|| {
                 tokio::spawn(async move {
                     if let Err(error) = steer(&node, &directory, &id).await {
-                        loft_link::warn_sparingly(format_args!("a move of layout {id} waits: {error:#}"));
+                        loft_link::warn_sparingly(format_args!("a change of layout {id} waits: {error:#}"));
                     }
                 })
             });
         }
-        let is_unsettled =
-            |it: &Layout| it.moving().is_some() || matches!(it.life, Life::Wanted(_) | Life::Founding(..));
-        let pause = match directory.layouts.values().any(is_unsettled) {
+        let is_unplaced = |it: &Layout| matches!(it.life, Life::Wanted(_) | Life::Founding(..));
+        let pause = match !steering.is_empty() || directory.layouts.values().any(is_unplaced) {
             true => BUSY_INTERVAL,
-            false => Duration::from_millis(directory.report_interval_ms() / 2),
+            false => CALM_INTERVAL.min(Duration::from_millis(directory.report_interval_ms() / 2)),
         };
         _ = tokio::time::timeout(pause, registers.changed()).await;
     }
@@ -196,9 +200,9 @@ fn log_moves(old: &Directory, new: &Directory) {
     }
 }
 
-/// Asks one of a moving layout's servers how far the move has come, and takes the next step.
+/// Asks one of a layout's servers how far a change has come, and takes the next step.
 async fn steer(node: &Node, directory: &Directory, id: &str) -> Result<()> {
-    let file = file_of(&node.cluster, directory, id).expect("a moving layout is placed");
+    let file = file_of(&node.cluster, directory, id).expect("a steered layout is placed");
     let server = {
         let planner = node.planner();
         let is_heard = |name: &str| planner.as_ref().is_some_and(|it| it.report(machine_of(name)).is_some());

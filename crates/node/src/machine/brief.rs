@@ -12,7 +12,14 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 
 use super::view::View;
-use crate::listing::Listing;
+use crate::process::Node;
+
+/// A line from a child.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Told {
+    Roster(Arc<loft_roster::Roster>),
+    Crowd(loft_directory::Crowd),
+}
 
 #[derive(Serialize, Deserialize)]
 struct Brief<'a> {
@@ -56,12 +63,16 @@ pub fn follow(gate: Gate) -> Result<watch::Receiver<u64>> {
 }
 
 /// In a child.
-pub async fn tell_rosters(mut listings: watch::Receiver<Arc<Listing>>) {
-    let mut output = tokio::io::stdout();
+pub async fn keep_telling(node: Arc<Node>) {
+    let (mut output, mut listings) = (tokio::io::stdout(), node.listing.subscribe());
+    let mut crowds = crate::crowd::watch(node);
     listings.mark_changed();
-    while listings.changed().await.is_ok() {
-        let line =
-            serde_json::to_string(&listings.borrow_and_update().roster).expect("it is plain data") + "\n";
+    loop {
+        let told = tokio::select! {
+            _ = listings.changed() => Told::Roster(listings.borrow_and_update().roster.clone()),
+            _ = crowds.changed() => Told::Crowd(*crowds.borrow_and_update()),
+        };
+        let line = serde_json::to_string(&told).expect("it is plain data") + "\n";
         _ = output.write_all(line.as_bytes()).await;
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use loft_cluster::{ClusterFile, Shortcut};
+use loft_directory::Crowd;
 use loft_roster::{Roster, Stage};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
@@ -25,6 +26,7 @@ pub struct Running {
     pub shortcut: Option<Shortcut>,
     /// The one that it goes by.
     pub roster: Arc<Roster>,
+    pub crowd: Crowd,
 }
 
 /// Runs the server for as long as it is wanted. Any other end is an error.
@@ -49,7 +51,8 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
     if let Some(bytes) = options.disk_budget_bytes {
         command.args(["--disk-budget-mb", &(bytes >> 20).to_string()]);
     }
-    if let Some(cuts) = &options.cuts {
+    let is_relay = file.roster().index_of(server).is_none();
+    if let Some(cuts) = options.cuts.as_ref().filter(|_| !is_relay) {
         command.arg("--cuts").arg(cuts);
     }
     on_disk(move || make_folder(&folder).and_then(|()| written.write(&path))).await?;
@@ -61,8 +64,16 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         .context("cannot start its server")?;
     let pid = child.id().expect("it has not been waited for");
     machine.children.send_modify(|all| {
-        _ = all
-            .insert(id.into(), Running { pid, socket, shortcut: file.shortcut, roster: file.roster().into() })
+        _ = all.insert(
+            id.into(),
+            Running {
+                pid,
+                socket,
+                shortcut: file.shortcut,
+                roster: file.roster().into(),
+                crowd: Crowd::default(),
+            },
+        )
     });
     tokio::spawn(pass_on_log(id.into(), child.stderr.take().expect("it is piped")));
     let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
@@ -71,6 +82,10 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
     let outdated = async {
         loop {
             let Some(now) = current(&views.borrow_and_update()) else { return Ok(()) };
+            if is_relay && now.nodes.iter().all(|it| it.name != server) {
+                tokio::time::sleep(crate::relay::door::NOTICE).await;
+                return Ok(());
+            }
             if machine
                 .servers_in(&now.roster(), |stage| stage != Stage::Retired)
                 .iter()
@@ -94,7 +109,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         }),
         outcome = outdated => outcome,
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => Ok(()),
-        never = hear_rosters(machine, id, output) => match never {},
+        never = hear(machine, id, output) => match never {},
         never = keep_briefed(machine, id, input) => match never {},
     };
     _ = child.kill().await;
@@ -112,13 +127,25 @@ async fn keep_briefed(machine: &Machine, id: &str, mut input: ChildStdin) -> Inf
     }
 }
 
-async fn hear_rosters(machine: &Machine, id: &str, output: ChildStdout) -> Infallible {
+async fn hear(machine: &Machine, id: &str, output: ChildStdout) -> Infallible {
     let mut lines = BufReader::new(output).lines();
     while let Ok(Some(line)) = lines.next_line().await
-        && let Ok(roster) = serde_json::from_str(&line)
+        && let Ok(told) = serde_json::from_str(&line)
     {
-        machine.children.send_modify(|all| all.get_mut(id).expect("it is running").roster = roster);
-        machine.report_now.notify_one();
+        machine.children.send_modify(|all| {
+            let child = all.get_mut(id).expect("it is running");
+            match told {
+                brief::Told::Roster(roster) => {
+                    child.roster = roster;
+                    machine.report_now.notify_one();
+                }
+                brief::Told::Crowd(crowd) => {
+                    if crowd.nodes() > std::mem::replace(&mut child.crowd, crowd).nodes().max(1) {
+                        machine.report_now.notify_one();
+                    }
+                }
+            }
+        });
     }
     std::future::pending().await
 }

@@ -92,7 +92,11 @@ pub async fn keep_all(machine: Arc<Machine>) {
         let view = views.borrow_and_update().clone();
         let is_resident = |id: &String| machine.resident.is_some() && *id == view.directory.first;
         for (id, layout) in view.directory.layouts.iter().filter(|(id, _)| !is_resident(id)) {
-            if layout.machines().contains(&machine.name()) || stored.iter().any(|it| it == id.as_str()) {
+            let has_relay = layout.placement().is_some_and(|it| it.roster.relay_on(machine.name()).is_some());
+            if has_relay
+                || layout.machines().contains(&machine.name())
+                || stored.iter().any(|it| it == id.as_str())
+            {
                 kept.entry(id.clone()).or_insert_with(|| tokio::spawn(keep(machine.clone(), id.clone())));
             }
         }
@@ -132,7 +136,8 @@ async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life) -> Result<()> {
             let retired = machine.servers_in(&placement.roster, |stage| stage == Stage::Retired);
             on_disk(move || retired.iter().try_for_each(|server| remove_folder(&folder.join(server))))
                 .await?;
-            match machine.servers_in(&placement.roster, |stage| stage != Stage::Retired).first() {
+            let relay = placement.roster.relay_on(machine.name()).map(|it| &it.name);
+            match machine.servers_in(&placement.roster, |stage| stage != Stage::Retired).first().or(relay) {
                 Some(server) => child::run(machine, id, server).await,
                 None => Ok(()),
             }

@@ -129,14 +129,19 @@ impl Machine {
     pub(super) async fn pass_socket(&self, name: &str, reach: Reach, head: Parts, mut outer: WebSocket) {
         let caller = caller_of(&head);
         let Ok(Some(Ok(hello))) = timeout(HELLO_TIMEOUT, outer.next()).await else { return };
+        let is_placed_here = |view: &std::sync::Arc<super::View>| {
+            let roster = view.directory.find(name).and_then(|(_, it)| Some(&it.placement()?.roster));
+            roster.is_some_and(|it| {
+                it.relay_on(self.name()).is_some()
+                    || !self.servers_in(it, loft_roster::Stage::is_old).is_empty()
+            })
+        };
         let way = async {
             let user = self.recognise(caller, &secret_in(head.uri.path(), &hello)?).await?;
             let id = self.admit(&user, name).await?;
             caller.has_signed_in();
-            // While this machine's own server starts, a copy does better to dial another itself than to stay on a detour.
-            let is_placed_here =
-                self.nearest(&id).iter().any(|it| loft_roster::machine_of(&it.name) == self.name());
-            let reach = if is_placed_here { Reach::ThisMachine } else { reach };
+            // While this machine's own node starts, a copy does better to dial another itself than to stay on a detour.
+            let reach = if is_placed_here(&self.view()) { Reach::ThisMachine } else { reach };
             Ok::<_, Refusal>(self.way_to(&id, reach, caller).await?)
         };
         let (config, path) =
@@ -150,7 +155,11 @@ impl Machine {
             Ok(Way::Machine(address)) => {
                 if let Ok(inner) = self.connector.dial(&address, &format!("{PASSED_ON}{path}"), config).await
                 {
-                    join(outer, hello, inner).await;
+                    let mut views = self.view.subscribe();
+                    tokio::select! {
+                        () = join(outer, hello, inner) => {}
+                        _ = views.wait_for(is_placed_here) => {}
+                    }
                 }
             }
             Err(Refusal(_, cause)) if matches!(hello, Message::Text(_)) => {

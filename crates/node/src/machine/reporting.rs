@@ -22,9 +22,12 @@ pub async fn keep_reporting(machine: Arc<Machine>) {
     machine.until_needed().await;
     let (mut meter, mut planner, mut views) = (Meter::default(), None, machine.view.subscribe());
     let mut unreachable = BTreeSet::new();
+    let own_crowd = machine.resident.as_ref().map(|it| crate::crowd::watch(it.node.clone()));
     loop {
         let view = machine.view();
-        let report = Report { unreachable: unreachable.clone(), ..draw_up(&machine, &view, &mut meter) };
+        let mut report = Report { unreachable: unreachable.clone(), ..draw_up(&machine, &view, &mut meter) };
+        report.crowds.extend(own_crowd.as_ref().map(|it| (view.directory.first.clone(), *it.borrow())));
+        report.crowds.retain(|_, crowd| crowd.copies > 0);
         let interval_ms = view.directory.report_interval_ms();
         let Some(suspects) = deliver(&machine, &report, &mut planner).await else {
             unreachable.clear();
@@ -50,10 +53,12 @@ fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
     let children = machine.children.borrow().clone();
     let ahead = children.iter().filter(|(id, child)| view.directory.is_behind(id, &child.roster));
     let rosters = ahead.map(|(id, child)| (id.clone(), Roster::clone(&child.roster))).collect();
+    let crowds = children.iter().map(|(id, child)| (id.clone(), child.crowd)).collect();
     let children = children.into_iter().map(|(id, child)| (id, child.pid));
     let founding = view.directory.layouts.iter().filter(|(_, it)| matches!(it.life, Life::Founding(..)));
     Report {
         rosters,
+        crowds,
         capacity: capacity(),
         servers: meter.read(children.chain(own)).into_iter().collect(),
         founded: founding.map(|(id, _)| id.clone()).filter(|id| machine.has_founded(id)).collect(),

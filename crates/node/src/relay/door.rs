@@ -23,7 +23,7 @@ use crate::socket::{self, Refusal};
 /// What a relay is told once it has been removed. It then ends.
 pub const REMOVED: &str = "the relay has been removed from the cluster";
 /// Time for a removed relay to learn of the new roster, and tell its copies where to go.
-const NOTICE: Duration = Duration::from_secs(2);
+pub const NOTICE: Duration = Duration::from_secs(2);
 
 /// What a connection is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -82,6 +82,16 @@ impl Copies {
         self.len() + self.first_relays() * (spread::RELAY_WEIGHT - 1)
     }
 
+    /// How many copies it feeds, by itself or through relays.
+    pub fn fed(&self) -> usize {
+        let firsts = self.relays.iter().filter(|(relay, _)| self.audience.counts(**relay));
+        firsts.filter_map(|(_, copies)| *copies).fold(self.len() - self.first_relays(), usize::saturating_add)
+    }
+
+    pub fn edits_per_s(&self, cx: &Context) -> u64 {
+        self.duties.intake.pace.edits_per_s(cx.now_us())
+    }
+
     fn first_relays(&self) -> usize {
         self.relays.keys().filter(|&&relay| self.audience.counts(relay)).count()
     }

@@ -100,6 +100,8 @@ impl Server {
             reachable: cx.linked().collect(),
             routed: cx.reachable().filter(|&peer| !self.go_betweens(peer).is_empty()).collect(),
             copies: self.copies.len(),
+            fed_copies: self.copies.fed(),
+            edits_per_s: self.copies.edits_per_s(cx),
             held: ledger.compact(cx.replica.held()),
             visible: ledger.compact(&ledger.vector),
             lag_batches: known.lead_over(&ledger.vector),

@@ -2,6 +2,7 @@
 
 mod layouts;
 mod machines;
+mod relays;
 mod roles;
 
 use std::path::Path;

@@ -1,0 +1,163 @@
+//! Relays as copies come: how many each site of a layout should have, and on which machines.
+//!
+//! A relay holds nothing, so none of this is recorded. The layout's roster is the truth, and is asked to change for as
+//! long as it differs from the plan. See journal/relays-as-copies-come.md.
+
+use std::collections::BTreeMap;
+
+use loft_roster::{Node, Request, Roster, Stage, machine_of};
+use serde::{Deserialize, Serialize};
+
+use crate::health::Health;
+use crate::placing::Loads;
+use crate::{Directory, Duty, Layout};
+
+/// A node that sends its copies more edits a second than this must hold each back for over 5 ms.
+const SENT_EDITS_PER_S: u32 = 160_000;
+/// For one node, whatever the rate.
+const MIN_COPIES: u32 = 16;
+const MAX_COPIES: u32 = 100;
+const MAX_SITE_RELAYS: usize = 40;
+/// For so many reports, a site keeps relays that it no longer needs.
+const LINGERING_REPORTS: u64 = 6;
+
+/// The copies that a server feeds, by itself or through relays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crowd {
+    /// How many.
+    pub copies: u32,
+    /// What each is sent.
+    pub edits_per_s: u32,
+}
+
+impl Crowd {
+    /// How many nodes it takes to feed them promptly.
+    pub fn nodes(self) -> usize {
+        let each = (SENT_EDITS_PER_S / self.edits_per_s.max(1)).clamp(MIN_COPIES, MAX_COPIES);
+        self.copies.div_ceil(each) as usize
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self {
+            copies: self.copies.saturating_add(other.copies),
+            edits_per_s: self.edits_per_s.max(other.edits_per_s),
+        }
+    }
+}
+
+/// How many relays a site should have, and when it last needed about as many.
+#[derive(Clone, Copy)]
+struct Quota {
+    count: usize,
+    needed_ms: u64,
+}
+
+impl Quota {
+    /// It has a fifth to spare, so that some can fail, and so that it does not follow every small change.
+    fn following(self, now_ms: u64, lingering_ms: u64, needed: usize) -> Self {
+        let is_surplus = 3 * needed < 2 * self.count;
+        if needed > self.count || is_surplus && now_ms >= self.needed_ms + lingering_ms {
+            return Self { count: (needed + needed / 5).min(MAX_SITE_RELAYS), needed_ms: now_ms };
+        }
+        if is_surplus { self } else { Self { needed_ms: now_ms, ..self } }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Relays {
+    /// By layout and site.
+    quotas: BTreeMap<(String, usize), Quota>,
+    /// The machines that should have a layout's relays, where others have them now.
+    plans: BTreeMap<String, Vec<String>>,
+}
+
+impl Relays {
+    pub fn has_plan(&self, id: &str) -> bool {
+        self.plans.contains_key(id)
+    }
+
+    pub fn plan<'a>(
+        &mut self,
+        now_ms: u64,
+        directory: &'a Directory,
+        health: &Health,
+        loads: &mut Loads<'a>,
+    ) {
+        let Self { quotas, plans } = std::mem::take(self);
+        let lingering_ms = LINGERING_REPORTS * directory.report_interval_ms();
+        for (id, layout) in &directory.layouts {
+            let Some(roster) = layout.placement().map(|it| &it.roster) else { continue };
+            let mut plan = Vec::new();
+            for site in roster.serving_sites() {
+                let servers = roster.set(site, Stage::is_old);
+                let present =
+                    Vec::from_iter(roster.placed_relays().filter(|it| it.site == roster.sites[site]));
+                if !health.hears_most(roster, servers.clone()) {
+                    // The site may only be cut off, with its copies at work.
+                    plan.extend(present.iter().map(|it| machine_of(&it.name)));
+                    continue;
+                }
+                let reports =
+                    servers.clone().filter_map(|it| health.report(machine_of(&roster.seats[it].name)));
+                let crowd =
+                    reports.filter_map(|it| it.crowds.get(id).copied()).fold(Crowd::default(), Crowd::plus);
+                let servers = servers.count();
+                let needed = Some(crowd.nodes()).filter(|&nodes| nodes > servers).unwrap_or(0);
+                let key = (id.clone(), site);
+                let quota =
+                    quotas.get(&key).copied().unwrap_or(Quota { count: present.len(), needed_ms: now_ms });
+                let quota = quota.following(now_ms, lingering_ms, needed);
+                if quota.count == 0 && present.is_empty() {
+                    continue;
+                }
+                self.quotas.insert(key, quota);
+
+                let is_dead = |relay: &Node| health.is_dead(roster, site, machine_of(&relay.name), 0);
+                let fit = present.iter().filter(|it| may_stay(directory, layout, it) && !is_dead(it));
+                let mut chosen = Vec::from_iter(fit.map(|it| machine_of(&it.name)));
+                // One goes at a time, so that no copy loses both its connections.
+                chosen.truncate(quota.count.max(present.len().saturating_sub(1)));
+                let (used, name) = (layout.machines(), &roster.sites[site]);
+                let mut free = loads.with_room_for_a_relay(name);
+                free.retain(|machine| !used.contains(machine) && roster.relay_on(machine).is_none());
+                free.sort_by_key(|machine| {
+                    !plans.get(id).is_some_and(|last| last.iter().any(|it| it == machine))
+                });
+                free.truncate(quota.count.saturating_sub(chosen.len()));
+                // Copies prefer any relay to a server, so too few would make matters worse.
+                if chosen.len() + free.len() < servers.max(2) {
+                    chosen.truncate(present.len().saturating_sub(1));
+                    free.clear();
+                }
+                free.iter().for_each(|machine| loads.add_relay(machine));
+                plan.extend(chosen.into_iter().chain(free));
+            }
+            if plan.len() != roster.placed_relays().count()
+                || plan.iter().any(|it| roster.relay_on(it).is_none())
+            {
+                self.plans.insert(id.clone(), plan.into_iter().map(String::from).collect());
+            }
+        }
+    }
+
+    /// What would bring a layout's roster into line, if it is not.
+    pub fn request(&self, directory: &Directory, id: &str, roster: &Roster) -> Option<Request> {
+        let plan = self.plans.get(id)?;
+        let missing = plan.iter().filter(|machine| roster.relay_on(machine).is_none());
+        let surplus =
+            roster.placed_relays().filter(|it| !plan.iter().any(|machine| machine == machine_of(&it.name)));
+        let request = Request {
+            add_relays: missing.filter_map(|it| directory.node_on(it, roster.relay_name_on(it))).collect(),
+            remove: surplus.map(|it| it.name.clone()).collect(),
+            ..Request::default()
+        };
+        (request != Request::default()).then_some(request)
+    }
+}
+
+/// A relay makes way for a server of its layout, since they would have one address.
+fn may_stay(directory: &Directory, layout: &Layout, relay: &Node) -> bool {
+    let name = machine_of(&relay.name);
+    directory.machines.get(name).is_some_and(|it| it.duty == Duty::Working && it.address == relay.address)
+        && !layout.machines().contains(&name)
+}
