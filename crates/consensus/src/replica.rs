@@ -13,7 +13,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 
 use crate::durable::{Change, Durable, Header};
-use crate::election::{HEARTBEAT_TICKS, LEASE_TICKS};
+use crate::election::{HEARTBEAT_TICKS, QUORUM_TICKS};
 use crate::log::EntryId;
 use crate::message::{Body, Call};
 use crate::outbox::Outbox;
@@ -49,7 +49,7 @@ impl Replica {
             id: raft_id(me),
             applied: base.last.index,
             heartbeat_tick: HEARTBEAT_TICKS,
-            election_tick: LEASE_TICKS,
+            election_tick: QUORUM_TICKS,
             min_election_tick: NEVER_TICKS,
             max_election_tick: NEVER_TICKS + 1,
             pre_vote: true,
@@ -102,11 +102,6 @@ impl Replica {
         self.node.raft.election_elapsed
     }
 
-    /// Starts the count of silent ticks again. For a leader, that puts off its next check for a majority.
-    pub fn reset_silence(&mut self) {
-        self.node.raft.election_elapsed = 0;
-    }
-
     pub fn tick(&mut self) {
         self.node.raft.election_elapsed = self.silent_ticks().min(NEVER_TICKS / 2);
         self.node.tick();
@@ -115,7 +110,7 @@ impl Replica {
 
     /// Starts a pre-vote. All records must be on disk.
     pub fn campaign(&mut self) {
-        self.reset_silence();
+        self.node.raft.election_elapsed = 0;
         self.node.advance_apply();
         self.node.campaign().expect("a campaign is never refused");
         self.drain();
@@ -169,6 +164,11 @@ impl Replica {
     }
 
     pub fn propose(&mut self, data: Bytes) -> Result<(), Refused> {
+        let raft = &mut self.node.raft;
+        // A term's first proposal does not wait to hear how the followers took its empty entry.
+        if !raft.raft_log.match_term(raft.raft_log.last_index() - 1, raft.term) {
+            raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+        }
         let mut message = eraftpb::Message { msg_type: MessageType::MsgPropose, ..Default::default() };
         message.entries.push(eraftpb::Entry { data, ..Default::default() });
         self.node.raft.step(message).map_err(|_| Refused::Busy)?;
@@ -258,10 +258,13 @@ impl Replica {
             self.delivered = entry.index;
             if !entry.data.is_empty() {
                 self.outbox.push(Output::Committed { index: entry.index, data: entry.data });
-            } else if is_leader && entry.term == term {
-                self.leading_term = Some(term);
-                self.outbox.push(Output::Leading(true));
             }
+        }
+        // Only a lone server waits for the term's own empty entry, since it wins before its disk has the term.
+        let awaited = self.last().index.saturating_sub((self.header().incarnations.len() > 1).into());
+        if is_leader && !self.is_leading() && self.delivered >= awaited {
+            self.leading_term = Some(term);
+            self.outbox.push(Output::Leading(true));
         }
         let (urgent, withheld) = (ready.take_messages(), ready.take_persisted_messages());
         self.unsynced.pop_back_if(|(ticket, _)| *ticket == self.outbox.issued());

@@ -68,6 +68,8 @@ pub(crate) fn call_to_raft(call: Call, servers: usize) -> eraftpb::Message {
         }
         Call::Canvass { trial, last } => {
             (message.log_term, message.index) = (last.term, last.index);
+            // This turns off raft-rs's lease, which cannot depend on who the candidate is.
+            message.context = raft::CAMPAIGN_TRANSFER.into();
             if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
         }
         Call::Vote { trial, granted } => {

@@ -3,15 +3,18 @@
 
 mod holders;
 mod rejoining;
+mod standing;
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use raft::StateRole;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::rejoining::Phase;
+use self::standing::Heard;
 use crate::durable::Durable;
-use crate::election::{ElectionTimer, LEASE_TICKS, TICK_US};
+use crate::election::{ElectionTimer, TICK_US};
 use crate::log::EntryId;
 use crate::message::{Body, Call};
 use crate::rejoin::{Round, incarnation_above};
@@ -22,12 +25,6 @@ use crate::{Config, Disk, Message, Output, Refused, StartError};
 const MAX_TICKS_AT_ONCE: u64 = 10;
 /// The longest that a caller may leave between two calls of [`Consensus::tick`].
 pub const LONGEST_TICK_US: u64 = MAX_TICKS_AT_ONCE * TICK_US;
-/// A new leader is not checked for a majority at first, so that one can be elected over a slow network too.
-const NEW_LEADER_GRACE_TICKS: u64 = 100;
-/// A leader whose disk completes nothing for this long makes way for another.
-const STUCK_DISK_TICKS: u64 = 300;
-/// A server that has made way does not stand for this long.
-const MAKING_WAY_TICKS: u64 = 200;
 
 /// One server's part in the arbiter's log. After any call that takes `&mut self`, drain [`Self::poll`].
 pub struct Consensus {
@@ -44,8 +41,10 @@ pub struct Consensus {
     ticked_us: u64,
     ticks: u64,
     next_ask_tick: u64,
-    /// The last tick at which this server was not the leader.
-    followed_tick: u64,
+    heard: Option<Heard>,
+    /// The servers whose trial votes have yet to be counted, each with its term.
+    backers: BTreeMap<usize, u64>,
+    is_fit: bool,
     /// The last tick at which the disk was idle or completed a record.
     disk_tick: u64,
     abstains_until_tick: u64,
@@ -88,7 +87,9 @@ impl Consensus {
             ticked_us: now_us,
             ticks: 0,
             next_ask_tick: 0,
-            followed_tick: 0,
+            heard: None,
+            backers: BTreeMap::new(),
+            is_fit: true,
             disk_tick: 0,
             abstains_until_tick: 0,
             #[cfg(feature = "planted")]
@@ -165,12 +166,6 @@ impl Consensus {
         }
     }
 
-    /// Stops leading, and leaves the next few elections to the others.
-    pub fn make_way(&mut self) {
-        self.abstains_until_tick = self.ticks + MAKING_WAY_TICKS;
-        self.replica.stand_down();
-    }
-
     /// The next thing for the caller to do.
     pub fn poll(&mut self) -> Option<Output> {
         self.replica.outbox.pop()
@@ -203,6 +198,11 @@ impl Consensus {
         self.replica.is_leading()
     }
 
+    /// Whether a majority has backed this server, so that it leads or is likely to soon.
+    pub fn is_backed(&self) -> bool {
+        matches!(self.replica.role(), raft::StateRole::Candidate | raft::StateRole::Leader)
+    }
+
     /// Whether this server has rejoined: its disk again holds all that it ever promised.
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Voting
@@ -224,48 +224,17 @@ impl Consensus {
         match (self.phase, &call) {
             (Phase::Asking, _) => return,
             (Phase::Behind { floor }, Call::Canvass { last, .. }) if *last < floor => return,
+            (_, Call::Canvass { .. }) if term > self.term() && self.is_loyal(from) => return,
             (_, Call::Canvass { trial: true, last }) if term > self.term() => self.meet_rival(from, *last),
+            (_, Call::Vote { trial: true, granted: true }) => {
+                self.backers.insert(from, term);
+                return self.count_backers();
+            }
+            (_, Call::Append { .. } | Call::Heartbeat { .. }) if term >= self.term() => {
+                self.hear_leader(term)
+            }
             _ => {}
         }
         self.replica.step(from, term, call);
-    }
-
-    /// Avoids split votes: of those that time out together, only the best log, then the lowest number, goes on.
-    fn meet_rival(&mut self, rival: usize, last: EntryId) {
-        let (own, silent_ticks) = (self.replica.last(), self.replica.silent_ticks());
-        match self.replica.role() {
-            StateRole::PreCandidate if (last, self.me) > (own, rival) => self.replica.stand_down(),
-            StateRole::Follower if last >= own && silent_ticks >= LEASE_TICKS => {
-                self.timer.wait_for_rival(silent_ticks);
-            }
-            _ => {}
-        }
-    }
-
-    fn tick_leadership(&mut self) {
-        let (role, is_synced) = (self.replica.role(), self.replica.outbox.is_synced());
-        if is_synced {
-            self.disk_tick = self.ticks;
-        }
-        if self.leader().is_some() && self.replica.silent_ticks() < LEASE_TICKS {
-            self.timer.leader_heard();
-        }
-        if role == StateRole::Leader {
-            if self.ticks - self.disk_tick > STUCK_DISK_TICKS {
-                self.replica.stand_down();
-            } else if self.ticks - self.followed_tick < NEW_LEADER_GRACE_TICKS {
-                self.replica.reset_silence();
-            }
-            return;
-        }
-        self.followed_tick = self.ticks;
-        let is_due = self.sites.len() == 1 || self.timer.is_due(self.replica.silent_ticks());
-        if is_due && is_synced && self.is_voting() && self.ticks >= self.abstains_until_tick {
-            if role == StateRole::Candidate {
-                self.timer.election_stalled();
-            }
-            self.timer.restart();
-            self.replica.campaign();
-        }
     }
 }

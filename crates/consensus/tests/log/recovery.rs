@@ -119,7 +119,7 @@ fn a_floor_that_died_with_its_only_holder_is_given_up() {
     cluster.all().for_each(|peer| cluster.cut[leader][peer] = true);
     cluster.propose(leader, 0);
     cluster.all().filter(|&peer| peer != leader).for_each(|peer| cluster.crash(peer));
-    cluster.run(1000);
+    cluster.run_until(|cluster| cluster.leader().is_none()).unwrap();
     cluster.heal();
     cluster.all().filter(|&peer| peer != leader).for_each(|peer| cluster.start(peer, Disk::Intact));
     cluster.run(300);

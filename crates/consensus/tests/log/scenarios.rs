@@ -12,8 +12,10 @@ pub fn settled(shape: &[usize], seed: u64) -> (Cluster, usize) {
 }
 
 #[test]
-fn a_new_leader_follows_within_1200_ms_of_a_death_at_each_site() {
-    for (shape, seeds) in [(&[3, 3, 3][..], 500), (&[1, 1, 1], 500), (&[14, 13, 13], 50)] {
+fn a_new_leader_commits_soon_after_a_death_at_each_site() {
+    for (shape, seeds, limit_ms) in
+        [(&[3, 3, 3][..], 500, 560), (&[1, 1, 1], 500, 1200), (&[14, 13, 13], 50, 560)]
+    {
         let mut gaps_ms: Vec<u64> = (0..seeds)
             .map(|seed| {
                 let (mut cluster, leader) = settled(shape, seed);
@@ -22,13 +24,16 @@ fn a_new_leader_follows_within_1200_ms_of_a_death_at_each_site() {
                 cluster.run(seed % 7);
                 let victims = if shape[0] > 1 { 3 } else { 1 };
                 (0..victims).for_each(|site| cluster.crash((leader + site * shape[1]) % cluster.sites.len()));
-                cluster.run_until(|cluster| cluster.leader().is_some()).unwrap()
+                let elected_ms = cluster.run_until(|cluster| cluster.leader().is_some()).unwrap();
+                let before = cluster.committed.len();
+                cluster.propose(cluster.leader().unwrap(), 0);
+                elected_ms + cluster.run_until(|cluster| cluster.committed.len() > before).unwrap()
             })
             .collect();
         gaps_ms.sort();
         let (median_ms, worst_ms) = (gaps_ms[gaps_ms.len() / 2], gaps_ms[gaps_ms.len() - 1]);
         println!("{shape:?}: median {median_ms} ms, worst {worst_ms} ms");
-        assert!(worst_ms <= 1200, "{shape:?}: {gaps_ms:?}");
+        assert!(worst_ms <= limit_ms, "{shape:?}: {gaps_ms:?}");
     }
 }
 
@@ -50,6 +55,42 @@ fn stalls_of_300_ms_never_change_the_leader() {
         cluster.run(500 + round % 47);
     }
     assert_eq!((cluster.leaders.len(), cluster.committed.len() > 400), (1, true));
+}
+
+#[test]
+fn stalls_that_grow_as_on_a_loaded_machine_never_change_the_leader() {
+    let (mut cluster, leader) = settled(&[3, 3, 3], 1);
+    for stall_ms in [250, 350, 500, 750, 900, 900] {
+        cluster.servers[leader].paused_until_ms = cluster.now_ms + stall_ms;
+        cluster.run(3000);
+    }
+    assert_eq!(cluster.leaders.len(), 1);
+}
+
+#[test]
+fn a_line_that_holds_everything_up_now_and_then_never_changes_the_leader() {
+    for least_ms in [10, 40, 150] {
+        let (mut cluster, _) = settled(&[3, 3, 3], least_ms);
+        for round in 0..100 {
+            cluster.one_way_ms = least_ms + round % 2 * 450;
+            cluster.run(700 + round);
+        }
+        assert_eq!(cluster.leaders.len(), 1);
+    }
+}
+
+#[test]
+fn an_unfit_server_leads_only_if_no_other_can() {
+    for seed in 0..20 {
+        let (mut cluster, leader) = settled(&[3, 3, 3], seed);
+        let fit = (leader + 1 + seed as usize % 8) % 9;
+        cluster.all().for_each(|it| cluster.servers[it].log.as_mut().unwrap().set_fit(it == fit));
+        cluster.crash(leader);
+        cluster.commit_everywhere().unwrap();
+        assert_eq!(cluster.leader(), Some(fit));
+        cluster.crash(fit);
+        cluster.commit_everywhere().unwrap();
+    }
 }
 
 #[test]

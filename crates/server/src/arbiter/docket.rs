@@ -43,6 +43,10 @@ impl Docket {
         docket
     }
 
+    pub fn tag(&self) -> Tag {
+        self.seating.0
+    }
+
     fn empty(seating: (Tag, u64)) -> Self {
         Self { seating, seat: Seat::Empty, unheard: Vec::new(), rebuild: None, was_stuck: false }
     }

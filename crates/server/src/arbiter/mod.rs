@@ -8,5 +8,6 @@ mod office;
 
 pub(crate) use ageing::Aged;
 pub(crate) use chain::{Chain, Event, Link, Tag};
+pub(crate) use docket::Docket;
 pub(crate) use marks::Marks;
 pub(crate) use office::Office;

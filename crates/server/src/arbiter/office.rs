@@ -51,6 +51,8 @@ const INTERVAL_PER_VOTER_US: u64 = 500;
 const MIN_RUN_BYTES: u64 = 4 << 10;
 /// Cuts that are asked for come up to this many times as often as others.
 const HURRY: u64 = 16;
+/// They may cut the grace period short by one part in so many.
+const HURRIED_GRACE: u64 = 2;
 
 /// An administrator's order to rebase. The ruling that obeys or declines it removes it.
 const REBASE_KEY: &str = "settlement/rebase";
@@ -95,19 +97,16 @@ pub(crate) struct Office {
     /// The last doubt after which constraints that do not fit have been looked for, and in which of the judge's layouts.
     reviewed: Option<(Span, (u64, bool))>,
     last_cut_us: u64,
-    /// The time up to which a `Sync` would have the next cut go.
-    asked_us: Option<u64>,
+    /// The least and the greatest time up to which a `Sync` would have the next cut go.
+    asked_us: Option<[u64; 2]>,
     ageing: Ageing,
 }
 
 impl Office {
-    /// Opens the office, if every ruling so far is visible. `earlier_terms` counts those of this run.
-    pub fn open(cx: &mut Context, chain: &Chain, earlier_terms: u64) -> Option<Self> {
-        if cx.replica.ledger().rulings.count != chain.head().number {
-            return None;
-        }
-        let tag = Tag { stream: cx.stream, term: earlier_terms };
-        let docket = Docket::new(cx, tag);
+    /// Opens the office with a docket that has been made ready, if every ruling so far is visible.
+    pub fn open(cx: &mut Context, chain: &Chain, docket: &mut Option<Docket>) -> Option<Self> {
+        let docket = docket.take_if(|_| cx.replica.ledger().rulings.count == chain.head().number)?;
+        let tag = docket.tag();
         let rulings = &cx.replica.ledger().rulings;
         Some(Self {
             tag,
@@ -156,7 +155,8 @@ impl Office {
         let ledger = cx.replica.ledger();
         let edits = Reach { batches: vector.iter().collect(), time_us: time_us.min(ledger.latest_us) };
         if ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
-            self.asked_us = self.asked_us.max(Some(edits.time_us));
+            let [least_us, most_us] = self.asked_us.unwrap_or([edits.time_us; 2]);
+            self.asked_us = Some([least_us.min(edits.time_us), most_us.max(edits.time_us)]);
         }
     }
 
@@ -257,14 +257,14 @@ impl Office {
             self.changes.push(Change { id, writes: vec![register.replacing(REBASE_KEY, None)] });
         } else if self.docket.is_mended(cx)
             && cx.since(self.last_cut_us)
-                >= cx.config.cut_interval_us / self.hurried_us(cx).map_or(1, |_| HURRY)
+                >= cx.config.cut_interval_us / self.hurried_us(cx, marks).map_or(1, |_| HURRY)
             && !is_cutting(cx, settlement)
         {
             self.last_cut_us = cx.now_us();
             decision.cut = self.bound_us(cx, marks).map(|bound_us| self.cut(cx, bound_us, retention));
             if let Some(cut) = decision
                 .cut
-                .filter(|cut| Some(cut.bound_us) > marks.bound_us() && self.hurried_us(cx).is_some())
+                .filter(|cut| Some(cut.bound_us) > marks.bound_us() && self.hurried_us(cx, marks).is_some())
             {
                 cx.notice(Notice::Hurried(cut.bound_us));
             }
@@ -318,7 +318,7 @@ impl Office {
     fn bound_us(&self, cx: &Context, marks: &Marks) -> Option<u64> {
         let (last, all) = (self.rulings.last_cut(), cx.replica.ledger().reach());
         let bound_us = marks.bound_us().filter(|_| self.rulings.unreleased.len() < MAX_UNRELEASED)?;
-        if let Some(asked_us) = self.hurried_us(cx) {
+        if let Some(asked_us) = self.hurried_us(cx, marks) {
             return Some(bound_us.max(asked_us).max(last.time_us + 1));
         } else if bound_us > last.time_us {
             return Some(bound_us);
@@ -328,9 +328,11 @@ impl Office {
     }
 
     /// The time that a cut may go up to ahead of the marks, if one is asked for. Edits that are on their way then become
-    /// overdue. That costs no replay while nothing is being removed, so it is done only if all that settles has been cut.
-    fn hurried_us(&self, cx: &Context) -> Option<u64> {
-        self.asked_us.filter(|_| self.rulings.last_cut().covers(&cx.replica.ledger().settling))
+    /// overdue. That costs no replay while nothing is being removed. Otherwise they are left a part of the grace period.
+    fn hurried_us(&self, cx: &Context, marks: &Marks) -> Option<u64> {
+        let is_free = self.rulings.last_cut().covers(&cx.replica.ledger().settling);
+        let limit_us = marks.bound_us().map(|bound_us| bound_us + cx.config.grace_us / HURRIED_GRACE);
+        self.asked_us?.into_iter().rfind(|&asked_us| is_free || Some(asked_us) <= limit_us)
     }
 
     fn cut(&self, cx: &Context, bound_us: u64, retention: Retention) -> Cut {

@@ -252,13 +252,16 @@ impl Copies {
         self.duties.readings.ask_again(copy, reading);
     }
 
-    /// The edits (compact) that a `Sync` waits to have cut, and the time of the newest, if it is time to ask for that.
-    pub fn wanted_cut(&mut self, cx: &Context) -> Option<(Vector, u64)> {
-        let ledger = cx.replica.ledger();
-        let uncut = self.duties.syncs.values().filter_map(|syncs| syncs.uncut(cx));
-        let time_us = uncut.max().filter(|_| cx.since(self.asked_cut_us) >= cx.config.report_interval_us)?;
+    /// The least and the greatest time up to which a `Sync` waits for a cut, if it is time to ask for those.
+    pub fn wanted_cuts(&mut self, cx: &Context) -> Vec<u64> {
+        if cx.since(self.asked_cut_us) < cx.config.report_interval_us {
+            return Vec::new();
+        }
         self.asked_cut_us = cx.now_us();
-        Some((ledger.compact(&ledger.vector), time_us))
+        let uncut = self.duties.syncs.values().filter_map(|syncs| syncs.uncut(cx));
+        let mut times_us = Vec::from_iter(uncut.clone().min().into_iter().chain(uncut.max()));
+        times_us.dedup();
+        times_us
     }
 
     pub fn poll(&mut self, cx: &mut Context, time_us: u64, settlement: &Settlement) {

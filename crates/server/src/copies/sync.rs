@@ -45,9 +45,12 @@ impl Syncs {
         *(if self.is_empty() { &mut self.in_hand } else { &mut self.next }) = Some(Sync::new(cx, id));
     }
 
-    /// The time of the newest edit that the record must have for the request in hand, unless a cut has all of those.
+    /// The time of the newest edit that the request in hand waits to have settled or recorded, unless a cut has all of those.
     pub fn uncut(&self, cx: &Context) -> Option<u64> {
-        let edits = self.in_hand.as_ref()?.unrecorded.as_ref()?;
+        let edits = match self.in_hand.as_ref()? {
+            Sync { unrecorded: Some(edits), .. } | Sync { stage: Stage::Settling(edits), .. } => edits,
+            _ => return None,
+        };
         (!cx.replica.ledger().rulings.last_cut().covers(edits)).then_some(edits.time_us)
     }
 

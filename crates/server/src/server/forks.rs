@@ -80,7 +80,7 @@ impl Server {
         self.audit.compared(cx, differed);
         if cx.replica.ledger().doubts.is_cleared() {
             // The audit may have replaced the live layout, and has not looked at the judge's.
-            self.office.iter_mut().for_each(|office| office.docket.start_again(cx));
+            self.with_docket(|docket, cx| docket.start_again(cx));
         } else if differed && cx.is_cut_off() {
             // No ruling can order that here.
             self.copies.reload(cx);

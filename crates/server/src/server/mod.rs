@@ -18,7 +18,7 @@ use loft_wire::{Hello, ToServer, Vector};
 
 pub use self::forks::MAX_REPLAYED_US;
 pub use self::whole::Files;
-use crate::arbiter::{Chain, Marks, Office};
+use crate::arbiter::{Chain, Docket, Marks, Office};
 use crate::bulk::Arriving;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -46,8 +46,7 @@ pub struct Server {
     /// From then until it is a witness.
     probation: Option<Join>,
     runs: Runs,
-    /// While it is the arbiter and a peer could do better: how far its trailing copy has come, and since when.
-    outrun: Option<(u64, u64)>,
+    chase: standing::Chase,
     /// How far its data folder could be trusted when this run began.
     disk: Disk,
     /// The register's version when its roster was last looked at.
@@ -70,6 +69,8 @@ pub struct Server {
     marks: Marks,
     is_leading: bool,
     office: Option<Office>,
+    /// That of the office which it stands for.
+    next_docket: Option<Docket>,
     terms_of_office: u64,
     steward: Steward,
     files: Option<Files>,
@@ -119,7 +120,7 @@ impl Server {
             join: Some(Join::new(&cx)),
             probation: None,
             runs,
-            outrun: None,
+            chase: Default::default(),
             disk: if is_founder { Disk::New } else { Disk::Intact },
             register_version: 0,
             next_roster: None,
@@ -137,6 +138,7 @@ impl Server {
             marks: Marks::default(),
             is_leading: false,
             office: None,
+            next_docket: None,
             terms_of_office: 0,
             steward: Steward::default(),
             files: None,
@@ -359,9 +361,7 @@ impl Server {
             Finished::Patch { peer, patch, pending } => self.supply.patch_made(cx, peer, patch, pending),
             Finished::Digest { id, digest } => self.copies.digest_made(cx, id, digest),
             Finished::Cloned { seating, layout } => {
-                if let Some(office) = &mut self.office {
-                    office.docket.cloned(cx, seating, layout);
-                }
+                self.with_docket(|docket, cx| docket.cloned(cx, seating, layout))
             }
             Finished::Judged { tag, judgement } => {
                 if let Some(office) = self.office.as_mut().filter(|office| office.tag == tag) {

@@ -84,11 +84,13 @@ impl Server {
             let merged = cx.replica.merge(&cx.config, patch);
             let shown = vec![merged.shown.clone()];
             cx.work(LiveTask::Apply(shown));
-            self.office.iter_mut().for_each(|office| office.docket.show_patch(cx, &merged.shown));
+            self.with_docket(|docket, cx| docket.show_patch(cx, &merged.shown));
+            let cx = &mut self.cx;
             cx.notice(Notice::Merged(from));
             self.copies.show_patch(cx, merged);
             self.is_answered = true;
         }
+        let cx = &mut self.cx;
         if cx.config.is_near(from) {
             cx.replica.offer(&cx.config, pending);
         }

@@ -10,7 +10,7 @@ use loft_wire::{Position, Vector};
 
 use super::Server;
 use super::tempo::Tempo;
-use crate::arbiter::{Event, Office};
+use crate::arbiter::{Docket, Event, Office, Tag};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::item::{BySource, Item, Source};
@@ -141,7 +141,8 @@ impl Server {
             announce(cx, &item);
             items.push(item);
         }
-        self.office.iter_mut().for_each(|office| office.docket.show(&items, &for_live));
+        self.with_docket(|docket, _| docket.show(&items, &for_live));
+        let cx = &mut self.cx;
         cx.send_across(items);
         if !for_live.is_empty() {
             cx.work(LiveTask::Apply(for_live));
@@ -209,6 +210,14 @@ impl Server {
         Ok(())
     }
 
+    /// Gives an input to the docket of the office that it holds, or stands for.
+    pub(super) fn with_docket(&mut self, input: impl FnOnce(&mut Docket, &mut Context)) {
+        let docket = self.office.as_mut().map(|office| &mut office.docket).or(self.next_docket.as_mut());
+        if let Some(docket) = docket {
+            input(docket, &mut self.cx);
+        }
+    }
+
     pub(super) fn leave_office(&mut self) {
         if self.office.take().is_some() {
             self.cx.work(JudgeTask::Seat(None));
@@ -217,10 +226,17 @@ impl Server {
     }
 
     fn arbitrate(&mut self) {
+        // The judge's layout is cloned while the votes come in.
+        if !self.chain.consensus().is_some_and(|it| it.is_backed()) {
+            self.next_docket.take().into_iter().for_each(|_| self.cx.work(JudgeTask::Seat(None)));
+        } else if self.office.is_none() && self.next_docket.is_none() {
+            let tag = Tag { stream: self.cx.stream, term: self.terms_of_office };
+            self.terms_of_office += 1;
+            self.next_docket = Some(Docket::new(&mut self.cx, tag));
+        }
         if self.is_leading && self.office.is_none() {
-            self.office = Office::open(&mut self.cx, &self.chain, self.terms_of_office);
+            self.office = Office::open(&mut self.cx, &self.chain, &mut self.next_docket);
             if self.office.is_some() {
-                self.terms_of_office += 1;
                 self.cx.notice(Notice::Arbiter(true));
             }
         }
@@ -247,7 +263,8 @@ impl Server {
             cx.arbiter_known_us = cx.now_us();
         }
         self.copies.tick(cx, self.clock.time_us(cx), cx.is_cut_off(), &self.settlement);
-        if let Some((vector, time_us)) = self.copies.wanted_cut(cx) {
+        for time_us in self.copies.wanted_cuts(cx) {
+            let vector = cx.replica.ledger().compact(cx.replica.visible());
             match (&mut self.office, self.chain.arbiter()) {
                 (Some(office), _) => office.ask_cut(cx, &vector, time_us),
                 (None, Some(arbiter)) if arbiter != cx.config.me => {

@@ -1,11 +1,38 @@
 //! When a server's word counts, and when it steps aside for one that can do better.
 
 use super::Server;
+use crate::context::Context;
 
 /// A disk hangs once one call to it has taken this many silences.
 const HUNG_SILENCES: u64 = 10;
-/// An arbiter makes way once a peer could have done better for this many, with no ruling worked through.
+/// An arbiter makes way once its trailing copy is this many behind a peer's.
 const OUTRUN_SILENCES: u64 = 5;
+
+/// How this server's trailing copy keeps up with the best of its peers'.
+#[derive(Default)]
+pub(super) struct Chase {
+    /// A ruling that one of those has worked through and this one has not, and since when.
+    goal: Option<(u64, u64)>,
+    /// Whether it has reached one in this run.
+    has_caught_up: bool,
+}
+
+impl Chase {
+    fn tick(&mut self, cx: &Context, own: u64) {
+        let sound = cx.reachable().map(|peer| &cx.peers[peer]).filter(|peer| !peer.is_hung);
+        let best = sound.map(|peer| peer.trailing_rulings).max().filter(|&best| best > own);
+        self.has_caught_up |= self.goal.take_if(|(goal, _)| *goal <= own).is_some() || best.is_none();
+        self.goal = best.map(|best| self.goal.unwrap_or((best, cx.now_us())));
+    }
+
+    fn lag_us(&self, cx: &Context) -> u64 {
+        self.goal.map_or(0, |(_, since_us)| cx.since(since_us))
+    }
+
+    fn is_abreast(&self, cx: &Context) -> bool {
+        self.has_caught_up && self.lag_us(cx) < cx.config.silence_us
+    }
+}
 
 impl Server {
     /// Takes how long the oldest unfinished call to its disk has been waiting.
@@ -30,12 +57,13 @@ impl Server {
         if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
             (cx.is_witness, self.reported_us) = (true, None);
         }
-        let own = self.settlement.place().done.rulings;
-        let is_ahead = |peer: usize| !cx.peers[peer].is_hung && cx.peers[peer].trailing_rulings > own;
-        let is_outrun = self.office.is_some() && cx.reachable().any(is_ahead);
-        let since = self.outrun.filter(|&(it, _)| it == own).unwrap_or((own, cx.now_us()));
-        self.outrun = is_outrun.then_some(since);
-        let is_late = is_outrun && cx.since(since.1) >= OUTRUN_SILENCES * cx.config.silence_us;
+        if cx.is_member() {
+            self.chase.tick(cx, self.settlement.place().done.rulings);
+        }
+        let is_fit = self.chase.is_abreast(cx);
+        self.chain.with(|consensus| consensus.set_fit(is_fit));
+        let is_late =
+            self.office.is_some() && self.chase.lag_us(cx) >= OUTRUN_SILENCES * cx.config.silence_us;
         if is_late || cx.cannot_log() && !cx.config.roster.present().eq([cx.config.me]) {
             self.chain.with(|consensus| consensus.make_way());
         }

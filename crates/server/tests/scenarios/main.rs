@@ -7,6 +7,7 @@ mod copy;
 mod crossing;
 mod dates;
 mod disk;
+mod failover;
 mod forks;
 mod history;
 mod inbox;

@@ -11,6 +11,8 @@ const DEFINITIONS: usize = 300;
 /// Three sites of three, 80 ms apart, where each hop inside a site and each job takes 0.5 ms.
 fn far_apart() -> Cluster {
     let mut cluster = Cluster::new(3, 3);
+    // The others have yet to hear who has won.
+    cluster.run(SECOND / 10);
     (cluster.step_us, cluster.wan_us) = (500, 40_000);
     cluster
 }

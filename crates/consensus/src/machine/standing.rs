@@ -1,0 +1,101 @@
+//! Standing for leader, and hearing others who do. Nothing here bears on safety: it only delays or drops calls.
+
+use raft::StateRole;
+
+use super::Consensus;
+use crate::election::{Place, QUORUM_TICKS};
+use crate::log::EntryId;
+use crate::message::Call;
+
+/// A leader whose disk completes nothing for this long makes way for another.
+const STUCK_DISK_TICKS: u64 = 300;
+/// A server that has made way does not stand for this long.
+const MAKING_WAY_TICKS: u64 = 200;
+/// One that is unfit stands only after this much silence, since it may have the only log that can win.
+const UNFIT_TICKS: usize = 200;
+
+/// The last word from a leader.
+#[derive(Clone, Copy)]
+pub(super) struct Heard {
+    term: u64,
+    tick: u64,
+}
+
+impl Consensus {
+    /// Stops leading, and leaves the next few elections to the others.
+    pub fn make_way(&mut self) {
+        self.abstains_until_tick = self.ticks + MAKING_WAY_TICKS;
+        self.replica.stand_down();
+    }
+
+    /// Says whether this server could do a leader's work at once. If not, it stands only once the others have failed.
+    pub fn set_fit(&mut self, is_fit: bool) {
+        self.is_fit = is_fit;
+    }
+
+    fn place_of(&self, server: usize) -> Place {
+        match self.leader().is_some_and(|leader| self.sites[leader] == self.sites[server]) {
+            true => Place::Near,
+            false => Place::Far,
+        }
+    }
+
+    /// Whether this server still counts on its leader, and so ignores a candidate.
+    pub(super) fn is_loyal(&self, candidate: usize) -> bool {
+        let is_leased = self.replica.silent_ticks() < self.place_of(candidate).lease_ticks();
+        self.leader().is_some_and(|leader| leader == self.me || is_leased)
+    }
+
+    pub(super) fn hear_leader(&mut self, term: u64) {
+        let last = self.heard.replace(Heard { term, tick: self.ticks }).filter(|last| last.term == term);
+        let lapse_ticks = last.map(|last| (self.ticks - last.tick) as usize);
+        // A longer one was a cut, which says nothing of the next silence.
+        self.timer.leader_heard(lapse_ticks.filter(|&it| it <= QUORUM_TICKS).unwrap_or(0));
+    }
+
+    /// Avoids split votes: of those that time out together, only the best log, then the lowest number, goes on.
+    pub(super) fn meet_rival(&mut self, rival: usize, last: EntryId) {
+        let own = self.replica.last();
+        match self.replica.role() {
+            StateRole::PreCandidate if (last, self.me) > (own, rival) => self.replica.stand_down(),
+            StateRole::Follower if last >= own => self.timer.wait_for_rival(self.replica.silent_ticks()),
+            _ => {}
+        }
+    }
+
+    /// Counts the trial votes that have come, unless the leader may only have stalled.
+    pub(super) fn count_backers(&mut self) {
+        if self.heard.is_none_or(|heard| self.ticks - heard.tick >= self.timer.stall_ticks() as u64) {
+            for (backer, term) in std::mem::take(&mut self.backers) {
+                self.replica.step(backer, term, Call::Vote { trial: true, granted: true });
+            }
+        }
+    }
+
+    pub(super) fn tick_leadership(&mut self) {
+        self.timer.tick(self.ticks);
+        self.count_backers();
+        let (role, is_synced) = (self.replica.role(), self.replica.outbox.is_synced());
+        if is_synced {
+            self.disk_tick = self.ticks;
+        }
+        if role == StateRole::Leader {
+            if self.ticks - self.disk_tick > STUCK_DISK_TICKS {
+                self.replica.stand_down();
+            }
+            return;
+        }
+        let silent_ticks = self.replica.silent_ticks();
+        let is_due = self.sites.len() == 1
+            || self.timer.is_due(self.place_of(self.me), silent_ticks)
+                && (self.is_fit || silent_ticks >= UNFIT_TICKS);
+        if is_due && is_synced && self.is_voting() && self.ticks >= self.abstains_until_tick {
+            if role == StateRole::Candidate {
+                self.timer.election_stalled();
+            }
+            self.timer.restart();
+            self.backers.clear();
+            self.replica.campaign();
+        }
+    }
+}
