@@ -93,7 +93,7 @@ fn as_one_edit() -> Layout {
 }
 
 #[test]
-fn nothing_shows_until_the_last_edit_and_then_all_that_one_edit_would() {
+fn nothing_shows_until_the_last_edit_is_accepted_and_then_all_that_one_edit_would() {
     let (mut layout, mut behind) = (hull(), hull());
     let mut delivery = rehearsed(&layout);
     let last = load(&mut layout, 2, &mut delivery);
@@ -103,7 +103,14 @@ fn nothing_shows_until_the_last_edit_and_then_all_that_one_edit_would() {
     behind.apply(&make(&mut layout, 2, &last).unwrap());
     behind.solve();
     assert!(matches!(delivery.next(&layout, writer(2)), Ok(Next::Wait)));
+    for pending in [&layout, &behind, &Layout::load(&layout.snapshot()).unwrap()] {
+        let hull = pending.shape("Hull").unwrap();
+        assert_eq!([pending.shape_count(), pending.constraint_count(), pending.check_count()], [2, 0, 0]);
+        assert_eq!((pending.get("A.x"), hull.constraints().len(), hull.checks().len()), (None, 0, 0));
+    }
     judge(&mut layout);
+    behind.merge(&layout.patch(behind.base())).unwrap();
+    behind.solve();
     let Ok(Next::Make(tidying)) = delivery.next(&layout, writer(2)) else { panic!() };
     make(&mut layout, 2, &tidying).unwrap();
     assert!(matches!(delivery.next(&layout, writer(2)), Ok(Next::Done)));
@@ -136,6 +143,7 @@ fn a_sweeper_leaves_one_that_goes_on() {
         assert_eq!(sweeper.next(&layout), None);
         make(&mut layout, 2, &request).unwrap();
     }
+    judge(&mut layout);
     assert_eq!(shown(&layout), shown(&as_one_edit()));
 }
 
@@ -149,6 +157,20 @@ fn a_last_edit_that_loses_to_a_sweeper_leaves_no_trace() {
     judge(&mut arbiter);
     assert_eq!(shown(&arbiter), shown(&hull()));
     assert!(delivery.next(&arbiter, writer(2)).is_err());
+}
+
+#[test]
+fn ties_that_await_their_verdict_are_rejected_if_a_colleague_deletes_their_shape() {
+    let mut layout = hull();
+    let last = load(&mut layout, 2, &mut rehearsed(&hull()));
+    make(&mut layout, 2, &last).unwrap();
+    let (before, delete) = (layout.digest(), Request::Delete { shape: "Hull".into() });
+    make(&mut layout, 3, &Request::Batch(vec![delete.clone(), create("Keel", 0)])).unwrap_err();
+    assert_eq!(layout.digest(), before);
+    assert_eq!(make(&mut layout, 3, &delete).unwrap().removals().count(), 0);
+    let rejected = layout.judge(&[]).unwrap().rejected;
+    let rejected = Vec::from_iter(rejected.iter().map(|it| (&*it.constraint, it.reason)));
+    assert_eq!(rejected, [("tie", Reason::Missing), ("old", Reason::Missing)]);
 }
 
 #[test]

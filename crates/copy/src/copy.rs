@@ -337,7 +337,11 @@ impl LocalCopy {
 
     /// The next thing to tell the user.
     pub fn poll_event(&mut self) -> Option<Event> {
-        let event = self.events.pop_front();
+        let is_told = |event: &Event| match event {
+            Event::Verdict { verdict, .. } => !self.layout.hides(verdict),
+            _ => true,
+        };
+        let event = std::iter::from_fn(|| self.events.pop_front()).find(is_told);
         if event.is_none() {
             // An import's verdicts would otherwise hold their memory for good.
             self.events.shrink_to(1024);

@@ -6,9 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use loft_layout::{
-    Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy, is_reserved,
-};
+use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy};
 use loft_record::{Finding, Inbox};
 use loft_wire::Forked;
 
@@ -122,9 +120,7 @@ impl Own {
             return;
         }
         let own = self.forget(verdict.id) || self.earlier.contains(&verdict.id.writer());
-        if !is_reserved(&verdict.constraint) {
-            events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
-        }
+        events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
     }
 
     /// Returns whether the definition was an own one.
@@ -183,8 +179,7 @@ impl Own {
             };
             self.told.extend(rejection.is_some().then_some(id));
             let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });
-            events
-                .extend((!is_reserved(&verdict.constraint)).then_some(Event::Verdict { verdict, own: true }));
+            events.push_back(Event::Verdict { verdict, own: true });
             false
         });
         needs_sync

@@ -28,12 +28,14 @@ pub struct Context {
     pub removal: Priority,
     /// Whether its definitions are known to be accepted.
     pub accepted: bool,
+    /// Whether a curtain is held up until its end.
+    pub looks_behind: bool,
 }
 
 impl Context {
     /// For an edit of which nothing is applied yet.
     pub fn new(edit: Priority) -> Self {
-        Self { edit, templates: SmallVec::new(), removal: edit, accepted: false }
+        Self { edit, templates: SmallVec::new(), removal: edit, accepted: false, looks_behind: false }
     }
 
     /// The version of its next removal.
@@ -159,6 +161,7 @@ impl Layout {
             .into_iter()
             .flatten()
             .for_each(|relation| self.forms.release(&mut self.solver, relation));
+        self.constraints.hidden.is_current &= !context.looks_behind;
         self.draw_curtains();
     }
 

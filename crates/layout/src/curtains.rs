@@ -4,14 +4,18 @@
 //! judged and settled like anything else, but it is not listed or counted, and has no claim on its id. Only its identity finds it.
 //!
 //! Its writer *raises* it with one lock, and anyone can *abandon* it with another. Two locks on one attribute conflict, so
-//! the arbiter accepts exactly one. What is hidden is thus a function of the shapes and active constraints, and converges as they do.
+//! the arbiter accepts exactly one. A curtain rises only once its lock is **accepted**, so nothing that has shown is ever given up.
+//! What is hidden is thus a function of the shapes and accepted constraints, and converges as they do.
+//!
+//! The edit with that lock also ties the import to older shapes. Until its verdict, those ties are in force and hidden.
 
 use std::ops::RangeInclusive;
 
 use fixedbitset::FixedBitSet;
 use loft_solver::Con;
 
-use crate::{Id, Layout, Priority, Writer, WrittenBy};
+use crate::apply::Context;
+use crate::{Id, Layout, Priority, Verdict, Writer, WrittenBy};
 
 /// The id and the kind of a curtain.
 pub const CURTAIN: &str = "\0curtain";
@@ -31,7 +35,7 @@ pub fn is_reserved(name: &str) -> bool {
 pub enum Hanging {
     /// Its import may still be arriving.
     Down,
-    /// It is raised or abandoned here, and the arbiter has yet to say.
+    /// A lock to raise or abandon it awaits its verdict.
     Pending,
     /// Its import shows for good.
     Raised,
@@ -122,15 +126,7 @@ impl Hidden {
 impl Layout {
     /// Its curtains, oldest first.
     pub fn curtains(&self) -> Vec<Curtain> {
-        let curtain = |shape| Curtain {
-            id: self.shapes.id(shape),
-            hanging: match self.lock_on(shape) {
-                None => Hanging::Down,
-                Some(lock) if self.is_unjudged(self.solver.priority(lock)) => Hanging::Pending,
-                Some(lock) if self.constraints.given_name(lock.0) == RAISED => Hanging::Raised,
-                Some(_) => Hanging::Abandoned,
-            },
-        };
+        let curtain = |shape| Curtain { id: self.shapes.id(shape), hanging: self.hanging(shape) };
         let mut curtains = Vec::from_iter(self.shapes.registry.given(CURTAIN).map(curtain));
         curtains.sort_unstable_by_key(|it| it.id);
         curtains
@@ -152,6 +148,11 @@ impl Layout {
         self.constraints.hidden.covers(id)
     }
 
+    /// Whether a verdict is on a curtain's lock or on something hidden, so that no user is told of it.
+    pub fn hides(&self, verdict: &Verdict) -> bool {
+        is_reserved(&verdict.constraint) || self.is_hidden(verdict.id)
+    }
+
     /// How many shapes are behind curtains.
     pub fn hidden_shape_count(&self) -> usize {
         self.shapes.registry.counted_len() - self.shape_count()
@@ -162,23 +163,34 @@ impl Layout {
         self.curtain_calls
     }
 
-    fn lock_on(&self, curtain: u32) -> Option<Con> {
-        self.constraints_on(curtain).into_iter().find(|&con| self.solver.is_active(con))
+    fn hanging(&self, curtain: u32) -> Hanging {
+        match self.constraints_on(curtain).into_iter().find(|&con| self.solver.is_active(con)) {
+            None => Hanging::Down,
+            Some(lock) if self.is_unjudged(self.solver.priority(lock)) => Hanging::Pending,
+            Some(lock) if self.constraints.given_name(lock.0) == RAISED => Hanging::Raised,
+            Some(_) => Hanging::Abandoned,
+        }
+    }
+
+    /// Lets the rest of an edit that is being made name what is behind a curtain.
+    pub(crate) fn look_behind(&mut self, context: &mut Context, curtain: Id) {
+        context.looks_behind = true;
+        self.hide_afresh(Some(curtain));
     }
 
     /// Brings up to date what is hidden. Every edit, ruling and solve ends with this.
     #[inline]
     pub(crate) fn draw_curtains(&mut self) {
         if !(self.shapes.registry.hidden.is_current && self.constraints.hidden.is_current) {
-            self.hide_afresh();
+            self.hide_afresh(None);
         }
     }
 
-    fn hide_afresh(&mut self) {
+    fn hide_afresh(&mut self, held_up: Option<Id>) {
         let mut spans = Vec::new();
         for shape in self.shapes.registry.given(CURTAIN) {
             let id = self.shapes.id(shape);
-            let is_up = self.lock_on(shape).is_some_and(|lock| self.constraints.given_name(lock.0) == RAISED);
+            let is_up = held_up == Some(id) || self.hanging(shape) == Hanging::Raised;
             let latest = Priority::new(Priority::MAX_TIME, id.writer_number(), Priority::MAX_PART);
             spans.push(id..=if is_up { id } else { latest });
             let locks = self.constraints_on(shape).into_iter().map(|con| self.solver.priority(con));

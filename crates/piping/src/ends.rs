@@ -20,7 +20,8 @@ pub struct EndView<'a> {
 impl<'a> EndView<'a> {
     /// The pipe or the fitting.
     pub fn shape(&self) -> ShapeView<'a> {
-        self.plant.layout.shape_at(self.part.shape).expect("a view is of a live shape")
+        let layout = self.plant.layout;
+        layout.shape_with(layout.raw().shape_id(self.part.shape)).expect("a view is of a live shape")
     }
 
     /// Whether it is a pipe's end and not its start. `None` for a fitting.

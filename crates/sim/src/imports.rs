@@ -1,5 +1,7 @@
 //! Imports that arrive in loads during the storm, with impatient sweepers, and the check that each is all or nothing.
 
+use std::collections::BTreeSet;
+
 use loft_authoring::{Delivery, Next, Rehearsal, Sweeper};
 use loft_layout::{Hanging, Id, Layout, Op, Request, Value, Writer};
 
@@ -39,6 +41,8 @@ pub struct Imports {
     all: Vec<Import>,
     sweeper: Sweeper,
     sweepings: Vec<usize>,
+    /// Their shapes that some copy has listed.
+    shown: BTreeSet<Id>,
 }
 
 fn shape_name(import: usize, shape: usize) -> String {
@@ -136,18 +140,39 @@ impl World<'_> {
         Ok(true)
     }
 
-    /// No copy lists anything of an import before it has the last edit of that.
+    /// No copy lists anything of an import before it has the ruling that accepts its last edit.
     pub fn check_nothing_shows_early(&mut self, copy: usize) -> Checked {
         let desk = &mut self.desks[copy];
         for (number, import) in self.imports.all.iter().enumerate() {
-            let has = |&edit: &usize| desk.holds.edits.contains(edit) || desk.own.contains(&edit);
-            let has_all = import.edits.get(import.length - 1).is_some_and(has);
+            let last = import.edits.get(import.length - 1).map(|&it| &self.history.edits[it].edit);
+            let mut rulings = self.history.rulings.iter().take(desk.holds.rulings as usize);
+            let is_accepted = last.and_then(|it| it.definitions().next()).is_some_and(|lock| {
+                rulings
+                    .any(|it| it.ruling.verdicts.judges(lock) && it.ruling.verdicts.rejection(lock).is_none())
+            });
             let shown = listed(desk.copy().layout(), number);
             ensure!(
-                has_all || shown.is_empty(),
+                is_accepted || shown.is_empty(),
                 Check::Imports,
                 "c{copy} lists {shown:?} of import {number} too soon"
             );
+            self.imports.shown.extend(shown);
+        }
+        Ok(())
+    }
+
+    /// A sweep takes nothing that any copy has listed, and nothing that a person has made.
+    fn check_sweepings(&self) -> Checked {
+        let edit = |index: &usize| &self.history.edits[*index].edit;
+        let imported =
+            Vec::from_iter(self.imports.all.iter().flat_map(|it| &it.edits).map(|it| edit(it).span()));
+        let is_litter =
+            |id: &Id| imported.iter().any(|it| it.contains(id)) && !self.imports.shown.contains(id);
+        for sweeping in self.imports.sweepings.iter().map(edit) {
+            let named = sweeping.named().map(|run| *run.start());
+            let taken = sweeping.deletions().map(|(_, shape)| shape).chain(sweeping.removals()).chain(named);
+            let work = Vec::from_iter(taken.filter(|id| !is_litter(id)));
+            ensure!(work.is_empty(), Check::Imports, "a sweep has taken {work:?}");
         }
         Ok(())
     }
@@ -175,6 +200,7 @@ impl World<'_> {
 
     /// An import whose last edit was accepted is there, but for what people have deleted. Nothing is left of any other.
     pub fn check_imports(&mut self, at_rest: &Layout) -> Checked {
+        self.check_sweepings()?;
         let edit = |index: usize| &self.history.edits[index].edit;
         let by_people = (0..self.history.edits.len()).filter(|it| !self.imports.sweepings.contains(it));
         let deleted = Vec::from_iter(by_people.flat_map(|it| edit(it).deletions()).map(|(_, shape)| shape));
@@ -197,6 +223,13 @@ impl World<'_> {
                 "an import stopped half way"
             });
             ensure!(!matches!(import.state, State::Done), Check::Imports, "import {number} was called done");
+            let is_its = |id| import.edits.iter().any(|&it| edit(it).span().contains(&id));
+            let told = self.desks.iter().flat_map(|desk| &desk.verdicts).find(|it| is_its(it.id));
+            ensure!(
+                told.is_none(),
+                Check::Imports,
+                "{told:?} was told of import {number}, which never showed"
+            );
             let is_there = |id| {
                 at_rest.shape_with(id).is_some()
                     || at_rest.has_constraint(id)

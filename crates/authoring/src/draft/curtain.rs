@@ -69,7 +69,7 @@ impl Draft<'_> {
             }
         }
         self.lock(curtain, RAISED)?;
-        self.layout.raw_mut().draw_curtains();
+        self.layout.raw_mut().look_behind(&mut self.context, curtain.id);
         Ok(())
     }
 

@@ -98,9 +98,8 @@ impl Draft<'_> {
     pub(super) fn expose_shape(&mut self, shape: u32) {
         let layout = &*self.layout;
         layout.raw().attrs(shape).for_each(|(_, attr)| self.exposed.add(layout, attr));
-        self.exposed
-            .fallen
-            .extend(layout.raw().checks_on(shape).into_iter().map(|it| layout.raw().check_id(it)));
+        let checks = layout.raw().checks_on(shape).into_iter().map(|it| layout.raw().check_id(it));
+        self.exposed.fallen.extend(checks.filter(|&check| !layout.is_hidden(check)));
     }
 
     /// Names what has given way in its author's sight, and its own writes that are no sources.

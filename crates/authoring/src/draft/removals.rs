@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use loft_layout::{Op, Priority, Reason, Ref, Refusal, Request};
+use loft_layout::{Op, Priority, Reason, Ref, Refusal, Request, Standing};
 use loft_solver::Con;
 use rustc_hash::FxHashSet;
 
@@ -110,8 +110,10 @@ impl Draft<'_> {
         shapes.iter().for_each(|&shape| self.expose_shape(shape));
         let (raw, mut seen) =
             (self.layout.raw(), FxHashSet::with_capacity_and_hasher(2 * shapes.len(), Default::default()));
-        let all =
-            shapes.iter().flat_map(|&shape| raw.constraints_to_remove(shape)).filter(|&con| seen.insert(con));
+        // Nobody has seen the ties of an import that awaits its verdict. They go as those made elsewhere meanwhile do.
+        let is_unseen = |id| self.layout.is_hidden(id) && self.layout.standing(id) == Standing::Pending;
+        let all = shapes.iter().flat_map(|&shape| raw.constraints_to_remove(shape));
+        let all = all.filter(|&con| seen.insert(con) && !is_unseen(raw.constraint_id(con)));
         let (inner, outer): (Vec<Con>, Vec<Con>) = all.partition(|&con| {
             raw.solver().is_active(con) && raw.shapes_of(con).all(|it| self.doomed.shapes.contains(&it))
         });

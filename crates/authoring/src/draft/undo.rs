@@ -32,6 +32,7 @@ impl Draft<'_> {
             None => Undo::DropFurther(shape, field.clone().into()),
         };
         let restore_check = |check| Undo::RestoreCheck(layout.raw().check_record(check).into());
+        let restore_constraint = |con| Undo::RestoreConstraint(layout.raw().constraint_record(con).into());
         match op {
             Op::Check { .. } => self.undo.push(Undo::DropCheck(priority)),
             Op::Uncheck { check } => {
@@ -43,12 +44,12 @@ impl Draft<'_> {
             Op::Remove { constraint, keep } => {
                 self.undo.extend(keep.iter().map(|keep| restore(keep.shape.resolve(edit), &keep.field)));
                 let con = layout.raw().find_constraint(constraint.resolve(edit));
-                self.undo.extend(
-                    con.map(|con| Undo::RestoreConstraint(layout.raw().constraint_record(con).into())),
-                );
+                self.undo.extend(con.map(restore_constraint));
             }
             Op::Delete { shape } => {
                 let shape = layout.raw().find_shape(shape.resolve(edit));
+                let unseen = shape.into_iter().flat_map(|shape| layout.raw().constraints_on(shape));
+                self.undo.extend(unseen.map(restore_constraint));
                 self.undo.extend(
                     shape.into_iter().flat_map(|shape| layout.raw().checks_on(shape)).map(restore_check),
                 );

@@ -90,6 +90,7 @@ impl Layout {
 
         self.unjudged.retain(|&edit, _| !other.has_seen(edit) || other.unjudged.contains_key(&edit));
         self.retry_accepted();
+        self.constraints.hidden.is_current = false;
         for (&edit, definitions) in &other.unjudged {
             if !self.has_seen(edit) {
                 self.unjudged.insert(edit, definitions.clone());

@@ -25,8 +25,8 @@ impl RawMut<'_> {
         fn apply_op(context: &mut Context, priority: Priority, op: &Op) = apply_op;
         /// Ends an edit's ops, whether it is kept or not.
         fn release_templates(context: Context) = release_templates;
-        /// Brings up to date what is hidden, ahead of the edit's end.
-        fn draw_curtains() = draw_curtains;
+        /// Lets the rest of an edit name what is behind a curtain.
+        fn look_behind(context: &mut Context, curtain: Id) = look_behind;
         /// Notes that an edit has been applied.
         fn count_edit(edit: &Edit) = count_edit;
         /// Forgets that an edit's definitions await verdicts.

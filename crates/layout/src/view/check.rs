@@ -52,7 +52,9 @@ impl<'a> ShapeView<'a> {
     /// The checks that name it, oldest first.
     pub fn checks(&self) -> impl ExactSizeIterator<Item = CheckView<'a>> + use<'a> {
         let layout = self.layout;
-        layout.checks.on(self.shape).into_iter().map(move |check| CheckView { layout, check })
+        let mut shown = layout.checks.on(self.shape);
+        shown.retain(|&check| !layout.checks.registry.hidden.contains(check));
+        shown.into_iter().map(move |check| CheckView { layout, check })
     }
 }
 

@@ -128,7 +128,9 @@ impl<'a> ShapeView<'a> {
     /// The constraints that name it, oldest first.
     pub fn constraints(&self) -> impl ExactSizeIterator<Item = ConstraintView<'a>> + use<'a> {
         let (layout, mut flow) = (self.layout, self.layout.solver.flow());
-        layout.constraints_on(self.shape).into_iter().map(move |con| layout.view_of(con, &mut flow))
+        let mut shown = layout.constraints_on(self.shape);
+        shown.retain(|con| !layout.constraints.hidden.contains(con.0));
+        shown.into_iter().map(move |con| layout.view_of(con, &mut flow))
     }
 }
 

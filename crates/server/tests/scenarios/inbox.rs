@@ -276,10 +276,8 @@ fn bring_an_earlier_write_last(mut cluster: Cluster, edits_meanwhile: i64) {
     assert_eq!(lost(&cluster, laptop), [], "a write that was not her last is called lost");
 }
 
-/// A known issue. A sweep removes it as a person would who had seen it.
 #[test]
-#[should_panic(expected = "she is not told")]
-fn a_constraint_on_an_import_that_showed_and_was_then_abandoned_is_lost_work() {
+fn nobody_can_build_on_an_import_that_ends_in_a_cut_and_is_abandoned() {
     use loft_layout::ImportStep::{Abandon, Lower, Raise, Sweep};
     let mut cluster = Cluster::new(3, 1);
     let arbiter = cluster.arbiter().unwrap();
@@ -291,14 +289,18 @@ fn a_constraint_on_an_import_that_showed_and_was_then_abandoned_is_lost_work() {
     let curtain = cluster.copies[sweeper].layout.curtains()[0].id;
     cluster.isolate(&[apart]);
     cluster.save(importer, Request::Batch(vec![Request::Import(Raise(curtain)), create("A", 1)]));
-    cluster.until("the import shows", |it| it.copies[ann].get("A.x").is_some());
-    cluster.save(ann, define("hers", "A.x = A.y"));
+    cluster.until("she has its last edit", |it| it.copies[ann].layout.unjudged_count() == 1);
+    assert_eq!(cluster.copies[ann].get("A.x"), None);
+    cluster.save(ann, Request::Batch(vec![create("A", 2), define("hers", "A.y := A.x")]));
     cluster.save(sweeper, Request::Import(Abandon(curtain)));
     cluster.run(3 * SECOND);
     cluster.cut.clear();
     cluster.sync(sweeper);
     cluster.save(sweeper, Request::Import(Sweep(curtain, 9)));
     cluster.sync(ann);
-    let work = Vec::from_iter(inbox(&cluster, ann).entries().map(|it| &it.entry.work));
-    assert!(matches!(work[..], [Work::Tie { .. }]), "she is not told: {work:?}");
+    assert_eq!(
+        (cluster.copies[ann].get("A.y"), cluster.copies[ann].layout.hidden_shape_count()),
+        (Some(2), 0)
+    );
+    assert_eq!(inbox(&cluster, ann).entries().count(), 0);
 }
