@@ -48,8 +48,10 @@ impl Stored {
         let outcome = match keep {
             Keep::Append(entries) => self.append(&entries),
             Keep::Replace(entries) => {
+                let remnant = self.files.read(self.last_number).map(StoredCopy::remnant).unwrap_or_default();
                 self.files.images.clear();
-                self.start_file(&entries).and_then(|()| self.files.drop_before(self.last_number))
+                self.start_file(&[entries, remnant].concat())
+                    .and_then(|()| self.files.drop_before(self.last_number))
             }
             Keep::Flush => self.open.iter().try_for_each(File::sync_data),
             Keep::Fold => self.fold(),

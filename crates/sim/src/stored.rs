@@ -40,7 +40,9 @@ impl World<'_> {
         let pieces = match keep {
             Keep::Append(entries) => return shelf.pieces.push(entries),
             Keep::Flush => return shelf.flushed = shelf.pieces.len(),
-            Keep::Replace(entries) => vec![entries],
+            Keep::Replace(entries) => {
+                vec![[entries, shelf.read().map(StoredCopy::remnant).unwrap_or_default()].concat().into()]
+            }
             Keep::Fold => {
                 self.tally.path("a stored copy was folded");
                 vec![shelf.read().and_then(StoredCopy::fold).expect("a running copy's store loads").entries]

@@ -43,6 +43,11 @@ impl Pieces {
     pub fn fold(self) -> Option<Vec<u8>> {
         Some(self.read().1?.fold()?.entries.into())
     }
+
+    /// What must stay of these when a new snapshot replaces them, if anything.
+    pub fn remnant(self) -> Option<Vec<u8>> {
+        Some(self.read().1?.remnant().to_vec()).filter(|it| !it.is_empty())
+    }
 }
 
 impl Pieces {

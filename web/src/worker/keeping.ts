@@ -39,7 +39,8 @@ export class Keeping {
     if (!kept) return;
     if (kind === "connect") kept.noteDial();
     else if (kind === "keep-fold") kept.start("fold");
-    else if (kind === "keep-append" || kind === "keep-replace") kept.add(bytes, kind === "keep-replace");
+    else if (kind === "keep-append") kept.append(bytes);
+    else if (kind === "keep-replace") kept.replace(bytes);
     else if (kind === "keep-flush") void this.confirm(Number(hasEdited));
     else if (kind === "keep-erase") {
       this.kept = null;

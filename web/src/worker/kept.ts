@@ -67,13 +67,22 @@ export class Kept {
     });
   }
 
-  add(piece: Uint8Array, replaces: boolean): void {
-    this.inTurn((database) =>
-      change(database, (store) => {
-        if (replaces) store.delete(IDBKeyRange.upperBound(this.keyAtDial));
-        store.add(piece);
-      }),
-    );
+  append(piece: Uint8Array): void {
+    this.inTurn((database) => change(database, (store) => store.add(piece)));
+  }
+
+  /** It reads and writes in one transaction, so that no other tab's fold comes between. */
+  replace(piece: Uint8Array): void {
+    this.inTurn(async (database) => {
+      const transaction = database.transaction(PIECES, "readwrite", { durability: "strict" });
+      const [store, older] = [transaction.objectStore(PIECES), IDBKeyRange.upperBound(this.keyAtDial)];
+      const remnant = gather(this.owner, await result(store.getAll(older))).remnant();
+      store.delete(older);
+      store.add(piece);
+      if (remnant) store.add(remnant);
+      transaction.commit();
+      await committed(transaction);
+    });
   }
 
   /** Has another worker do a chore, once the changes and chores so far are done. */

@@ -19,6 +19,15 @@ pub struct Owner([u8; 32]);
 pub(super) enum Entry {
     Base(Base),
     Stretch(Stretch),
+    /// The acknowledged edits of the next stretch rest on these, which were ahead of the feed too.
+    After(Vec<Receipt>),
+}
+
+/// An acknowledged edit's batch and print.
+pub(super) type Receipt = (Position, u64);
+
+pub(super) fn receipt((at, edit): &(Position, Bytes)) -> Receipt {
+    (*at, loft_wire::print(edit))
 }
 
 /// A snapshot, with what a server says beside it.
@@ -58,12 +67,12 @@ impl Owner {
         Self(blake3::derive_key(FORMAT, &names.expect("a vector takes any bytes")))
     }
 
-    pub(super) fn encode(&self, entries: &[Entry]) -> Bytes {
+    pub(super) fn encode(&self, entries: impl IntoIterator<Item = Entry>) -> Bytes {
         let mut bytes = Vec::new();
         for entry in entries {
             let start = bytes.len();
             bytes.resize(start + HEADER_BYTES, 0);
-            postcard::to_io(entry, &mut bytes).expect("a vector takes any bytes");
+            postcard::to_io(&entry, &mut bytes).expect("a vector takes any bytes");
             let (header, body) = bytes[start..].split_at_mut(HEADER_BYTES);
             header[..LENGTH_BYTES].copy_from_slice(&(body.len() as u64).to_le_bytes());
             header[LENGTH_BYTES..].copy_from_slice(blake3::keyed_hash(&self.0, body).as_bytes());

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use loft_layout::Writer;
 use loft_wire::{FeedItem, Last, Position, Vector};
 
-use super::entry::{Base, Entry, Moment, Stretch};
+use super::entry::{Base, Entry, Moment, Receipt, Stretch, receipt};
 use super::replay::raise;
 use super::{Keep, Owner, StoredCopy};
 use crate::receive::Reload;
@@ -26,6 +26,8 @@ pub(crate) struct Keeper {
 #[derive(Clone, Default)]
 struct Tail {
     unwritten: Stretch,
+    /// What the next acknowledged edit rests on, beyond the feed.
+    after: Vec<Receipt>,
     /// When what has been noted must be durable.
     flush_us: Option<u64>,
     flushed_us: u64,
@@ -55,6 +57,11 @@ impl Keeper {
             ..Tail::default()
         });
         Self { owner, tail }
+    }
+
+    /// Notes that the layout shows a stored copy's acknowledged edits.
+    pub(super) fn build_on(&mut self, stored: &StoredCopy) {
+        self.tail.iter_mut().for_each(|tail| tail.after.extend(stored.feed.acknowledged.iter().map(receipt)));
     }
 }
 
@@ -203,13 +210,17 @@ impl LocalCopy {
         }
         tail.unwritten.holds.clone_from(&stretch.holds);
         stretch.acknowledged.retain(|(at, _)| stretch.holds.get(at.stream) < at.seq);
+        tail.after.retain(|(at, _)| stretch.holds.get(at.stream) < at.seq);
+        let after =
+            stretch.acknowledged.last().map(|it| std::mem::replace(&mut tail.after, vec![receipt(it)]));
+        let entries = after.map(Entry::After).into_iter().chain([Entry::Stretch(stretch)]);
         self.actions.push_back(Action::Keep(match base {
             Some(base) => {
                 (tail.snapshot_bytes, tail.feed_bytes) = (base.snapshot.len(), 0);
-                Keep::Replace(owner.encode(&[Entry::Base(base), Entry::Stretch(stretch)]))
+                Keep::Replace(owner.encode([Entry::Base(base)].into_iter().chain(entries)))
             }
             None => {
-                let entries = owner.encode(&[Entry::Stretch(stretch)]);
+                let entries = owner.encode(entries);
                 tail.feed_bytes += entries.len();
                 Keep::Append(entries)
             }

@@ -33,7 +33,7 @@ pub use self::replay::{Folded, StoredCopy};
 pub enum Keep {
     /// Add these entries at the end.
     Append(Bytes),
-    /// Add these, and then drop all that was there when the copy last dialled.
+    /// Add these, and of all that was there when the copy last dialled, leave only the [remnant](StoredCopy::remnant).
     Replace(Bytes),
     /// Make all of it durable.
     Flush,

@@ -113,6 +113,7 @@ impl LocalCopy {
         self.events.push_back(Event::OpensApart { stored_us: written.date_us });
         self.clock.resume(now_us, written.server_us, self.date_us.saturating_sub(written.date_us));
         self.keep_loaded(now_us, &mut reload);
+        self.keeper.iter_mut().for_each(|keeper| keeper.build_on(&stored));
         self.needs = stored.needs();
         let last_of =
             |writer| stored.base.lasts.iter().find(|it| it.0 == writer).map_or(Last::default(), |it| it.1);

@@ -1,12 +1,13 @@
 //! Reading a stored copy, and making a layout of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::Layout;
 use loft_wire::{FeedItem, Position, Vector};
 
-use super::entry::{Base, Entry, Owner, Stretch};
+use super::entry::{Base, Entry, Owner, Receipt, Stretch, receipt};
 use crate::connection::Failure;
 use crate::receive::{Reload, edits_in, merge};
 
@@ -40,10 +41,12 @@ impl StoredCopy {
         let (mut newest, mut stretches, mut size_bytes) = (None, Vec::new(), 0);
         for piece in pieces {
             size_bytes += piece.as_ref().len();
+            let mut after = Vec::new();
             for entry in owner.decode(piece.as_ref()) {
                 match entry {
                     Entry::Base(base) => newest = Some((base, stretches.len())),
-                    Entry::Stretch(stretch) => stretches.push(stretch),
+                    Entry::Stretch(stretch) => stretches.push((stretch, std::mem::take(&mut after))),
+                    Entry::After(receipts) => after = receipts,
                 }
             }
         }
@@ -51,14 +54,30 @@ impl StoredCopy {
         // Another copy's stretch may lie before the snapshot, or before the stretch that leads up to it.
         stretches.rotate_left(place);
         let mut feed = Stretch { holds: base.vector.clone(), ..Stretch::default() };
-        loop {
-            let count = stretches.len();
-            stretches.retain_mut(|next| next.may_be_sealed_in(&base) || !feed.go_on_with(next));
-            if stretches.len() == count {
-                break;
+        stretches.retain(|(next, _)| !next.may_be_sealed_in(&base));
+        let (mut ahead, mut taken) = (Vec::new(), BTreeSet::new());
+        take_in_turn(stretches, |(next, after)| {
+            let follows = feed.go_on_with(next);
+            ahead.extend(follows.then(|| (std::mem::take(&mut next.acknowledged), std::mem::take(after))));
+            follows
+        });
+        take_in_turn(ahead, |(edits, after)| {
+            let follows = after
+                .iter()
+                .all(|it: &Receipt| feed.holds.get(it.0.stream) >= it.0.seq || taken.contains(it));
+            if follows {
+                feed.acknowledged.extend(edits.drain(..).filter(|it| taken.insert(receipt(it))));
             }
-        }
-        feed.acknowledged.retain(|(at, _)| feed.holds.get(at.stream) < at.seq);
+            follows
+        });
+        // A stream that has ended short of an edit will never bring it.
+        let seals = feed.items.iter().flat_map(|item| match item {
+            FeedItem::Ruling { sealed, .. } => &sealed[..],
+            _ => &[],
+        });
+        let sealed = BTreeSet::from_iter(seals.map(|end| end.stream));
+        feed.acknowledged
+            .retain(|(at, _)| feed.holds.get(at.stream) < at.seq && !sealed.contains(&at.stream));
         Some(Self { owner, feed_bytes: size_bytes - base.snapshot.len(), base, feed, built: None })
     }
 
@@ -92,9 +111,18 @@ impl StoredCopy {
             Base { vector, mended_upto, lasts: self.base.lasts, snapshot: layout.live_checkpoint().into() };
         Some(Folded {
             snapshot: base.snapshot.clone(),
-            entries: self.owner.encode(&[Entry::Base(base), Entry::Stretch(rest)]),
+            entries: self.owner.encode([Entry::Base(base), Entry::Stretch(rest)]),
             layout,
         })
+    }
+
+    /// The entries that outlast its [replacement](super::Keep::Replace): the saved edits that its feed lacks, since the new
+    /// snapshot may lack them too.
+    pub fn remnant(self) -> Bytes {
+        let (mut from, Stretch { items, acknowledged, written, .. }) = (self.base.vector, self.feed);
+        items.iter().for_each(|item| item.advance(&mut from));
+        let rest = Stretch { holds: from.clone(), from, items: Vec::new(), acknowledged, written };
+        self.owner.encode((!rest.acknowledged.is_empty()).then_some(Entry::Stretch(rest)))
     }
 
     /// The batches of the [acknowledged](Self::acknowledged) edits.
@@ -133,16 +161,26 @@ impl Stretch {
         self.from.rulings < rulings && streams.any(|stream| base.vector.get(stream) == 0)
     }
 
-    /// Takes in another, if that follows from it, and says whether it does.
+    /// Takes in another's feed, if that follows from it, and says whether it does.
     fn go_on_with(&mut self, next: &mut Stretch) -> bool {
         if !self.holds.covers(&next.from) {
             return false;
         }
         self.items.extend(next.items.drain(..).filter(|item| raise(&mut self.holds, item)));
         self.holds.join(&next.holds);
-        self.acknowledged.append(&mut next.acknowledged);
-        self.written = next.written;
+        self.written = std::cmp::max_by_key(self.written, next.written, |it| it.server_us);
         true
+    }
+}
+
+/// Offers each to `take`, again and again until that takes no more.
+fn take_in_turn<T>(mut all: Vec<T>, mut take: impl FnMut(&mut T) -> bool) {
+    loop {
+        let count = all.len();
+        all.retain_mut(|next| !take(next));
+        if all.len() == count {
+            return;
+        }
     }
 }
 

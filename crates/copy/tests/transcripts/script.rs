@@ -104,6 +104,12 @@ impl Script {
         self.advance();
     }
 
+    /// Does as a driver does with [`Keep::Replace`].
+    pub fn replace_stored(&mut self, entries: Bytes) {
+        let older = StoredCopy::read(Owner::new("yard", "main", "secret"), &self.pieces);
+        self.pieces = vec![[entries, older.map(StoredCopy::remnant).unwrap_or_default()].concat().into()];
+    }
+
     /// A new run, once it is open and has recalled the earlier runs.
     pub fn reopen(&mut self, seed: u64) {
         self.restart(seed);
@@ -354,7 +360,7 @@ impl Script {
             Action::Keep(keep) => {
                 match keep {
                     Keep::Append(entries) => self.pieces.push(entries),
-                    Keep::Replace(entries) => self.pieces = vec![entries],
+                    Keep::Replace(entries) => self.replace_stored(entries),
                     Keep::Erase => self.pieces.clear(),
                     Keep::Flush | Keep::Fold => {}
                 }

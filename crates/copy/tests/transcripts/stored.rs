@@ -67,19 +67,12 @@ fn apart_it_has_its_saved_and_unsaved_edits_and_dates_new_ones_by_the_time_away(
 #[test]
 fn an_edit_that_was_acknowledged_and_never_fed_outlives_the_journal() {
     let mut script = worked();
-    script.set("B.x", 8);
-    script.stored();
-    let prints = vec![loft_wire::print(&script.sent[0])];
-    script.save();
-    let at = Position { stream: STREAM, seq: script.vector.get(STREAM) };
-    script.receive([ToCopy::Saved { at, prints }]);
-    script.copy.tidy_journal();
-    script.advance();
+    save_unfed(&mut script, "B.x");
     assert_eq!(script.journal, []);
     open_apart(&mut script, 2);
     assert_eq!((script.mm("B.x"), script.copy.unsaved()), (8, 0));
     script.wait_ms(20);
-    assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), at.seq);
+    assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), script.vector.get(STREAM));
 }
 
 #[test]
@@ -147,28 +140,42 @@ fn it_is_erased_when_a_node_says_so() {
     assert!(script.pieces.is_empty());
 }
 
-/// A known issue. Tabs share a store, and one that replaces it drops what another has saved beyond the feed.
+/// Saves an edit that is never fed, and has the journal drop it.
+fn save_unfed(script: &mut Script, attribute: &str) {
+    script.set(attribute, 8);
+    script.stored();
+    let prints = vec![loft_wire::print(&script.sent[0])];
+    script.save();
+    let at = Position { stream: STREAM, seq: script.vector.get(STREAM) };
+    script.receive([ToCopy::Saved { at, prints }]);
+    script.copy.tidy_journal();
+    script.advance();
+    script.stored();
+}
+
 #[test]
-#[should_panic(expected = "an edit shows without the one before it")]
-fn edits_that_were_never_fed_stay_in_order_though_another_tab_replaces_the_store() {
+fn edits_that_were_never_fed_stay_though_another_tab_replaces_the_store() {
     let mut script = worked();
-    let others = script.pieces.clone();
-    for attribute in ["B.x", "B.y"] {
-        script.pieces.clone_from(&others);
-        script.set(attribute, 8);
-        script.stored();
-        let prints = vec![loft_wire::print(&script.sent[0])];
-        script.save();
-        let at = Position { stream: STREAM, seq: script.vector.get(STREAM) };
-        script.receive([ToCopy::Saved { at, prints }]);
-        script.copy.tidy_journal();
-        script.advance();
-        script.stored();
+    let others = script.pieces.concat();
+    for attribute in ["B.x", "B.y", "B.w"] {
+        script.replace_stored(others.clone().into());
+        save_unfed(&mut script, attribute);
     }
     open_apart(&mut script, 2);
-    let is_in_order = script.mm("B.y") != 8 || script.mm("B.x") == 8;
-    script.wait_ms(20);
-    script.serve();
-    assert_eq!([script.mm("B.x"), script.mm("B.y")], [8, 8]);
-    assert!(is_in_order, "an edit shows without the one before it");
+    assert_eq!([script.mm("B.x"), script.mm("B.y"), script.mm("B.w")], [8, 8, 8]);
+}
+
+#[test]
+fn none_of_them_shows_without_the_one_before_it_whatever_piece_is_missing() {
+    let mut script = worked();
+    save_unfed(&mut script, "B.x");
+    save_unfed(&mut script, "B.y");
+    let (pieces, mut outcomes) = (script.pieces.clone(), std::collections::BTreeSet::new());
+    for place in 1..pieces.len() {
+        script.pieces.clone_from(&pieces);
+        script.pieces.remove(place);
+        open_apart(&mut script, 2);
+        outcomes.insert([script.mm("B.x") == 8, script.mm("B.y") == 8]);
+    }
+    assert_eq!(outcomes, [[false, false], [true, false]].into());
 }
