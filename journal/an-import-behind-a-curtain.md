@@ -63,4 +63,18 @@ It was thought to need no change. But after an importer was killed, `loft histor
 "another shape with this id" in its past. The history now leaves out a shape that was made behind a curtain with no accepted lock to raise it. It finds that in its own rows, so no format changes, and
 the answer is still the same at every server.
 
-Verdicts are the one thing that still passes a curtain. Dropping them would break the rule that a copy prints each one, and holding them back would put millions into the moment that an import shows.
+## An import that showed and was given up
+
+A curtain first rose with a lock that was only pending, as any definition shows at once. Seed 105001342 had an import end at a cut-off site while the other side gave it up. People built on it, and the sweep took their work with no notice.
+The checker mostly missed this, since a sweep names what it removes, as a person who had seen it would.
+
+| option | why not, or why |
+|---|---|
+| Tell those who lose work to a sweep | Built. Three causes were mended, and five seeds still failed. The work would be gone all the same |
+| One lock that forbids giving up, and once that is accepted, an edit that shows the import and ties it | An importer that dies between the two leaves an import without its ties |
+| Keep the ties out of force until the verdict | The arbiter judges by what is in force, so it would need a second way to judge |
+| **Rise only on the accepted lock** | Chosen. What has shown is never swept, which the checker now holds. It costs one verdict's wait, which the importer had anyway |
+
+During that wait the ties are in force and hidden, so an older shape can move for no visible cause. A shape's lists leave them out. Deleting the shape does not remove them knowingly, so they are rejected as missing, and the importer hears.
+
+Verdicts on loads used to be printed, even for an import that then failed. Holding them back would put millions into the moment that it shows, so they are dropped. A load names only its own shapes, so nothing can clash with it.

@@ -22,6 +22,7 @@ impl Plant<'_> {
         let checks = self.raw().checks_first_in(slots.clone());
         let mut found: Vec<_> = checks.filter_map(|check| check.problem()).collect();
         found.extend(self.raw().waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
+        found.retain(|problem| !self.layout.is_hidden(problem.id));
         slots
             .filter(|&slot| self.layout.shape_at(slot).is_some())
             .for_each(|shape| self.find_problems_of(shape, &mut found));

@@ -1,6 +1,8 @@
 //! Two people make random calls in any order, with awkward values. A panic would stop a tab.
 
+use loft_authoring::{Authoring, Next, Rehearsal};
 use loft_editor::{Camera, Surface};
+use loft_layout::Writer;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -59,12 +61,32 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
     })
 }
 
+/// Ties a pipe to the run by an import that awaits its verdict, and so is in force and hidden.
+fn import_unseen(desk: &mut Desk) {
+    let lines = r#"{"shape":"Q","kind":"pipe","x1":800,"y1":100,"x2":800,"y2":500,"bore":10}
+        {"constraint":"q1","eq":"Q.x1 = P.x2"}
+        {"constraint":"q2","eq":"Q.y1 = P.y2"}
+        {"constraint":"q3","eq":"T.w := Q.bore * 20"}
+        {"check":"q4","rule":"P.bore >= Q.bore + 1"}"#;
+    let (mut layout, writer) = (desk.host.layout.clone(), Writer::from_random(77));
+    let (mut clone, mut rehearsal) = (layout.clone(), Rehearsal::new(&layout, writer));
+    rehearsal.add(&mut clone, loft_formats::read_layout(lines.as_bytes()).unwrap().edits).unwrap();
+    let mut delivery = rehearsal.finish(&clone);
+    while let Next::Make(request) = delivery.next(&layout, writer).unwrap() {
+        desk.receive(&[layout.author(writer, 0, &request).unwrap().edit]);
+    }
+    assert_eq!(desk.host.layout.hidden_shape_count(), 1);
+}
+
 #[test]
 fn no_sequence_of_calls_panics_or_parts_two_copies() {
-    for seed in 0..150 {
+    for seed in 0..200 {
         loft_layout::Tuning::draw(seed);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut ana = Desk::new(&RUN);
+        if seed >= 150 {
+            import_unseen(&mut ana);
+        }
         let mut ben = ana.colleague();
         if seed % 2 == 0 {
             // With the same tag, the two make shapes that share ids.

@@ -206,3 +206,27 @@ fn a_long_label_is_folded_within_its_shape_and_loses_no_word() {
         assert_eq!(Vec::from_iter(lines.iter().map(|it| &*it.text)).join(" "), label.replace("\\n", " "));
     }
 }
+
+#[test]
+fn an_import_that_awaits_its_verdict_is_in_no_export_and_no_problem() {
+    use loft_piping::LayoutPiping;
+    let lines = r#"{"shape":"Q","kind":"pipe","x1":0,"y1":0,"x2":0,"y2":500,"bore":25}
+        {"constraint":"q1","eq":"Q.x1 = P2.x2"}
+        {"constraint":"q2","eq":"Q.y1 = P2.y2"}
+        {"check":"q3","rule":"P2.bore >= Q.bore + 1"}
+        {"check":"q4","rule":"Q.bore >= 99"}"#;
+    let (mut layout, writer) = (open("sample.jsonl", SAMPLE).0, Writer::from_random(7));
+    let exports = |layout: &Layout| {
+        [Format::Jsonl, Format::Svg, Format::Drawio, Format::Csv]
+            .map(|format| [None, Some("-500,-500,500,500")].map(|region| export(layout, format, region)))
+    };
+    let before = exports(&layout);
+    let file = Incoming::read("q.jsonl".as_ref(), 0, lines.as_bytes(), ImportOptions::default()).unwrap();
+    let mut delivery = file.plan(&layout).unwrap().rehearse(&mut layout.clone(), |_, _| {}).unwrap();
+    while let loft_authoring::Next::Make(request) = delivery.next(&layout, writer).unwrap() {
+        layout.author(writer, 0, &request).unwrap();
+    }
+    assert_eq!(layout.hidden_shape_count(), 1);
+    exports(&layout).iter().zip(&before).for_each(|(now, before)| assert_eq!(now, before));
+    assert_eq!(layout.problems().iter().find(|it| it.shapes.contains(&"Q".into())), None);
+}
