@@ -58,3 +58,20 @@ and the running total still listed one of them at an old position, so the old st
 
 Asking whether the running total lists the stream was tried first, and mended only half: that total is what is stale. Now a stretch is passed over if it has a batch from before the snapshot's last
 ruling, of a stream that the snapshot's own vector does not list. That can also drop a stream that another tab saw first, which the next connection brings again.
+
+## One tab's snapshot, and another's saved edits
+
+In seed 2999500811, one tab's new snapshot dropped the edits that another had saved ahead of its feed. The later ones still followed from the new snapshot, since a stretch said only which feed it rests on.
+
+| option | why not, or why |
+|---|---|
+| Each stretch repeats all that is unfed | Quadratic while a feed stands still |
+| A snapshot drops only older snapshots | After a cluster has gone back, the old feed would be replayed on the new layout |
+| **Unfed edits outlast a replacement, and each names the one before it** | Chosen. The first keeps them, at the cost of reading the old store once. The second keeps their order whatever is damaged |
+
+A store still follows one feed. An edit that rests on more than the new feed has brought stays out until that comes.
+
+## Whom a killed browser opens as
+
+Only ticking the box flushed a sign-in, and only a lost tick brought it back. Now all sign-ins have one flushed duplicate with a version, a tab waits for that before it opens, and the newer of the two wins.
+For `/`, a cached redirect was the other way, but a browser may evict it. A second service worker has the root as its scope.

@@ -11,8 +11,17 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 
 const TARGET: &str = "wasm32-unknown-unknown";
-const SITE_FILES: [&str; 8] =
-    ["index.html", "icon.svg", "page.js", "style.css", "worker.js", "fold.js", "service.js", "loft_bg.wasm"];
+const SITE_FILES: [&str; 9] = [
+    "index.html",
+    "icon.svg",
+    "page.js",
+    "style.css",
+    "worker.js",
+    "fold.js",
+    "service.js",
+    "home.js",
+    "loft_bg.wasm",
+];
 /// It stands for a hash of all the files, in those that name the others, and in the crate's environment.
 const EDITION: &str = "LOFT_EDITION";
 /// With this set, the binary is built without an editor, and needs neither Node nor a WebAssembly toolchain.
@@ -107,7 +116,7 @@ fn bundle(web: &Path, shared: &Path, bindings: &Path, site: &Path) -> Result<()>
     }
     let mut esbuild = Command::new(shared.join("node_modules/.bin/esbuild"));
     esbuild.args(["page=src/page/main.ts", "worker=src/worker/main.ts", "style=src/page/styles/index.css"]);
-    esbuild.args(["fold=src/worker/fold.ts", "service=src/service/main.ts"]);
+    esbuild.args(["fold=src/worker/fold.ts", "service=src/service/main.ts", "home=src/service/home.ts"]);
     esbuild.args(["--bundle", "--format=esm", "--minify"]);
     esbuild.arg(format!("--alias:loft-wasm={}", bindings.join("loft.js").display()));
     run(esbuild.arg(format!("--outdir={}", site.display())).current_dir(web), "Node")

@@ -5,7 +5,7 @@ import { rmSync } from "node:fs";
 import { createServer, request } from "node:http";
 import { connect } from "node:net";
 import { pipeline } from "node:stream";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { chromium } from "playwright-core";
 import { chromiumPath, FLAGS } from "./harness/chromium";
 import { Cluster, freePort, temporaryFolder } from "./harness/cluster";
@@ -19,7 +19,7 @@ const viewport = { width: 1280, height: 800 };
 Tab.expected = /^Presence: the user has/;
 
 async function installed(tab: Tab): Promise<void> {
-  await tab.page.waitForFunction(() => navigator.serviceWorker.controller !== null);
+  await tab.page.waitForFunction(() => navigator.serviceWorker.controller?.scriptURL.endsWith("service.js"));
 }
 
 async function keep(tab: Tab): Promise<void> {
@@ -50,9 +50,8 @@ async function reload(tab: Tab): Promise<void> {
   await tab.opened();
 }
 
-test("a day's offline work survives a killed browser, and merges", {
-  timeout: 10 * PATIENCE_MS,
-}, async (t) => {
+/** A cluster, and a browser with a profile on disk. */
+async function killable(t: TestContext) {
   const [cluster, profile] = [
     await Cluster.start(["--sites", "2", "--servers", "1"], layout),
     temporaryFolder(),
@@ -90,6 +89,13 @@ test("a day's offline work survives a killed browser, and merges", {
     return tab;
   }
 
+  return { cluster, faults, address, restart };
+}
+
+test("a day's offline work survives a killed browser, and merges", {
+  timeout: 10 * PATIENCE_MS,
+}, async (t) => {
+  const { cluster, faults, address, restart } = await killable(t);
   // In the office, she moves a shape that a colleague has made since the layout was stored.
   let ann = await restart(`${cluster.urlAt(0)}&view=0,0,1280,800`);
   const colleague = await cluster.native(1);
@@ -125,6 +131,42 @@ test("a day's offline work survives a killed browser, and merges", {
   await ann.has({ ...work, "B.x": 750 });
   await ann.is("saved");
   assert.equal(await ann.latest("unconfirmed"), undefined);
+  assert.deepEqual(faults.flat(), []);
+});
+
+test("a killed browser opens as the last user to sign in, at the bare address with no network", {
+  timeout: 10 * PATIENCE_MS,
+}, async (t) => {
+  const { cluster, faults, address, restart } = await killable(t);
+  cluster.command("user", "add", "kari", "--role", "editor");
+  const token = cluster.command("token", "create", "kari").trim();
+  const headers = { authorization: `Bearer ${token}` };
+  await becomes(async () => (await fetch(`${address}nodes`, { headers })).status, 200);
+
+  let tab = await restart(`${address}#secret=${token}`);
+  const signIn = async (url: string) => {
+    await tab.page.goto("about:blank");
+    await tab.open(url);
+  };
+  await keep(tab);
+  const home = () =>
+    tab.page.evaluate(async () => (await navigator.serviceWorker.getRegistration("/"))?.active?.state);
+  await becomes(home, "activated");
+  await signIn(cluster.urlAt(0));
+  const flushed = await tab.page.evaluate(() => Object.entries<string>(localStorage));
+  await signIn(`${address}#secret=${token}`);
+  for (const { name } of cluster.nodes) await cluster.kill(name);
+
+  tab = await restart(new URL("/", address).href);
+  await tab.says("me", /kari/);
+  // A browser flushes local storage when it likes. Here, that was between the two sign-ins.
+  await tab.page.evaluate((items) => {
+    for (const storage of [localStorage, sessionStorage]) storage.clear();
+    Object.assign(localStorage, Object.fromEntries(items));
+  }, flushed);
+  await signIn(address.slice(0, -1));
+  await tab.says("me", /kari/);
+  await tab.has({ "A.x": 450 });
   assert.deepEqual(faults.flat(), []);
 });
 

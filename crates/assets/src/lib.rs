@@ -22,7 +22,7 @@ macro_rules! embedded {
 }
 
 /// Each file's path under the layout's, its type and its bytes.
-const FILES: [(&str, &str, &[u8]); 8] = [
+const FILES: [(&str, &str, &[u8]); 9] = [
     ("", "text/html; charset=utf-8", embedded!("index.html")),
     ("icon.svg", "image/svg+xml", embedded!("icon.svg")),
     ("style.css", "text/css", embedded!("style.css")),
@@ -30,6 +30,7 @@ const FILES: [(&str, &str, &[u8]); 8] = [
     ("worker.js", "text/javascript", embedded!("worker.js")),
     ("fold.js", "text/javascript", embedded!("fold.js")),
     ("service.js", "text/javascript", embedded!("service.js")),
+    ("home.js", "text/javascript", embedded!("home.js")),
     ("loft.wasm", "application/wasm", embedded!("loft_bg.wasm")),
 ];
 
@@ -63,6 +64,7 @@ fn file(request: &HeaderMap, tag: &str, kind: &str, bytes: Bytes) -> Response {
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::REFERRER_POLICY, "no-referrer"),
         (HeaderName::from_static("cross-origin-opener-policy"), "same-origin"),
+        (HeaderName::from_static("service-worker-allowed"), "/"),
         (HeaderName::from_static("loft-edition"), env!("LOFT_EDITION")),
     ];
     if request.get(header::IF_NONE_MATCH).is_some_and(|known| known == tag) {

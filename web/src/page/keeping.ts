@@ -2,8 +2,7 @@
  * The user's choice to keep a layout in this browser. It is an item in local storage, with the name of the database.
  * A database that is not chosen is erased, whenever a page finds it.
  *
- * A browser that is killed loses its last minute of local storage. So the database has a duplicate of the choice, and of
- * the sign-in that opening takes.
+ * A browser that is killed loses its last minute of local storage. So the database has a duplicate of the choice.
  */
 
 import { committed, result } from "../model/database";
@@ -40,6 +39,7 @@ export async function note<Value>(name: string, key: string, value?: Value): Pro
     database.close();
     if (value) transaction.objectStore(NOTES).put(value, key);
     const reading = transaction.objectStore(NOTES).get(key);
+    transaction.commit();
     await committed(transaction);
     return reading.result;
   } catch {
@@ -47,10 +47,10 @@ export async function note<Value>(name: string, key: string, value?: Value): Pro
   }
 }
 
-export async function choose(name: string, signIn: Items): Promise<void> {
+export async function choose(name: string): Promise<void> {
   // A page on plain HTTP beyond loopback cannot ask.
   void navigator.storage?.persist();
-  await note(name, ITEMS, { ...signIn, [name]: setChoice(name, true) });
+  await note(name, ITEMS, { [name]: setChoice(name, true) });
 }
 
 /** One that is being written is erased by its writer. */
@@ -75,9 +75,9 @@ export async function erase(goes: (name: string) => boolean): Promise<void> {
 /** Finishes any choosing or erasing that was cut short. Call it before anything else here. */
 export async function recover(): Promise<void> {
   for (const name of (await databases()).filter((name) => !isChosen(name))) {
-    const items = (await note<Items>(name, ITEMS)) ?? {};
-    if (choiceIn(items[name]).atMs <= choiceIn(localStorage.getItem(name)).atMs) continue;
-    for (const [key, item] of Object.entries(items)) localStorage.setItem(key, item);
+    const item = (await note<Items>(name, ITEMS))?.[name];
+    if (item && choiceIn(item).atMs > choiceIn(localStorage.getItem(name)).atMs)
+      localStorage.setItem(name, item);
   }
   void erase(() => false);
 }

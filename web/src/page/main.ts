@@ -5,7 +5,7 @@ import "./double-click";
 import type { Rect } from "../model/calls";
 import { keptName } from "../model/kept";
 import type { Node } from "../model/messages";
-import { secret as ownSecret } from "./access/secret";
+import { secret as ownSecret, settleSecrets } from "./access/secret";
 import { canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
 import { settleSignOuts } from "./access/sign-outs";
@@ -68,7 +68,7 @@ async function offerLayouts(): Promise<boolean> {
 }
 
 async function open(): Promise<void> {
-  await Promise.all([recover(), settleSignOuts()]);
+  await Promise.all([recover(), settleSignOuts(), settleSecrets()]);
   const welcome = await signIn();
   if (!welcome || (await offerLayouts())) return;
   // All that the browser stores goes by the address, so a layout must have only one.

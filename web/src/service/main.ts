@@ -5,12 +5,13 @@
  * its next load, and no tab mixes two.
  */
 
+import { nodeOr } from "./node";
+
 declare const self: ServiceWorkerGlobalScope;
 
 /** The build fills it in. */
 const EDITION = "LOFT_EDITION";
 const FILES = ["style.css", "page.js", "worker.js", "fold.js", "loft.wasm"].map((it) => `${it}?${EDITION}`);
-const PAGE_PATIENCE_MS = 3000;
 
 const { scope } = self.registration;
 const cacheName = scope + EDITION;
@@ -35,13 +36,7 @@ async function activate(): Promise<void> {
 
 async function page(request: Request): Promise<Response> {
   const [fresh, kept] = [fetch(request), await caches.match(scope, { cacheName, ignoreVary: true })];
-  if (!kept) return fresh;
-  // A proxy answers for a node that is down.
-  const usable = fresh.then((answer) => (answer.status >= 500 ? kept : answer)).catch(() => kept);
-  return Promise.race([
-    usable,
-    new Promise<Response>((resolve) => setTimeout(resolve, PAGE_PATIENCE_MS, kept)),
-  ]);
+  return kept ? nodeOr(fresh, kept) : fresh;
 }
 
 async function file(request: Request): Promise<Response> {
@@ -57,5 +52,3 @@ self.addEventListener("fetch", (event) => {
     event.waitUntil(fill().catch(() => {}));
   } else if (addresses.includes(request.url)) event.respondWith(file(request));
 });
-
-export {};

@@ -11,6 +11,7 @@ declare module "loft-wasm" {
     add(piece: Uint8Array): void;
     build(): boolean;
     fold(): Uint8Array | undefined;
+    remnant(): Uint8Array | undefined;
   }
 
   export class Task {

@@ -4,12 +4,15 @@
  *
  * The browser keeps each user's secret, and the latest one for new tabs. A tab keeps only its user's number, so
  * signing out leaves no secret in a tab that is closed or asleep.
+ *
+ * A browser that is killed loses its latest local storage. So the secrets have a duplicate, which is flushed to disk before a
+ * tab opens as anybody, or has signed out.
  */
 
 import { firstLayout, layout } from "../address";
-import { erase } from "../keeping";
+import { erase, note } from "../keeping";
 import type { Welcome } from "./session";
-import { lastSignOut, noteSignOut } from "./sign-outs";
+import { DATABASE, lastSignOut, noteSignOut } from "./sign-outs";
 
 const LATEST = `loft/${firstLayout}/secret`;
 const [USER, OFFERED] = [`loft/${firstLayout}/user`, `loft/${firstLayout}/offered`];
@@ -17,9 +20,41 @@ const [USER, OFFERED] = [`loft/${firstLayout}/user`, `loft/${firstLayout}/offere
 const SINCE = `${LATEST}/since`;
 /** With a user's number, the last welcome, and the secret that it was for. */
 const WELCOME = `${LATEST}/welcome/${layout}/`;
+/** It rises with each change to the items above. */
+const VERSION = `loft/${firstLayout}/sign-in-version`;
 const LOOK_INTERVAL_MS = 500;
 
+type Items = Record<string, string>;
+type Duplicate = { version: number; items: Items };
+
 let chosen = "";
+
+function held(): Duplicate {
+  const items = Object.entries<string>(localStorage).filter(([key]) => `${key}/`.startsWith(`${LATEST}/`));
+  return { version: Number(localStorage.getItem(VERSION)), items: Object.fromEntries(items) };
+}
+
+/** Sets some items, and removes those that are `null`. */
+function change(
+  items: Record<string, string | null>,
+  version = Math.max(Date.now(), held().version + 1),
+): void {
+  const changes = Object.entries(items).filter(([key, item]) => localStorage.getItem(key) !== item);
+  for (const [key, item] of changes) {
+    if (item === null) localStorage.removeItem(key);
+    else localStorage.setItem(key, item);
+  }
+  if (changes.length > 0) localStorage.setItem(VERSION, String(version));
+}
+
+const noItems = () => Object.fromEntries(Object.keys(held().items).map((key) => [key, null]));
+
+/** Of the secrets in local storage and their duplicate, it has the newer replace the older. */
+export async function settleSecrets(): Promise<void> {
+  const { version = 0, items = {} } = (await note<Duplicate>(DATABASE, LATEST)) ?? {};
+  if (version > held().version) change({ ...noItems(), ...items }, version);
+  else if (version < held().version) await note(DATABASE, LATEST, held());
+}
 
 export function secret(): string {
   return chosen;
@@ -69,20 +104,12 @@ export function rememberSecret(welcome: Welcome): boolean {
     if (sessionStorage.getItem(OFFERED) === null) return false;
   }
   if (since().cluster !== cluster)
-    localStorage.setItem(SINCE, JSON.stringify({ cluster, signOut: lastSignOut(cluster) }));
-  if (sessionStorage.getItem(OFFERED) !== null) localStorage.setItem(LATEST, chosen);
+    change({ [SINCE]: JSON.stringify({ cluster, signOut: lastSignOut(cluster) }) });
+  if (sessionStorage.getItem(OFFERED) !== null) change({ [LATEST]: chosen });
   withdrawOffer();
   sessionStorage.setItem(USER, String(user));
-  localStorage.setItem(keyOfUser(), chosen);
-  localStorage.setItem(WELCOME + user, JSON.stringify({ secret: chosen, welcome }));
+  change({ [keyOfUser()]: chosen, [WELCOME + user]: JSON.stringify({ secret: chosen, welcome }) });
   return true;
-}
-
-/** The items of local storage with which a new tab would be signed in as this one is. */
-export function signInItems(): Record<string, string> {
-  const keys = [SINCE, keyOfUser(), WELCOME + sessionStorage.getItem(USER)];
-  const items = Object.entries<string>(localStorage).filter(([key]) => keys.includes(key));
-  return { ...Object.fromEntries(items), [LATEST]: chosen };
 }
 
 export function rememberedWelcome(): Welcome | undefined {
@@ -91,15 +118,15 @@ export function rememberedWelcome(): Welcome | undefined {
 }
 
 export function forgetWelcome(): void {
-  localStorage.removeItem(WELCOME + rememberedWelcome()?.user.number);
+  change({ [WELCOME + rememberedWelcome()?.user.number]: null });
+  void settleSecrets();
 }
 
 /** Every user's, since whoever comes to this browser next must find nobody signed in, and no layout. */
 function forgetSecrets(): void {
   void erase(() => true);
-  for (const key of Object.keys(localStorage)) {
-    if (key === LATEST || key.startsWith(`${LATEST}/`)) localStorage.removeItem(key);
-  }
+  change(noItems());
+  void settleSecrets();
 }
 
 /** Has every address that can hear of it forget its secrets. */
@@ -113,6 +140,8 @@ export function forgetSecretsEverywhere(): void {
 export function onForgotten(listener: () => void): void {
   setInterval(() => followSignOut() && listener(), LOOK_INTERVAL_MS);
   addEventListener("storage", ({ key, newValue }) => {
+    // Whoever clears local storage means its duplicate too.
+    if (key === null) localStorage.setItem(VERSION, String(Date.now()));
     if (key === null || (key === keyOfUser() && newValue === null)) listener();
   });
 }

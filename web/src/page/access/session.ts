@@ -8,7 +8,7 @@ import { forgetOffline } from "../offline";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { latest } from "../worker";
-import { forgetSecretsEverywhere } from "./secret";
+import { forgetSecretsEverywhere, settleSecrets } from "./secret";
 import { settleSignOuts } from "./sign-outs";
 
 const SIGN_OUT_MS = 5000;
@@ -68,6 +68,7 @@ export async function leave(): Promise<void> {
   await Promise.allSettled([
     request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
     settleSignOuts(),
+    settleSecrets(),
     // A frozen tab can hold it up, and it then goes on without this one.
     Promise.race([erase(() => true), new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS))]),
   ]);

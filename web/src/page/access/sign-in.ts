@@ -19,7 +19,15 @@ import {
   providerName,
   returnFromProvider,
 } from "./provider";
-import { chooseSecret, offerSecret, onForgotten, rememberSecret, secret, withdrawOffer } from "./secret";
+import {
+  chooseSecret,
+  offerSecret,
+  onForgotten,
+  rememberSecret,
+  secret,
+  settleSecrets,
+  withdrawOffer,
+} from "./secret";
 import { canEdit, leave, me, takeFarewell, type Welcome } from "./session";
 import { askWelcome, askWhyRefused, welcome } from "./welcome";
 
@@ -102,6 +110,7 @@ export async function signIn(): Promise<Welcome | null> {
       if (!rememberSecret(answer)) throw new Error("you have signed out");
       Object.assign(me, answer.user);
       onForgotten(leave);
+      await settleSecrets();
       return answer;
     }
   } catch (error) {

@@ -11,7 +11,8 @@ import { note } from "../keeping";
 const LIFETIME_S = 400 * 24 * 3600;
 
 /** Opening waits for this database, so it holds nothing that a frozen tab may be busy with. */
-const [DATABASE, LAST] = ["sign-outs-of-loft", "last"];
+export const DATABASE = "sign-outs-of-loft";
+const LAST = "last";
 
 type SignOut = { cluster: string; value: number };
 

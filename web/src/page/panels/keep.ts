@@ -1,6 +1,5 @@
 /** The switch for keeping the layout in this browser, which all of a user's tabs follow. */
 
-import { signInItems } from "../access/secret";
 import { h } from "../dom";
 import { choose, erase, isChosen } from "../keeping";
 import { on, send } from "../worker";
@@ -17,7 +16,7 @@ const NOTES = {
 export function keepSwitch(name: string, mayKeep: boolean): HTMLElement {
   let isStored = false;
   const change = async () => {
-    if (box.checked) await choose(name, signInItems());
+    if (box.checked) await choose(name);
     else void erase((it) => it === name);
     follow();
   };
@@ -26,6 +25,7 @@ export function keepSwitch(name: string, mayKeep: boolean): HTMLElement {
 
   function show(): void {
     box.checked = isChosen(name);
+    if (box.checked) navigator.serviceWorker?.register("home.js", { scope: "/" }).catch(() => {});
     note.textContent = NOTES[box.checked ? (isStored ? "yes" : "soon") : mayKeep ? "no" : "forbidden"];
   }
   function follow(): void {
