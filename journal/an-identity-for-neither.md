@@ -55,3 +55,7 @@ One notice that named both would have needed a way to choose in the editor, the 
 
 A new run was let in on any suspicion without proof, and could lack its own saved edits. Holding it always failed the scenario of an honest resender at a cut-off server, which then never opened.
 It is now held unless the audit is stuck for logs that are out of reach. There a clone and an honest writer look the same, and the honest one must be able to work.
+
+A later try held it always. Of 231 scenarios, that mended the clone's and broke only the honest resender's. A new run names an old writer only while its journal has that writer's edits, so an honest user would be shut out
+until the heal, however often they started again. That is worse than a clone which starts from what its server has, as any new client does. Not tried: the patch's sender could look in its own log for the
+receiver's last edit of that writer. That would tell the two apart, unless the sender has shed that part of its log, or had it by a patch too.

@@ -34,3 +34,17 @@ One turn can hide another, and a replay for each would be slow for a chain that 
 
 Reading the code showed two more forms. The old trace kept the older ops of a turned flow, and so could blame a bystander whose constraint lay on the new way. And a long cut dropped its notes of removals at
 each step, so after a partition the remover was named.
+
+## The first notice, again
+
+We looked for a way to close what stays, and built none.
+
+To be right, a server must be able to answer "did this user write this attribute after that time?" for any user and any attribute, even of a deleted shape. A "no" must give a notice, and a "yes" must not. Any set of
+such pairs can lie behind one and the same layout, so the answers take at least a bit for each pair, and pairs keep coming while the layout stays the same size. No server with a disk budget can hold them. Nor can it keep
+them only for users who have a copy away, since a stored copy can begin a new writer offline. So every design has a horizon, and beyond it errs one way or the other. A needless notice is the safe way.
+
+| to move the horizon | against |
+|---|---|
+| A bounded table in memory, filled from dropped volumes | It would pass the simulator, whose pasts are tiny. A real server's annals already reach further than such a table could |
+| A topic of the record | It gets a sixteenth of the budget, and takes that from graves |
+| Sorted runs on disk, merged so that each pair is there once | The furthest reach, but a new kind of volume to merge inside cuts, copy and mend |
