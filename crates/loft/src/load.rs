@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use loft_workload::load::{Options, play};
@@ -33,6 +33,9 @@ pub struct Args {
     /// The time between each copy's background digest checks [default: as for any client].
     #[arg(long)]
     check_seconds: Option<u32>,
+    /// Start no earlier than this time, such as 2027-01-08T09:30:00Z, so that runs on several layouts overlap.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
+    not_before: Option<SystemTime>,
     /// After the last line, wait for standard input to close before the final sync, so that other writers can finish.
     #[arg(long)]
     hold: bool,
@@ -48,6 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         result: args.result,
         timeout: seconds(args.timeout_seconds),
         check_interval: args.check_seconds.map(seconds),
+        not_before: args.not_before,
         holds: args.hold,
     };
     if options.share.count > 1 && options.result.is_none() {

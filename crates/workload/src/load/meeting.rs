@@ -36,8 +36,8 @@ impl Meeting {
     }
 
     /// Waits for the other parts. Returns the run's number and when it starts.
-    pub async fn agree_on_start(&mut self, timeout: Duration) -> Result<(u32, Instant)> {
-        let (own, deadline) = (rand::random::<u32>().to_string(), Instant::now() + timeout);
+    pub async fn agree_on_start(&mut self, earliest: Instant, timeout: Duration) -> Result<(u32, Instant)> {
+        let (own, deadline) = (rand::random::<u32>().to_string(), earliest + timeout);
         let (mut shown, mut shown_at) = (String::new(), Instant::now());
         loop {
             let call = if self.share.index == 0 { own.clone() } else { self.label(0).unwrap_or_default() };
@@ -55,6 +55,7 @@ impl Meeting {
             let answer_of =
                 |part| Some(self.label(part)?.strip_prefix(&format!("{} ", words[0]))?.to_owned());
             if self.share.index == 0
+                && Instant::now() >= earliest
                 && let Some(answers) = self.others().map(answer_of).collect::<Option<Vec<_>>>()
             {
                 let start_us = self.show(&own)? + self.notice_us();

@@ -16,7 +16,7 @@ use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use loft_client::{Client, ClusterFile};
@@ -49,6 +49,8 @@ pub struct Options {
     pub timeout: Duration,
     /// The time between a copy's background digest checks, if not the usual.
     pub check_interval: Option<Duration>,
+    /// The earliest start, by part 0's clock.
+    pub not_before: Option<SystemTime>,
     /// Whether the final sync waits for standard input to close.
     pub holds: bool,
 }
@@ -72,12 +74,14 @@ pub fn play(cluster: &ClusterFile, options: &Options) -> Result<Report> {
     let (finished, is_finished) = oneshot::channel();
     runtime.block_on(cast.open(&from_start))?;
     let start_mb = usage::memory_mb();
+    let wait = options.not_before.and_then(|time| time.duration_since(SystemTime::now()).ok());
+    let earliest = Instant::now() + wait.unwrap_or_default();
     let (run, start) = match &mut meeting {
         Some(meeting) => {
             eprintln!("waiting for the other parts");
-            runtime.block_on(meeting.agree_on_start(options.timeout))?
+            runtime.block_on(meeting.agree_on_start(earliest, options.timeout))?
         }
-        None => (0, Instant::now() + Duration::from_millis(100)),
+        None => (0, earliest + Duration::from_millis(100)),
     };
     let meeting = meeting.map(|meeting| runtime.spawn(meeting.finish_after(is_finished, options.timeout)));
 
