@@ -90,3 +90,19 @@ A name is never used again, and old ones go on working. An offline copy delivers
 
 Under a disk that stalled for seconds, the arbiter stood down every few seconds, and a test waited 90 s in vain for a dead machine's servers to be replaced. Each new planner had started the wait afresh.
 A planner now goes on taking reports through an election, and ends only if another server wins, or after 20 s.
+
+## Restoring many layouts
+
+A cluster's backup is a folder of ordinary backups, so one layout can be taken out of it, and one that fails spoils no other. No constraint crosses layouts, so they need no common moment.
+Only the users are shared. `main` is backed up last, and so knows every user whom another layout's edits name by number.
+
+| getting the file to a layout's founders | why not |
+|---|---|
+| `loft restore` on each machine, as for `main` | nobody knows the machines before the planner has chosen, and 500 layouts have 9,000 folders |
+| upload it to the directory, and founders fetch it there | it crosses to each site three times, and is lost if that server restarts |
+| **place the layout, and then upload to one founder at each site** | Chosen. The layout cannot open without it, so roles are written first, and a repeated command finds its place by the layout's origin |
+
+## Metrics
+
+I meant each machine to merge its children's pages. That needs a parser of the text format, and says nothing of a dead machine's servers. Prometheus's own discovery does both:
+the directory lists the nodes of layouts that are awake, so 500 at rest add no series. One old alert remembered a site for six hours, and would have paged for every layout that came to rest.

@@ -710,6 +710,8 @@ paths:
                       properties:
                         name: { type: string }
                         id: { type: string, description: The name that it was created with. }
+                        names: { type: array, items: { type: string }, description: Every name that leads to it. }
+                        sites: { type: array, items: { type: string } }
                         machines: { type: array, items: { type: string } }
                         state: { enum: [creating, open, archived] }
                         role: { enum: [viewer, editor, administrator] }
@@ -757,6 +759,7 @@ paths:
                     duty: working
                     has_joined: true
                     layouts: [main]
+                    awake: [main]
                     used: { memory_mib: 40, millicores: 10 }
                     capacity: { memory_mib: 8000, millicores: 4000 }
         default: { $ref: "#/components/responses/Refused" }

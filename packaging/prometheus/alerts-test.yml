@@ -54,3 +54,27 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="LoftDiskAiling"}', value: 1 }
+
+  - name: a layout comes to rest, another loses its arbiter, and a machine is silent
+    interval: 1m
+    input_series:
+      - { series: 'up{job="loft",layout="old",instance="old/a1"}', values: 1x4 0 stale }
+      - { series: 'loft_node_info{layout="old",instance="old/a1",site="a",role="server"}', values: 1x4 stale }
+      - { series: 'loft_serving{layout="old",instance="old/a1"}', values: 1x4 stale }
+      - { series: 'loft_arbiter{layout="main",instance="main/a1"}', values: 1x20 }
+      - { series: 'loft_arbiter{layout="new",instance="new/a1"}', values: 0x20 }
+      - { series: 'loft_machine_reports{machine="a1",site="a"}', values: 1x20 }
+      - { series: 'loft_machine_reports{machine="a2",site="a"}', values: 0x20 }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: LoftSiteCannotSave }
+      - { eval_time: 20m, alertname: LoftSiteSilent }
+      - eval_time: 20m
+        alertname: LoftNoArbiter
+        exp_alerts:
+          - exp_labels: { severity: page, layout: new }
+            exp_annotations: { summary: "No server is the arbiter, so verdicts, releases and changes to users wait." }
+      - eval_time: 20m
+        alertname: LoftMachinesSilent
+        exp_alerts:
+          - exp_labels: { severity: ticket, site: a }
+            exp_annotations: { summary: "Machines at site a do not report, and still have servers. See `loft machine list`." }

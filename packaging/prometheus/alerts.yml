@@ -1,12 +1,13 @@
 # Alerts for a Loft cluster that is scraped as the job `loft`. `page` needs a person now; `ticket` can wait a day.
+# Discovery gives each node the label `layout`, and drops the nodes of a layout that has come to rest.
 groups:
   - name: loft
     rules:
       - alert: LoftSiteCannotSave
         # A server only serves while it is in touch with a majority of its site.
         expr: |
-          group by (site) (last_over_time(loft_node_info{role="server"}[6h]))
-            unless group by (site) (loft_node_info{role="server"} and on (instance) loft_serving == 1)
+          group by (layout, site) (last_over_time(loft_node_info{role="server"}[6h])) and on (layout) (loft_node_info or up{job="loft", layout=""})
+            unless group by (layout, site) (loft_node_info{role="server"} and on (instance) loft_serving == 1)
         for: 1m
         labels: { severity: page }
         annotations:
@@ -14,7 +15,7 @@ groups:
 
       - alert: LoftNodesLongGone
         # The rule above forgets a site that has been silent for long, since its servers' labels are gone.
-        expr: count(up{job="loft"} == 0 unless on (instance) last_over_time(loft_node_info[6h])) >= 2
+        expr: count(up{job="loft", layout=""} == 0 unless on (instance) last_over_time(loft_node_info[6h])) >= 2
         for: 1m
         labels: { severity: page }
         annotations:
@@ -35,14 +36,14 @@ groups:
           summary: "{{ $labels.instance }} lacks releases, history or past edits. Touch no other server's disk."
 
       - alert: LoftNoArbiter
-        expr: max(loft_arbiter) == 0
+        expr: max by (layout) (loft_arbiter) == 0
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "No server is the arbiter, so verdicts, releases and changes to users wait."
 
       - alert: LoftSettlementStalled
-        expr: max(loft_unsettled_seconds) > 300 or max(min_over_time(loft_settlement_waits[5m])) == 1
+        expr: max by (layout) (loft_unsettled_seconds) > 300 or max by (layout) (min_over_time(loft_settlement_waits[5m])) == 1
         for: 5m
         labels: { severity: page }
         annotations:
@@ -89,7 +90,35 @@ groups:
           summary: "{{ $labels.instance }} has a certificate that expires within 14 days. Nothing can connect after that."
 
       - alert: LoftClientForked
-        expr: sum(increase(loft_incidents_total{kind=~"forked|mended"}[1h])) > 0
+        expr: sum by (layout) (increase(loft_incidents_total{kind=~"forked|mended"}[1h])) > 0
         labels: { severity: ticket }
         annotations:
           summary: "A client sent different edits under one number. It is mended, and `loft status` names the user."
+
+      - alert: LoftMachinesSilent
+        expr: count by (site) (max by (site, machine) (loft_machine_reports) == 0)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Machines at site {{ $labels.site }} do not report, and still have servers. See `loft machine list`."
+
+      - alert: LoftSiteSilent
+        expr: max by (site) (loft_machine_reports) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "No machine at site {{ $labels.site }} reports. It is down or cut off."
+
+      - alert: LoftMachineFull
+        expr: max by (machine, resource) (loft_machine_used_ratio) > 0.9
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.machine }} is running out of {{ $labels.resource }}. Join another machine at its site."
+
+      - alert: LoftPlacingStuck
+        expr: max by (layout) (loft_layout_placing) == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.layout }} has been half created or half moved for long. See `loft status --layout`."

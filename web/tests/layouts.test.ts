@@ -96,3 +96,31 @@ scenario(
     await ann.page.close();
   },
 );
+
+scenario(
+  "an administrator starts a sister from a release, renames it and archives it",
+  { layout },
+  async (scene) => {
+    const { ann, cluster } = scene;
+    cluster.command("release", "create", "first");
+    await ann.choose("layouts");
+    await ann.the("layout-new").click();
+    await ann.the("layout-name").fill("main");
+    await ann.the("layout-source").selectOption("main");
+    await ann.the("layout-release").selectOption("first");
+    await ann.the("layout-submit").click();
+    await ann.says("layout-problem", /There is a layout main already/);
+    await ann.the("layout-name").fill("hull");
+    await ann.the("layout-submit").click();
+    await ann.page.getByLabel("Change hull").click();
+    await ann.the("layout-name").fill("aurora");
+    await ann.the("layout-archived").check();
+    await ann.the("layout-submit").click();
+    await ann.the("layout").filter({ hasText: "auroraarchived" }).waitFor();
+    await ann.the("layout").filter({ hasText: "auroraarchived" }).click();
+    await ann.says("menu", /aurora/);
+    await ann.opened();
+    await ann.has({ "A.x": 450 });
+    await ann.page.close();
+  },
+);

@@ -182,6 +182,30 @@ impl Directory {
         self.changes_since(&Self::default()).into_iter().filter_map(|(key, value)| Some((key, value?)))
     }
 
+    /// The changes that give a backup's users their roles on a layout that is restored from it. Nobody who has been removed
+    /// comes back. Edits name users by number, so the backup's must be this cluster's first.
+    pub fn restoring_roles(
+        &self,
+        scope: &Scope,
+        users: &[ListedUser],
+    ) -> anyhow::Result<Vec<(String, Option<Vec<u8>>)>> {
+        let mut new = self.clone();
+        let mut accounts = new.accounts.values_mut();
+        for ListedUser { name, role, .. } in users {
+            let Some(account) = accounts.next().filter(|account| account.name == *name) else {
+                anyhow::bail!(
+                    "the backup's user {name:.80} is not this cluster's, so it can only start a new cluster"
+                );
+            };
+            if let (Some(Role::Viewer | Role::Editor), Some(Role::Viewer | Role::Editor)) =
+                (account.role, role)
+            {
+                account.set_role(scope, *role)?;
+            }
+        }
+        Ok(new.changes_since(self))
+    }
+
     /// The users, and the tokens that work at this time.
     pub fn list(&self, scope: &Scope, now_s: u64) -> Listing {
         let user = |account: &Account| ListedUser {

@@ -71,14 +71,15 @@ pub struct Wanted {
     pub source: Option<Source>,
 }
 
-/// A release of another layout.
+/// What a layout starts with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Source {
-    /// That layout.
-    pub layout: String,
-    /// The release's name.
-    pub release: String,
+#[serde(untagged, deny_unknown_fields, expecting = "a layout and one of its releases")]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum Source {
+    /// A release of another layout.
+    Release { layout: String, release: String },
+    /// The backup with this checksum, which its founders wait to be given.
+    Backup { checksum: String },
 }
 
 /// Where a layout's servers are.
@@ -127,6 +128,14 @@ impl Layout {
         match &self.life {
             Life::Placed(placement) => Some(placement),
             _ => None,
+        }
+    }
+
+    /// What it is to start with, until it has opened.
+    pub fn source(&self) -> Option<&Source> {
+        match &self.life {
+            Life::Wanted(Wanted { source, .. }) | Life::Founding(_, source) => source.as_ref(),
+            Life::Placed(_) | Life::Deleted => None,
         }
     }
 

@@ -1,6 +1,9 @@
 //! `loft backup` and `loft restore`. A file takes a backup's name only once it is checked and on disk, and no
 //! earlier backup is ever destroyed.
 
+mod adding;
+pub mod all;
+
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -19,7 +22,7 @@ use crate::terminal::{exit_status, print, printable, to_the_second};
 /// A server first solves the layout and reads its history. After that, it sends without a pause.
 const STALL: Duration = Duration::from_secs(300);
 
-/// Back up a running cluster's layout, history, inboxes, releases and users to one file, or check such a file
+/// Back up a running cluster's layout, history, inboxes, releases and users to one file, or check or restore such a file
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -34,18 +37,32 @@ enum Action {
         target: Target,
         /// The file to write. An earlier backup there is kept, as FILE.TIME
         file: PathBuf,
+        /// Back up every layout. FILE is then a folder, with a backup of each
+        #[arg(long, conflicts_with = "layout")]
+        all: bool,
     },
     /// Check that a backup is whole and that its layout comes to its digest, with no cluster
     Verify {
-        /// The backup
+        /// The backup, or a cluster's folder of them
         file: PathBuf,
+    },
+    /// Add a backup's layout to a running cluster, or all of a folder's to the cluster that `loft restore` made from it
+    Restore {
+        /// The backup, or the folder
+        file: PathBuf,
+        /// The cluster file
+        #[arg(long, value_name = "FILE", default_value = "cluster.json")]
+        cluster: PathBuf,
+        /// The new layout's name [default: the one that it was created with]
+        #[arg(long = "as", value_name = "NAME", value_parser = crate::init::parse_name)]
+        name: Option<String>,
     },
 }
 
 /// Make one server's data folder for a new cluster from a backup. On one machine, use `loft up --restore`
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// The backup. Give every server of the new cluster the same one
+    /// The backup, or a cluster's folder of them. Give every server of the new cluster the same one
     backup: PathBuf,
     /// The new cluster's file, from `loft init`
     #[arg(long, value_name = "FILE")]
@@ -60,21 +77,41 @@ pub struct RestoreArgs {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let backup = match args.action {
-        Action::Create { target, file } => {
-            create(target, &file).await.with_context(|| format!("cannot back up to {}", file.display()))?
+    let manifest = match args.action {
+        Action::Create { target, file, all: true } => return all::create(target, &file).await,
+        Action::Create { target, file, all: false } => {
+            let (backup, kept) = create(target, &file)
+                .await
+                .with_context(|| format!("cannot back up to {}", file.display()))?;
+            kept.iter().for_each(|kept| eprintln!("loft: the earlier backup is now {}", kept.display()));
+            backup.manifest
         }
-        Action::Verify { file } => Backup::open(&file).and_then(solved)?,
+        Action::Verify { file } if file.is_dir() => return all::verify(&file).await,
+        Action::Verify { file } => verified(&file)?.manifest,
+        Action::Restore { file, cluster, name } if file.is_dir() => {
+            ensure!(name.is_none(), "--as is for one layout: give one of the folder's files");
+            return print(all::restore(&ClusterFile::read(&cluster)?, &file).await?);
+        }
+        Action::Restore { file, cluster, name } => {
+            let name = name.map_or_else(|| Backup::open(&file).map(|it| it.manifest.layout), Ok)?;
+            let manifest = adding::add(&ClusterFile::read(&cluster)?, &file, &name, None).await?;
+            return print(format!("{}\nrestored  as {name}", describe(&manifest)));
+        }
     };
-    print(describe(&backup.manifest))?;
-    Ok(exit_status(backup.manifest.is_whole()))
+    print(describe(&manifest))?;
+    Ok(exit_status(manifest.is_whole()))
 }
 
 fn solved(backup: Backup) -> Result<Backup> {
-    backup.layout().map(|_| backup)
+    tokio::task::block_in_place(|| backup.layout()).map(|_| backup)
 }
 
-async fn create(target: Target, path: &Path) -> Result<Backup> {
+fn verified(path: &Path) -> Result<Backup> {
+    Backup::open(path).and_then(solved)
+}
+
+/// Also gives the new names of earlier backups.
+async fn create(target: Target, path: &Path) -> Result<(Backup, Vec<PathBuf>)> {
     ensure!(!path.exists() || Backup::is_one(path)?, "that file exists, and is not a backup");
     let replacement = Replacement::private(path)?;
     let mut answer = target.open_for_history().await?.call(|node| node.get("backup")).await?;
@@ -87,14 +124,11 @@ async fn create(target: Target, path: &Path) -> Result<Backup> {
     let backup = backup.context("the server's answer is unusable")?;
     if backup.manifest.is_whole() || !path.exists() {
         let suffix = |old: &std::fs::Metadata| stamp(old.modified().unwrap_or(SystemTime::UNIX_EPOCH));
-        for kept in replacement.commit_keeping(suffix)? {
-            eprintln!("loft: the earlier backup is now {}", kept.display());
-        }
-    } else {
-        let place = replacement.commit_beside(&stamp(SystemTime::now()))?;
-        eprintln!("loft: the new backup lacks something, so it is {}", place.display());
+        return Ok((backup, replacement.commit_keeping(suffix)?));
     }
-    Ok(backup)
+    let place = replacement.commit_beside(&stamp(SystemTime::now()))?;
+    eprintln!("loft: the new backup lacks something, so it is {}", place.display());
+    Ok((backup, Vec::new()))
 }
 
 /// Such as `20270108T120000Z`, which sorts by time, and which any file system takes.
@@ -103,7 +137,7 @@ fn stamp(time: SystemTime) -> String {
 }
 
 pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Result<ExitCode> {
-    let (cluster, restore) = (ClusterFile::read(&cluster)?, Restore::read(&backup)?);
+    let (cluster, restore) = (ClusterFile::read(&cluster)?, Restore::read(&all::first_file(&backup)?)?);
     restore.create_folder(&cluster, &name, &dir)?;
     print(format!("{}\nrestored  into {}, for {name}", describe(restore.manifest()), dir.display()))
 }
@@ -113,7 +147,7 @@ pub fn describe(manifest: &Manifest) -> String {
     let users =
         manifest.register.iter().filter(|(key, _)| key.starts_with(loft_access::Directory::USERS)).count();
     let releases = manifest.releases().count();
-    let mut lines = vec![
+    let lines = [
         format!("backup    of {layout}, from {server} at {} UTC", to_the_second(time)),
         format!("digest    {state}"),
         format!(
@@ -124,6 +158,11 @@ pub fn describe(manifest: &Manifest) -> String {
             size_bytes => format!("history   {size_bytes} bytes"),
         },
     ];
+    lines.iter().map(|line| printable(line)).chain(warnings(manifest)).collect::<Vec<_>>().join("\n")
+}
+
+fn warnings(manifest: &Manifest) -> Vec<String> {
+    let mut lines = Vec::new();
     if manifest.history_missing > 0 {
         let missing = manifest.history_missing;
         lines
@@ -139,5 +178,5 @@ pub fn describe(manifest: &Manifest) -> String {
     lines.extend(
         lost.map(|it| format!("WARNING   no server in reach had the snapshot of release {}", it.name)),
     );
-    lines.iter().map(|line| printable(line)).collect::<Vec<_>>().join("\n")
+    lines.iter().map(|line| printable(line)).collect()
 }

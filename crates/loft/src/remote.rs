@@ -29,6 +29,17 @@ pub struct Remote {
 }
 
 impl Target {
+    /// The cluster file as it is written.
+    pub fn read_file(&self) -> Result<ClusterFile> {
+        ClusterFile::read(&self.cluster.cluster)
+    }
+
+    pub fn of_layout(&self, layout: &str) -> Self {
+        let cluster =
+            crate::chosen::Chosen { cluster: self.cluster.cluster.clone(), layout: Some(layout.into()) };
+        Self { cluster, site: self.site.clone() }
+    }
+
     pub async fn open(self) -> Result<Remote> {
         Remote::open(self.cluster.find().await?, self.site).await
     }

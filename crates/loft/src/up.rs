@@ -59,7 +59,7 @@ pub struct Args {
     /// A layout file to load, unless the cluster has taken edits already
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
-    /// Start a new cluster from a backup, with its layout, releases and users
+    /// Start a new cluster from a backup, or from a cluster's folder of them
     #[arg(long, value_name = "BACKUP", conflicts_with = "import")]
     restore: Option<PathBuf>,
     /// Keep simulated colleagues editing the layout. A new cluster gets a sample layout, without --import
@@ -188,6 +188,9 @@ async fn roster_with_other_nodes(cluster: &ClusterFile) -> Option<Roster> {
 async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Import>) -> Result<()> {
     let has_edits = wait_until_serving(cluster).await?;
     wait_until_joined(cluster).await;
+    if let Some(folder) = args.restore.as_deref().filter(|path| path.is_dir()) {
+        say(crate::backup::all::restore(cluster, folder).await?);
+    }
     let import = match import {
         Some(_) if has_edits => {
             say("the cluster has a layout already, so --import is skipped; `loft import` adds to a layout");

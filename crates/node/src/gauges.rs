@@ -44,7 +44,11 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
     }
     families.extend(status.server.iter().flat_map(of_server));
     families.extend(prometheus::gather());
-    let text = TextEncoder.encode_to_string(&families).expect("every family has a name and a value");
+    text(&families)
+}
+
+pub fn text(families: &[MetricFamily]) -> Response {
+    let text = TextEncoder.encode_to_string(families).expect("every family has a name and a value");
     ([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response()
 }
 

@@ -57,7 +57,7 @@ mod watchdog;
 
 pub use access::NamedFork;
 pub use digest::SettledDigest;
-pub use directory::{ListedMachine, ListedMachines, first_answer};
+pub use directory::{ListedMachine, ListedMachines, Restoring, first_answer};
 pub use in_use::once_released;
 pub use loft_server::Checkup;
 pub use machine::{

@@ -78,6 +78,11 @@ impl Seed {
         Ok(Self { vector, live: stored::encode(&live), trailing: stored::encode(&trailing) })
     }
 
+    /// The id of the one that a register began with.
+    pub fn id_in(register: &Register) -> Option<u64> {
+        register.get(Self::KEY)?.value.first_chunk().map(|id| u64::from_le_bytes(*id))
+    }
+
     /// What a server that starts from it shows.
     pub fn vector(&self) -> &Vector {
         &self.vector
@@ -97,8 +102,7 @@ impl Seed {
 
 impl Context {
     pub fn origin(&self) -> Option<u64> {
-        let stored = self.replica.ledger().rulings.register.get(Seed::KEY);
-        let id = stored.and_then(|stored| stored.value.first_chunk()).map(|id| u64::from_le_bytes(*id));
+        let id = Seed::id_in(&self.replica.ledger().rulings.register);
         let has_nothing = self.standing == Standing::Blank && *self.replica.accepted() == Vector::default();
         id.or((!has_nothing).then_some(UNSEEDED))
     }

@@ -31,7 +31,11 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
         "{} holds a cluster already; restore into a new --dir, or leave --restore out to reopen this one",
         dir.display()
     );
-    let restore = args.restore.as_deref().map(Restore::read).transpose()?;
+    let restore = args
+        .restore
+        .as_deref()
+        .map(|path| Restore::read(&crate::backup::all::first_file(path)?))
+        .transpose()?;
     let mut cluster = if is_new { lay_out(args, dir)? } else { reopen(args, dir)? };
     if let Some(machines) = args.machines {
         add_machines(&mut cluster, machines.into())?;

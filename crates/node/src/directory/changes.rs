@@ -23,10 +23,10 @@ use super::{file_of, release_path, writes_for};
 use crate::process::Node;
 use crate::{NodeStatus, StatusClient, check_name, port_of};
 
-const OPENING_PATIENCE: Duration = Duration::from_secs(120);
-const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const OPENING_PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
-struct Failure(Problem);
+pub(super) struct Failure(pub Problem);
 
 impl From<Denied> for Failure {
     fn from(denied: Denied) -> Self {
@@ -46,14 +46,14 @@ impl From<RegisterError> for Failure {
     }
 }
 
-fn refused(refusal: Refusal) -> Problem {
+pub(super) fn refused(refusal: Refusal) -> Problem {
     match refusal {
         Refusal::Unknown(..) => Problem::new(StatusCode::NOT_FOUND, "unknown", refusal.to_string()),
         Refusal::Rule(_) => Problem::new(StatusCode::CONFLICT, "conflict", refusal.to_string()),
     }
 }
 
-fn malformed(error: impl std::fmt::Display) -> Problem {
+pub(super) fn malformed(error: impl std::fmt::Display) -> Problem {
     Problem::malformed(error.to_string())
 }
 
@@ -122,12 +122,15 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
 
 /// Checks that a release is there to start from, and puts its layout's id in place of the name.
 async fn check_source(node: &Node, source: &mut Source) -> Result<(), Problem> {
-    loft_release::check_name(&source.release).map_err(malformed)?;
+    let Source::Release { layout, release } = source else {
+        return Err(malformed("a backup is restored by `loft backup restore`"));
+    };
+    loft_release::check_name(release).map_err(malformed)?;
     let directory = node.directory_in(&*node.latest_register().await?)?;
-    let file = directory.find(&source.layout).and_then(|(id, _)| file_of(&node.cluster, &directory, id));
-    let file = file.ok_or_else(|| refused(Refusal::Unknown("layout", source.layout.clone())))?;
+    let file = directory.find(layout).and_then(|(id, _)| file_of(&node.cluster, &directory, id));
+    let file = file.ok_or_else(|| refused(Refusal::Unknown("layout", layout.clone())))?;
     let look = async {
-        let (connector, path) = (Connector::new(&file)?, release_path(&source.release));
+        let (connector, path) = (Connector::new(&file)?, release_path(release));
         let release: Release = connector.call(None, |node| node.get(&path)).await?.json().await?;
         ensure!(
             release.part.is_none(),
@@ -137,7 +140,7 @@ async fn check_source(node: &Node, source: &mut Source) -> Result<(), Problem> {
         Ok(())
     };
     look.await.map_err(|error| refused(Refusal::Rule(format!("{error:#}"))))?;
-    source.layout = file.layout;
+    *layout = file.layout;
     Ok(())
 }
 

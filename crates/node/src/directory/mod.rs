@@ -4,6 +4,8 @@ mod calls;
 mod changes;
 mod feed;
 mod planning;
+mod restoring;
+mod watching;
 
 use std::sync::{Arc, Mutex};
 
@@ -23,6 +25,7 @@ pub(crate) use self::changes::check_request;
 pub(crate) use self::feed::{FIRST_ROSTER, LONGEST_WAIT, Wanted, update_from};
 pub(crate) use self::planning::Receipt;
 pub use self::planning::{ListedMachine, ListedMachines};
+pub use self::restoring::Restoring;
 use crate::process::Node;
 
 /// A server's part in keeping the directory.
@@ -41,8 +44,11 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/directory", get(feed::next).post(changes::change))
         .route("/layouts", post(changes::create))
         .route("/machines", get(planning::list))
+        .route("/machines/metrics", get(watching::metrics))
+        .route("/targets", get(watching::targets))
         .route_layer(from_fn(crate::access::read_first))
         .route("/machines/{machine}/report", post(planning::report))
+        .route("/restores", post(restoring::begin))
         .route_layer(Extension(AnyLayout))
 }
 

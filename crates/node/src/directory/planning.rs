@@ -62,6 +62,8 @@ pub struct ListedMachine {
     pub has_joined: bool,
     /// The names of the layouts that have a server on it.
     pub layouts: Vec<String>,
+    /// The names of those whose server is running, and not at rest.
+    pub awake: Vec<String>,
     /// What those take, unless it has not reported lately.
     pub used: Option<Usage>,
     /// What it has, likewise.
@@ -108,13 +110,17 @@ pub(super) async fn report(
 
 pub(super) async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Json<ListedMachines>, Problem> {
     user.require(Role::Administrator)?;
+    listed(&node).await.map(Json)
+}
+
+pub(super) async fn listed(node: &Node) -> Result<ListedMachines, Problem> {
     let directory = node.directory_in(&*node.latest_register().await?)?;
     if let Some(arbiter) = node.other_arbiter().await? {
         let request =
             node.connector.bare_request(Method::GET, &arbiter.address, "/machines").timeout(STEP_TIMEOUT);
         let unreached =
             |error| Problem::unavailable(format!("the arbiter {} did not answer: {error:#}", arbiter.name));
-        return ask(&node.cluster, request).await.map(Json).map_err(unreached);
+        return ask(&node.cluster, request).await.map_err(unreached);
     }
     let mut layouts = BTreeMap::<&str, Vec<String>>::new();
     for layout in directory.layouts.values() {
@@ -128,6 +134,9 @@ pub(super) async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Js
         let report = planner.as_ref().and_then(|it| it.report(&name));
         ListedMachine {
             layouts: layouts.remove(name.as_str()).unwrap_or_default(),
+            awake: (report.iter().flat_map(|it| it.servers.keys()))
+                .filter_map(|id| Some(directory.layouts.get(id)?.name().into()))
+                .collect(),
             used: report.map(|it| it.servers.values().copied().fold(Usage::default(), Usage::plus)),
             capacity: report.map(|it| it.capacity),
             site: machine.site,
@@ -137,10 +146,7 @@ pub(super) async fn list(State(node): State<Arc<Node>>, user: User) -> Result<Js
             name,
         }
     });
-    Ok(Json(ListedMachines {
-        machines: machines.collect(),
-        replace_after_s: directory.replace_after_ms / 1_000,
-    }))
+    Ok(ListedMachines { machines: machines.collect(), replace_after_s: directory.replace_after_ms / 1_000 })
 }
 
 async fn plan(node: Arc<Node>) {

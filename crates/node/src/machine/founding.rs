@@ -16,12 +16,24 @@ use super::Machine;
 use super::keeper::{make_folder, on_disk, remove_folder};
 use crate::directory::{file_of, release_path};
 
+enum Contents {
+    Nothing,
+    Snapshot(Bytes),
+    Backup(std::path::PathBuf),
+}
+
 pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Option<&Source>) -> Result<()> {
     let (folder, name) = (machine.folder_of(id), machine.name().to_owned());
     if !machine.has_founded(id) {
-        let snapshot = match source {
-            Some(source) => Some(fetch(machine, source).await.context("cannot fetch the release")?),
-            None => None,
+        let contents = match source {
+            Some(Source::Release { layout, release }) => {
+                Contents::Snapshot(fetch(machine, layout, release).await.context("cannot fetch the release")?)
+            }
+            Some(Source::Backup { .. }) => match machine.until_backup(id, roster).await? {
+                Some(path) => Contents::Backup(path),
+                None => return Ok(()),
+            },
+            None => Contents::Nothing,
         };
         ensure!(machine.confirm().await, "the directory does not answer");
         let view = machine.view();
@@ -33,9 +45,14 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
             let draft = folder.join(".draft");
             remove_folder(&draft)?;
             make_folder(&folder)?;
-            match snapshot {
-                Some(snapshot) => crate::past::create_folder_from(&snapshot, &file, &name, &draft)?,
-                None => crate::create_folder(&file, &name, &draft)?,
+            match contents {
+                Contents::Backup(path) => {
+                    crate::Restore::read_as_later(&path)?.create_folder(&file, &name, &draft)?
+                }
+                Contents::Snapshot(snapshot) => {
+                    crate::past::create_folder_from(&snapshot, &file, &name, &draft)?
+                }
+                Contents::Nothing => crate::create_folder(&file, &name, &draft)?,
             }
             std::fs::rename(draft, folder.join(name))?;
             Ok(File::open(folder)?.sync_all()?)
@@ -46,11 +63,11 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
     Ok(())
 }
 
-async fn fetch(machine: &Machine, source: &Source) -> Result<Bytes> {
-    let file = file_of(&machine.options.cluster, &machine.view().directory, &source.layout);
+async fn fetch(machine: &Machine, layout: &str, release: &str) -> Result<Bytes> {
+    let file = file_of(&machine.options.cluster, &machine.view().directory, layout);
     let mut file = file.context("its layout has been deleted")?;
     file.nodes.sort_by_key(|node| node.site != machine.options.own.site);
-    let path = format!("{}/snapshot", release_path(&source.release));
+    let path = format!("{}/snapshot", release_path(release));
     Ok(Connector::new(&file)?.call(None, |node| node.get(&path)).await?.bytes().await?)
 }
 

@@ -133,6 +133,8 @@ async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life) -> Result<()> {
         }
         Life::Wanted(_) | Life::Founding(..) => Ok(()),
         Life::Placed(placement) => {
+            let backup = machine.backup_folder(id);
+            on_disk(move || remove_folder(&backup)).await?;
             let retired = machine.servers_in(&placement.roster, |stage| stage == Stage::Retired);
             on_disk(move || retired.iter().try_for_each(|server| remove_folder(&folder.join(server))))
                 .await?;

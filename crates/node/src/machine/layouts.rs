@@ -30,7 +30,11 @@ pub struct ListedLayout {
     pub id: String,
     /// Its present name.
     pub name: String,
-    /// Those that have one of its servers.
+    /// Every name that leads to it, the present one last.
+    pub names: Vec<String>,
+    /// The sites that it is at, once it has opened.
+    pub sites: Vec<String>,
+    /// The machines that have one of its servers.
     pub machines: Vec<String>,
     /// `creating`, `open` or `archived`.
     pub state: String,
@@ -63,7 +67,10 @@ pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Js
         let role = machine.gate.role_on(&user, &view.terms.layouts[id].scope)?;
         let mut machines = Vec::from_iter(layout.machines().into_iter().map(String::from));
         machines.sort();
-        Some(ListedLayout { id: id.clone(), name: layout.name().into(), machines, state: state.into(), role })
+        let rosters = layout.placement().map(|it| &it.roster).into_iter();
+        let sites = rosters.flat_map(|it| it.serving_sites().map(|site| it.sites[site].clone())).collect();
+        let (name, names) = (layout.name().into(), layout.names.clone());
+        Some(ListedLayout { id: id.clone(), name, names, sites, machines, state: state.into(), role })
     });
     Ok(Json(ListedLayouts { layouts: listed.collect(), complete }))
 }

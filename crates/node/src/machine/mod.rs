@@ -10,6 +10,7 @@
 //! The door and the keeper go by the view alone, so they work while the directory is out of reach. Loft's own
 //! WebSockets skip the door: the port hands them to the child whose shortcut they show.
 
+mod backups;
 pub mod brief;
 mod child;
 mod door;

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::Router;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
+use axum::{Json, Router};
 use loft_access::Role;
 use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
@@ -40,7 +40,15 @@ const SYNC_PATIENCE: Duration = Duration::from_secs(15);
 const SETTLING_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/layouts/{layout}/backup", get(backup))
+    Router::new()
+        .route("/layouts/{layout}/backup", get(backup))
+        .route("/layouts/{layout}/backup/origin", get(origin))
+}
+
+/// The id of the backup or release that the layout was started from, if any.
+async fn origin(call: Call, State(node): State<Arc<Node>>) -> Result<Json<Option<u64>>, Problem> {
+    call.user.require(Role::Administrator)?;
+    Ok(Json(Seed::id_in(&*node.latest_register().await?)))
 }
 
 async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
@@ -160,21 +168,33 @@ pub struct Restore {
     backup: Backup,
     layout: Layout,
     seed: Seed,
+    /// Whether it starts a cluster, and not a later layout of one.
+    is_first: bool,
 }
 
 impl Restore {
     /// Reads a backup, or says what is wrong with it.
     pub fn read(path: &Path) -> Result<Self> {
+        Self::read_as(path, true)
+    }
+
+    /// The same for a later layout, whose users are the cluster's.
+    pub(crate) fn read_as_later(path: &Path) -> Result<Self> {
+        Self::read_as(path, false)
+    }
+
+    fn read_as(path: &Path, is_first: bool) -> Result<Self> {
         let backup = Backup::open(path)?;
         let layout = backup.layout()?;
         // Each of the history's files stands for a batch, and what it lacked is still lacking.
         let Manifest { history, history_missing, register, .. } = &backup.manifest;
         let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
         let record = backup.record().next().map(|it| anyhow::Ok(Record::decode(&it?)?)).transpose()?;
-        let seed =
-            Seed::new(backup.id(), batches, &layout, record.unwrap_or_default(), register.iter().cloned())
-                .map_err(anyhow::Error::msg)?;
-        Ok(Self { backup, layout, seed })
+        let records =
+            register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Directory::PREFIX));
+        let seed = Seed::new(backup.id(), batches, &layout, record.unwrap_or_default(), records.cloned())
+            .map_err(anyhow::Error::msg)?;
+        Ok(Self { backup, layout, seed, is_first })
     }
 
     /// What it holds.
@@ -187,7 +207,7 @@ impl Restore {
         let create = || -> Result<()> {
             // The old cluster's servers would take these for their own peers, with other rulings of the same numbers.
             ensure!(
-                cluster.cluster != self.manifest().cluster,
+                !self.is_first || cluster.cluster != self.manifest().cluster,
                 "the backup is of this very cluster; make a new cluster file with `loft init`, and restore into that"
             );
             Store::create_with(Folder::lock(dir)?, &identity(cluster, name), |store| {

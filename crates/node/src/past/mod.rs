@@ -29,6 +29,7 @@ use loft_server::{Config, Server, Worker};
 use loft_store::Annex;
 use tokio::sync::{Semaphore, oneshot, watch};
 
+pub(crate) use self::aside::download;
 pub use self::backup::Restore;
 pub(crate) use self::mending::Findings;
 pub(crate) use self::peers::is_nowhere;

@@ -1,14 +1,15 @@
-/** The layouts that the user has a role on, as links. */
+/** The layouts that the user has a role on, as links. An administrator can change them there. */
 
 import { offerSecret, secret } from "../access/secret";
 import { h } from "../dom";
 import { requestJson, sentence } from "../server";
-import { openSheet } from "./dialog";
+import { button, openSheet } from "./dialog";
+import { changeLayout, createLayout } from "./manage-layouts";
 
 /** From this many on, there is a box to find one by. */
 const MANY = 9;
 
-type Listed = { id: string; name: string; state: "creating" | "open" | "archived"; role: string };
+export type Listed = { id: string; name: string; state: "creating" | "open" | "archived"; role: string };
 
 export async function fetchLayouts(): Promise<Listed[]> {
   const { layouts } = await requestJson<{ layouts: Listed[] }>("../../layouts");
@@ -27,13 +28,31 @@ export function layoutList(layouts: Listed[]): HTMLElement {
       h("span", { class: "note" }, state === "open" ? role : state),
     ),
   );
+  const isAdministrator = layouts.some(({ role }) => role === "administrator");
+  const refresh = async () => list.replaceWith(layoutList(await fetchLayouts()));
+  const rows = layouts.map((layout, index) => {
+    const options = { testid: "layout-change", "aria-label": `Change ${layout.name}` };
+    return h(
+      "div",
+      {},
+      links[index],
+      isAdministrator && button("Change…", () => changeLayout(layout, refresh), options),
+    );
+  });
   const input = () => {
     for (const [index, { name }] of layouts.entries())
-      links[index].hidden = !name.toLowerCase().includes(wanted.value.trim().toLowerCase());
+      rows[index].hidden = !name.toLowerCase().includes(wanted.value.trim().toLowerCase());
   };
   const label = "Find a layout";
   const wanted = h("input", { type: "search", placeholder: label, "aria-label": label, on: { input } });
-  return h("nav", { class: "layouts", "aria-label": "Layouts" }, layouts.length >= MANY && wanted, ...links);
+  const list: HTMLElement = h(
+    "nav",
+    { class: "layouts", "aria-label": "Layouts" },
+    isAdministrator && button("New layout…", () => createLayout(layouts, refresh), { testid: "layout-new" }),
+    layouts.length >= MANY && wanted,
+    ...rows,
+  );
+  return list;
 }
 
 export async function showLayouts(): Promise<void> {

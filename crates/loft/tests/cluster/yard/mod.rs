@@ -1,9 +1,11 @@
 //! Many layouts on one cluster.
 
+mod backups;
 mod layouts;
 mod machines;
 mod relays;
 mod roles;
+mod watching;
 
 use std::path::Path;
 use std::process::Command;
