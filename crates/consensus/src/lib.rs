@@ -56,6 +56,8 @@ pub struct Config {
 pub enum Disk {
     /// The first start of a cluster that is being created on purpose.
     New,
+    /// Known to hold all that the last run wrote, and that run was voting when it stopped. This one goes on in its place.
+    Kept,
     /// Looks like a normal restart, as a clean but older disk does too.
     Intact,
     /// Known to be empty, damaged or copied.

@@ -15,6 +15,10 @@ pub struct Config {
     pub roster: Arc<Roster>,
     /// Fresh randomness for each start. It names the new stream.
     pub seed: u64,
+    /// What the last run gave as it came to rest, if this is the first start since.
+    pub bookmark: Option<crate::Bookmark>,
+    /// How long it must be unused before it comes to rest, if its driver can wake it.
+    pub rest_after_us: Option<u64>,
 
     /// How often timers are checked, unless the server rests. Keep it under [`loft_wire::HEARTBEAT_US`].
     pub tick_us: u64,
@@ -171,6 +175,8 @@ impl Config {
             me,
             roster,
             seed,
+            bookmark: None,
+            rest_after_us: None,
             tick_us: 10 * MILLISECOND,
             batch_interval_us: MILLISECOND,
             spare_us: 3 * MILLISECOND,

@@ -62,6 +62,8 @@ pub enum Notice {
     Roster(Arc<Roster>),
     /// The server has stopped for good, because it has been retired.
     Dismissed,
+    /// The server has come to rest, and its process may end. This is for [the next start](crate::Config::bookmark).
+    Rested(crate::Bookmark),
     /// The server became the arbiter, or ceased to be.
     Arbiter(bool),
     /// This many missing batches and rulings came from a peer.
@@ -165,6 +167,7 @@ impl fmt::Display for Notice {
                 write!(f, "went over to version {} of the list of nodes", roster.version)
             }
             Notice::Dismissed => write!(f, "retired from the cluster"),
+            Notice::Rested(_) => write!(f, "came to rest"),
             Notice::Arbiter(true) => write!(f, "became the arbiter"),
             Notice::Arbiter(false) => write!(f, "no longer the arbiter"),
             Notice::GapFilled(count) => write!(f, "filled a gap of {count} batches"),

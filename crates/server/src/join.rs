@@ -6,6 +6,7 @@
 //! | this server's disk | it goes on when |
 //! |---|---|
 //! | sound | its whole site has confirmed; or, after a wait, sound peers that make a majority with it have |
+//! | sound, and shown by a [bookmark](crate::Bookmark) to have lost nothing | such peers have; or after the wait |
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
 //! | any, if its site is being added and so has no majority yet | the same as that, since the site may have begun to save meanwhile |
@@ -14,7 +15,7 @@
 //! were retired while they were down, and would make a second cluster with it.
 //!
 //! A disk may be old though nothing speaks against it. So a `Sync` and a cut take a server's word only once it is a *witness*:
-//! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of.
+//! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of, or it has a bookmark.
 //!
 //! During a change, that goes for each set of its site that counts. Its own disk is no help in a set that it is not in.
 
@@ -42,24 +43,27 @@ pub(crate) struct Join {
     /// The version of the roster that they were taken under.
     roster: u64,
     pub may_refill: bool,
+    /// Whether the disk is known to have lost nothing.
+    is_kept: bool,
 }
 
 impl Join {
-    pub fn new(cx: &Context) -> Self {
+    pub fn new(cx: &Context, is_kept: bool) -> Self {
         Self {
             started_us: None,
             recovered: cx.replica.held().clone(),
             targets: vec![None; cx.peers.len()],
             roster: cx.config.roster.version,
             may_refill: false,
+            is_kept,
         }
     }
 
     /// Takes what a peer last saw this server hold, and returns whether that newly shows the disk to be old.
-    pub fn is_contradicted_by(&self, cx: &mut Context, peer: usize, seen: &Vector) -> bool {
+    pub fn is_contradicted_by(&mut self, cx: &mut Context, peer: usize, seen: &Vector) -> bool {
         let contradicted = cx.standing == Standing::Sound && !self.recovered.covers(seen);
         if contradicted {
-            cx.standing = Standing::Old;
+            (cx.standing, self.is_kept) = (Standing::Old, false);
             cx.notice(Notice::Contradicted(peer));
         }
         contradicted
@@ -92,7 +96,7 @@ impl Join {
         let has_enough = |set: &Vec<usize>| {
             self.has_all(cx, set) || set.iter().filter(vouches).count() >= set.len().div_ceil(2)
         };
-        cx.members.sets[cx.config.site()].iter().all(has_enough)
+        self.is_kept || cx.members.sets[cx.config.site()].iter().all(has_enough)
     }
 
     /// Whether a peer in its reach has yet to confirm.
@@ -125,7 +129,8 @@ impl Join {
             |set: &Vec<usize>| set.iter().filter(is_sound).count() >= sound_peers_needed(cx, set);
         let whole_site = sets.iter().all(|set| self.has_all(cx, set));
         let has_waited = whole_site || self.waited_us(cx) >= cx.config.join_wait_us;
-        if has_waited && !sets.is_empty() && sets.iter().all(has_enough) {
+        let has_majority = !sets.is_empty() && sets.iter().all(has_enough);
+        if has_waited && has_majority || self.is_kept && (has_waited || has_majority) {
             return true;
         }
         let has_heard = |&site: &usize| {

@@ -76,7 +76,7 @@ pub use message::{Channel, PeerMessage};
 pub use recovery::{StartError, start};
 pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;
-pub use server::{Files, MAX_REPLAYED_US, Server};
+pub use server::{Bookmark, Files, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
 pub use workers::{Done, Job, Lane, Stacks, Worker};
 

@@ -188,6 +188,8 @@ pub(crate) struct Report {
     pub has_arbiter: bool,
     /// It would like a report in answer.
     pub is_alert: bool,
+    /// It would rest, if its peers would.
+    pub is_drowsy: bool,
     pub edition: Edition,
     /// The sender's monotonic clock, to be echoed.
     pub sent_us: u64,

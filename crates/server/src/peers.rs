@@ -25,6 +25,7 @@ pub(crate) struct Peer {
     pub standing: Standing,
     pub is_witness: bool,
     pub is_hung: bool,
+    pub is_drowsy: bool,
     pub link: Link,
     pub has_arbiter: bool,
     /// The membership that it has, and when it was last sent a newer one.
@@ -108,6 +109,7 @@ impl Peer {
                 (report.stuck, report.copies, report.least_relayed);
             (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
             self.has_arbiter = report.has_arbiter;
+            self.is_drowsy = report.is_drowsy;
             self.link.unlinked.clone_from(&report.unlinked);
             self.met.clone_from(&report.met);
             self.volume_room_bytes = report.volume_room_bytes.or(self.volume_room_bytes);

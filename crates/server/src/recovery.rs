@@ -4,6 +4,7 @@
 //! stay pending until the site's reports say so.
 
 use bytes::Bytes;
+use loft_consensus::Disk;
 use loft_layout::Layout;
 use loft_settlement::Trailing;
 use loft_store::{Condition, Handle, Position, Store};
@@ -23,7 +24,7 @@ use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, TRAILING_BLOB, Trailing
 use crate::workers::{
     Archive, Blobs, DAMAGE_BLOB, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Pager, Scrubber, Settler,
 };
-use crate::{Action, Config, Notice, Now, Server, Worker};
+use crate::{Action, Bookmark, Config, Notice, Now, Server, Worker};
 
 /// Why a server cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +79,7 @@ pub fn start(
         live: Box::new(Live::new(layout)),
         logged: Vector::default(),
         consensus: Vec::new(),
+        bookmark: None,
         membership: Membership::new(config.roster.clone()),
         register_version: 0,
         actions: vec![Action::Notice(Notice::Recovered(store.condition()))],
@@ -86,6 +88,11 @@ pub fn start(
     replay.read_log(&mut config, &folder, &mut shelf)?;
 
     let condition = store.condition();
+    let disk = match condition {
+        Condition::Fresh => Disk::New,
+        Condition::Intact if config.bookmark.is_some() && config.bookmark == replay.bookmark => Disk::Kept,
+        _ => Disk::Intact,
+    };
     let cx = Context {
         now,
         handouts: Default::default(),
@@ -123,8 +130,7 @@ pub fn start(
         Machine::Inbox(Pager { folder: folder.clone(), page_bytes: cx.config.window_bytes / 16 }),
         Machine::Scrub(Scrubber { folder }),
     ];
-    let mut server =
-        Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, condition == Condition::Fresh);
+    let mut server = Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, disk);
     server.damage = was_damaged.then(Default::default);
     Ok((server, machines.map(Worker::new)))
 }
@@ -158,6 +164,8 @@ struct Replay {
     /// The last item of each source that the log has shown so far.
     logged: Vector,
     consensus: Vec<Bytes>,
+    /// The last record so far, if it is one.
+    bookmark: Option<Bookmark>,
     membership: Membership,
     register_version: u64,
     actions: Vec<Action>,
@@ -195,7 +203,9 @@ impl Replay {
     }
 
     fn apply(&mut self, config: &mut Config, at: Position, bytes: &[u8]) -> Result<(), Failure> {
+        self.bookmark = None;
         match stored::decode(bytes)? {
+            Logged::Bookmark(bookmark) => self.bookmark = Some(bookmark),
             Logged::Consensus(record) => self.consensus.push(record),
             Logged::ConsensusState(records) => self.consensus = records,
             Logged::Membership(news) => self.adopt(config, &news),

@@ -205,6 +205,7 @@ impl Settlement {
             done.covers(&ledger.vector) && ledger.rulings.released.time_us >= ledger.latest_us
         };
         shelf.wants_trailing_checkpoint(done)
+            || shelf.is_packing && shelf.is_far_behind(cx, &shelf.trailing, done)
             || shelf.is_over_budget(cx)
                 && (self.progress.past.has_stale_volumes || !shelf.trailing.covers(done) && is_at_rest())
             || cx.lacks_past && lacks(&shelf.trailing) && !lacks(done)

@@ -22,6 +22,8 @@ use crate::workers::{ArchiveTask, Blobs, Candidate, ScrubTask};
 
 /// A batch is large if this many of them would make a checkpoint due.
 const LARGE_SHARE: u64 = 16;
+/// A server rests with no more to replay than one part in so many of what would make a checkpoint due.
+const REPLAYED_SHARE: u64 = 64;
 /// Volumes of past edits are smaller than segments, since the newest is in memory and in every checkpoint.
 const VOLUMES_IN_A_SEGMENT: u64 = 4;
 /// However fast the log grows, it takes only one part in so many of the room before that is measured again.
@@ -70,6 +72,8 @@ pub(crate) struct Shelf {
     large: Option<loft_wire::Position>,
     /// The live layout or its ledger has changed in a way that the log does not show.
     is_outdated: bool,
+    /// The server is about to rest.
+    pub is_packing: bool,
     /// The most that the log and the blobs could take, by the last measure of the disk.
     capacity_bytes: Option<u64>,
     /// When the disk's free space was last asked for, how much may be written before the next time, and whether the
@@ -183,6 +187,7 @@ impl Shelf {
             && (is_needed
                 || is_stale
                 || self.is_outdated
+                || self.is_packing && self.is_far_behind(cx, &self.live, cx.replica.visible())
                 || is_due && !self.live.covers(cx.replica.accepted()));
         if wanted {
             (self.saving, self.is_outdated) = (Saving::Making, false);
@@ -190,6 +195,19 @@ impl Shelf {
             self.large.take_if(|at| is_judged(at));
         }
         wanted
+    }
+
+    /// Whether a start would have little to replay, for the live layout or for a trailing copy that has come to `done`.
+    pub fn is_packed(&self, cx: &Context, done: &Vector) -> bool {
+        !self.is_far_behind(cx, &self.live, cx.replica.visible())
+            && !self.is_far_behind(cx, &self.trailing, done)
+    }
+
+    /// Whether much of the log lies between a checkpoint and one that could be made now.
+    pub fn is_far_behind(&self, cx: &Context, checkpoint: &Vector, now: &Vector) -> bool {
+        let covered = self.marks.partition_point(|mark| checkpoint.covers_both(now, &mark.before));
+        let replayed_bytes = self.written_bytes - self.marks[covered.saturating_sub(1)].written_bytes;
+        !checkpoint.covers(now) && replayed_bytes > cx.config.checkpoint_bytes / REPLAYED_SHARE
     }
 
     pub fn outdate(&mut self) {

@@ -39,6 +39,8 @@ pub(crate) enum Logged {
     Membership(Membership),
     /// Items that an earlier merge skipped, for trailing copies.
     Refill(Spool),
+    /// The last record of a run that came to rest.
+    Bookmark(crate::Bookmark),
 }
 
 /// The live layout at exactly its ledger's vector.

@@ -43,6 +43,9 @@ impl World<'_> {
             self.network = Network::whole(self.scenario.servers());
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         }
+        if self.scenario.server.rest_after_us.is_some() {
+            self.check_rest_and_waking()?;
+        }
         if !self.scenario.faults.is_empty() && self.dice.percent(60) {
             self.check_progress_under_lasting_faults()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;

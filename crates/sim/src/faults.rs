@@ -105,7 +105,9 @@ impl World<'_> {
             Fault::Pause | Fault::Kill | Fault::StopInMidWrite | Fault::DiskFull | Fault::FsyncFails => {
                 running
             }
-            Fault::Wipe | Fault::Restore | Fault::Damage => running && self.may_lose_state(server),
+            Fault::Wipe | Fault::Restore | Fault::Damage => {
+                (running || self.machines[server].is_resting) && self.may_lose_state(server)
+            }
             Fault::RollBackUnseen => self.scenario.allows_unseen_loss() && self.may_lose_state(server),
             Fault::Defection => self.may_lose_state(server),
             Fault::MoveCluster => (0..self.scenario.sites()).all(|site| self.recovering_at(site).is_empty()),

@@ -59,7 +59,7 @@ impl World<'_> {
     }
 
     /// As many servers of each site as it can do without, the arbiter first.
-    fn minorities(&mut self) -> Vec<usize> {
+    pub fn minorities(&mut self) -> Vec<usize> {
         let arbiter = self.status(self.present()[0]).and_then(|status| status.arbiter);
         let mut chosen = Vec::new();
         for site in 0..self.scenario.sites() {

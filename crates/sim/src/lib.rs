@@ -32,6 +32,7 @@ mod notices;
 mod people;
 mod queue;
 mod relays;
+mod rest;
 mod rings;
 mod scenario;
 mod servers;
@@ -53,6 +54,7 @@ pub use forker::FIRST_FORKING_SEED;
 pub use imports::FIRST_IMPORTING_SEED;
 pub use lines::FIRST_THIN_SEED;
 pub use relays::{FIRST_RELAYED_SEED, has_relays};
+pub use rest::FIRST_RESTING_SEED;
 pub use rings::FIRST_RING_SEED;
 pub use tally::{Section, Tally};
 

@@ -88,6 +88,9 @@ impl World<'_> {
             return self.advance_lines(Some(Passage { from, to, sites, message }));
         }
         let mut delay_us = self.lan_us() + if far { self.scenario.wan_us } else { 0 };
+        if self.machines[from].process.as_ref().is_some_and(|it| it.server.wakes_peers()) {
+            self.call(to, delay_us);
+        }
         if self.dice.percent(weather.repeat_percent) {
             self.tally.fault("message repeated");
             let again_us = delay_us + self.dice.scale(100..=2 * SECOND);

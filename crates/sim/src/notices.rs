@@ -140,6 +140,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Recovered(Condition::Copied) => "started on a copied disk",
         Notice::Recovered(Condition::Damaged) => "started on a damaged disk",
         Notice::Contradicted(_) => "a peer showed a disk to be old",
+        Notice::Rested(_) => "came to rest",
         Notice::Failed(_) => "stopped for a disk error",
         Notice::Arbiter(true) => "became the arbiter",
         Notice::GapFilled(_) => "filled a gap",
@@ -172,7 +173,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
 
 fn moment(notice: &Notice) -> Option<Ambush> {
     match notice {
-        Notice::Checkpointed => Some(Ambush::Checkpoint),
+        Notice::Checkpointed | Notice::Rested(_) => Some(Ambush::Checkpoint),
         Notice::Trimmed { .. } => Some(Ambush::Trim),
         Notice::Merged(_) | Notice::FetchedTrailing(_) | Notice::Serving => Some(Ambush::CatchUp),
         Notice::Arbiter(true) | Notice::Sealed(_) | Notice::Roster(_) => Some(Ambush::Ruling),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_relay::Purpose;
-use loft_server::{Action, Config, Job, Lane, Now, Server, Worker};
+use loft_server::{Action, Config, Job, Lane, Notice, Now, Server, Worker};
 use loft_store::{Identity, Store};
 use loft_wire::{Decoder, Hello};
 
@@ -38,6 +38,10 @@ pub struct Machine {
     /// Its disk hangs, since this time. The jobs that wait for it are kept until then.
     pub hung: Option<(u64, Vec<Event>)>,
     pub process: Option<Process>,
+    /// It has no process until it is called.
+    pub is_resting: bool,
+    /// It lasts until the next start, or until the power fails, whatever becomes of the disk.
+    pub bookmark: Option<loft_server::Bookmark>,
     runs: u64,
 }
 
@@ -85,6 +89,8 @@ impl Machine {
             slow_until_us: [0; _],
             hung: None,
             process: None,
+            is_resting: false,
+            bookmark: None,
             runs: 0,
         }
     }
@@ -127,6 +133,8 @@ impl World<'_> {
         #[cfg(feature = "planted")]
         let config = Config { planted: self.options.planted, ..config };
         let (started_us, machine) = (self.now_us(), &mut self.machines[server]);
+        let config = Config { bookmark: machine.bookmark.take(), ..config };
+        machine.is_resting = false;
         let now = machine.now(started_us, started_us);
         let started = (store.map_err(|error| error.to_string()))
             .and_then(|store| loft_server::start(config, store, now).map_err(|error| error.to_string()));
@@ -163,18 +171,27 @@ impl World<'_> {
 
     /// Ends the process, if there is one, and has it started again after a while.
     pub fn stop_server(&mut self, server: usize, stop: Stop) {
+        let machine = &mut self.machines[server];
+        // A machine that has lost a bookmark starts the server, so that its peers vouch for it again.
+        let has_forgotten = machine.bookmark.take_if(|_| stop == Stop::PowerCut).is_some();
+        if self.end_process(server, stop) || has_forgotten {
+            self.schedule_start(server);
+        }
+    }
+
+    /// Returns whether there was one.
+    pub fn end_process(&mut self, server: usize, stop: Stop) -> bool {
         self.observe_disk(server);
         let machine = &mut self.machines[server];
         let was_running = machine.process.take().is_some();
         if stop == Stop::PowerCut && machine.disk.lose_power() > 1 {
             self.tally.fault("unsynced writes lost or torn");
         }
-        if !was_running {
-            return;
+        if was_running {
+            note!(self, Story, "s{server} stops: {stop:?}");
+            self.end_connections_to(Callee::Server(server), stop);
         }
-        note!(self, Story, "s{server} stops: {stop:?}");
-        self.end_connections_to(Callee::Server(server), stop);
-        self.schedule_start(server);
+        was_running
     }
 
     fn schedule_start(&mut self, server: usize) {
@@ -210,6 +227,7 @@ impl World<'_> {
         let Some(process) = &mut machine.process else {
             if let Event::Frame { connection, frame: Some(_), .. } = event {
                 self.break_connection(connection);
+                self.call(server, 0);
             }
             return Ok(());
         };
@@ -304,6 +322,10 @@ impl World<'_> {
     fn poll(&mut self, server: usize, now: Now) -> Checked {
         let run = self.machines[server].runs;
         let mut notices = Vec::new();
+        // The last checks look at every server.
+        if !self.storming && self.lull_until_us < u64::MAX {
+            self.process(server).server.note_use();
+        }
         for action in self.process(server).server.poll(now) {
             match action {
                 Action::ToPeer { to, message } => self.send_to_peer(server, to, message),
@@ -325,7 +347,11 @@ impl World<'_> {
         process.poll_us = u64::MAX;
         let deadline_us = process.server.next_deadline_us().saturating_add(process.started_us);
         self.poll_by(server, deadline_us);
-        self.observe(server, &notices)
+        self.observe(server, &notices)?;
+        if let Some(&Notice::Rested(bookmark)) = notices.last() {
+            self.saw_rest(server, bookmark);
+        }
+        Ok(())
     }
 
     fn after_work_time(&mut self, server: usize, lane: Lane, event: Event) {

@@ -82,6 +82,8 @@ pub enum Event {
     Import,
     /// The administrator takes a step, and the next one is scheduled.
     Administer,
+    /// Everybody leaves for a while, and the next lull is scheduled.
+    Lull,
     /// Some fault strikes, and the next one is scheduled.
     AnyFault,
     /// The modified client forks, and may be scheduled to again.
@@ -112,6 +114,8 @@ pub struct World<'a> {
     pub forker: Forker,
     pub has_imports: bool,
     pub imports: Imports,
+    /// Until then nobody acts.
+    pub lull_until_us: u64,
     pub desks: Vec<Desk>,
     pub connections: Vec<Connection>,
     pub ambush: Option<Ambush>,
@@ -146,7 +150,8 @@ impl<'a> World<'a> {
         if seed >= FIRST_FORKING_SEED {
             scenario.server.reload_pause_us = dice.pick(&[0, 3 * SECOND]);
         }
-        Self {
+        let mut world = Self {
+            lull_until_us: 0,
             administrator: Administrator::new(scenario.server.roster.clone()),
             machines: (0..scenario.servers()).map(|_| Machine::new(&mut dice)).collect(),
             network: Network::whole(scenario.servers()),
@@ -169,7 +174,11 @@ impl<'a> World<'a> {
             transcript: Vec::new(),
             fingerprint: FxHasher::default(),
             events: 0,
+        };
+        if crate::rest::has_rest(seed) {
+            world.plan_rest();
         }
+        world
     }
 
     pub fn now_us(&self) -> u64 {
@@ -243,11 +252,17 @@ impl<'a> World<'a> {
             Event::Act
             | Event::Import
             | Event::Fork
+            | Event::Lull
             | Event::AnyFault
             | Event::Fault { .. }
             | Event::Defect { .. }
                 if !self.storming =>
             {
+                Ok(())
+            }
+            Event::Lull => self.lull(),
+            Event::Act if self.now_us() < self.lull_until_us => {
+                self.queue.at(self.lull_until_us, Event::Act);
                 Ok(())
             }
             Event::Act => self.act(),

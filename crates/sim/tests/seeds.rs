@@ -157,6 +157,17 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
 }
 
 #[test]
+fn servers_that_rest_and_wake_keep_every_promise() {
+    for (kind, count) in [(0, 300), (FIRST_CHANGING_SEED, 60), (FIRST_FORKING_SEED, 60)] {
+        let first = kind + loft_sim::FIRST_RESTING_SEED;
+        let summary = run_many(first..first + count, &Options::default(), |_, _| {});
+        let failures: Vec<_> = summary.violations.iter().take(5).collect();
+        assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+        assert!(summary.tally.times(Section::Check, "woke and synced without a minority of every site") > 0);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_with_or_without_a_transcript() {
     let verbose = Options::from(Detail::Messages);
     let mut fingerprints = Vec::new();

@@ -17,7 +17,7 @@ use crate::durable::Durable;
 use crate::election::{ElectionTimer, TICK_US};
 use crate::log::EntryId;
 use crate::message::{Body, Call};
-use crate::rejoin::{Round, incarnation_above};
+use crate::rejoin::{Round, Standing, incarnation_above};
 use crate::replica::Replica;
 use crate::{Config, Disk, Message, Output, Refused, StartError};
 
@@ -72,7 +72,10 @@ impl Consensus {
         let mut durable = Durable::recover(sites.len(), disk, records)?;
         let own = &mut durable.header.incarnations[me];
         let is_new = disk == Disk::New && *own == 0;
-        *own = incarnation_above(*own, rng.next_u32());
+        let is_kept = disk == Disk::Kept && *own > 0 && durable.header.standing != Standing::Suspect;
+        if !is_kept {
+            *own = incarnation_above(*own, rng.next_u32());
+        }
         durable.number = rng.next_u64() >> 24;
         let mut consensus = Consensus {
             me,
@@ -81,7 +84,7 @@ impl Consensus {
             replica: Replica::new(me, durable),
             timer: ElectionTimer::new(rng.next_u64()),
             rng,
-            phase: Phase::Asking,
+            phase: if is_kept { Phase::Voting } else { Phase::Asking },
             is_new,
             round: None,
             ticked_us: now_us,
@@ -95,7 +98,9 @@ impl Consensus {
             #[cfg(feature = "planted")]
             trusts_any_disk: false,
         };
-        consensus.begin_round();
+        if !is_kept {
+            consensus.begin_round();
+        }
         Ok(consensus)
     }
 

@@ -164,6 +164,7 @@ impl Server {
         (self.failure.clone())
             .or_else(|| is(Stage::Retired).then(|| "the server has been retired from the cluster".into()))
             .or_else(|| is(Stage::Withdrawn).then(|| "the server is being taken out of the cluster".into()))
+            .or_else(|| self.is_resting().then(|| "the server is coming to rest".into()))
             .or_else(|| cx.mismatch())
             .or_else(|| cx.is_hung.then(|| "the server's disk has stopped answering".into()))
             .or_else(|| cx.is_full.then(|| OUT_OF_ROOM.into()))

@@ -7,6 +7,7 @@ mod inspect;
 mod patches;
 mod poll;
 mod reports;
+mod rest;
 mod room;
 mod standing;
 mod tempo;
@@ -17,6 +18,7 @@ use loft_consensus::Disk;
 use loft_wire::{Hello, ToServer, Vector};
 
 pub use self::forks::MAX_REPLAYED_US;
+pub use self::rest::Bookmark;
 pub use self::whole::Files;
 use crate::arbiter::{Chain, Docket, Marks, Office};
 use crate::bulk::Arriving;
@@ -56,6 +58,8 @@ pub struct Server {
     /// Why it has stopped.
     failure: Option<String>,
     copies: Copies,
+    /// From its first tick on, if it may rest.
+    rest: Option<rest::Rest>,
     embargo: Option<patches::Embargo>,
     gaps: Gaps,
     supply: Supply,
@@ -110,22 +114,23 @@ impl Server {
         mut progress: Progress,
         consensus: Vec<Bytes>,
         runs: Runs,
-        is_founder: bool,
+        disk: Disk,
     ) -> Self {
         cx.replica.doubts_mut().audited_upto = cx.replica.visible().rulings;
         let mut copies = Copies::new(feed);
         copies.recorded(&mut cx, &mut progress);
         Self {
             clock: Clock::new(&cx),
-            join: Some(Join::new(&cx)),
+            join: Some(Join::new(&cx, disk == Disk::Kept)),
             probation: None,
             runs,
             chase: Default::default(),
-            disk: if is_founder { Disk::New } else { Disk::Intact },
+            disk,
             register_version: 0,
             next_roster: None,
             failure: None,
             copies,
+            rest: None,
             embargo: None,
             gaps: Gaps::default(),
             supply: Supply::default(),
@@ -166,6 +171,7 @@ impl Server {
     /// Takes the first message of a connection. The driver has checked its version, secret and layout.
     pub fn handle_hello(&mut self, now: Now, copy: CopyId, hello: Hello) {
         self.clock.watch(&mut self.cx, now);
+        self.note_use();
         match self.problem() {
             Some(problem) => self.copies.refuse(&mut self.cx, copy, problem),
             None => self.copies.hello(&mut self.cx, copy, hello),
@@ -176,6 +182,7 @@ impl Server {
     /// checked that it comes from a node of the cluster.
     pub fn handle_relay_hello(&mut self, now: Now, relay: CopyId, hello: Hello) {
         self.clock.watch(&mut self.cx, now);
+        self.note_use();
         match self.problem() {
             Some(problem) => self.copies.refuse(&mut self.cx, relay, problem),
             None => self.copies.relay_hello(&mut self.cx, relay, hello),
@@ -198,6 +205,7 @@ impl Server {
     /// Asks for a change to the register. One [`Notice::Changed`] answers it, unless the server stops.
     pub fn handle_change(&mut self, now: Now, change: Change) {
         self.clock.watch(&mut self.cx, now);
+        self.note_use();
         self.requests.add(&mut self.cx, change);
     }
 
@@ -224,7 +232,7 @@ impl Server {
 
     /// Takes a message from the server of index `from`.
     pub fn handle_peer(&mut self, now: Now, from: usize, message: PeerMessage) {
-        if self.failure.is_none() {
+        if self.failure.is_none() && !self.is_resting() {
             self.clock.watch(&mut self.cx, now);
             self.take_message(from, message, true);
         }
@@ -318,7 +326,7 @@ impl Server {
         self.clock.watch(&mut self.cx, now);
         self.cx.backlog_bytes -= done.size_bytes;
         for finished in done.results {
-            if self.failure.is_none() {
+            if self.failure.is_none() && (!self.is_resting() || matches!(finished, Finished::Failed(_))) {
                 self.take_finished(finished);
             }
         }

@@ -25,12 +25,14 @@ impl Server {
     pub fn poll(&mut self, now: Now) -> Vec<Action> {
         self.clock.watch(&mut self.cx, now);
         if self.failure.is_none()
+            && !self.is_resting()
             && let Err(cause) = self.advance()
         {
             self.fail(cause);
         }
         if self.failure.is_none() {
             self.stop_if_retired();
+            self.close();
         }
         self.apply_embargo();
         self.cx.actions.drain(..).collect()
@@ -41,6 +43,7 @@ impl Server {
         let hearing_us = self.office.as_ref().and_then(|office| office.deadline_us(&self.cx));
         match self.failure {
             Some(_) => u64::MAX,
+            None if self.is_resting() => u64::MAX,
             None => [self.copies.deadline_us(), self.cx.handouts.deadline_us(), hearing_us]
                 .into_iter()
                 .flatten()
@@ -88,6 +91,9 @@ impl Server {
         self.answer_reports();
         self.cx.poll_handouts();
         self.write_log();
+        if is_tick {
+            self.tick_rest();
+        }
         Ok(())
     }
 
@@ -310,7 +316,7 @@ impl Server {
         self.report_if_due();
     }
 
-    fn write_log(&mut self) {
+    pub(super) fn write_log(&mut self) {
         let cx = &mut self.cx;
         self.log.records.append(&mut cx.replica.take_unlogged());
         if !self.log.is_empty() {

@@ -40,6 +40,7 @@ impl Server {
 
     fn report(&mut self, receivers: impl IntoIterator<Item = usize>) {
         let (whole, has_arbiter) = (self.whole().ok(), self.known_arbiter().is_some());
+        let is_drowsy = self.is_drowsy();
         let cx = &mut self.cx;
         let unlinked = cx.find_routes();
         let compact = |vector| cx.replica.ledger().compact(vector);
@@ -50,6 +51,7 @@ impl Server {
             is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
             has_arbiter,
+            is_drowsy,
             is_alert: self.tempo == Tempo::Alert,
             unlinked,
             hears_directly: false,
@@ -109,7 +111,7 @@ impl Server {
         if report.awaits_bulk {
             cx.note_awaiting(from);
         }
-        if let (Some(join), Some((seen_run, seen))) = (&self.join, &report.seen)
+        if let (Some(join), Some((seen_run, seen))) = (&mut self.join, &report.seen)
             && !self.runs.has_made_up_for(*seen_run)
             && join.is_contradicted_by(cx, from, seen)
         {

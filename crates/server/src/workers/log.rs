@@ -39,6 +39,7 @@ impl LogTask {
             Logged::Merge(checkpoint) => checkpoint.layout.len(),
             Logged::Membership(membership) => membership.size_bytes(),
             Logged::Refill(spool) => spool.size_bytes,
+            Logged::Bookmark(bookmark) => size_of_val(bookmark),
             Logged::Consensus(bytes) => bytes.len(),
             Logged::ConsensusState(records) => records.iter().map(|bytes| bytes.len()).sum(),
         };
