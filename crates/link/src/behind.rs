@@ -108,7 +108,7 @@ pub fn serve_behind(
         router.clone(),
         acceptor,
         max_connections,
-        Arc::new(|_| None),
+        shortcut::no_shortcuts(),
     ));
     let converse = async move |mut stream: UnixStream| {
         check_peer(&stream, parent)?;

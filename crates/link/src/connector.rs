@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -42,6 +43,7 @@ pub struct Connector {
     tls: Option<TlsConnector>,
     http: reqwest::Client,
     is_for_bulk: bool,
+    is_waking: Arc<AtomicBool>,
 }
 
 impl Connector {
@@ -61,12 +63,23 @@ impl Connector {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .tls_backend_preconfigured(config.clone());
         let tls = cluster.authority().map(|_| Arc::new(config).into());
-        Ok(Self { cluster: Arc::new(cluster.clone()), tls, http: http.build()?, is_for_bulk: false })
+        Ok(Self {
+            cluster: Arc::new(cluster.clone()),
+            tls,
+            http: http.build()?,
+            is_for_bulk: false,
+            is_waking: Arc::new(true.into()),
+        })
     }
 
     /// One whose WebSockets keep the host's congestion control, which does better with large messages on a lossy link.
     pub fn for_bulk(&self) -> Self {
         Self { is_for_bulk: true, ..self.clone() }
+    }
+
+    /// Sets whether its WebSockets wake a server that rests, as they do at first. Clones share this.
+    pub fn set_waking(&self, is_waking: bool) {
+        self.is_waking.store(is_waking, Relaxed);
     }
 
     /// The same for another layout at the same addresses.
@@ -190,7 +203,11 @@ impl Connector {
         if self.is_for_bulk { stream.set_nodelay(true) } else { make_prompt(&stream) }?;
         let upgrade = async {
             if let Some(shortcut) = self.cluster.shortcut {
-                crate::shortcut::write(&mut stream, shortcut).await?;
+                crate::shortcut::write(
+                    &mut stream,
+                    crate::Knock { shortcut, wakes: self.is_waking.load(Relaxed) },
+                )
+                .await?;
             }
             let stream = match &self.tls {
                 Some(tls) => {

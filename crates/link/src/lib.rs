@@ -29,7 +29,7 @@ pub use listener::{Caller, serve, serve_with_shortcuts};
 pub use outside::outside_client;
 pub use places::{Place, Places};
 pub use quic::Quic;
-pub use shortcut::Shortcuts;
+pub use shortcut::{Knock, Shortcuts, no_shortcuts};
 pub use sparing::warn_sparingly;
 pub use tls::{Acceptor, Certificate, check_plain, host_of, is_loopback};
 pub use {quinn, reqwest};

@@ -146,7 +146,7 @@ fn asks_for_status(path: &str) -> bool {
 
 /// Serves `router` for ever. Each request carries its [`Caller`] as an extension.
 pub async fn serve(listener: TcpListener, router: Router, acceptor: Acceptor, max_connections: usize) {
-    serve_with_shortcuts(listener, router, acceptor, max_connections, Arc::new(|_| None)).await
+    serve_with_shortcuts(listener, router, acceptor, max_connections, shortcut::no_shortcuts()).await
 }
 
 /// The same, but for the connections that a shortcut leads elsewhere.
@@ -223,8 +223,10 @@ async fn converse(
     router: Router,
     shortcuts: Shortcuts,
 ) -> Result<()> {
-    let Ok(Ok(shortcut)) = timeout(HEADER_TIMEOUT, shortcut::read(&mut stream)).await else { return Ok(()) };
-    if let Some(child) = shortcut.and_then(&*shortcuts) {
+    let Ok(Ok(knock)) = timeout(HEADER_TIMEOUT, shortcut::read(&mut stream)).await else { return Ok(()) };
+    if let Some(knock) = knock
+        && let Some(child) = shortcuts(knock).await
+    {
         _ = timeout(HEADER_TIMEOUT, child.hand_over(stream)).await;
         return Ok(());
     }

@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use loft_cluster::Shortcut;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
@@ -20,23 +21,39 @@ use crate::Child;
 
 /// Neither HTTP nor TLS starts with it.
 const MARK: u8 = 0;
+/// The same, from a caller for which a server that rests is not to be woken.
+const QUIET_MARK: u8 = 1;
+
+/// What a connection for a child starts with.
+#[derive(Clone, Copy)]
+pub struct Knock {
+    /// Which child it is for.
+    pub shortcut: Shortcut,
+    /// Whether that should be woken, if it rests.
+    pub wakes: bool,
+}
 
 /// Finds the child that a shortcut leads to.
-pub type Shortcuts = Arc<dyn Fn(Shortcut) -> Option<Child> + Send + Sync>;
+pub type Shortcuts = Arc<dyn Fn(Knock) -> BoxFuture<'static, Option<Child>> + Send + Sync>;
 
-pub(crate) async fn write(stream: &mut TcpStream, shortcut: Shortcut) -> Result<()> {
-    stream.write_all(&[&[MARK][..], &shortcut.0].concat()).await
+/// For a port that has no children.
+pub fn no_shortcuts() -> Shortcuts {
+    Arc::new(|_| Box::pin(async { None }))
+}
+
+pub(crate) async fn write(stream: &mut TcpStream, Knock { shortcut, wakes }: Knock) -> Result<()> {
+    stream.write_all(&[&[if wakes { MARK } else { QUIET_MARK }][..], &shortcut.0].concat()).await
 }
 
 /// Takes the shortcut from the start of a connection, if it has one.
-pub(crate) async fn read(stream: &mut TcpStream) -> Result<Option<Shortcut>> {
+pub(crate) async fn read(stream: &mut TcpStream) -> Result<Option<Knock>> {
     let (mut first, mut shortcut) = ([0], Shortcut::default());
-    if stream.peek(&mut first).await? == 0 || first != [MARK] {
+    if stream.peek(&mut first).await? == 0 || !matches!(first, [MARK | QUIET_MARK]) {
         return Ok(None);
     }
     stream.read_u8().await?;
     stream.read_exact(&mut shortcut.0).await?;
-    Ok(Some(shortcut))
+    Ok(Some(Knock { shortcut, wakes: first == [MARK] }))
 }
 
 pub(crate) async fn hand_over(to: &UnixStream, stream: TcpStream) -> Result<()> {

@@ -97,6 +97,7 @@ fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: J
     let machine = MachineOptions {
         certificates: service.certificates(path, &name),
         disk_budget_bytes: service.disk_budget_bytes(),
+        rest_after: service.rest_after,
         own: loft_roster::Node { name, site, address },
         origins: service.origin.clone(),
         cuts: service.cuts.clone(),

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use anyhow::Result;
 use loft_cluster::ClusterFile;
@@ -24,6 +25,9 @@ pub struct Args {
     /// Serve only the machine that starts this node, on this socket
     #[arg(long, hide = true, conflicts_with = "supervised")]
     behind: Option<String>,
+    /// What this server left with its machine as it came to rest
+    #[arg(long, hide = true, requires = "behind")]
+    bookmark: Option<u64>,
     #[command(flatten)]
     service: Service,
 }
@@ -52,6 +56,9 @@ pub struct Service {
     /// The data folder's budget. The log is trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
+    /// How long a layout other than the first is unused before it rests, such as 10m [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = parse_rest_after)]
+    pub rest_after: Option<Duration>,
     /// End at `loft cluster restart`, for a service manager to start the node again with fresh copies of its files
     #[arg(long)]
     restart_by_exit: bool,
@@ -61,6 +68,12 @@ pub struct Service {
     /// Stop when standard input closes, so that the node does not outlive the program that started it
     #[arg(long, hide = true)]
     supervised: bool,
+}
+
+pub fn parse_rest_after(text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text)?;
+    anyhow::ensure!(time >= Duration::from_secs(1), "servers need at least 1s to wake each other");
+    Ok(time)
 }
 
 impl Service {
@@ -105,6 +118,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         dir: args.dir,
         listen: args.service.listen,
         behind: args.behind,
+        bookmark: args.bookmark.map(loft_node::Bookmark),
+        rest_after: args.service.rest_after,
         create: args.service.new,
         cuts: args.service.cuts.clone(),
     })?;

@@ -68,6 +68,9 @@ pub struct Args {
     /// Each data folder's budget. Logs are trimmed to fit it, except while settlement waits [default: 4096]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     disk_budget_mb: Option<u32>,
+    /// How long a layout other than the first is unused before it rests, such as 10m [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = crate::serve::parse_rest_after)]
+    rest_after: Option<std::time::Duration>,
     /// For fault tests: drop messages on the links that DIR/cuts.json lists, as [["from", "to"], ...]
     #[arg(long)]
     allow_faults: bool,

@@ -54,9 +54,14 @@ impl Links {
         Self { node: node.clone(), pool: Handle::current(), peers: BTreeMap::new() }
     }
 
-    /// Drops the message if its link is down or too far behind. The peer asks for what it misses.
-    pub fn send(&mut self, to: usize, message: PeerMessage) {
-        let links = self.peers.entry(to).or_insert_with(|| {
+    /// Dials every peer now, so that those that rest read their folders while this server does.
+    pub fn dial_all(&mut self) {
+        let (roster, me) = (self.node.listing().roster.clone(), self.node.seat());
+        roster.present().filter(|&peer| peer != me).for_each(|peer| _ = self.to(peer));
+    }
+
+    fn to(&mut self, to: usize) -> &mut PeerLinks {
+        self.peers.entry(to).or_insert_with(|| {
             let (mut tasks, express) = (JoinSet::new(), Express::default());
             let mut start = |traffic, limit_bytes, runtime| {
                 let (outbox, drain) = outbox(limit_bytes);
@@ -68,7 +73,12 @@ impl Links {
                 start(Traffic::Large, LARGE_OUTBOX_BYTES, &self.pool),
             );
             PeerLinks { express, small, large, _tasks: tasks, used: Instant::now() }
-        });
+        })
+    }
+
+    /// Drops the message if its link is down or too far behind. The peer asks for what it misses.
+    pub fn send(&mut self, to: usize, message: PeerMessage) {
+        let links = self.to(to);
         links.used = Instant::now();
         let size_bytes = message.size_bytes();
         if message.channel() == Channel::Large {

@@ -152,6 +152,7 @@ impl Engine {
         }
         self.watchdog.forget_old_slowness(Instant::now());
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
+        crate::rest::heed(&self.node, &mut self.server);
         let actions = self.server.poll(now(&self.node));
         crate::access::heed(&self.node, &self.server);
         self.node.follow(self.server.roster());
@@ -168,6 +169,9 @@ impl Engine {
                 Action::Work(lane, job) => self.lanes[lane as usize].send(Work::Job(job)),
                 Action::Notice(Notice::Visible(item)) => shown.push(item),
                 Action::Notice(Notice::Dismissed) => self.node.end(Ending::Removed),
+                Action::Notice(Notice::Rested(bookmark)) => {
+                    _ = self.node.rest.bookmark.send_replace(Some(bookmark))
+                }
                 Action::Notice(Notice::Failed(cause)) => self.failure = Some(cause),
                 Action::Notice(Notice::Changed { id, outcome }) => self.changes.answer(id, outcome),
                 Action::Notice(

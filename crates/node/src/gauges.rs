@@ -16,6 +16,7 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
     let mut families = vec![
         gauge_with(labels.into_iter().fold(info, |info, (name, value)| info.const_label(name, value)), 1.0),
         gauge("loft_serving", "Whether the node takes copies and their edits.", status.problem.is_none()),
+        gauge("loft_resting", "Whether the server rests, and has no process.", status.is_resting),
         gauge("loft_uptime_seconds", "How long the process has run.", status.uptime_s as f64),
         gauge(
             "loft_certificate_expiring",

@@ -29,6 +29,17 @@ pub async fn note_first(node: Arc<Node>) {
     }
 }
 
+/// Raises a layout that rested through an upgrade, once the cluster's first layout has this server's level.
+pub async fn follow_first(node: Arc<Node>, mut first: watch::Receiver<Option<Level>>) {
+    if first.wait_for(|it| *it == Some(Level::own())).await.is_ok() {
+        while above(&mut node.register.watch_level(), None).await < Level::own()
+            && raise_to_own(&node, "an upgrade").await.is_err()
+        {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
 /// Waits until the cluster's level is known to be above `than`.
 pub async fn above(level: &mut watch::Receiver<Option<Level>>, than: Option<Level>) -> Level {
     let level = level.wait_for(|level| *level > than).await.expect("the node outlives its tasks");
@@ -51,16 +62,18 @@ pub fn routes() -> Router<Arc<Node>> {
 
 async fn raise(State(node): State<Arc<Node>>, user: User) -> Result<Json<Level>, Response> {
     user.require(Role::Administrator).map_err(IntoResponse::into_response)?;
-    let raised = async {
-        let register = node.register.latest().await?;
-        if register.level() < Some(Level::own()) {
-            check_nodes(&node).await?;
-            node.register.write(vec![register.setting_level(Level::own())]).await?;
-            tracing::info!("{} raised the cluster to protocol level {}", user.name, Level::own());
-        }
-        anyhow::Ok(Json(Level::own()))
-    };
-    raised.await.map_err(|error| (StatusCode::LOCKED, format!("{error:#}")).into_response())
+    let raised = raise_to_own(&node, &user.name).await.map(|()| Json(Level::own()));
+    raised.map_err(|error| (StatusCode::LOCKED, format!("{error:#}")).into_response())
+}
+
+async fn raise_to_own(node: &Node, who: &str) -> Result<()> {
+    let register = node.register.latest().await?;
+    if register.level() < Some(Level::own()) {
+        check_nodes(node).await?;
+        node.register.write(vec![register.setting_level(Level::own())]).await?;
+        tracing::info!("{who} raised the cluster to protocol level {}", Level::own());
+    }
+    Ok(())
 }
 
 /// A node that goes back after this has seen it is [left behind](left_behind), which costs only its absence.

@@ -44,6 +44,7 @@ mod presence;
 mod process;
 mod register;
 mod relay;
+mod rest;
 mod restart;
 mod size;
 mod socket;
@@ -59,6 +60,7 @@ pub use access::NamedFork;
 pub use digest::SettledDigest;
 pub use directory::{ListedMachine, ListedMachines, Restoring, first_answer};
 pub use in_use::once_released;
+pub use loft_server::Bookmark;
 pub use loft_server::Checkup;
 pub use machine::{
     Joining, ListedLayout, ListedLayouts, Located, MachineOptions, MachineRun, create_first_folder,

@@ -77,6 +77,10 @@ pub struct Options {
     pub create: bool,
     /// The most that the data folder may hold, in place of the server's default.
     pub disk_budget_bytes: Option<u64>,
+    /// How long a server behind a machine's port is unused before it rests: this one, or else this one's children.
+    pub rest_after: Option<Duration>,
+    /// For a machine's child, what it left as it came to rest.
+    pub bookmark: Option<loft_server::Bookmark>,
     /// For fault tests, a file that lists cut links.
     pub cuts: Option<PathBuf>,
 }
@@ -108,6 +112,7 @@ pub(crate) struct Node {
     pub outage: watch::Sender<Option<String>>,
     /// Whether callers wait for [free ends](crate::open_ends) to be declared. A new cluster has none.
     pub is_upgrading: watch::Sender<bool>,
+    pub rest: crate::rest::Rest,
     pub ailments: Ailments,
     pub cuts: Cuts,
     pub next_copy: AtomicU64,
@@ -165,6 +170,8 @@ async fn serve(options: Options) -> Result<Ending> {
         certificates,
         origins,
         create,
+        rest_after,
+        bookmark,
         disk_budget_bytes,
         cuts,
     } = options;
@@ -183,7 +190,10 @@ async fn serve(options: Options) -> Result<Ending> {
     let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let max_connections = max_connections()?;
     let gate = Gate::new(&cluster);
-    let behind = behind.map(|socket| brief::follow(gate.clone()).map(|heard| (socket, heard))).transpose()?;
+    let (tell_level, first_level) = watch::channel(None);
+    let behind = behind
+        .map(|socket| brief::follow(gate.clone(), tell_level).map(|heard| (socket, heard)))
+        .transpose()?;
 
     let address = &cluster.nodes[me].address;
     let listen = listen.or(behind.as_ref().map(|_| (Ipv4Addr::LOCALHOST, 0).into()));
@@ -236,6 +246,7 @@ async fn serve(options: Options) -> Result<Ending> {
         checkups: Default::default(),
         outage: watch::Sender::new(Some("reading its data folder".into())),
         is_upgrading: watch::Sender::new(dir.is_some() && !create),
+        rest: Default::default(),
         ailments: Ailments::default(),
         cuts: Cuts::none(),
         next_copy: AtomicU64::new(0),
@@ -253,8 +264,13 @@ async fn serve(options: Options) -> Result<Ending> {
     }
     let (give_up, gave_up) = oneshot::channel();
     let router = if let Some(dir) = dir.clone() {
-        let ends = Arc::new(Ends { inputs, peers: Links::new(&node) }.into());
-        let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, ends };
+        let (mut peers, rest_after) = (Links::new(&node), rest_after.filter(|_| !has_port));
+        if rest_after.is_some() {
+            peers.dial_all();
+        }
+        let ends = Arc::new(Ends { inputs, peers }.into());
+        let supervisor =
+            Supervisor { node: node.clone(), dir, disk_budget_bytes, rest_after, bookmark, ends };
         std::thread::Builder::new().name("supervisor".into()).spawn(|| give_up.send(supervisor.run()))?;
         let ailment = node.ailments.temporary_folder.clone();
         std::thread::Builder::new()
@@ -263,19 +279,30 @@ async fn serve(options: Options) -> Result<Ending> {
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
         tokio::spawn(crate::level::note_first(node.clone()));
+        tokio::spawn(crate::level::follow_first(node.clone(), first_level));
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
         tokio::spawn(crate::sweeping::sweep(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
-        http::router(&node, &presence)
+        let attend =
+            rest_after.map(|_| axum::middleware::from_fn_with_state(node.clone(), crate::rest::attend));
+        http::router(&node, &presence).layer(tower::util::option_layer(attend))
     } else {
         crate::relay::start(&node, inputs)?
     };
     let (machine, router) = match dir.filter(|_| has_port) {
         Some(dir) => {
             let (cluster, own, origins) = (node.cluster.clone(), node.own().listed(), node.origins.clone());
-            let options =
-                MachineOptions { cluster, own, dir, certificates, origins, disk_budget_bytes, cuts };
+            let options = MachineOptions {
+                cluster,
+                own,
+                dir,
+                certificates,
+                origins,
+                disk_budget_bytes,
+                rest_after,
+                cuts,
+            };
             let (machine, router) = Machine::start(options, Some(Resident { node: node.clone(), router }))?;
             (Some(machine), router)
         }
@@ -283,7 +310,7 @@ async fn serve(options: Options) -> Result<Ending> {
     };
     match entrance {
         Entrance::Port(listener) => {
-            let shortcuts = machine.as_ref().map_or(Arc::new(|_| None) as _, Machine::shortcuts);
+            let shortcuts = machine.as_ref().map_or_else(loft_link::no_shortcuts, Machine::shortcuts);
             tokio::spawn(loft_link::serve_with_shortcuts(
                 listener,
                 router,
@@ -293,8 +320,9 @@ async fn serve(options: Options) -> Result<Ending> {
             ));
         }
         Entrance::Behind(socket, heard) => {
+            loft_link::serve_behind(&socket, router, acceptor, max_connections, heard)?;
+            // Its first line tells the machine that it listens.
             tokio::spawn(brief::keep_telling(node.clone()));
-            loft_link::serve_behind(&socket, router, acceptor, max_connections, heard)?
         }
     }
 
@@ -313,7 +341,7 @@ async fn serve(options: Options) -> Result<Ending> {
     };
     tracing::info!("stopping");
     if let Some(machine) = machine {
-        machine.stop().await;
+        machine.stop(ending).await;
     }
     Ok(ending)
 }

@@ -37,6 +37,10 @@ pub async fn measure(node: Arc<Node>) {
             crate::live::of(&node).read(|it: &Layout| (it.size(), it.hidden_shape_count())).await
         {
             HIDDEN.set(hidden as i64);
+            if hidden > 0 {
+                // An import that was left must be swept away first.
+                crate::digest::inspect(&node, loft_server::Server::note_use).await;
+            }
             SIZE.set((size.written_bytes + size.computed_bytes) as i64);
             *FULLNESS.lock().unwrap_or_else(PoisonError::into_inner) = size.reaching(3, Size::MOST);
         }

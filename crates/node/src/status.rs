@@ -19,7 +19,7 @@ use crate::process::Node;
 use crate::relay::RelayInput;
 
 /// What `GET /layouts/NAME/status` answers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// Which node this is. Before 0.3.0, none said.
     pub answered_by: Option<String>,
@@ -38,6 +38,9 @@ pub struct NodeStatus {
     /// Whether it has been asked to restart, and has not refused.
     #[serde(default)]
     pub is_restarting: bool,
+    /// Whether it rests. Its machine then answers for it.
+    #[serde(default)]
+    pub is_resting: bool,
     /// How long it has run.
     pub uptime_s: u64,
     /// Its resident memory.
@@ -72,7 +75,7 @@ pub struct NodeStatus {
     /// The time up to which its history may have forgotten edits.
     #[serde(default)]
     pub forgotten_us: Option<u64>,
-    /// Only if `digest_at_us` asked for it.
+    /// Only if `digest_at_us` asked for it, or it rests.
     pub settled_digest: Option<SettledDigest>,
     /// Only if an administrator's `checkup` asked for it.
     pub live_layout: Option<loft_server::Checkup>,
@@ -133,9 +136,34 @@ pub(crate) async fn of_relay(node: &Node) -> Option<loft_relay::Status> {
     answer.await.ok()
 }
 
-async fn of(node: &Node) -> NodeStatus {
+impl NodeStatus {
+    /// That of a server with no process. `last` is what it said as it came to rest.
+    pub(crate) fn at_rest(name: &str, roster: u64, last: Option<&Self>) -> Self {
+        let unvouched =
+            "it has yet to run since its machine started, and will when it is called or in its turn";
+        Self {
+            answered_by: Some(name.into()),
+            version: env!("CARGO_PKG_VERSION").into(),
+            program_level: Some(Level::own()),
+            pid: std::process::id(),
+            roster,
+            is_resting: true,
+            uptime_s: 0,
+            memory_bytes: 0,
+            certificate_days: None,
+            forks: Vec::new(),
+            ailments: Vec::from_iter(last.is_none().then(|| unvouched.into())),
+            ..last.cloned().unwrap_or_default()
+        }
+    }
+}
+
+pub(crate) async fn of(node: &Node) -> NodeStatus {
     let relay = of_relay(node).await;
-    let (problem, server) = match (&relay, of_server(node).await) {
+    let own = of_server(node).await;
+    let is_resting = own.as_ref().is_ok_and(|it| it.role == loft_server::Role::Resting);
+    let (problem, server) = match (&relay, own) {
+        _ if is_resting => (None, None),
         (Some(relay), _) => (relay.problem.clone(), None),
         (None, Ok(server)) => (server.problem.clone(), Some(server)),
         (None, Err(outage)) => (Some(outage), None),
@@ -154,6 +182,7 @@ async fn of(node: &Node) -> NodeStatus {
         certificate_days: node
             .certificate_expires_s
             .and_then(|it| crate::tls::days_left(it, node.gate.now_s())),
+        is_resting,
         is_full: false,
         ailments: node.ailments.all(),
         problem,

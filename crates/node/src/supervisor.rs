@@ -30,13 +30,16 @@ pub struct Supervisor {
     pub node: Arc<Node>,
     pub dir: PathBuf,
     pub disk_budget_bytes: Option<u64>,
+    pub rest_after: Option<Duration>,
+    /// For the first run alone.
+    pub bookmark: Option<loft_server::Bookmark>,
     /// Each run of the server holds them while it lasts.
     pub ends: Arc<Mutex<Ends>>,
 }
 
 impl Supervisor {
     /// Returns only if the first server cannot start.
-    pub fn run(self) -> Error {
+    pub fn run(mut self) -> Error {
         let mut failure = match self.serve() {
             Ok(failure) => failure,
             Err(error) => return error,
@@ -61,7 +64,7 @@ impl Supervisor {
     }
 
     /// Runs one server until it fails, and returns the cause.
-    fn serve(&self) -> Result<String> {
+    fn serve(&mut self) -> Result<String> {
         let node = &self.node;
         let context = || format!("cannot open the data folder {}", self.dir.display());
         let folder = once_released(self.dir.display(), || Folder::lock(&self.dir)).with_context(context)?;
@@ -73,6 +76,8 @@ impl Supervisor {
         }
         let mut config = Config::of(node.seat(), node.listing().roster.clone(), rand::random());
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
+        config.rest_after_us = self.rest_after.map(|it| it.as_micros().try_into().unwrap_or(u64::MAX));
+        config.bookmark = self.bookmark.take();
         config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
         config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;

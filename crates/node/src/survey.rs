@@ -47,7 +47,7 @@ impl<'a> StatusClient<'a> {
         let nodes = self.cluster.nodes.iter().zip(&mut answers).filter(|(node, _)| node.role == Role::Server);
         let serving: Vec<(&Node, &mut NodeStatus)> = nodes
             .filter_map(|(node, answer)| {
-                Some((node, answer.as_mut().ok().filter(|it| it.problem.is_none())?))
+                Some((node, answer.as_mut().ok().filter(|it| it.problem.is_none() && !it.is_resting)?))
             })
             .collect();
         // Waiting for a silent node may have made the first answers old.

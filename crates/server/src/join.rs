@@ -6,10 +6,10 @@
 //! | this server's disk | it goes on when |
 //! |---|---|
 //! | sound | its whole site has confirmed; or, after a wait, sound peers that make a majority with it have |
-//! | sound, and shown by a [bookmark](crate::Bookmark) to have lost nothing | such peers have; or after the wait |
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
 //! | any, if its site is being added and so has no majority yet | the same as that, since the site may have begun to save meanwhile |
+//! | shown by a [bookmark](crate::Bookmark) to have lost nothing | as if it were sound, with no wait |
 //!
 //! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
 //! were retired while they were down, and would make a second cluster with it.
@@ -129,8 +129,7 @@ impl Join {
             |set: &Vec<usize>| set.iter().filter(is_sound).count() >= sound_peers_needed(cx, set);
         let whole_site = sets.iter().all(|set| self.has_all(cx, set));
         let has_waited = whole_site || self.waited_us(cx) >= cx.config.join_wait_us;
-        let has_majority = !sets.is_empty() && sets.iter().all(has_enough);
-        if has_waited && has_majority || self.is_kept && (has_waited || has_majority) {
+        if (has_waited || self.is_kept) && !sets.is_empty() && sets.iter().all(has_enough) {
             return true;
         }
         let has_heard = |&site: &usize| {

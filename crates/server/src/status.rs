@@ -9,6 +9,8 @@ use crate::Forks;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
+    /// It has stopped until it is needed.
+    Resting,
     /// It has started, and does not yet acknowledge, serve or vote.
     CatchingUp,
     /// It has caught up.

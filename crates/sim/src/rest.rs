@@ -55,13 +55,13 @@ impl World<'_> {
     /// The servers must come to rest by themselves. Then a minority of each site dies, and the others must do all the work.
     pub fn check_rest_and_waking(&mut self) -> Checked {
         note!(self, Story, "EVERYBODY LEAVES");
-        self.lull_until_us = u64::MAX;
+        self.have_all_left = true;
         self.running_copies().into_iter().try_for_each(|copy| self.set_online(copy, false))?;
         self.wait_until(Check::Liveness, |world| {
             let awake = world.present().into_iter().find(|&it| !world.machines[it].is_resting)?;
             Some(format!("s{awake} does not rest"))
         })?;
-        self.lull_until_us = 0;
+        self.have_all_left = false;
         let dead = self.minorities();
         note!(self, Story, "FOR GOOD: {dead:?} cannot be reached");
         dead.iter().for_each(|&server| self.network.cut(&[server], true, u64::MAX));

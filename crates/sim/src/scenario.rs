@@ -116,6 +116,7 @@ impl Scenario {
         self.faults.is_empty()
             && !self.is_thin
             && self.plan.last().version == 0
+            && self.server.rest_after_us.is_none()
             && self.server.grace_us >= 300 * MS
             && self.server.disk_budget_bytes == ROOMY_BYTES
             && self.server.merge_after_batches > 1_000

@@ -323,7 +323,7 @@ impl World<'_> {
         let run = self.machines[server].runs;
         let mut notices = Vec::new();
         // The last checks look at every server.
-        if !self.storming && self.lull_until_us < u64::MAX {
+        if !self.storming && !self.have_all_left {
             self.process(server).server.note_use();
         }
         for action in self.process(server).server.poll(now) {

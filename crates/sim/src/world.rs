@@ -116,6 +116,8 @@ pub struct World<'a> {
     pub imports: Imports,
     /// Until then nobody acts.
     pub lull_until_us: u64,
+    /// Whether all copies stay offline, for the check that the servers rest.
+    pub have_all_left: bool,
     pub desks: Vec<Desk>,
     pub connections: Vec<Connection>,
     pub ambush: Option<Ambush>,
@@ -152,6 +154,7 @@ impl<'a> World<'a> {
         }
         let mut world = Self {
             lull_until_us: 0,
+            have_all_left: false,
             administrator: Administrator::new(scenario.server.roster.clone()),
             machines: (0..scenario.servers()).map(|_| Machine::new(&mut dice)).collect(),
             network: Network::whole(scenario.servers()),
@@ -248,6 +251,7 @@ impl<'a> World<'a> {
             Event::Stored { copy } => self.copy_stored(copy),
             Event::Advance { copy } if self.desks[copy].copy.is_none() => Ok(()),
             Event::Advance { copy } => self.advance_copy(copy),
+            Event::Online { .. } if self.have_all_left => Ok(()),
             Event::Online { copy } => self.set_online(copy, true),
             Event::Act
             | Event::Import

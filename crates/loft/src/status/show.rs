@@ -54,7 +54,11 @@ pub fn summary(survey: &Survey) -> Vec<String> {
         Digests::Staggered => Some("Some digests are from another ruling, and cannot be compared.".into()),
         Digests::Different => Some("THE DIGESTS DIFFER at one ruling.".into()),
     });
-    let servers = survey.answers.iter().flatten().filter(|status| status.settled_digest.is_some());
+    let servers = survey
+        .answers
+        .iter()
+        .flatten()
+        .filter(|status| status.settled_digest.is_some() && !status.is_resting);
     let unchecked = servers.filter(|status| status.live_layout.is_none()).count();
     sentences.extend((unchecked > 0).then(|| format!("{unchecked} live layouts could not be compared.")));
     let servers = survey.answers.iter().flatten().filter_map(|status| status.server.as_ref());
@@ -99,6 +103,7 @@ fn node_json(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> Value
         "role": node.role,
         "address": node.address,
         "serving": is_serving(answer),
+        "resting": status.is_some_and(|status| status.is_resting),
         "problem": survey.problem(node, answer),
         "arbiter": status.and_then(|status| arbiter(survey.cluster, status)),
         "upstream": status.and_then(|status| survey.upstream(node, status)).map(|(server, _)| &server.name),
@@ -150,7 +155,7 @@ fn row(survey: &Survey, node: &Node, answer: &Result<NodeStatus>) -> [String; CO
         survey
             .problem(node, answer)
             .or(upstream.map(|(server, _)| format!("relaying {}", server.name)))
-            .or(Some("serving".into())),
+            .or(Some(if status.is_some_and(|it| it.is_resting) { "resting" } else { "serving" }.into())),
     ];
     cells.map(|cell| cell.unwrap_or_else(|| "-".into()))
 }

@@ -84,6 +84,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
         |path: &Path| path.to_str().map(String::from).with_context(|| format!("{path:?} is not UTF-8"));
     let (program, nodes_file) = (text(&std::env::current_exe()?)?, text(&nodes_file)?);
     let mut options = Vec::new();
+    options.extend(args.rest_after.map(|it| format!("--rest-after={}ms", it.as_millis())));
     if let Some(budget) = args.disk_budget_mb {
         options.extend(["--disk-budget-mb".into(), budget.to_string()]);
     }

@@ -153,7 +153,8 @@ async fn until_open(node: &Node, id: &str) -> Result<(), Problem> {
         let Some(file) = file_of(&node.cluster, &directory, id) else { continue };
         let answers = StatusClient::new(&file).map_err(malformed)?.all().await;
         let is_ready = |it: &NodeStatus| {
-            it.problem.is_none() && it.server.as_ref().is_some_and(|it| it.arbiter.is_some())
+            let has_rested = it.is_resting && it.settled_digest.is_some();
+            has_rested || it.problem.is_none() && it.server.as_ref().is_some_and(|it| it.arbiter.is_some())
         };
         let is_up = |site: &&str| {
             let there =

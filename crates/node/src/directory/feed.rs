@@ -15,6 +15,8 @@ use crate::process::Node;
 
 /// Where a mirror has the first layout's roster, once that has changed.
 pub const FIRST_ROSTER: &str = "roster";
+/// The same for its level.
+pub const FIRST_LEVEL: &str = "level";
 /// How long a request waits for news that concerns its machine.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
@@ -42,10 +44,14 @@ fn has_news_for(node: &Node, register: &Register, machine: &str, after: u64) -> 
 pub fn update_from(register: &Register, after: u64) -> Update {
     let roster = register.roster().map(|roster| serde_json::to_vec(&roster).expect("it is plain data"));
     let roster = register.keeping_roster().expected.zip(roster.as_deref());
+    let level = register.level().map(|level| level.to_string());
+    let level = register.setting_level(loft_wire::Level::own()).expected.zip(level.as_deref());
     Update::new(
         after,
         register.version(),
-        entries(register).chain(roster.map(|(version, it)| (FIRST_ROSTER, version, it))),
+        entries(register)
+            .chain(roster.map(|(version, it)| (FIRST_ROSTER, version, it)))
+            .chain(level.map(|(version, it)| (FIRST_LEVEL, version, it.as_bytes()))),
     )
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use loft_access::{Directory, Gate, Guarded, Scope};
+use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
@@ -19,11 +20,14 @@ use crate::process::Node;
 pub(super) enum Told {
     Roster(Arc<loft_roster::Roster>),
     Crowd(loft_directory::Crowd),
+    /// The last.
+    Rested(Arc<crate::rest::Keepsake>),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Brief<'a> {
     edition: u64,
+    level: Option<Level>,
     layout: Guarded,
     users: Cow<'a, BTreeMap<String, String>>,
 }
@@ -31,17 +35,19 @@ struct Brief<'a> {
 pub(super) fn line_for(view: &View, id: &str) -> Option<String> {
     let (layout, users) = (view.terms.layouts.get(id)?.clone(), Cow::Borrowed(&view.terms.users));
     Some(
-        serde_json::to_string(&Brief { edition: view.edition, layout, users }).expect("it is plain data")
+        serde_json::to_string(&Brief { edition: view.edition, level: view.terms.level, layout, users })
+            .expect("it is plain data")
             + "\n",
     )
 }
 
 /// In a child: keeps the gate up with the briefs, and gives the last one's edition. It returns once it has the first.
 /// The process ends with its parent.
-pub fn follow(gate: Gate) -> Result<watch::Receiver<u64>> {
+pub fn follow(gate: Gate, first_level: watch::Sender<Option<Level>>) -> Result<watch::Receiver<u64>> {
     let take_next = move || {
         let line = std::io::stdin().lines().next().context("the machine has ended")??;
-        let Brief { edition, layout, users } = serde_json::from_str(&line)?;
+        let Brief { edition, level, layout, users } = serde_json::from_str(&line)?;
+        first_level.send_replace(level);
         // The first layout's servers have all this at first hand.
         if layout.scope != Scope::First {
             gate.learn(
@@ -65,14 +71,19 @@ pub fn follow(gate: Gate) -> Result<watch::Receiver<u64>> {
 /// In a child.
 pub async fn keep_telling(node: Arc<Node>) {
     let (mut output, mut listings) = (tokio::io::stdout(), node.listing.subscribe());
-    let mut crowds = crate::crowd::watch(node);
+    let mut crowds = crate::crowd::watch(node.clone());
+    let mut keepsake = std::pin::pin!(crate::rest::keepsake(&node));
     listings.mark_changed();
     loop {
         let told = tokio::select! {
             _ = listings.changed() => Told::Roster(listings.borrow_and_update().roster.clone()),
             _ = crowds.changed() => Told::Crowd(*crowds.borrow_and_update()),
+            keepsake = &mut keepsake => Told::Rested(keepsake.into()),
         };
         let line = serde_json::to_string(&told).expect("it is plain data") + "\n";
         _ = output.write_all(line.as_bytes()).await;
+        if matches!(told, Told::Rested(_)) {
+            return;
+        }
     }
 }

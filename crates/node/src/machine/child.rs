@@ -29,10 +29,17 @@ pub struct Running {
     pub crowd: Crowd,
 }
 
-/// Runs the server for as long as it is wanted. Any other end is an error.
+/// Whether a child may come to rest.
+pub enum Habit {
+    Awake,
+    /// With what it left the last time.
+    Resting(Option<loft_server::Bookmark>),
+}
+
+/// Runs the server until it rests, or is no longer wanted. Any other end is an error.
 ///
 /// A retired server is left to end by itself, since its peers know best when they can do without it.
-pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
+pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Result<()> {
     let options = &machine.options;
     let current = |view: &View| file_of(&options.cluster, &view.directory, id);
     let Some(file) = current(&machine.view()) else { return Ok(()) };
@@ -48,6 +55,11 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         .arg("--certificate")
         .arg(&options.certificates.own);
     command.args(["--restart-by-exit", "--behind", &socket]);
+    if let Habit::Resting(bookmark) = habit {
+        let rest_after = options.rest_after.unwrap_or(super::resting::DEFAULT_REST_AFTER);
+        command.arg(format!("--rest-after={}ms", rest_after.as_millis()));
+        command.args(bookmark.map(|it| format!("--bookmark={}", it.0)));
+    }
     if let Some(bytes) = options.disk_budget_bytes {
         command.args(["--disk-budget-mb", &(bytes >> 20).to_string()]);
     }
@@ -109,7 +121,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str) -> Result<()> {
         }),
         outcome = outdated => outcome,
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => Ok(()),
-        never = hear(machine, id, output) => match never {},
+        () = hear(machine, id, output) => Ok(()),
         never = keep_briefed(machine, id, input) => match never {},
     };
     _ = child.kill().await;
@@ -127,25 +139,32 @@ async fn keep_briefed(machine: &Machine, id: &str, mut input: ChildStdin) -> Inf
     }
 }
 
-async fn hear(machine: &Machine, id: &str, output: ChildStdout) -> Infallible {
+/// Returns if the child comes to rest.
+async fn hear(machine: &Machine, id: &str, output: ChildStdout) {
     let mut lines = BufReader::new(output).lines();
     while let Ok(Some(line)) = lines.next_line().await
         && let Ok(told) = serde_json::from_str(&line)
     {
-        machine.children.send_modify(|all| {
-            let child = all.get_mut(id).expect("it is running");
-            match told {
-                brief::Told::Roster(roster) => {
-                    child.roster = roster;
+        let amend = |change: &dyn Fn(&mut Running)| {
+            machine.children.send_modify(|all| change(all.get_mut(id).expect("it is running")))
+        };
+        match told {
+            brief::Told::Roster(roster) => {
+                amend(&|child| child.roster = roster.clone());
+                machine.note_awake(id);
+                machine.report_now.notify_one();
+            }
+            brief::Told::Crowd(crowd) => amend(&|child| {
+                if crowd.nodes() > std::mem::replace(&mut child.crowd, crowd).nodes().max(1) {
                     machine.report_now.notify_one();
                 }
-                brief::Told::Crowd(crowd) => {
-                    if crowd.nodes() > std::mem::replace(&mut child.crowd, crowd).nodes().max(1) {
-                        machine.report_now.notify_one();
-                    }
-                }
+            }),
+            brief::Told::Rested(keepsake) => {
+                machine.keepsakes().insert(id.into(), keepsake);
+                machine.lay_to_rest(id);
+                return tracing::info!("layout {id} has come to rest");
             }
-        });
+        }
     }
     std::future::pending().await
 }

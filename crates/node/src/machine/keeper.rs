@@ -107,12 +107,15 @@ pub async fn keep_all(machine: Arc<Machine>) {
 /// Each layout has a task of its own, so that none waits for another's disk or process.
 async fn keep(machine: Arc<Machine>, id: String) {
     let (mut views, mut pause) = (machine.view.subscribe(), FIRST_PAUSE);
+    // Otherwise its server waits for a call or its turn.
+    let mut is_due = false;
     while !*machine.is_stopping.borrow() {
         let (layout, began) = (machine.view().directory.layouts.get(&id).cloned(), Instant::now());
         let outcome = match &layout {
-            Some(layout) => act_on(&machine, &id, &layout.life).await,
+            Some(layout) => act_on(&machine, &id, &layout.life, is_due).await,
             None => Ok(()),
         };
+        is_due = outcome.is_err() || layout.as_ref().is_some_and(|it| it.placement().is_none());
         let Err(error) = outcome else {
             _ = views.wait_for(|view| view.directory.layouts.get(&id) != layout.as_ref()).await;
             continue;
@@ -125,7 +128,7 @@ async fn keep(machine: Arc<Machine>, id: String) {
 }
 
 /// Succeeds once there is no more to do for this record.
-async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life) -> Result<()> {
+async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life, is_due: bool) -> Result<()> {
     let folder = machine.folder_of(id);
     match life {
         Life::Founding(roster, source) if roster.index_of(machine.name()).is_some() => {
@@ -140,7 +143,13 @@ async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life) -> Result<()> {
                 .await?;
             let relay = placement.roster.relay_on(machine.name()).map(|it| &it.name);
             match machine.servers_in(&placement.roster, |stage| stage != Stage::Retired).first().or(relay) {
-                Some(server) => child::run(machine, id, server).await,
+                Some(server)
+                    if id != machine.options.cluster.layout
+                        && placement.roster.index_of(server).is_some() =>
+                {
+                    super::resting::run_when_needed(machine, id, server, is_due).await
+                }
+                Some(node) => child::run(machine, id, node, child::Habit::Awake).await,
                 None => Ok(()),
             }
         }

@@ -21,6 +21,7 @@ mod layouts;
 mod passing;
 mod reporting;
 mod restart;
+mod resting;
 mod service;
 mod usage;
 mod view;
@@ -60,6 +61,8 @@ pub struct MachineOptions {
     pub origins: Vec<Url>,
     /// The most that each server's data folder may hold, in place of the default.
     pub disk_budget_bytes: Option<u64>,
+    /// How long a layout is unused before it rests, in place of the default. The first layout never does.
+    pub rest_after: Option<std::time::Duration>,
     /// For fault tests, a file that lists cut links.
     pub cuts: Option<PathBuf>,
 }
@@ -80,6 +83,9 @@ pub(crate) struct Machine {
     view: watch::Sender<Arc<View>>,
     /// By layout.
     children: watch::Sender<BTreeMap<String, child::Running>>,
+    resting: watch::Sender<BTreeMap<String, resting::Resting>>,
+    keepsakes: Mutex<resting::Keepsakes>,
+    turns: tokio::sync::Semaphore,
     is_stopping: watch::Sender<bool>,
     report_now: Notify,
     restart_now: Notify,
@@ -96,6 +102,9 @@ impl Machine {
             view: watch::Sender::new(Arc::new(View::new(&options.cluster, &mirror, None, &gate)?)),
             mirror: Mutex::new(mirror),
             children: watch::Sender::default(),
+            resting: watch::Sender::default(),
+            keepsakes: Mutex::new(resting::take_over(&options)),
+            turns: resting::turns(),
             is_stopping: watch::Sender::new(false),
             report_now: Notify::new(),
             restart_now: Notify::new(),
@@ -113,9 +122,22 @@ impl Machine {
     /// For its port.
     pub fn shortcuts(self: &Arc<Self>) -> Shortcuts {
         let machine = self.clone();
-        Arc::new(move |shortcut| {
-            let child = machine.children.borrow().values().find(|it| it.shortcut == Some(shortcut)).cloned();
-            child.map(|child| machine.reach(child))
+        Arc::new(move |loft_link::Knock { shortcut, wakes }| {
+            let machine = machine.clone();
+            Box::pin(async move {
+                let resting = machine
+                    .resting
+                    .borrow()
+                    .iter()
+                    .find(|(_, it)| it.shortcut == Some(shortcut))
+                    .map(|it| it.0.clone());
+                if let Some(id) = resting.filter(|_| wakes) {
+                    machine.wake(&id).await;
+                }
+                let child =
+                    machine.children.borrow().values().find(|it| it.shortcut == Some(shortcut)).cloned();
+                child.map(|child| machine.reach(child))
+            })
         })
     }
 
@@ -124,9 +146,12 @@ impl Machine {
     }
 
     /// Ends its children, and waits for them.
-    pub async fn stop(&self) {
+    pub async fn stop(&self, ending: crate::Ending) {
         self.is_stopping.send_replace(true);
         _ = self.children.subscribe().wait_for(BTreeMap::is_empty).await;
+        if ending == crate::Ending::Restart {
+            self.hand_on();
+        }
     }
 
     fn name(&self) -> &str {

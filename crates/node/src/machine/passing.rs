@@ -24,6 +24,7 @@ use super::Machine;
 use super::door::caller_of;
 use crate::directory::{ask, first_answer};
 use crate::relay::end_to_end;
+use crate::rest::{is_use, route_of};
 use crate::socket::{self, HELLO_TIMEOUT, Refusal};
 
 /// Starts the path of what another machine has passed on, which goes no further.
@@ -101,6 +102,11 @@ impl Machine {
                 .await
                 .into_response());
         }
+        if is_use(&head.method, route_of(head.uri.path())) {
+            self.wake(id).await;
+        } else if let Some(answer) = self.answer_for(id, &head).await {
+            return answer;
+        }
         head.headers = end_to_end(head.headers);
         head.headers.remove(EXPECT);
         let mut answer = match self.way_to(id, reach, caller_of(&head)).await? {
@@ -140,6 +146,9 @@ impl Machine {
             let user = self.recognise(caller, &secret_in(head.uri.path(), &hello)?).await?;
             let id = self.admit(&user, name).await?;
             caller.has_signed_in();
+            if is_use(&head.method, route_of(head.uri.path())) {
+                self.wake(&id).await;
+            }
             // While this machine's own node starts, a copy does better to dial another itself than to stay on a detour.
             let reach = if is_placed_here(&self.view()) { Reach::ThisMachine } else { reach };
             Ok::<_, Refusal>(self.way_to(&id, reach, caller).await?)

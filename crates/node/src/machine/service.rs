@@ -69,7 +69,7 @@ async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<
             Ok(Ending::Restart)
         }
     };
-    machine.stop().await;
+    machine.stop(*outcome.as_ref().unwrap_or(&Ending::Stopped)).await;
     outcome
 }
 

@@ -8,7 +8,7 @@ use loft_access::{Gate, Guarded};
 use loft_cluster::ClusterFile;
 use loft_directory::{Directory, Mirror};
 
-use crate::directory::{FIRST_ROSTER, guarded};
+use crate::directory::{FIRST_LEVEL, FIRST_ROSTER, guarded};
 
 pub struct View {
     pub directory: Directory,
@@ -19,11 +19,13 @@ pub struct View {
     pub edition: u64,
 }
 
-/// All that decides who is admitted to which layout.
+/// All that children are told.
 #[derive(PartialEq)]
 pub struct Terms {
     /// The register's entries.
     pub users: BTreeMap<String, String>,
+    /// The first layout's, which the others follow.
+    pub level: Option<loft_wire::Level>,
     /// By id.
     pub layouts: BTreeMap<String, Guarded>,
 }
@@ -36,6 +38,7 @@ impl View {
         let directory = Directory::read(&cluster.layout, roster, mirror.iter())?;
         let users = mirror.entries.iter().filter(|(key, _)| key.starts_with(loft_access::Directory::PREFIX));
         let terms = Terms {
+            level: mirror.entries.get(FIRST_LEVEL).and_then(|it| it.parse().ok()).map(loft_wire::Level),
             users: users.map(|(key, value)| (key.clone(), value.clone())).collect(),
             layouts: directory.layouts.keys().map(|id| (id.clone(), guarded(&directory, id))).collect(),
         };

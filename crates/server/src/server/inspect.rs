@@ -85,6 +85,7 @@ impl Server {
         Status {
             role: match (&self.failure, &self.join, &self.office) {
                 (Some(_), _, _) => Role::Failed,
+                _ if self.is_resting() => Role::Resting,
                 (_, Some(_), _) => Role::CatchingUp,
                 (_, _, Some(_)) => Role::Arbiter,
                 _ => Role::Member,

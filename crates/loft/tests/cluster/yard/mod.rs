@@ -4,6 +4,7 @@ mod backups;
 mod layouts;
 mod machines;
 mod relays;
+mod rest;
 mod roles;
 mod watching;
 

@@ -1,0 +1,76 @@
+//! Layouts that come to rest, and wake.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use super::{api, command, copy, listed, restart, run};
+use crate::harness::{Cluster, eventually};
+
+fn status(file: &Path) -> Value {
+    let output = command(file, "status --layout hull --json --no-digests").output().unwrap();
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn wait_until_it_rests(file: &Path) {
+    let has_rested =
+        |node: &Value| node["resting"] == true && node["uptime_s"] == 0 && node["problem"].is_null();
+    eventually("the layout rests", || status(file)["nodes"].as_array().unwrap().iter().all(has_rested));
+}
+
+/// How often a machine has started its server of the layout.
+fn starts(cluster: &Cluster, machine: &str) -> usize {
+    cluster.log(machine).lines().filter(|line| line.contains("[hull]") && line.contains("listens on")).count()
+}
+
+#[test]
+fn a_layout_rests_through_a_status_and_a_restart_and_wakes_with_a_machine_dead() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--machines", "3", "--rest-after", "1s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    copy(file, "hull", "a").save_box("A", 1);
+    wait_until_it_rests(file);
+    let before = starts(&cluster, "a-1");
+    assert!(before > 0 && status(file)["digests"] == "equal");
+    assert!(api(&cluster, "a-1", file, "hull").text("metrics", None).1.contains("loft_resting 1"));
+    for words in ["status --all", "layout list", "cluster restart", "cluster upgrade"] {
+        run(file, words);
+    }
+    assert_eq!((starts(&cluster, "a-1"), &status(file)["healthy"]), (before, &json!(true)));
+
+    cluster.kill("a-3");
+    for shape in ["B", "C"] {
+        assert_eq!(api(&cluster, "a-2", file, "hull").text("shapes", None).0, 200);
+        let mut hull = copy(file, "hull", "a");
+        hull.save_box(shape, 2);
+        hull.save(
+            json!({"op": "define", "constraint": format!("c{shape}"), "eq": format!("{shape}.x = A.x + 5")}),
+        );
+        let [a, own] = ["A", shape].map(|it| hull.sync().get(&format!("{it}.x")).as_i64().unwrap());
+        assert_eq!(own, a + 5);
+        assert_eq!(hull.take_verdicts().len(), 1);
+        drop(hull);
+        let has_no_process = |name| api(&cluster, name, file, "hull").get("status")["memory_bytes"] == 0;
+        eventually("it rests again", || ["a-1", "a-2"].into_iter().all(has_no_process));
+    }
+}
+
+#[test]
+fn a_resting_server_is_moved_and_is_made_up_for_if_its_disk_is_lost() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--machines", "4", "--rest-after", "1s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    copy(file, "hull", "a").save_box("A", 1);
+    let machines = listed(file, "machines").remove(1);
+    let [drained, wiped, dead] = [0, 1, 2].map(|index| machines[index].as_str().unwrap());
+    wait_until_it_rests(file);
+    run(file, &format!("machine drain {drained}"));
+    wait_until_it_rests(file);
+
+    cluster.kill(wiped);
+    std::fs::remove_dir_all(cluster.dir().join(wiped).join("layouts/hull")).unwrap();
+    restart(&mut cluster, wiped);
+    wait_until_it_rests(file);
+    cluster.kill(dead);
+    assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}

@@ -1,0 +1,93 @@
+//! In a machine's child: what keeps its server from resting, and what it leaves with the machine when it does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::Response;
+use futures_util::StreamExt;
+use loft_server::{Bookmark, Roster, Server};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::NodeStatus;
+use crate::digest::{inspect, settled_up_to};
+use crate::process::Node;
+
+const WAKING_POLL: Duration = Duration::from_millis(5);
+/// Callers wait this long after a start for the folder to be read.
+const READING_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a resting server's machine keeps of it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Keepsake {
+    pub bookmark: Bookmark,
+    pub roster: Arc<Roster>,
+    pub status: NodeStatus,
+}
+
+#[derive(Default)]
+pub(crate) struct Rest {
+    /// Each request in hand has a clone.
+    requests: Arc<()>,
+    pub bookmark: watch::Sender<Option<Bookmark>>,
+}
+
+/// Whether a request needs the layout awake. `path` is under `/layouts/NAME/`. Peers wake each other by their links alone.
+pub(crate) fn is_use(method: &Method, path: &str) -> bool {
+    let route = path.split('/').next().unwrap_or_default();
+    let is_look = method == Method::GET && path == "roster";
+    !is_look && !["status", "metrics", "restart", "peer", "presence"].contains(&route)
+}
+
+/// What follows `/layouts/NAME/`.
+pub(crate) fn route_of(path: &str) -> &str {
+    path.splitn(4, '/').last().unwrap_or_default()
+}
+
+/// Call it before each poll.
+pub(crate) fn heed(node: &Node, server: &mut Server) {
+    if Arc::strong_count(&node.rest.requests) > 1 {
+        server.note_use();
+    }
+    node.connector.set_waking(server.wakes_peers());
+}
+
+/// Holds a request back while the server wakes, and keeps that awake until the whole answer has gone.
+pub(crate) async fn attend(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    if !is_use(request.method(), route_of(request.uri().path())) {
+        return next.run(request).await;
+    }
+    let in_hand = node.rest.requests.clone();
+    let patience = READING_PATIENCE.saturating_sub(node.started.elapsed());
+    let is_running = timeout(patience, node.outage.subscribe().wait_for(Option::is_none)).await.is_ok();
+    let call = |server: &mut Server| {
+        server.note_use();
+        server.is_waking()
+    };
+    while is_running && inspect(&node, call).await == Some(true) {
+        sleep(WAKING_POLL).await;
+    }
+    next.run(request).await.map(|body| match body.size_hint().exact() {
+        Some(_) => body,
+        None => Body::from_stream(body.into_data_stream().inspect(move |_| _ = &in_hand)),
+    })
+}
+
+/// Waits until the server has come to rest.
+pub(crate) async fn keepsake(node: &Arc<Node>) -> Keepsake {
+    let rested = node.rest.bookmark.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| *it);
+    let own = node.clone();
+    // What is not synced is written again from the log at the next start.
+    _ = tokio::task::spawn_blocking(move || own.past.sync_history()).await;
+    let status = NodeStatus { settled_digest: settled_up_to(node, 0).await, ..crate::status::of(node).await };
+    Keepsake {
+        bookmark: rested.expect("the node outlives its tasks"),
+        roster: node.listing().roster.clone(),
+        status,
+    }
+}
