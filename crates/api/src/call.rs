@@ -117,6 +117,15 @@ impl Call {
         self.query.first().map_or(Ok(()), unknown)
     }
 
+    /// Allows time to wait for news, and returns how much: at most half of what is left, if the request states its own limit.
+    pub fn allow_to_wait(&mut self, wait: Duration) -> Duration {
+        if self.has_stated_deadline {
+            return wait.min(self.deadline.duration_since(Instant::now()) / 2);
+        }
+        self.deadline += wait;
+        wait
+    }
+
     /// Allows time for so many bytes of a file, unless the request states its own limit.
     pub fn allow_for(&mut self, size_bytes: u64) {
         if !self.has_stated_deadline {

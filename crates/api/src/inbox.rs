@@ -15,10 +15,10 @@ use loft_settlement::lost::Key;
 use loft_wire::Author;
 
 use crate::call::{Answer, Call};
-use crate::draft::{EditId, Seal};
+use crate::draft::Seal;
 use crate::edits::{MAX_EDIT_BYTES, drafted};
 use crate::problem::Json;
-use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES};
+use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES, take_settling};
 use crate::writers::new_writer;
 use crate::{Live, Problem};
 
@@ -28,14 +28,7 @@ const BUSY: &str = "the layout, which is busy";
 
 /// Reads the caller's open entries. It takes the last of the query.
 async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
-    // What an edit has lost or closed is known only once it is settled, which takes every site.
-    let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
-    let sync = call.take_flag("sync")? || after.is_some();
-    call.finish_query()?;
-    let awaited = match sync {
-        true => "every site to answer and for settlement. `sync=false` goes by what this server has",
-        false => "this server's settlement, which is behind",
-    };
+    let (sync, awaited) = take_settling(call)?;
     call.in_time(awaited, live.inbox(call.user.author, sync)).await
 }
 

@@ -28,5 +28,5 @@ pub use live::Live;
 pub use loft_authoring::{LOOK_INTERVAL_US, Sweeper};
 pub use oversight::{MAX_REQUESTS_PER_USER, Place, stream_until};
 pub use problem::{Json, Problem};
-pub use reads::{ProblemListing, catch_up};
+pub use reads::{ProblemListing, catch_up, settle};
 pub use routes::router;

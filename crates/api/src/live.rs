@@ -340,6 +340,11 @@ impl Live {
         Ok(self.follow(Whose::User(user), None, sync).await?.entries().cloned().collect())
     }
 
+    /// Waits until the record is as far as this server's rulings, or with `sync` has all that any site has saved by now.
+    pub(crate) async fn await_record(&self, sync: bool) -> Result<(), Problem> {
+        self.follow(Whose::Writers(Vec::new()), None, sync).await.map(drop)
+    }
+
     async fn follow(&self, whose: Whose, writer: Option<Writer>, sync: bool) -> Result<Inbox, Problem> {
         let mut link = self.host.connect(writer, Vector::default()).await?;
         let (mut inbox, mut is_synced) = (Inbox::new(whose), !sync);

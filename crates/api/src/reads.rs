@@ -43,6 +43,25 @@ pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: boo
     Ok(sync)
 }
 
+/// The same as [`catch_up`], for a route that reads the record.
+pub async fn settle(live: &Live, call: &mut Call) -> Result<(), Problem> {
+    let (sync, awaited) = take_settling(call)?;
+    call.in_time(awaited, live.await_record(sync)).await
+}
+
+/// Whether such a route must sync, and what it then waits for.
+pub(crate) fn take_settling(call: &mut Call) -> Result<(bool, &'static str), Problem> {
+    // What an edit has come to is known only once it is settled, which takes every site.
+    let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
+    let sync = call.take_flag("sync")? || after.is_some();
+    call.finish_query()?;
+    let awaited = match sync {
+        true => "every site to answer and for settlement. `sync=false` goes by what this server has",
+        false => "this server's settlement, which is behind",
+    };
+    Ok((sync, awaited))
+}
+
 async fn answer(
     live: Live,
     mut call: Call,

@@ -27,7 +27,8 @@ pub struct AttrRecord {
 pub struct ShapeRecord {
     /// Its identity.
     pub id: Id,
-    name: String,
+    /// The id that it was given.
+    pub name: String,
     kind: String,
     attrs: Vec<AttrRecord>,
 }
@@ -40,7 +41,8 @@ pub struct ConstraintRecord {
     /// The id that it was given.
     pub name: String,
     template: Arc<Template>,
-    shapes: SmallVec<[Id; 2]>,
+    /// The shapes that it names.
+    pub shapes: SmallVec<[Id; 2]>,
     gap: i64,
 }
 

@@ -35,16 +35,21 @@ pub struct Args {
     json: bool,
 }
 
-/// A time may leave out its seconds, or all but its date. Gives the query's parameter and its value.
+/// Gives the query's parameter and its value.
 fn parse_time(text: &str) -> Result<(&'static str, u128), &'static str> {
     if let Some(time_us) = text.strip_prefix('@').and_then(|number| number.parse().ok()) {
         return Ok(("before_us", time_us));
     }
+    parse_date_us(text)
+        .map(|date_us| ("before_date_us", date_us))
+        .ok_or("a time is in UTC, and written like 2027-01-05 or \"2027-01-05 14:30:00\"")
+}
+
+/// A time may leave out its seconds, or all but its date.
+pub fn parse_date_us(text: &str) -> Option<u128> {
     let parsed = ["", ":00", " 00:00:00"].iter().find_map(|rest| format!("{text}{rest}").parse().ok());
     let since = parsed.and_then(|time: humantime::Timestamp| time.duration_since(std::time::UNIX_EPOCH).ok());
-    since
-        .map(|since| ("before_date_us", since.as_micros()))
-        .ok_or("a time is in UTC, and written like 2027-01-05 or \"2027-01-05 14:30:00\"")
+    since.map(|since| since.as_micros())
 }
 
 #[tokio::main]

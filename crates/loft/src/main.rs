@@ -1,9 +1,11 @@
 //! The `loft` command. Each subcommand is one module, with its `Args` and its `run`.
 
 mod access;
+mod activity;
 mod allocator;
 mod backup;
 mod certificates;
+mod changes;
 mod chaos;
 mod check;
 mod chosen;
@@ -88,6 +90,8 @@ enum Command {
     Inbox(inbox::Args),
     Release(release::Args),
     History(history::Args),
+    Activity(activity::Args),
+    Changes(changes::Args),
     Backup(backup::Args),
     Restore(backup::RestoreArgs),
     /// Write a seeded ship layout, or a workload script for one.
@@ -125,6 +129,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Inbox(args) => inbox::run(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),
+        Command::Activity(args) => activity::run(args),
+        Command::Changes(args) => changes::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => backup::restore(args),
         Command::Import(args) => import::run(args),

@@ -7,6 +7,7 @@
 //! A [`Record`] is a function of the cuts, so every server has the same one, in the same volumes. Nothing in it is ever
 //! rewritten: an entry is closed by a later row, and whole volumes pass the retention.
 
+mod changes;
 mod entries;
 mod graves;
 mod inbox;
@@ -17,6 +18,7 @@ mod report;
 mod series;
 mod staged;
 
+pub use changes::{Changes, Sheaf, Step};
 pub use entries::{OpenEntry, Side};
 pub use inbox::{Change, Finding, Inbox};
 pub use open::MAX_OPEN_ENTRIES;

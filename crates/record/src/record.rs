@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Id, Layout, Writer, WrittenBy};
-use loft_settlement::lost::{Entry, Grave, Replaced, Row};
+use loft_settlement::lost::{Entry, Grave, Row};
 use loft_settlement::{Library, Trailing};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::graves::Graves;
 use crate::open::{Closed, Open, people_of};
 use crate::series::Series;
 use crate::staged::Staged;
-use crate::{Error, Inboxes, encode};
+use crate::{Changes, Error, Inboxes, encode};
 
 /// What the arbiter states with each cut, so that all servers keep the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ enum Topic {
     Inboxes,
     /// [`Grave`]s, by their shape's identity. Those of shapes that shared one lie in one row.
     Graves,
-    /// What each gesture [replaced](Replaced), by the priority of its first edit.
+    /// What each gesture [replaced](Changes), by the priority of its first edit.
     Changes,
 }
 
@@ -95,6 +95,7 @@ impl Record {
     /// Notes that settlement has gone up to a time without writing here, as a rebase does.
     pub fn skip_to(&mut self, time_us: u64) {
         self.whole_after_us = self.whole_after_us.max(Some(time_us));
+        Arc::make_mut(self.topics.entry(Topic::Changes).or_default()).break_off();
     }
 
     /// All inboxes, once settlement has come to a time.
@@ -124,7 +125,7 @@ impl Record {
             match row {
                 Row::Replaced(row) => changes.push((key_of(row.change), encode(&row))),
                 Row::ReplacedTooMuch => {
-                    Arc::make_mut(self.topics.entry(Topic::Changes).or_default()).forget(times_us.start)
+                    Arc::make_mut(self.topics.entry(Topic::Changes).or_default()).break_off()
                 }
                 Row::Lost(entry) => entries.push(*entry),
                 Row::Buried(grave) => graves.add(*grave),
@@ -182,20 +183,9 @@ impl Record {
         Ok(graves)
     }
 
-    /// What the changes that began from a time on have replaced, in the order of settlement, as far as it still has that.
-    pub fn replaced_since(&self, time_us: u64, library: &mut dyn Library) -> Result<Vec<Replaced>, Error> {
-        let (first, mut rows) = (key_of(Id::new(time_us, 0, 0)), Vec::new());
-        let Some(series) = self.topics.get(&Topic::Changes) else { return Ok(rows) };
-        _ = series.read_after(
-            0,
-            |keys| *keys.end() >= first,
-            library,
-            |row| {
-                rows.push(postcard::from_bytes(&row.body)?);
-                Ok(std::ops::ControlFlow::Continue(()))
-            },
-        )?;
-        Ok(rows)
+    /// What gestures have replaced, as far as it still has that.
+    pub fn changes(&self) -> Changes {
+        Changes(self.topics.get(&Topic::Changes).cloned().unwrap_or_default())
     }
 
     fn close(&mut self, row: Row) -> Vec<Closed> {
@@ -264,6 +254,11 @@ mod tests {
 
     use super::*;
 
+    fn replaced(record: &Record, library: &mut dyn Library) -> Vec<loft_settlement::lost::Replaced> {
+        let sheaves = record.changes().stretches().into_iter().flatten();
+        sheaves.flat_map(|it| it.steps(library).unwrap()).map(|step| step.row).collect()
+    }
+
     #[test]
     fn each_drag_is_kept_once_and_is_read_back_in_order_from_volumes_and_from_memory() {
         let (mut live, mut trailing, mut record) = (Layout::new(), Trailing::new(), Record::default());
@@ -279,11 +274,14 @@ mod tests {
             firsts.extend((frame % 20 == 0).then_some(edit.priority()));
             let times_us = trailing.bound()..edit.time;
             trailing.add(edit);
+            if frame % 20 < 19 {
+                continue;
+            }
             let rows = trailing.cut(times_us.end, retention, &mut library).unwrap().rows;
             record.write(rows, trailing.layout(), times_us, terms, &mut library).unwrap();
         }
-        let rows = record.replaced_since(firsts[3].time(), &mut library).unwrap();
-        assert_eq!(Vec::from_iter(rows.iter().map(|it| it.change)), firsts[3..]);
+        let rows = replaced(&record, &mut library);
+        assert_eq!(Vec::from_iter(rows[1..].iter().map(|it| it.change)), firsts);
         assert!(record.volumes().count() > 0);
     }
 
@@ -301,7 +299,7 @@ mod tests {
         let mut library = BTreeMap::new();
         record.write(rows, trailing.layout(), 0..10_000, terms, &mut library).unwrap();
         assert_eq!(BTreeSet::from_iter(library.keys()), record.volumes().collect());
-        assert!((1..1_000).contains(&record.replaced_since(0, &mut library).unwrap().len()));
+        assert!((1..1_000).contains(&replaced(&record, &mut library).len()));
     }
 
     #[test]
@@ -320,7 +318,7 @@ mod tests {
             assert!(rows.len() < 1_000);
             record.write(rows, trailing.layout(), times_us, terms, &mut library).unwrap();
         }
-        let rows = record.replaced_since(0, &mut library).unwrap();
+        let rows = replaced(&record, &mut library);
         let times_us = Vec::from_iter(rows.iter().map(|it| it.change.time()));
         assert_eq!(times_us, Vec::from_iter(times_us[0]..=4_500));
     }

@@ -41,26 +41,26 @@ impl Filed {
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Bound {
-    name: String,
+pub(crate) struct Bound {
+    pub name: String,
     keys: RangeInclusive<u128>,
     size_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Run {
+pub(crate) struct Run {
     last_number: u64,
-    last_us: u64,
-    volumes: Vec<Bound>,
+    pub last_us: u64,
+    pub volumes: Vec<Bound>,
 }
 
 /// A clone shares the rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Series {
     /// The oldest first.
-    runs: Vec<Arc<Run>>,
+    pub runs: Vec<Arc<Run>>,
     /// The rows that are in no run, a list for each cut.
-    unbound: Vec<Arc<Vec<Filed>>>,
+    pub unbound: Vec<Arc<Vec<Filed>>>,
     #[serde(deserialize_with = "bounded_count")]
     pub unbound_bytes: u64,
     #[serde(deserialize_with = "bounded_count")]
@@ -132,6 +132,11 @@ impl Series {
         }
     }
 
+    /// Drops every row, and passes over a number, so that even a reader who had them all can tell that some are missing.
+    pub fn break_off(&mut self) {
+        *self = Self { count: self.count + 1, forgotten_us: self.forgotten_us, ..Self::default() };
+    }
+
     pub fn drop_oldest_run(&mut self) {
         self.runs.drain(..self.runs.len().min(1));
     }
@@ -190,7 +195,7 @@ impl Series {
 }
 
 impl Bound {
-    fn read(&self, library: &mut dyn Library) -> Result<Vec<Filed>, Error> {
+    pub fn read(&self, library: &mut dyn Library) -> Result<Vec<Filed>, Error> {
         let mut plain = Vec::new();
         DeflateDecoder::new(&library.read(&self.name)?[..]).read_to_end(&mut plain)?;
         Ok(postcard::from_bytes(&plain)?)

@@ -233,6 +233,7 @@ impl Trailing {
         self.annals.append(amendment, bound_us);
         let mut severed = std::mem::take(&mut self.changes.severed);
         severed.extend(replayed.severed);
+        self.watch.recorder().into_iter().for_each(|it| it.note_replayed(&self.layout, &replayed.keeps));
         self.end_step(bound_us, replayed.keeps);
         if has_waited {
             self.forked.end_cut();
@@ -375,7 +376,7 @@ impl Trailing {
             if !deleted.is_empty() {
                 layout.solve();
             }
-            recorder.note_replaced(layout, edit, |attr| deferred.written(layout, attr));
+            recorder.note_replaced(layout, edit, is_overdue, |attr| deferred.written(layout, attr));
             if is_overdue {
                 recorder.note_overdue(edit);
             }

@@ -80,14 +80,14 @@ fn the_rows_take_a_layout_back_to_before_any_gesture() {
 }
 
 #[test]
-fn a_drag_gives_one_row_and_another_for_an_interruption_or_a_cancellation() {
+fn a_drag_gives_one_row_in_each_cut_and_another_for_an_interruption_or_a_cancellation() {
     let mut yard = Yard::default();
     let set = |x| Request::Set { values: vec![("A.x".into(), Value::Number(x))] };
     let frame = |x, role| set(x).in_gesture(Gesture { number: 1, role });
     assert!(yard.edit(1, &Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() }));
     for x in 1..=200 {
         assert!(yard.edit(1, &frame(x, Role::Do)) && (x != 100 || yard.edit(2, &set(-1))));
-        if x % 30 == 0 {
+        if x == 150 {
             yard.cut();
         }
     }
@@ -95,5 +95,8 @@ fn a_drag_gives_one_row_and_another_for_an_interruption_or_a_cancellation() {
     yard.cut();
     let drag = yard.rows[1].change;
     let rows = Vec::from_iter(yard.rows[1..].iter().map(|it| (it.change == drag, it.role)));
-    assert_eq!(rows, [(true, Role::Do), (false, Role::Do), (true, Role::Do), (true, Role::Cancel)]);
+    assert_eq!(
+        rows,
+        [(true, Role::Do), (false, Role::Do), (true, Role::Do), (true, Role::Do), (true, Role::Cancel)]
+    );
 }

@@ -138,7 +138,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
 }
 
 /// The record as of the last cut that the server has worked through, and its volumes.
-async fn last_record(node: &Node) -> Result<(Record, Stacks), Problem> {
+pub(super) async fn last_record(node: &Node) -> Result<(Record, Stacks), Problem> {
     if !inspect(node, Server::has_settled_layout).await? {
         return Err(Problem::unavailable("the server has yet to copy the record from a peer"));
     }

@@ -203,13 +203,13 @@ fn describe(
 }
 
 /// Says who made an edit, and when.
-struct Stamper<'a> {
-    gate: &'a Gate,
-    calendar: Calendar,
+pub(super) struct Stamper<'a> {
+    pub gate: &'a Gate,
+    pub calendar: Calendar,
 }
 
 impl Stamper<'_> {
-    fn stamp(&self, at: Priority) -> ObjectWriter {
+    pub fn stamp(&self, at: Priority) -> ObjectWriter {
         ObjectWriter::default()
             .field("time", &self.date(at.time()))
             .field("time_us", &at.time())
@@ -217,7 +217,7 @@ impl Stamper<'_> {
             .field("writer", &format!("{:x}", at.writer_number()))
     }
 
-    fn date(&self, time_us: u64) -> String {
+    pub fn date(&self, time_us: u64) -> String {
         utc(self.calendar.date_us(time_us, self.gate.date_us()))
     }
 }

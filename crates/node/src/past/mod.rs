@@ -3,6 +3,7 @@
 //! None of it is on the path of an edit. The engine only queues pointers to the items that it has shown, and the
 //! trailing copy is only cloned. All else happens on threads that give way to the server's own.
 
+mod activity;
 mod aside;
 mod backup;
 mod history;
@@ -11,6 +12,7 @@ mod mending;
 mod peers;
 mod recorder;
 mod releases;
+mod rewinding;
 mod sister;
 mod upgrade;
 mod witness;
@@ -52,6 +54,7 @@ pub(crate) struct Past {
     stores: RwLock<Option<Arc<Stores>>>,
     pub shown: recorder::Queue,
     pub points: witness::Points,
+    catalogue: loft_activity::Catalogue,
     layout_turns: Arc<Semaphore>,
     making_turns: Semaphore,
     history_turn: Arc<Semaphore>,
@@ -73,6 +76,7 @@ impl Default for Past {
             stores: RwLock::default(),
             shown: recorder::Queue::default(),
             points: witness::Points::default(),
+            catalogue: Default::default(),
             layout_turns: Semaphore::new(LAYOUT_TURNS).into(),
             making_turns: Semaphore::new(MAKING_TURNS),
             history_turn: Semaphore::new(1).into(),
@@ -171,11 +175,12 @@ impl Past {
 /// Starts the background work, and gives the routes.
 pub(crate) fn start(node: &Arc<Node>) -> Router {
     recorder::start(node.clone());
+    tokio::spawn(rewinding::keep_catalogue(node.clone()));
     tokio::spawn(witness::examine_points(node.clone()));
     tokio::spawn(mending::mend_history(node.clone()));
     tokio::spawn(mending::mend_releases(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(peers::routes());
-    routes.with_state(node.clone())
+    routes.merge(activity::routes()).with_state(node.clone())
 }
 
 /// Waits for what a read's `after` and `sync` ask for.

@@ -24,6 +24,6 @@ pub use self::grave::{Grave, Shape};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::namesakes;
 pub(crate) use self::recorder::Recorder;
-pub use self::replaced::Replaced;
+pub use self::replaced::{Import, Replaced};
 pub use self::row::{Entry, Row, Thing, Work};
 pub(crate) use self::tracing::{Behind, behind, trace_winners};

@@ -105,9 +105,10 @@ impl Recorder {
         &mut self,
         layout: &Layout,
         edit: &Edit,
+        is_overdue: bool,
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
-        let Some(row) = self.gestures.row(layout, edit, written) else { return };
+        let Some(row) = self.gestures.row(layout, edit, is_overdue, written) else { return };
         if self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
             self.rows.retain(|row| !matches!(row, Row::Replaced(_) | Row::ReplacedTooMuch));
             self.rows.push(Row::ReplacedTooMuch);
@@ -115,6 +116,12 @@ impl Recorder {
         }
         self.cut.replaced_bytes += row.size_bytes();
         self.rows.push(Row::Replaced(row.into()));
+    }
+
+    /// Notes the keeps that a cut's replay is about to replace.
+    pub fn note_replayed(&mut self, layout: &Layout, keeps: &BTreeMap<Place, crate::notes::Kept>) {
+        self.rows
+            .extend(self.gestures.end_cut(layout, keeps).into_iter().map(|row| Row::Replaced(row.into())));
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.

@@ -1,16 +1,19 @@
 //! What each gesture replaced, so that a layout can be taken back to before it. No computed value is kept.
 //!
-//! An edit gives a row only for what its gesture had not replaced already, so a drag gives one, however many frames it has.
-//! It gives another wherever a colleague's write has come in between, and when its role changes.
+//! An edit gives a row only for what its gesture had not replaced already in this cut, so a drag gives one for each cut,
+//! however many frames it has. It gives another wherever a colleague's write has come in between, and when its role changes.
+//! So the rows after any cut take the layout back to exactly that cut.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use loft_layout::raw::{CheckRecord, ConstraintRecord, ShapeRecord, Slot, UNWRITTEN};
-use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Role, Template, Value, Writer};
+use loft_layout::raw::{CheckRecord, ConstraintRecord, RAISED, ShapeRecord, Slot, UNWRITTEN};
+use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Role, Template, Value, Writer, WrittenBy};
 use loft_solver::Attr;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+
+use crate::notes::{self, Kept, Place};
 
 /// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
 const MOST_WRITERS: usize = 8_192;
@@ -29,15 +32,45 @@ pub struct Replaced {
     /// What its gesture is for, as of this edit.
     pub role: Role,
     /// The write that each attribute had, if it had one.
-    writes: Vec<(Id, Field, Option<Write>)>,
+    pub writes: Vec<(Id, Field, Option<Write>)>,
     /// The keep slots of the attributes that its removals may have kept.
-    keeps: Vec<(Id, Field, Option<Slot>)>,
-    /// What it took away.
-    shapes: Vec<ShapeRecord>,
-    constraints: Vec<ConstraintRecord>,
+    pub keeps: Vec<(Id, Field, Option<Slot>)>,
+    /// The shapes that it deleted.
+    pub shapes: Vec<ShapeRecord>,
+    /// The constraints that it took away.
+    pub constraints: Vec<ConstraintRecord>,
     checks: Vec<EndedCheck>,
     /// The identities of whatever it made are among these.
     made: Option<Range<Priority>>,
+    /// The import that it showed, unless that was rejected.
+    pub raised: Option<Import>,
+}
+
+/// What was behind a curtain as that was raised.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    /// From the curtain to the edit that raised it.
+    span: Range<Priority>,
+    /// How many shapes.
+    pub shapes: usize,
+    /// How many constraints and checks.
+    pub ties: usize,
+}
+
+impl Import {
+    fn raised_by(layout: &Layout, edit: &Edit) -> Option<Self> {
+        let (raw, span) = (layout.raw(), layout.curtain_of(edit.writer)?.id..edit.priority());
+        let import = Self { span, shapes: 0, ties: 0 };
+        let shapes = raw.hidden_shapes().filter(|&it| import.covers(raw.shape_id(it))).count();
+        let checks = raw.hidden_checks().map(|it| raw.check_id(it));
+        let ties = raw.constraints().map(|it| raw.constraint_id(it)).chain(checks);
+        Some(Self { shapes, ties: ties.filter(|&it| import.covers(it)).count(), ..import })
+    }
+
+    /// Whether something was part of it.
+    pub fn covers(&self, id: Id) -> bool {
+        id.writer() == self.span.start.writer() && self.span.start < id && id < self.span.end
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +93,15 @@ struct Latest {
 
 /// The gestures that may go on.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Gestures(BTreeMap<Writer, Latest>);
+pub(crate) struct Gestures {
+    latest: BTreeMap<Writer, Latest>,
+    /// Each writer's first edit in the cut in hand, of those that name a gesture.
+    #[serde(skip)]
+    firsts: FxHashMap<Writer, Priority>,
+    /// The change and the role of each overdue edit in it.
+    #[serde(skip)]
+    overdue: BTreeMap<Priority, (Priority, Role)>,
+}
 
 impl Gestures {
     /// The row for an edit that is about to be settled. `written` gives an attribute's write, which may not be in the layout yet.
@@ -68,12 +109,15 @@ impl Gestures {
         &mut self,
         layout: &Layout,
         edit: &Edit,
+        is_overdue: bool,
         written: impl Fn(Attr) -> (i64, Priority),
     ) -> Option<Replaced> {
         let (change, role, has_turned) = self.follow(edit);
         let (here, made) = (edit.priority(), edit.makes_something().then(|| edit.span()));
-        let (writes, keeps, shapes, constraints, checks) = Default::default();
-        let mut row = Replaced { change, edit: here, role, writes, keeps, shapes, constraints, checks, made };
+        let own_from =
+            if change == here { here } else { change.max(*self.firsts.get(&edit.writer).unwrap_or(&here)) };
+        self.overdue.extend(is_overdue.then_some((here, (change, role))));
+        let mut row = Replaced { made, ..Replaced::nothing(change, here, role) };
         let mut ended = FxHashSet::default();
         for (priority, op) in edit.parts() {
             match op {
@@ -82,7 +126,8 @@ impl Gestures {
                     let Some(slot) = layout.raw().find_shape(shape) else { continue };
                     let attr = layout.raw().attr(slot, field).filter(|&it| !layout.raw().is_unwritten(it));
                     let old = attr.map(|attr| (attr, written(attr)));
-                    let is_own = |old: Priority| old.writer_number() == here.writer_number() && old >= change;
+                    let is_own =
+                        |old: Priority| old.writer_number() == here.writer_number() && old >= own_from;
                     if old.is_none_or(|(_, (_, old))| old < priority && !is_own(old)) {
                         let old = old.map(|(attr, (raw, old))| (old, layout.raw().typed(attr, raw)));
                         row.writes.push((shape, field.clone(), old));
@@ -107,26 +152,47 @@ impl Gestures {
                     }
                     row.shapes.push(layout.raw().shape_record(shape.slot()));
                 }
+                Op::Define { name, .. } if **name == *RAISED => row.raised = Import::raised_by(layout, edit),
                 _ => {}
             }
         }
         if !ended.is_empty() || edit.removals().next().is_some() {
             row.note_passing_ties(layout, edit);
         }
-        (has_turned || row.made.is_some() || !row.writes.is_empty() || !ended.is_empty()).then_some(row)
+        let replaces_nothing = row.writes.is_empty() && row.keeps.is_empty() && ended.is_empty();
+        (has_turned || row.made.is_some() || !replaces_nothing).then_some(row)
+    }
+
+    /// Ends a cut with the rows for the keeps that its overdue edits have changed, before the layout has those. A keep is put
+    /// down to the overdue edit that it ranks at, or else to the last one up to its removal.
+    pub fn end_cut(&mut self, layout: &Layout, keeps: &BTreeMap<Place, Kept>) -> Vec<Replaced> {
+        let (overdue, mut rows) = (std::mem::take(&mut self.overdue), BTreeMap::new());
+        self.firsts.clear();
+        for (place @ (shape, field), new) in keeps {
+            let old = notes::kept(layout, place);
+            let Some((rank, _)) = new.as_ref().or(old.as_ref()).filter(|_| *new != old) else { continue };
+            let cause = overdue.get_key_value(&rank.wish.with_part(0));
+            let cause = cause.or(overdue.range(..=rank.lift).next_back()).or(overdue.last_key_value());
+            let Some((&edit, &(change, role))) = cause else { continue };
+            let slot = layout.raw().attr_of(*shape, field).and_then(|attr| layout.raw().slot(attr));
+            let row = rows.entry(edit).or_insert_with(|| Replaced::nothing(change, edit, role));
+            row.keeps.push((*shape, field.clone(), slot));
+        }
+        rows.into_values().collect()
     }
 
     /// The change that an edit is part of, its role, and whether that differs from the edit's before it.
     fn follow(&mut self, edit: &Edit) -> (Priority, Role, bool) {
         let Some(gesture) = edit.gesture() else { return (edit.priority(), Role::Do, false) };
-        if self.0.len() >= MOST_WRITERS {
-            let mut times = Vec::from_iter(self.0.values().map(|it| it.last_us));
+        self.firsts.entry(edit.writer).or_insert(edit.priority());
+        if self.latest.len() >= MOST_WRITERS {
+            let mut times = Vec::from_iter(self.latest.values().map(|it| it.last_us));
             let (_, &mut middle_us, _) = times.select_nth_unstable(MOST_WRITERS / 2);
-            self.0.retain(|_, it| it.last_us > middle_us);
+            self.latest.retain(|_, it| it.last_us > middle_us);
         }
-        let earlier = self.0.get(&edit.writer).filter(|it| it.number == gesture.number).copied();
+        let earlier = self.latest.get(&edit.writer).filter(|it| it.number == gesture.number).copied();
         let first = earlier.map_or(edit.priority(), |it| it.first);
-        self.0.insert(
+        self.latest.insert(
             edit.writer,
             Latest { number: gesture.number, role: gesture.role, first, last_us: edit.time },
         );
@@ -135,13 +201,31 @@ impl Gestures {
 }
 
 impl Replaced {
+    fn nothing(change: Priority, edit: Priority, role: Role) -> Self {
+        let (writes, keeps, shapes, constraints, checks, made, raised) = Default::default();
+        Self { change, edit, role, writes, keeps, shapes, constraints, checks, made, raised }
+    }
+
+    /// Identities, the newest first, among which are those of all that it made.
+    pub fn made(&self) -> impl Iterator<Item = Id> + Clone {
+        self.made.iter().flat_map(|span| {
+            let parts = (span.start.part()..span.end.part()).step_by(Priority::PARTS_PER_OP as usize);
+            parts.rev().map(|it| span.start.with_part(it))
+        })
+    }
+
+    /// The checks that it took away, each with its shapes.
+    pub fn checks(&self) -> impl Iterator<Item = (Id, &[Id])> {
+        self.checks.iter().map(|check| (check.id, &check.shapes[..]))
+    }
+
     /// Roughly what it takes in memory. It is the same on every machine.
     pub(super) fn size_bytes(&self) -> usize {
         let size = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
         512 + 2 * size.expect("a row is plain data")
     }
 
-    /// Notes the keep slots that a constraint may set which the edit both defines and takes away.
+    /// Notes the keep slots that a constraint may set which has gone already, or which the edit both defines and takes away.
     fn note_passing_ties(&mut self, layout: &Layout, edit: &Edit) {
         let (removed, deleted) =
             (FxHashSet::from_iter(edit.removals()), FxHashSet::from_iter(edit.deletions().map(|it| it.1)));
@@ -159,11 +243,12 @@ impl Replaced {
                         }
                     }
                 }
-                Op::Remove { keep: Some(keep), .. } => {
+                Op::Remove { keep: Some(keep), constraint }
+                    if !layout.has_constraint(constraint.resolve(self.edit)) =>
+                {
                     let shape = keep.shape.resolve(self.edit);
-                    let is_new =
-                        shape.with_part(0) != self.edit && layout.raw().attr_of(shape, &keep.field).is_none();
-                    self.keeps.extend(is_new.then(|| (shape, keep.field.clone(), None)));
+                    let slot = layout.raw().attr_of(shape, &keep.field).and_then(|it| layout.raw().slot(it));
+                    self.keeps.push((shape, keep.field.clone(), slot));
                 }
                 _ => {}
             }
@@ -191,13 +276,7 @@ impl Replaced {
 
     /// Takes a scratch copy of the settled layout back past this row, once it has been taken back past all later ones. Solve next.
     pub fn rewind(&self, layout: &mut Layout) {
-        let made = self.made.iter().flat_map(|span| {
-            (span.start.part()..span.end.part())
-                .step_by(Priority::PARTS_PER_OP as usize)
-                .rev()
-                .map(|it| span.start.with_part(it))
-        });
-        for id in made {
+        for id in self.made() {
             layout.raw_mut().remove(id, None);
             layout.raw_mut().remove_check(id);
             layout.raw_mut().delete(id);

@@ -1,0 +1,87 @@
+//! Which steps can have changed some attributes: those that touch their groups, or anything upstream of those.
+//!
+//! A cone only grows on the way back, as steps put constraints back. One that holds too much costs only time.
+
+use loft_layout::raw::RAISED;
+use loft_layout::{Attr, Id, Layout};
+use loft_settlement::lost::Replaced;
+use loft_solver::Con;
+
+use crate::catalogue::{Subject, Subjects};
+use crate::measure::adjustable;
+
+#[derive(Default)]
+pub(crate) struct Cone {
+    /// The attributes that it has gone upstream from, with their shapes, since a handle is used again.
+    attrs: rustc_hash::FxHashSet<(Id, Attr)>,
+    shapes: rustc_hash::FxHashSet<Id>,
+    /// Those shapes, and the edits that made their constraints.
+    pub subjects: Subjects,
+}
+
+impl Cone {
+    /// Takes in a whole shape, with the edits that made it, showed it, and made each constraint or check that names it.
+    pub fn add_shape(&mut self, layout: &Layout, slot: u32) {
+        let (raw, shape) = (layout.raw(), layout.raw().shape_id(slot));
+        let constraints = raw.constraints_on(slot).into_iter().map(|con| raw.constraint_id(con));
+        let checks = raw.checks_on(slot).into_iter().map(|check| raw.check_id(check));
+        constraints.chain(checks).chain([shape]).for_each(|made| self.add_maker(made));
+        self.subjects.insert(Subject::of(RAISED));
+        self.add(layout, raw.cells(slot).collect());
+    }
+
+    /// Takes in some attributes, and all that is upstream of them.
+    pub fn add(&mut self, layout: &Layout, mut attrs: Vec<Attr>) {
+        let (raw, solver) = (layout.raw(), layout.raw().solver());
+        while let Some(attr) = attrs.pop() {
+            let (slot, shape) = (solver.owner(attr), raw.shape_id(solver.owner(attr)));
+            if !self.attrs.insert((shape, attr)) {
+                continue;
+            }
+            if self.shapes.insert(shape) {
+                self.subjects.insert(Subject::of(shape));
+            }
+            let may_compute = |&con: &Con| adjustable(solver, con).any(|term| term == attr);
+            for con in solver.constraints_at(attr).chain(raw.waiting_on(slot)).filter(may_compute) {
+                self.add_maker(solver.priority(con));
+                attrs.extend(solver.terms(con).filter(|&term| term != attr));
+            }
+        }
+    }
+
+    /// Takes in what a step had taken away from it, once the layout has been taken back past that.
+    pub fn widen(&mut self, layout: &Layout, row: &Replaced) {
+        let (raw, solver) = (layout.raw(), layout.raw().solver());
+        let mut ties =
+            Vec::from_iter(row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks()));
+        // A tie does not come back while a step that deleted one of its shapes is left out.
+        let absent = ties.iter().flat_map(|it| it.1).filter(|&&shape| raw.find_shape(shape).is_none());
+        self.subjects.extend(absent.map(Subject::of));
+        // One tie may lead to another's shape.
+        while let near @ [_, ..] =
+            &Vec::from_iter(ties.extract_if(.., |it| it.1.iter().any(|it| self.shapes.contains(it))))[..]
+        {
+            for &(tie, _) in near {
+                self.add_maker(tie);
+                let is_held = |attr| self.shapes.contains(&raw.shape_id(solver.owner(attr)));
+                if let Some(con) =
+                    raw.find_constraint(tie).filter(|&con| adjustable(solver, con).any(is_held))
+                {
+                    self.add(layout, solver.terms(con).collect());
+                }
+            }
+        }
+    }
+
+    pub fn attrs(&self) -> impl Iterator<Item = Attr> {
+        self.attrs.iter().map(|&(_, attr)| attr)
+    }
+
+    pub fn meets(&self, row: &Replaced) -> bool {
+        Subject::all_of(row).any(|it| self.subjects.contains(&it))
+    }
+
+    fn add_maker(&mut self, made: Id) {
+        self.subjects.insert(Subject::of(made.with_part(0)));
+    }
+}

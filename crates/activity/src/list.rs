@@ -1,0 +1,133 @@
+//! Listing changes, the newest first. An edit that was made offline stands at the time that it was made.
+
+use std::collections::BTreeMap;
+
+use loft_layout::Role;
+use loft_query::Query;
+use rustc_hash::FxHashSet;
+
+use crate::rewind::is_first;
+use crate::sought::Sought;
+use crate::{ChangeId, Effect, Error, Past, Rewind, Shift, Summary};
+
+/// Which changes to list. A change must meet every condition. One that left the layout as it was is never listed.
+pub struct Question {
+    /// Only those that created, deleted or altered the shape with this id, or another of its line. It may be deleted.
+    pub shape: Option<String>,
+    /// Only those that did so to a shape that matches now, or did when it was deleted, or that tied or untied one.
+    pub place: Option<Query>,
+    /// Only those of the writers with these numbers.
+    pub is_by: Option<Box<dyn Fn(u64) -> bool + Send>>,
+    /// Only those that began at this time or later.
+    pub since_us: u64,
+    /// Only those before this one.
+    pub before: Option<ChangeId>,
+    /// The most to list.
+    pub limit: usize,
+}
+
+impl Question {
+    /// The newest changes of any kind.
+    pub fn newest(limit: usize) -> Self {
+        Self { shape: None, place: None, is_by: None, since_us: 0, before: None, limit }
+    }
+}
+
+/// One gesture.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// It says when it began, and whose it is.
+    pub id: ChangeId,
+    /// What it was for.
+    pub role: Role,
+    /// What it did.
+    pub summary: Summary,
+    /// What it did to the shape that was asked about.
+    pub shifts: Vec<Shift>,
+}
+
+/// An answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// The newest first.
+    pub changes: Vec<Change>,
+    /// What to give as [`before`](Question::before), if there may be more.
+    pub next: Option<ChangeId>,
+    /// If it came to the end of the steps that are kept: changes up to this time may be missing, or count too little.
+    pub forgotten_us: Option<u64>,
+}
+
+impl Past<'_> {
+    /// Answers a question.
+    pub fn list(&mut self, question: &Question) -> Result<Listing, Error> {
+        let mut listed = FxHashSet::default();
+        let attempt = |rewind: &mut Rewind| list(rewind, question, &mut listed);
+        match question {
+            // Whether a deleted shape matched takes all that was upstream of it, wherever it was.
+            Question { place: Some(_), .. } | Question { shape: None, is_by: None, .. } => {
+                self.attempt(None, attempt)
+            }
+            Question { shape: Some(_), .. } => self.attempt(Some(&|_| false), attempt),
+            Question { is_by: Some(is_by), .. } => self.attempt(Some(is_by), attempt),
+        }
+    }
+}
+
+/// Gives nothing if it has passed a later step of a change before finding that it must list that. `listed` has it next time.
+fn list(
+    rewind: &mut Rewind,
+    question: &Question,
+    listed: &mut FxHashSet<ChangeId>,
+) -> Result<Option<Listing>, Error> {
+    let mut passed = FxHashSet::default();
+    let mut sought = Sought::new(rewind, question);
+    let (mut open, mut found) = (BTreeMap::<ChangeId, Effect>::new(), BTreeMap::new());
+    let (mut lowest, mut forgotten_us) = (ChangeId::first_at(question.since_us), None);
+    while !(sought.is_unborn() && open.is_empty()) {
+        let Some(step) = rewind.next_step()? else {
+            forgotten_us = rewind.forgotten_us()?;
+            break;
+        };
+        if step.cut_us < lowest.0.time() && sought.is_known() {
+            break;
+        }
+        let (id, mut ended) = (ChangeId::of(&step), open.split_off(&ChangeId::first_at(step.cut_us + 1)));
+        let is_wanted = id >= lowest
+            && question.before.is_none_or(|before| id < before)
+            && (open.contains_key(&id) || listed.contains(&id) || sought.may_be_changed_by(&step.row))
+            && question.is_by.as_ref().is_none_or(|is_by| is_by(id.0.writer_number()));
+        passed.extend((!is_wanted && !is_first(&step)).then_some(id));
+        if is_wanted {
+            let held = open.entry(id).or_insert_with(|| Effect { role: step.row.role, ..Effect::default() });
+            let (effect, step) = rewind.measure_drag(step)?;
+            held.precede(effect);
+            sought.follow(rewind, &step.row);
+            ended.extend(is_first(&step).then(|| open.remove_entry(&id)).flatten());
+        } else if sought.must_follow(&step.row) {
+            rewind.pass(step.clone());
+            sought.follow(rewind, &step.row);
+        } else {
+            rewind.pass(step);
+        }
+        found.extend(ended.into_iter().filter_map(|it| judge(&sought, it)));
+        while found.len() > question.limit {
+            found.pop_first();
+        }
+        lowest = found.keys().next().filter(|_| found.len() == question.limit).map_or(lowest, |&it| it);
+    }
+    if !sought.is_known() {
+        return Err(Error::UnknownShape(question.shape.clone().unwrap_or_default()));
+    }
+    found.extend(open.split_off(&lowest).into_iter().filter_map(|it| judge(&sought, it)));
+    let changes = Vec::from_iter(found.into_values().rev().take(question.limit));
+    let next = changes.last().map(|it| it.id).filter(|_| changes.len() == question.limit);
+    listed.extend(changes.iter().map(|it| it.id));
+    let is_whole = changes.iter().all(|it| !passed.contains(&it.id));
+    Ok(is_whole.then_some(Listing { changes, next, forgotten_us }))
+}
+
+fn judge(sought: &Sought, (id, effect): (ChangeId, Effect)) -> Option<(ChangeId, Change)> {
+    let change =
+        || Change { id, role: effect.role, summary: effect.summary(), shifts: sought.shifts_in(&effect) };
+    sought.is_changed_by(&effect).then(|| (id, change()))
+}

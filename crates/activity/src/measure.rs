@@ -1,0 +1,166 @@
+//! Taking one step back, and seeing what differs.
+//!
+//! Only what is downstream of the step's own attributes can differ. So the cost follows its reach, and not the layout.
+
+use std::collections::BTreeSet;
+
+use fixedbitset::FixedBitSet;
+use loft_layout::{Attr, Field, Id, Layout, Value};
+use loft_settlement::lost::Replaced;
+use loft_solver::{Con, Solver};
+
+use crate::effect::{Effect, MOST_SUBJECTS, Named, Shift};
+
+pub(crate) fn adjustable(solver: &Solver, con: Con) -> impl Iterator<Item = Attr> {
+    solver.terms(con).take(solver.adjustable(con))
+}
+
+/// The layout must be solved, and as the step left it. It ends solved, and as the step found it.
+pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> Effect {
+    let mut made = Vec::from_iter(row.made());
+    made.reverse();
+    let imports = Vec::from_iter(row.raised.clone().filter(|_| !is_behind_curtain(layout, row)));
+    let (created, (defined, mut tied)) = (shapes_among(layout, &made), ties_among(layout, &made));
+    let (values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
+    row.rewind(layout);
+    layout.solve();
+
+    let deleted = shapes_among(layout, &Vec::from_iter(row.shapes.iter().map(|it| it.id)));
+    let ended = row.constraints.iter().map(|it| it.id).chain(row.checks().map(|(check, _)| check));
+    let (removed, untied) = ties_among(layout, &Vec::from_iter(ended));
+    tied.extend(untied);
+    let shifts = Vec::from_iter(values.into_iter().filter_map(|it| shift(layout, it)));
+    let renamed = ids.into_iter().filter_map(|(shape, after)| Some([name_of(layout, shape)?, after]));
+    let renamed = renamed.filter(|[before, after]| before != after).flatten().collect();
+
+    // An undo writes much that stays as it is, only to turn constraints round.
+    let has_shifted = |shape, field| shifts.binary_search_by(|it| (it.shape, &it.field).cmp(&(shape, field)));
+    let written = row.writes.iter().filter(|(shape, field, _)| has_shifted(*shape, field).is_ok());
+    let was_pulled =
+        |shape: &Id| shifts.is_empty() || shifts.binary_search_by_key(shape, |it| it.shape).is_ok();
+    let worked_on = written.clone().map(|(shape, ..)| *shape).chain(tied.iter().copied().filter(was_pulled));
+    let mut seen = BTreeSet::new();
+    let subjects = worked_on.filter(|&it| seen.insert(it)).filter_map(|it| Some((it, name_of(layout, it)?)));
+    let subjects = subjects.take(MOST_SUBJECTS).collect();
+    let written = written.map(|(_, field, _)| field.clone()).collect();
+    Effect {
+        role: row.role,
+        shifts,
+        imports,
+        created,
+        deleted,
+        renamed,
+        defined,
+        removed,
+        tied,
+        subjects,
+        written,
+    }
+}
+
+pub(crate) fn is_behind_curtain(layout: &Layout, row: &Replaced) -> bool {
+    layout.is_hidden(row.edit.with_part(Id::MAX_PART))
+}
+
+/// The id of a shape that shows.
+pub(crate) fn name_of(layout: &Layout, shape: Id) -> Option<String> {
+    layout.shape_with(shape).filter(|_| !layout.is_hidden(shape)).map(|it| it.name().into())
+}
+
+fn shapes_among(layout: &Layout, ids: &[Id]) -> Vec<Named> {
+    ids.iter().filter_map(|&id| Some((id, name_of(layout, id)?))).collect()
+}
+
+/// The constraints and checks that show, and their shapes.
+fn ties_among(layout: &Layout, ids: &[Id]) -> (Vec<Id>, Vec<Id>) {
+    let (raw, mut ties, mut shapes) = (layout.raw(), Vec::new(), Vec::new());
+    for &id in ids.iter().filter(|&&id| !layout.is_hidden(id)) {
+        if let Some(con) = raw.find_constraint(id) {
+            shapes.extend(raw.shapes_of(con).map(|shape| raw.shape_id(shape)));
+            ties.push(id);
+        } else if let Some(check) = layout.check_with(id) {
+            shapes.extend(check.shapes().map(|shape| shape.id()));
+            ties.push(id);
+        }
+    }
+    (ties, shapes)
+}
+
+/// The shapes that were given the same id as one that came or went.
+fn namesakes(layout: &Layout, row: &Replaced, created: &[Named]) -> Vec<Named> {
+    let raw = layout.raw();
+    let created = created.iter().filter_map(|(shape, _)| raw.find_shape(*shape));
+    let of_created =
+        created.flat_map(|it| raw.shapes_given(raw.shape_given_name(it)).filter(move |&to| to != it));
+    let all = of_created.chain(row.shapes.iter().flat_map(|it| raw.shapes_given(&it.name)));
+    shapes_among(layout, &Vec::from_iter(all.map(|shape| raw.shape_id(shape))))
+}
+
+fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
+    row.writes.iter().map(|it| (it.0, &it.1)).chain(row.keeps.iter().map(|it| (it.0, &it.1)))
+}
+
+/// Every attribute that a step can have changed.
+pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
+    let (raw, solver) = (layout.raw(), layout.raw().solver());
+    let mut constraints = Vec::from_iter(row.made().filter_map(|id| raw.find_constraint(id)));
+    if !(constraints.is_empty() && row.constraints.is_empty()) {
+        constraints.extend(raw.waiting());
+    }
+    let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field));
+    downstream(solver, own.chain(constraints.into_iter().flat_map(|con| adjustable(solver, con))))
+}
+
+/// Some attributes, and all that may be computed from them.
+pub(crate) fn downstream(solver: &Solver, from: impl Iterator<Item = Attr>) -> Vec<Attr> {
+    let mut cells = FixedBitSet::new();
+    let mut is_new = |attr: &Attr| {
+        !attr.is_cell() || {
+            cells.grow((attr.index() + 1).next_power_of_two());
+            !cells.put(attr.index())
+        }
+    };
+    let (mut reached, mut next) = (Vec::from_iter(from.filter(&mut is_new)), 0);
+    while let Some(&attr) = reached.get(next) {
+        for con in solver.constraints_at(attr) {
+            reached.extend(adjustable(solver, con).filter(&mut is_new));
+        }
+        next += 1;
+    }
+    reached
+}
+
+/// The values that show of those, and of the attributes that a step has taken away, in order of shape and field.
+fn values(layout: &Layout, row: &Replaced, mut reach: Vec<Attr>) -> Vec<(Id, Field, Value)> {
+    let raw = layout.raw();
+    // That is nearly the order wanted, and the one that they lie in.
+    reach.sort_unstable();
+    let mut reached = Vec::from_iter(reach.into_iter().map(|attr| {
+        let (shape, field) = raw.place(attr);
+        (raw.shape_id(shape), field, Some(attr))
+    }));
+    let absent = places(row).filter(|(shape, field)| raw.attr_of(*shape, field).is_none());
+    let absent = absent.filter(|(shape, _)| raw.find_shape(*shape).is_some());
+    reached.extend(absent.map(|(shape, field)| (shape, field, None)));
+    reached.retain(|(shape, field, _)| !field.is_hidden() && !layout.is_hidden(*shape));
+    reached.sort_unstable_by_key(|&(shape, field, _)| (shape, field));
+    reached.dedup();
+    reached
+        .into_iter()
+        .map(|(shape, field, attr)| (shape, field.clone(), value(layout, field, attr)))
+        .collect()
+}
+
+fn value(layout: &Layout, field: &Field, attr: Option<Attr>) -> Value {
+    attr.map_or_else(|| Value::empty(field), |attr| layout.raw().shown(attr))
+}
+
+fn shift(layout: &Layout, (shape, field, after): (Id, Field, Value)) -> Option<Shift> {
+    let slot = layout.raw().find_shape(shape).filter(|_| !layout.is_hidden(shape))?;
+    let before = value(layout, &field, layout.raw().attr(slot, &field));
+    let distance = match (&before, &after) {
+        (Value::Number(before), Value::Number(after)) => after - before,
+        _ => 0,
+    };
+    (before != after).then_some(Shift { shape, field, before, after, distance, is_interrupted: false })
+}

@@ -1,0 +1,49 @@
+//! Who has made edits that are saved and not yet settled, and so in no list. Settlement waits while any site is cut off.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Layout, Priority, Writer, WrittenBy};
+use rustc_hash::FxHashMap;
+
+use crate::cone::Cone;
+
+/// The time of each writer's last settled edit.
+#[derive(Default)]
+pub struct Settled(FxHashMap<Writer, u64>);
+
+impl Settled {
+    /// Those of the trailing copy's layout.
+    pub fn of(layout: &Layout) -> Self {
+        Self(layout.last_edits().map(|(writer, ..)| (writer, layout.last_time(writer))).collect())
+    }
+
+    /// The time of the newest of them.
+    pub fn until_us(&self) -> Option<u64> {
+        self.0.values().copied().max()
+    }
+
+    /// Each writer's last edit of those in a live layout that are not settled, the newest first. For a shape, only the writes
+    /// count that its values now come from.
+    pub fn lacks(&self, live: &Layout, shape: Option<&str>) -> Vec<Priority> {
+        let raw = live.raw();
+        let mut edits = match shape.and_then(|name| raw.shape_named(name)) {
+            None => Vec::from_iter(
+                live.last_edits().map(|(it, ..)| Priority::new(live.last_time(it), it.get(), 0)),
+            ),
+            Some(shape) => {
+                let mut cone = Cone::default();
+                cone.add_shape(live, shape);
+                cone.attrs()
+                    .chain(raw.attrs(shape).map(|it| it.1))
+                    .filter_map(|it| raw.write_in_force(it))
+                    .collect()
+            }
+        };
+        edits.retain(|edit| edit.time() > self.0.get(&edit.writer()).copied().unwrap_or_default());
+        edits.sort_unstable();
+        let mut last =
+            Vec::from_iter(BTreeMap::from_iter(edits.into_iter().map(|it| (it.writer(), it))).into_values());
+        last.sort_unstable_by(|a, b| b.cmp(a));
+        last
+    }
+}

@@ -1,0 +1,75 @@
+//! A change in words, the same in every interface.
+
+use loft_layout::Role;
+
+use crate::Summary;
+
+impl Summary {
+    /// What it did, to follow its author's name: "moved V1 and 30,569 more".
+    pub fn words(&self, role: Role) -> String {
+        let set = match &self.attributes[..] {
+            [] => "changed".into(),
+            attributes => format!("set {} of", attributes.join(", ")),
+        };
+        let altered = if self.moved > 0 { ("moved", self.moved) } else { (&*set, self.altered) };
+        let mut names = &self.subjects[..];
+        let mut parts = Vec::new();
+        for (verb, count) in [("created", self.created), ("deleted", self.deleted), altered] {
+            if count > 0 {
+                let named = std::mem::take(&mut names);
+                parts.push(format!("{verb} {}", some_shapes(&named[..named.len().min(count)], count)));
+            }
+        }
+        for (verb, count) in [("added", self.defined), ("removed", self.removed)] {
+            if count > 0 {
+                let named = std::mem::take(&mut names).join(", ");
+                let on = if named.is_empty() { "" } else { " on " };
+                parts.push(format!("{verb} {}{on}{named}", counted(count, "rule")));
+            }
+        }
+        let role = if role == Role::Do { String::new() } else { format!("{}: ", role.as_str()) };
+        role + &if parts.is_empty() { "changed nothing".into() } else { parts.join("; ") }
+    }
+}
+
+fn some_shapes(names: &[String], count: usize) -> String {
+    match count - names.len() {
+        _ if names.is_empty() => counted(count, "shape"),
+        0 => names.join(", "),
+        more => format!("{} and {} more", names.join(", "), grouped(more)),
+    }
+}
+
+fn counted(count: usize, noun: &str) -> String {
+    format!("{} {noun}{}", grouped(count), if count == 1 { "" } else { "s" })
+}
+
+fn grouped(count: usize) -> String {
+    if count < 1_000 { count.to_string() } else { format!("{},{:03}", grouped(count / 1_000), count % 1_000) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_name_the_subjects_once_and_count_the_rest() {
+        let of_v1 =
+            Summary { subjects: vec!["V1".into()], attributes: vec!["label".into()], ..Summary::default() };
+        let cases = [
+            (
+                Summary { moved: 30_070, altered: 30_071, ..of_v1.clone() },
+                Role::Do,
+                "moved V1 and 30,069 more",
+            ),
+            (Summary { altered: 1, ..of_v1.clone() }, Role::Undo, "undo: set label of V1"),
+            (
+                Summary { deleted: 1, moved: 1, removed: 2, ..of_v1.clone() },
+                Role::Do,
+                "deleted V1; moved 1 shape; removed 2 rules",
+            ),
+            (Summary { defined: 1, ..of_v1 }, Role::Do, "added 1 rule on V1"),
+        ];
+        cases.into_iter().for_each(|(summary, role, words)| assert_eq!(summary.words(role), words));
+    }
+}

@@ -1,0 +1,61 @@
+//! `loft changes`: every change after a cursor, for another program to follow.
+
+use std::io::{ErrorKind, Write, stdout};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use loft_activity::Cursor;
+use serde_json::Value;
+
+use crate::activity::TIMEOUT_MS;
+use crate::remote::{Target, text};
+
+const WAIT_MS: &str = "10000";
+/// A server that has not answered by then, well past its own limit, is passed over.
+const PATIENCE: Duration = Duration::from_secs(70);
+
+/// Print the changes after a cursor as JSON Lines, a page a line, each with the cursor to go on from
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The `cursor` of the last page that was dealt with [default: begin now]
+    #[arg(long)]
+    cursor: Option<Cursor>,
+    /// Go on printing changes as they are settled
+    #[arg(long)]
+    follow: bool,
+    /// Print JSON, as it does in any case
+    #[arg(long, hide = true)]
+    json: bool,
+}
+
+#[tokio::main]
+pub async fn run(Args { target, cursor, follow, .. }: Args) -> Result<ExitCode> {
+    let remote = target.open().await?;
+    let (mut cursor, mut is_first) = (cursor.map(|it| it.to_string()), true);
+    let sync = !follow && remote.can_sync().await;
+    loop {
+        let mut query = vec![("timeout_ms", TIMEOUT_MS)];
+        query.extend(cursor.as_deref().map(|cursor| ("cursor", cursor)));
+        query.extend(if is_first {
+            sync.then_some(("sync", "true"))
+        } else {
+            follow.then_some(("wait_ms", WAIT_MS))
+        });
+        let answer =
+            remote.call(|node| node.get("changes").query(&query).timeout(PATIENCE)).await?.text().await?;
+        let page: Value = serde_json::from_str(&answer)?;
+        let has_moved = cursor.replace(text(&page["cursor"])) != cursor;
+        if std::mem::take(&mut is_first) || has_moved {
+            match writeln!(stdout(), "{}", answer.trim_end()) {
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(ExitCode::SUCCESS),
+                written => written?,
+            }
+        }
+        if !follow && page["more"] != true {
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
+}
