@@ -655,6 +655,67 @@ paths:
               schema: { $ref: "#/components/schemas/History" }
         default: { $ref: "#/components/responses/Refused" }
 
+  /activity:
+    get:
+      operationId: getActivity
+      summary: Settled changes, a gesture each, the newest first
+      parameters:
+        - { name: shape, in: query, description: "Only those that altered it, by a ripple too. It may be deleted.", schema: { type: string } }
+        - { name: user, in: query, schema: { type: string } }
+        - { name: where, in: query, description: "Only changes to shapes that match, or did when they were deleted.", schema: { type: string } }
+        - { name: region, in: query, description: "The same for shapes that touch a rectangle, given as `x1,y1,x2,y2`.", schema: { type: string } }
+        - { name: since_seconds, in: query, description: The greatest age., schema: { type: integer } }
+        - { name: since_date_us, in: query, description: "The earliest date, in microseconds since 1970.", schema: { type: integer } }
+        - { name: before, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 50 } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The changes.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Activity" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /activity/{change}:
+    get:
+      operationId: getChange
+      summary: What one change did to each shape
+      parameters:
+        - { name: change, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: It leaves out shapes that other changes have deleted since.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Deeds" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /changes:
+    get:
+      operationId: followChanges
+      summary: Every change after a cursor, in the order of settlement
+      description: Any server takes any server's cursor. The answer is 410 if what follows the cursor is no longer all kept.
+      parameters:
+        - { name: cursor, in: query, description: "That of the page before. Without it, the answer only gives the present one.", schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 } }
+        - { name: wait_ms, in: query, description: How long to wait if nothing is new., schema: { type: integer, minimum: 0, maximum: 30000, default: 0 } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ChangePage" }
+        default: { $ref: "#/components/responses/Refused" }
+
   /writers/{writer}:
     get:
       operationId: getWriter
@@ -1187,6 +1248,69 @@ components:
         time_us: { type: integer, description: "Its place in the order of edits. A wrong clock can put it ahead of `time`." }
         user: { type: string }
         writer: { type: string }
+
+    Gesture:
+      allOf:
+        - $ref: "#/components/schemas/Stamp"
+        - type: object
+          required: [change, what, moved, altered, created, deleted, defined, removed, subjects]
+          properties:
+            change: { type: string, description: Its id. }
+            what: { type: string, description: "What it did, for people." }
+            role: { enum: [undo, redo, cancel] }
+            moved: { type: integer, description: "Shapes with another position or size, ripples included." }
+            altered: { type: integer, description: "Shapes with any other value, those included." }
+            created: { type: integer }
+            deleted: { type: integer }
+            defined: { type: integer, description: Constraints and checks. }
+            removed: { type: integer, description: Constraints and checks. }
+            subjects: { type: array, items: { type: string }, description: Up to three shapes that its author worked on. }
+            before: { type: object, description: The values of `shape` that it changed. }
+            after: { type: object }
+            cursor: { type: string, description: "In a page of `changes`, the place after it." }
+
+    Activity:
+      type: object
+      required: [changes, next, settled_until, unsettled, forgotten_until]
+      properties:
+        changes: { type: array, items: { $ref: "#/components/schemas/Gesture" } }
+        next: { type: [string, "null"] }
+        settled_until: { type: [string, "null"], description: The time of the newest settled edit. }
+        unsettled:
+          type: array
+          description: Each user's last edit that is saved and not yet settled. With `shape`, only writes that it now follows count.
+          items: { $ref: "#/components/schemas/Stamp" }
+        forgotten_until: { type: [string, "null"], description: Changes up to this time may be missing. }
+        doubt: { type: string, description: A name in the query that the layout lacks. }
+
+    Deeds:
+      allOf:
+        - $ref: "#/components/schemas/Gesture"
+        - type: object
+          required: [shapes]
+          properties:
+            shapes:
+              type: array
+              items:
+                type: object
+                required: [shape, did]
+                properties:
+                  shape: { type: string }
+                  did: { enum: [create, alter, delete] }
+                  before: { type: object }
+                  after: { type: object }
+
+    ChangePage:
+      type: object
+      required: [changes, shapes, cursor, more]
+      properties:
+        changes:
+          type: array
+          description: The oldest first. A gesture that goes on comes again, with the same `change`.
+          items: { $ref: "#/components/schemas/Gesture" }
+        shapes: { type: array, items: { type: string }, description: "Every id that they created, deleted or altered." }
+        cursor: { type: string }
+        more: { type: boolean }
 
     History:
       type: object

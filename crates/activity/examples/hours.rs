@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, stdin};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use loft_activity::{Catalogue, Cursor, Past, Question};
 use loft_authoring::Authoring;
@@ -13,6 +13,7 @@ use loft_formats::{Object, read_edit, read_layout};
 use loft_layout::{Gesture, Layout, Request, Role, Ruling, Writer};
 use loft_record::{Record, Terms};
 use loft_settlement::{Retention, Trailing};
+use rustix::time::{ClockId, clock_gettime};
 
 const START_US: u64 = 1_800_000_000_000_000;
 const CUT_US: u64 = 250_000;
@@ -40,11 +41,11 @@ impl Yard {
     fn cut(&mut self) {
         let ruling = Ruling { verdicts: self.live.judge(&[]).unwrap(), ..Ruling::default() };
         self.live.apply_ruling(&ruling);
-        let (began, times_us) = (Instant::now(), self.trailing.bound()..self.live.latest_time());
+        let (began, times_us) = (now(), self.trailing.bound()..self.live.latest_time());
         self.trailing.note(&ruling);
         let rows = self.trailing.cut(times_us.end, Some(RETENTION), &mut BTreeMap::new()).unwrap().rows;
         self.record.write(rows, self.trailing.layout(), times_us, TERMS, &mut self.library).unwrap();
-        self.settling += began.elapsed();
+        self.settling += now() - began;
     }
 
     /// Returns the cursor after each cut.
@@ -72,9 +73,14 @@ impl Yard {
     }
 }
 
+/// This thread's processor time.
+fn now() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 fn timed(what: &str, work: impl FnOnce() -> usize) {
-    let began = Instant::now();
-    println!("{what}: {} in {:.0?}", work(), began.elapsed());
+    let began = now();
+    println!("{what}: {} in {:.0?}", work(), now() - began);
 }
 
 fn main() {

@@ -1,6 +1,6 @@
 //! What a change, or one step of it, did.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{Field, Id, Role, Value};
 use loft_settlement::lost::Import;
@@ -41,6 +41,8 @@ pub struct Effect {
     pub created: Vec<Named>,
     /// Those that went.
     pub deleted: Vec<Named>,
+    /// The standard attributes of each of those, as it went.
+    pub last_values: BTreeMap<Id, Vec<(&'static Field, Value)>>,
     /// Both ids of each shape that took or lost an id as a namesake came or went.
     pub renamed: Vec<String>,
     /// The constraints and checks that came.
@@ -129,6 +131,7 @@ impl Effect {
         self.imports.append(&mut earlier.imports);
         self.created.append(&mut earlier.created);
         self.deleted.append(&mut earlier.deleted);
+        self.last_values.append(&mut earlier.last_values);
         self.renamed.append(&mut earlier.renamed);
         self.defined.append(&mut earlier.defined);
         self.removed.append(&mut earlier.removed);

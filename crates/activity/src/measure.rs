@@ -26,6 +26,11 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
     layout.solve();
 
     let deleted = shapes_among(layout, &Vec::from_iter(row.shapes.iter().map(|it| it.id)));
+    let last_values = deleted.iter().filter_map(|&(shape, _)| {
+        let standard = Field::standard(layout.shape_with(shape)?.kind()).iter();
+        Some((shape, standard.map(|it| (it, value(layout, it, layout.raw().attr_of(shape, it)))).collect()))
+    });
+    let last_values = last_values.collect();
     let ended = row.constraints.iter().map(|it| it.id).chain(row.checks().map(|(check, _)| check));
     let (removed, untied) = ties_among(layout, &Vec::from_iter(ended));
     tied.extend(untied);
@@ -49,6 +54,7 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
         imports,
         created,
         deleted,
+        last_values,
         renamed,
         defined,
         removed,

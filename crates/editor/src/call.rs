@@ -6,7 +6,7 @@ use loft_layout::Request;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 
-use crate::explain::why;
+use crate::explain::{Deed, why};
 use crate::figure::{Figure, Symbol};
 use crate::filter::Rest;
 use crate::geometry::{Axis, Point, Rect};
@@ -71,6 +71,9 @@ enum Op {
     },
     PreviewEquation {
         eq: String,
+    },
+    Trace {
+        deeds: Vec<Deed>,
     },
     Dismiss,
     SetFilter {
@@ -247,6 +250,7 @@ impl Editor {
                 let tie = Tie::typed(layout, parse_equation(&eq).unwrap_or_default());
                 json!(self.preview(host, vec![tie]))
             }
+            Op::Trace { deeds } => json!(self.trace(layout, &deeds)),
             Op::Dismiss => {
                 self.focus.invalidate();
                 json!(self.trouble.problem.take().is_some())

@@ -1,5 +1,7 @@
 /** The calls that the Rust model takes, and its answers. `crates/editor/src/call.rs` is the other side. */
 
+import type { Deed } from "./activity";
+
 /** Millimetres in the layout, unless a name says pixels. */
 export type Point = [number, number];
 export type Rect = { min: Point; max: Point };
@@ -213,6 +215,7 @@ export type Calls = {
 
   hover: [{ at: Point | null }, { name: string; selected: boolean } | null];
   pointAt: [{ constraints: string[] }, null];
+  trace: [{ deeds: Deed[] }, { traces: Trace[]; bounds: Rect | null }];
   previewDrag: [{ axis: Axis | null }, null];
   previewRecipe: [{ recipe: Recipe; gap: string }, Preview];
   previewEquation: [{ eq: string }, Preview];
@@ -270,3 +273,6 @@ export type Calls = {
 export type Op = keyof Calls;
 export type Args<O extends Op> = Calls[O][0];
 export type Answer<O extends Op> = Calls[O][1];
+
+/** A pipe's ends, or two opposite corners, before and after a past change. A deleted shape has none after. */
+export type Trace = { isPipe: boolean; before: [Point, Point]; after: [Point, Point] | null };

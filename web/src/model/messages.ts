@@ -1,5 +1,6 @@
 /** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
 
+import type { Deed } from "./activity";
 import type { Answer, Args, Filter, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
 import type { Camera, Insets } from "./camera";
 import type { Arrival, Inbox } from "./inbox";
@@ -148,6 +149,8 @@ export type Requests = {
   nudge(direction: Point, large: boolean, repeat: boolean): void;
   paste(text: string): void;
   selectAll(): void;
+  /** Deletes the selection, unless that has more shapes. Answers how many it has. */
+  deleteUpTo(shapes: number): number;
 
   pan(pixels: Point): void;
   zoom(factor: number, at: Point | null): void;
@@ -158,6 +161,8 @@ export type Requests = {
   goTo(shape: string, animate: boolean): boolean;
   /** Selects the first of a problem's shapes, and shows them all. */
   goToProblem(shapes: string[]): void;
+  /** Shows what a past change did, or with no deeds stops that. */
+  trace(deeds: Deed[]): void;
   listProblems(open: boolean): void;
   /** Says whether the filter's panel covers part of the view. */
   showFilter(open: boolean): void;

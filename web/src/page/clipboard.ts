@@ -1,5 +1,6 @@
 /** Copy, cut and paste through the system's clipboard. */
 
+import { deleteSelection } from "./deleting";
 import { isCovered, isTyping } from "./dom";
 import { toast } from "./panels/toasts";
 import { call, send } from "./worker";
@@ -23,7 +24,7 @@ export function copyLink(link: string): void {
 
 export async function copySelection(cut: boolean): Promise<void> {
   const text = await call("copy", {});
-  if (text && writeClipboard(text) && cut) await call("delete", {});
+  if (text && writeClipboard(text) && cut) await deleteSelection();
 }
 
 export function listenToPaste(): void {

@@ -2,7 +2,9 @@
 
 import type { Point } from "../model/calls";
 import { copySelection } from "./clipboard";
+import { deleteSelection } from "./deleting";
 import { IS_MAC, isCovered, isTyping } from "./dom";
+import { toggleActivity } from "./panels/activity";
 import { focusEquation } from "./panels/equation";
 import { toggleFilter } from "./panels/filter";
 import { showHelp } from "./panels/help";
@@ -40,7 +42,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Cut", keys: ["Mod+X"], run: () => copySelection(true) },
       { label: "Paste at the pointer", keys: ["Mod+V"] },
       { label: "Duplicate", keys: ["Mod+D"], run: () => call("duplicate", {}) },
-      { label: "Delete", keys: ["Delete", "Backspace"], run: () => call("delete", {}) },
+      { label: "Delete", keys: ["Delete", "Backspace"], run: () => deleteSelection() },
       { label: "Relabel", keys: ["Enter", "F2"], run: confirm },
       { label: "Nudge", keys: ["Arrows"] },
       { label: "Nudge ten times as far", keys: ["Shift+Arrows"] },
@@ -55,6 +57,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Search", keys: ["Mod+F", "Mod+K", "/"], run: openSearch },
       { label: "Filter", keys: ["Shift+F"], run: toggleFilter },
       { label: "Problems", keys: ["Shift+P"], run: toggleProblems },
+      { label: "Activity", keys: ["Shift+A"], run: toggleActivity },
       { label: "Pan", keys: ["Space+drag"] },
       { label: "Zoom", keys: ["Mod+scroll"] },
       { label: "Zoom in", keys: ["+", "Mod+="], run: () => send("zoom", 1.5, null) },

@@ -21,6 +21,7 @@ import { lastView, rememberViews } from "./last-view";
 import { mentionLeftBehind } from "./left-behind";
 import { shareMemos } from "./memos";
 import { Offline } from "./offline";
+import { activityPanel } from "./panels/activity";
 import { cover, hideCover, showCover, showFailure, showPicture } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { filterBar, filterPanel } from "./panels/filter";
@@ -142,7 +143,7 @@ async function open(): Promise<void> {
     navigator(),
     filterPanel(prefix),
     inspector(),
-    h("div", { class: "left-column" }, problemCard(), inboxList, problemList()),
+    h("div", { class: "left-column" }, problemCard(), inboxList, problemList(), !release && activityPanel()),
     bottom,
   );
   watchSignIn(nodes);

@@ -49,7 +49,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     };
   }
 
-  function show(area: Rect | null, animate: boolean, margin = 0): void {
+  function show(area: Rect | null, animate: boolean, margin = 0, hasCard = stage.problems.isOpen): void {
     if (!area) return;
     const size = Math.max(area.max[0] - area.min[0], area.max[1] - area.min[1]);
     const closest = margin > 0 ? stage.camera.height / (size * margin) : undefined;
@@ -58,7 +58,7 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     const clear = {
       ...insets,
       right: insets.right + (selected > 0 ? INSPECTOR_PX : 0),
-      left: insets.left + filterPx + (problem || stage.problems.isOpen ? PROBLEM_PX : 0),
+      left: insets.left + filterPx + (problem || hasCard ? PROBLEM_PX : 0),
     };
     stage.look(fitted(stage.camera, area, clear, closest), animate);
   }
@@ -145,6 +145,11 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       (text) => void stage.call("paste", { text, at: stage.world(stage.pointer?.at ?? middle()) }),
     ),
     selectAll: acting(() => selectArea(stage, [-EVERYWHERE, -EVERYWHERE], [EVERYWHERE, EVERYWHERE], false)),
+    deleteUpTo: acting((shapes) => {
+      const { selected } = stage.call("overlay", {});
+      if (selected <= shapes) stage.call("delete", {});
+      return selected;
+    }),
 
     pan([x, y]) {
       stage.look(pinned(stage.camera, stage.world([x, y]), [0, 0]));
@@ -176,6 +181,11 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
         [0, 1].map((axis) => Math[end](...bounds.map((it) => it[end][axis]))) as Point;
       show({ min: corner("min"), max: corner("max") }, true, PROBLEM_SURROUNDINGS);
     }),
+    trace: acting((deeds) => {
+      const { traces, bounds } = stage.call("trace", { deeds });
+      stage.traces = traces;
+      show(bounds, true, 1.5, true);
+    }),
     listProblems: acting((open) => {
       stage.problems.isOpen = open;
     }),
@@ -184,7 +194,13 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     },
     jump: (at) => stage.look(pinned(stage.camera, minimap.world(at), middle())),
     drawn: () => frames.drawn(),
-    dragReach: () => (stage.gesture.busy ? null : stage.call("dragReach", {})),
+    dragReach() {
+      if (stage.gesture.busy) return null;
+      const counts = stage.call("dragReach", {});
+      stage.reach = Math.max(...counts);
+      stage.redraw();
+      return counts;
+    },
 
     digest: () => stage.session.digest(),
     values: (attributes) => attributes.map((attribute) => JSON.parse(stage.session.get(attribute))),

@@ -1,7 +1,7 @@
 /** What gestures and drawing share: the model, the camera, and the gesture in progress. */
 
 import type { Session } from "loft-wasm";
-import type { Answer, Args, Op, Overlay, Point } from "../model/calls";
+import type { Answer, Args, Op, Overlay, Point, Trace } from "../model/calls";
 import {
   type Camera,
   centreOf,
@@ -53,6 +53,10 @@ export class Stage {
   gaps: { constraint: string; value: string; at: Point; width: number }[] = [];
   /** What colleagues in view have selected. */
   colleagues: Outline[] = [];
+  /** The past change that is being shown. */
+  traces: Trace[] = [];
+  /** How many shapes a drag of the selection would move, as last measured. */
+  reach = 0;
   readonly problems: Problems = new Problems(this);
   /** Asks for a frame. */
   redraw = () => {};

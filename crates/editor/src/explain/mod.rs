@@ -4,12 +4,14 @@ mod describe;
 mod links;
 mod problem;
 mod survey;
+mod trace;
 mod why;
 mod wrong;
 
 pub use self::describe::{Described, describe, eq_showing, noun};
 pub use self::problem::{Problem, Trouble};
 pub use self::survey::Survey;
+pub use self::trace::Deed;
 pub use self::why::why;
 pub use self::wrong::{Watched, Wrong};
 

@@ -24,6 +24,8 @@ const MAX_CHANGES: u64 = 10_000;
 const DEFAULT_STEPS: u64 = 1_000;
 const MAX_STEPS: u64 = 100_000;
 const MAX_WAIT_MS: u64 = 30_000;
+/// Listing more than this would hold up the live layout for longer than cloning it does.
+const FEW_SHAPES: usize = 20_000;
 const AWAITED: &str = "the changes to be worked out. Ask for fewer, or give a longer `timeout_ms`";
 
 pub(super) fn routes() -> Router<Arc<Node>> {
@@ -135,8 +137,12 @@ async fn one_change(
     let live = crate::live::of(&node);
     settle(&live, &mut call).await?;
     let (effect, _) = call.in_time(AWAITED, with_past(&node, move |past| past.effect_of(change))).await?;
-    let head = describe(&stamper(&node), change, effect.role, &effect.summary());
-    let shapes = call.in_time(AWAITED, live.read(move |layout| shapes_of(&effect, layout))).await?;
+    let summary = effect.summary();
+    let head = describe(&stamper(&node), change, effect.role, &summary);
+    let shapes = match summary.created + summary.altered + summary.deleted {
+        0..=FEW_SHAPES => call.in_time(AWAITED, live.read(move |layout| shapes_of(&effect, layout))).await?,
+        _ => call.in_time(AWAITED, live.with_copy(move |layout| shapes_of(&effect, layout))).await?,
+    };
     Ok(Json(head.raw("shapes", &shapes)))
 }
 
@@ -151,7 +157,13 @@ fn shapes_of(effect: &Effect, layout: &Layout) -> String {
     let created =
         imported.chain(effect.created.iter().map(|it| it.0)).filter_map(|it| to_living(it, "create"));
     let altered = effect.altered().filter_map(|it| Some(with_shifts(to_living(it[0].shape, "alter")?, it)));
-    array(created.chain(effect.deleted.iter().map(|(_, name)| deed(name, "delete"))).chain(altered))
+    let deleted = effect.deleted.iter().map(|(shape, name)| {
+        let values = effect.last_values.get(shape).into_iter().flatten();
+        let values =
+            values.fold(ObjectWriter::default(), |all, (field, value)| all.value(field.name(), value));
+        deed(name, "delete").raw("before", &values.finish())
+    });
+    array(created.chain(deleted).chain(altered))
 }
 
 async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, Problem> {

@@ -1,14 +1,14 @@
 //! Giving a route this server's settled past. The trailing copy is only cloned, and all else happens at low priority.
 
 use std::io;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
-use loft_activity::{Error, Past, Settled};
+use loft_activity::{Catalogue, Error, Past, Settled};
 use loft_api::Problem;
 use loft_layout::Layout;
-use loft_record::Record;
+use loft_record::{Changes, Record};
 use loft_server::{Lane, Stacks};
 use loft_settlement::Library;
 use tokio::sync::oneshot;
@@ -19,6 +19,16 @@ use crate::inbox::Input;
 use crate::process::Node;
 
 const CATALOGUE_INTERVAL: Duration = Duration::from_secs(10);
+/// Clones take at most this part of the trailing copy's time, in any stretch much longer than `CLONING_SPAN`.
+const CLONING_SHARE: u32 = 4;
+const CLONING_SPAN: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Shared {
+    catalogue: Catalogue,
+    /// When the clones so far will have been paid for.
+    paid: Mutex<Option<Instant>>,
+}
 
 /// Does work on the past, and also gives how far that was settled. Dropping this ends the work at its next volume.
 pub(super) async fn with_past<T: Send + 'static>(
@@ -30,11 +40,9 @@ pub(super) async fn with_past<T: Send + 'static>(
     let mut library = WhileAsked { stacks, request: Arc::downgrade(&request) };
     let answer = aside::light(move || {
         let (_turn, mut extent) = (turn, Settled::default());
-        let settled = &mut || {
-            let cloned = between_cuts(&node, |layout, record| (layout.clone(), record.changes()));
-            cloned.blocking_recv().ok().inspect(|(layout, _)| extent = Settled::of(layout))
-        };
-        let answer = work(&mut Past { settled, library: &mut library, catalogue: &node.past.catalogue });
+        let settled = &mut || clone_settled(&node).inspect(|(layout, _)| extent = Settled::of(layout));
+        let answer =
+            work(&mut Past { settled, library: &mut library, catalogue: &node.past.rewinding.catalogue });
         answer.map(|answer| (answer, extent))
     });
     answer.await.map_err(|error| match error {
@@ -42,6 +50,20 @@ pub(super) async fn with_past<T: Send + 'static>(
         Error::Gap => Problem::new(StatusCode::GONE, "gap", error.to_string()),
         Error::Record(_) | Error::Unavailable => Problem::unavailable(error.to_string()),
     })
+}
+
+/// Blocks.
+fn clone_settled(node: &Node) -> Option<(Layout, Changes)> {
+    let mut paid = node.past.rewinding.paid.lock().expect("a panic ends the process");
+    let began = paid.map_or(Instant::now(), |it| it.max(Instant::now()));
+    std::thread::sleep(began.duration_since(Instant::now() + CLONING_SPAN));
+    let cloned = between_cuts(node, |layout, record| {
+        let began = Instant::now();
+        (layout.clone(), record.changes(), began.elapsed())
+    });
+    let (layout, changes, taken) = cloned.blocking_recv().ok()?;
+    *paid = Some(began + taken * CLONING_SHARE);
+    Some((layout, changes))
 }
 
 /// Reads the trailing copy and the record as of one cut.
@@ -79,7 +101,7 @@ pub(super) async fn keep_catalogue(node: Arc<Node>) {
         let Ok((record, mut stacks)) = last_record(&node).await else { continue };
         let (node, changes) = (node.clone(), record.changes());
         if std::mem::replace(&mut followed, changes.count()) != followed {
-            _ = aside::light(move || node.past.catalogue.follow(&changes, &mut stacks)).await;
+            _ = aside::light(move || node.past.rewinding.catalogue.follow(&changes, &mut stacks)).await;
         }
     }
 }

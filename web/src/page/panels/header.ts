@@ -2,13 +2,14 @@
 
 import type { Camera } from "../../model/camera";
 import { userBadge } from "../access/badge";
-import { viewLink } from "../address";
+import { releaseName, viewLink } from "../address";
 import { copyLink } from "../clipboard";
 import { commands, travel } from "../commands";
 import { type Child, fill, h } from "../dom";
 import { icon, iconButton } from "../icons";
 import { isDark, toggleTheme, watchTheme } from "../theme";
 import { latest, on } from "../worker";
+import { toggleActivity } from "./activity";
 import { toggleFilter } from "./filter";
 import { showHelp } from "./help";
 import { mainMenu } from "./menu";
@@ -46,6 +47,8 @@ export function header(layout: string, ...states: Child[]): HTMLElement[] {
       userBadge(),
       iconButton("search", "Search", openSearch, { testid: "search-open" }),
       iconButton("filter", "Filter", toggleFilter, { testid: "filter-open" }),
+      releaseName() === null &&
+        iconButton("history", "Activity", toggleActivity, { testid: "activity-open" }),
       iconButton("link", "Copy a link to this view", () => copyLink(viewLink(latest.camera as Camera)), {
         testid: "link-view",
       }),

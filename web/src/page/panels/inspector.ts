@@ -5,9 +5,11 @@ import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { releaseName, shapeLink } from "../address";
 import { copyLink } from "../clipboard";
+import { deleteSelection } from "../deleting";
 import { h, whenChanged } from "../dom";
 import { icon, iconButton } from "../icons";
 import { call, on } from "../worker";
+import { showWhoMoved } from "./activity";
 import { attributesSection } from "./attributes";
 import { checksSection, wrongsSection } from "./checks";
 import { constraintsSection } from "./constraints";
@@ -36,7 +38,7 @@ function heading([shape, selected, first]: Heading) {
         testid: "link-shape",
       }),
     canEdit() && iconButton("duplicate", "Duplicate", () => call("duplicate", {}), { testid: "duplicate" }),
-    canEdit() && iconButton("delete", "Delete", () => call("delete", {}), { testid: "delete" }),
+    canEdit() && iconButton("delete", "Delete", () => deleteSelection(), { testid: "delete" }),
   ];
 }
 
@@ -47,6 +49,7 @@ export function inspector(): HTMLElement {
   systems.element.inert = !canEdit();
   const systemName = h("span");
   const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
+  const whoMoved = { type: "button", class: "link", testid: "who-moved", on: { click: showWhoMoved } };
   const sections = [
     attributesSection(),
     canEdit() && setAllSection(),
@@ -56,6 +59,7 @@ export function inspector(): HTMLElement {
     canEdit() && recipesSection(),
     constraintsSection(),
     checksSection(),
+    releaseName() === null && h("section", {}, h("button", whoMoved, "Who moved this?")),
     releaseName() === null && historySection(),
   ];
   const equation = equationBox();

@@ -10,6 +10,7 @@ import type { Raster } from "./raster";
 import { drawSelection } from "./selection";
 import { drawPicture, type Picture } from "./shapes";
 import { resetState } from "./state";
+import { drawTraces } from "./traces";
 
 export class View {
   /** How long the last frame took to draw. */
@@ -53,6 +54,7 @@ export class View {
 
     const layers = [
       () => drawPicture(context, stage, picture),
+      () => stage.traces.length > 0 && drawTraces(context, stage),
       () => drawColleagues(context, stage),
       () => drawLinks(context, stage),
       () => drawProblems(context, stage),

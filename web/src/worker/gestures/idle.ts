@@ -1,8 +1,10 @@
 /** The select tool at rest: shows what a press would act on, and starts the gesture for it. */
 
+import { WIDE_SHAPES } from "../../model/activity";
 import type { Handle } from "../../model/calls";
 import { centreOf, distance } from "../../model/camera";
 import type { Pointer } from "../../model/messages";
+import { count } from "../../model/words";
 import { visibleHandles } from "../draw/selection";
 import { tell } from "../page";
 import type { Gesture, Stage } from "../stage";
@@ -30,6 +32,12 @@ export class Idle implements Gesture {
   cursor = "default";
 
   constructor(private readonly stage: Stage) {}
+
+  get hint(): string {
+    const { overlay, reach, readOnly } = this.stage;
+    const isWide = overlay.selected > 0 && reach >= WIDE_SHAPES && !readOnly;
+    return isWide ? `A drag of this moves up to ${count(reach, "shape")}` : "";
+  }
 
   move(pointer: Pointer): void {
     const [handle, gap] = [this.handleAt(pointer), this.gapAt(pointer)];

@@ -8,6 +8,7 @@ export const DRAG_PX = 3;
 
 export class Pointing implements Gesture {
   readonly cursor: string;
+  readonly hint?: string;
 
   constructor(
     private readonly stage: Stage,
@@ -16,6 +17,7 @@ export class Pointing implements Gesture {
     private readonly onClick?: () => void,
   ) {
     this.cursor = stage.gesture.cursor;
+    this.hint = stage.gesture.hint;
   }
 
   move(pointer: Pointer): void {

@@ -1,5 +1,6 @@
 //! Releases, history and backups, through the commands.
 
+mod activity;
 mod backups;
 mod catching_up;
 mod damage;

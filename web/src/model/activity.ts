@@ -1,0 +1,23 @@
+/** What a server says of the layout's activity. */
+
+import type { Stamp } from "./past";
+
+type Values = Record<string, number | string | null>;
+
+/** One gesture. `before` and `after` are of the shape that was asked about. */
+export type Change = Stamp & { change: string; what: string; moved: number; before?: Values; after?: Values };
+
+export type Activity = {
+  changes: Change[];
+  next: string | null;
+  settled_until: string | null;
+  /** Each person's last edit of those that are saved and in no list yet. */
+  unsettled: Stamp[];
+  forgotten_until: string | null;
+};
+
+/** What a change did to one shape. */
+export type Deed = { shape: string; did: "create" | "alter" | "delete"; before?: Values; after?: Values };
+
+/** A drag that moves this many shapes is pointed out. */
+export const WIDE_SHAPES = 1000;
