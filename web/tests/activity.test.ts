@@ -53,7 +53,7 @@ scenario("at a site that is cut off, the activity says who has been at work", { 
   await ann.the("who-moved").click();
   await ann.says(
     "activity-caution",
-    /cannot be listed yet\. These people have set it, or what it follows.*admin/,
+    /cannot be listed yet\. Meanwhile these people have set it, or what it follows.*admin/,
   );
   await lists(ann, IMPORT);
   cluster.isolate();

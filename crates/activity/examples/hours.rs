@@ -88,6 +88,8 @@ fn main() {
     let file =
         read_layout(BufReader::new(File::open(args.next().expect("name a layout file")).unwrap())).unwrap();
     yard.edit(1 << 20, START_US, &Request::Batch(file.edits));
+    yard.cut();
+    (yard.trailing, yard.record) = (Trailing::rebase(yard.live.clone()), Record::default());
     let cursors = yard.play(stdin().lock());
     let (changes, catalogue) = (yard.record.changes(), Catalogue::default());
     let size_mb = yard.record.volume_sizes().sum::<u64>() / 1_000_000;

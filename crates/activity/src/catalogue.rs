@@ -11,6 +11,7 @@ use loft_settlement::lost::Replaced;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::Error;
+use crate::measure::moves_curtain;
 
 /// A hash of an identity, of a deleted shape's id, or of an edit's priority. Two that share one cost only time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,16 +25,21 @@ impl Subject {
         Self((hash ^ hash >> 32) as u32)
     }
 
+    /// That of the one step that took a shape, a constraint or a check away.
+    pub fn end_of(id: loft_layout::Id) -> Self {
+        Self(!Self::of(id).0)
+    }
+
     /// A step's change, its edit if that made something, all that it took away, and each shape that it has a part of. Curtains are one subject.
     pub fn all_of(row: &Replaced) -> impl Iterator<Item = Self> {
         let placed = row.writes.iter().map(|it| &it.0).chain(row.keeps.iter().map(|it| &it.0));
         let tied = row.constraints.iter().flat_map(|it| &it.shapes).chain(row.checks().flat_map(|it| it.1));
         let edits = [&row.change].into_iter().chain(row.made().next().map(|_| &row.edit));
         let gone = row.shapes.iter().map(|it| it.id).chain(row.constraints.iter().map(|it| it.id));
-        let ids = placed.chain(tied).chain(edits).copied().chain(gone).chain(row.checks().map(|it| it.0));
-        let has_curtain = row.raised.is_some() || row.constraints.iter().any(|it| it.name == RAISED);
-        let names = row.shapes.iter().map(|it| &*it.name).chain(has_curtain.then_some(RAISED));
-        ids.map(Self::of).chain(names.map(Self::of))
+        let ends = gone.chain(row.checks().map(|it| it.0)).map(Self::end_of);
+        let names = row.shapes.iter().map(|it| &*it.name).chain(moves_curtain(row).then_some(RAISED));
+        let ids = placed.chain(tied).chain(row.shapes.iter().map(|it| &it.id)).chain(edits);
+        ids.map(Self::of).chain(ends).chain(names.map(Self::of))
     }
 }
 

@@ -56,7 +56,7 @@ impl Cone {
             Vec::from_iter(row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks()));
         // A tie does not come back while a step that deleted one of its shapes is left out.
         let absent = ties.iter().flat_map(|it| it.1).filter(|&&shape| raw.find_shape(shape).is_none());
-        self.subjects.extend(absent.map(Subject::of));
+        self.subjects.extend(absent.copied().map(Subject::end_of));
         // One tie may lead to another's shape.
         while let near @ [_, ..] =
             &Vec::from_iter(ties.extract_if(.., |it| it.1.iter().any(|it| self.shapes.contains(it))))[..]

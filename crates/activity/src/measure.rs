@@ -64,6 +64,10 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
     }
 }
 
+pub(crate) fn moves_curtain(row: &Replaced) -> bool {
+    row.raised.is_some() || row.constraints.iter().any(|it| it.name == loft_layout::raw::RAISED)
+}
+
 pub(crate) fn is_behind_curtain(layout: &Layout, row: &Replaced) -> bool {
     layout.is_hidden(row.edit.with_part(Id::MAX_PART))
 }

@@ -7,7 +7,7 @@ use loft_settlement::lost::Replaced;
 
 use crate::catalogue::Subject;
 use crate::focus::Focus;
-use crate::measure::{downstream, is_behind_curtain, measure, reach};
+use crate::measure::{downstream, is_behind_curtain, measure, moves_curtain, reach};
 use crate::{ChangeId, Effect, Error};
 
 /// Steps that are passed are taken back only once something older is looked at, or so many wait.
@@ -157,7 +157,9 @@ impl<'a> Rewind<'a> {
         for Step { row, .. } in self.passed.drain(..) {
             if !is_unseen(&self.layout, &row) {
                 row.rewind(&mut self.layout);
-                self.layout.raw_mut().draw_curtains();
+                if moves_curtain(&row) {
+                    self.layout.solve();
+                }
                 self.focus.iter_mut().for_each(|focus| focus.needed.widen(&self.layout, &row));
             }
         }
@@ -166,8 +168,10 @@ impl<'a> Rewind<'a> {
     /// Gets ready to measure a step, and gives its reach, unless nobody saw it.
     fn approach(&mut self, row: &Replaced) -> Option<Vec<Attr>> {
         let layout = Some(self.layout()).filter(|layout| !is_unseen(layout, row))?;
-        let reach = reach(layout, row);
-        self.need(Subject::all_of(row).chain(row.made().map(Subject::of)));
+        let (raw, mut reach) = (layout.raw(), reach(layout, row));
+        let made = row.made().last().zip(row.made().next()).map(|(first, last)| first..=last);
+        made.inspect(|made| reach.retain(|&attr| !made.contains(&raw.shape_id(raw.solver().owner(attr)))));
+        self.need(Subject::all_of(row).chain(row.made().map(Subject::end_of)));
         self.focus.iter_mut().for_each(|focus| focus.needed.add(&self.layout, reach.clone()));
         Some(reach)
     }

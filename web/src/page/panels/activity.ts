@@ -135,7 +135,7 @@ function unsettled({ settled_until, unsettled }: Activity): string {
   const deed = new URLSearchParams(asked ?? "").has("shape")
     ? "set it, or what it follows"
     : "edited the layout";
-  const known = people && ` These people have ${deed} meanwhile: ${people}.`;
+  const known = people && ` Meanwhile these people have ${deed}: ${people}.`;
   return `Not every site is answering, so changes${since} cannot be listed yet.${known}`;
 }
 
