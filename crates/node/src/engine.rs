@@ -136,7 +136,6 @@ impl Engine {
             }
             Input::FromPeer(arrival) => self.server.handle_peer(now, arrival.from, arrival.message),
             Input::Change(change, reply) => self.changes.ask(&mut self.server, now, change, reply),
-            Input::Piece(peer) => self.server.handle_piece(now, peer),
             Input::LinkUp(peer) => self.server.handle_link_up(peer),
             Input::Done(results) => results.into_iter().for_each(|done| self.server.handle_done(now, done)),
             Input::Visit(lane, visit) => self.visits.push((lane, visit)),

@@ -55,8 +55,6 @@ pub enum Input {
     FromCopy(CopyId, ToServer, OwnedSemaphorePermit),
     CopyClosed(CopyId),
     FromPeer(Arrival),
-    /// Part of a large message from this peer has arrived.
-    Piece(usize),
     LinkUp(usize),
     Change(Change, Reply),
     Done(Vec<Done>),

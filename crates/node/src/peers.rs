@@ -116,11 +116,6 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
     redialled.send_replace(());
     let mut redialled = redialled.subscribe();
     let (sink, source) = socket.split();
-    let source = source.inspect(|frame| {
-        if traffic == Traffic::Large && frame.is_ok() {
-            node.send(Input::Piece(from));
-        }
-    });
     let reader = Reader::from_node(source, ALLOWANCE_BYTES);
     let outcome = tokio::select! {
         outcome = read(&node, &hello, reader) => outcome,

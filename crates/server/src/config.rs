@@ -85,7 +85,7 @@ pub struct Config {
     pub window_bytes: usize,
     /// Edits that arrive in a larger message than this are checked off the path of other edits.
     pub inline_bytes: usize,
-    /// A message to a peer that is larger than this is announced, and crosses to each site once.
+    /// A message to a peer that is larger than this goes in pieces, however much room the link has.
     pub bulk_bytes: usize,
     /// A server that lacks more batches than this merges a patch instead. Batches of many edits count as that many.
     pub merge_after_batches: u64,
@@ -254,6 +254,11 @@ impl Config {
             backlog_bytes: self.backlog_bytes,
             inline_bytes: self.inline_bytes,
         }
+    }
+
+    /// Items that fill a gap are taken in between one edit and the next, so they come in small windows.
+    pub(crate) fn gap_window_bytes(&self) -> usize {
+        self.window_bytes / 4
     }
 
     pub(crate) fn site(&self) -> usize {

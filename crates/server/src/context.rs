@@ -4,6 +4,7 @@ use loft_roster::MAX_SITE_SERVERS;
 use loft_wire::{StreamId, Vector};
 
 use crate::crossing::Handouts;
+use crate::fetch::{Passing, Requests, Transfers};
 use crate::item::{BySource, Source};
 use crate::members::Members;
 use crate::message::{Message, Standing};
@@ -39,6 +40,9 @@ pub(crate) struct Context {
     pub members: Members,
     pub replica: Replica,
     pub handouts: Handouts,
+    pub requests: Requests,
+    pub transfers: Transfers,
+    pub passing: Passing,
     /// By server index. This server's own entry is unused.
     pub peers: Vec<Peer>,
     /// The size of what workers have been given and have not finished.
@@ -66,15 +70,12 @@ impl Context {
 
     /// Sends over the link, or by the [route](crate::routes) round it.
     pub fn send(&mut self, to: usize, message: Message) {
-        if let Some(message) = self.send_round(to, message) {
+        if let Some(message) = self.send_in_pieces(to, message).and_then(|it| self.send_round(to, it)) {
             self.send_directly(to, message);
         }
     }
 
     pub fn send_directly(&mut self, to: usize, message: Message) {
-        if self.is_bulky(&message) {
-            self.announce_bulk(to, &message);
-        }
         self.actions.push(Action::ToPeer { to, message: PeerMessage(message, self.origin()) });
     }
 

@@ -36,13 +36,11 @@ impl Context {
             Source::Stream(stream) => self.config.is_near(stream.server.into()),
             Source::Rulings => true,
         };
-        let (bulky, small): (Vec<_>, Vec<_>) = shown
-            .into_iter()
-            .filter(is_from_here)
-            .partition(|item| item.size_bytes() > self.config.bulk_bytes);
-        for item in bulky {
+        let (large, small): (Vec<_>, Vec<_>) =
+            shown.into_iter().filter(is_from_here).partition(|item| self.is_large(item));
+        for item in large {
             if item.source() == Source::Stream(self.stream) {
-                self.push_bulky(item);
+                self.push_large(item);
             }
         }
         if small.is_empty() {
@@ -53,7 +51,9 @@ impl Context {
             lacking.retain(|item| !item.is_in(&self.peers[peer].accepted));
             // A server that is catching up shows a great deal at once, and the others have sent it long ago.
             let push = Some(lacking).filter(|it| !it.is_empty()).map(Message::Push);
-            if let Some(push) = push.filter(|it| self.is_member() && !self.is_bulky(it)) {
+            if let Some(push) =
+                push.filter(|it| self.is_member() && it.size_bytes() <= self.config.bulk_bytes)
+            {
                 self.send(peer, push);
             }
         }

@@ -8,13 +8,11 @@ use std::sync::Arc;
 use loft_wire::Vector;
 
 use crate::context::Context;
+use crate::fetch::{Choice, Purpose, Want};
+use crate::holes::Holes;
 use crate::item::{BySource, Item};
-use crate::message::{Message, Purpose};
-use crate::request::{Request, WHOLE_LAYOUT};
 use crate::workers::LiveTask;
 
-/// How long a server leaves it to each one before it to get a patch from another site, in request timeouts.
-const TURN: u64 = 4;
 /// A log that has missed this many deadlines in a row does not stand in for a patch.
 const MISSES_BEFORE_A_PATCH: u32 = 3;
 /// Each window takes a round trip.
@@ -33,12 +31,6 @@ struct Debt {
 #[derive(Default)]
 pub(crate) struct Gaps {
     debts: Vec<Option<Debt>>,
-    /// Requests to this site and to others are separate, so that a slow link does not delay saving.
-    near: Request,
-    far: Request,
-    patch: Request,
-    /// Since when it has needed a patch.
-    patch_needed_us: Option<u64>,
     /// How many edits a batch had, if the last answer filled its window. Otherwise 0.
     batch_edits: u64,
     /// How many items that answer had.
@@ -56,9 +48,9 @@ impl Gaps {
     }
 
     /// A nearly full disk takes about a segment of the items at most.
-    pub fn answered(&mut self, cx: &Context, peer: usize, id: u64, items: &mut Vec<Arc<Item>>) {
+    pub fn answered(&mut self, cx: &Context, items: &mut Vec<Arc<Item>>) {
         let edits = |item: &Arc<Item>| if let Item::Batch(batch) = &**item { batch.edits.len() } else { 0 };
-        let (mut window_bytes, mut size_bytes) = (Purpose::Gap.window_bytes(&cx.config), 0);
+        let (mut window_bytes, mut size_bytes) = (cx.config.gap_window_bytes(), 0);
         if cx.is_cramped {
             window_bytes = window_bytes.min(cx.config.segment_bytes as usize);
         }
@@ -71,8 +63,6 @@ impl Gaps {
         self.batch_edits =
             if is_full { (items.iter().map(edits).sum::<usize>() / items.len()) as u64 } else { 0 };
         self.window_items = is_full.then_some(items.len() as u64);
-        self.near.answered(peer, Some(id));
-        self.far.answered(peer, Some(id));
     }
 
     /// Whether something that a peer offers should have arrived by now.
@@ -81,17 +71,10 @@ impl Gaps {
         cx.linked().filter_map(debt).any(|debt| cx.since(debt.since_us) >= cx.config.gap_us)
     }
 
-    pub fn patch_came(&mut self, peer: usize) {
-        self.patch.answered(peer, None);
-    }
-
     pub fn poll(&mut self, cx: &mut Context) {
-        let (mut overdue, needed_us) = (self.overdue(cx), self.patch_needed_us.take());
-        if overdue.is_empty() || cx.is_backlogged() || cx.awaits_bulk(true) {
+        let overdue = self.overdue(cx);
+        if overdue.is_empty() || cx.is_backlogged() {
             return;
-        }
-        if cx.site_awaits_bulk() {
-            overdue.retain(|&peer| cx.config.is_near(peer));
         }
         let most_batches = self.most_batches(cx);
         let (by_log, by_patch): (Vec<usize>, Vec<usize>) =
@@ -100,38 +83,35 @@ impl Gaps {
             by_log.iter().partition(|&&peer| cx.config.is_near(peer));
         // Another site is spared only what this one is seen to supply.
         far.retain(|&peer| {
-            let debt = self.debts[peer].as_ref().map(|debt| &debt.offer);
-            let supplies = |&near: &usize| {
-                !cx.peers[near].is_hung && debt.is_some_and(|debt| cx.offer_of(near).covers(debt))
-            };
-            self.near.missed() > 0 || !near.iter().any(supplies)
+            let supplies =
+                |&near: &usize| !cx.peers[near].is_hung && cx.offer_of(near).covers(self.owed_by(peer));
+            cx.missed(Purpose::NearGap) > 0 || !near.iter().any(supplies)
         });
-        for (request, peers) in [(&mut self.near, near), (&mut self.far, far)] {
-            if !request.is_open(cx)
-                && let Some(peer) = request.choose(cx, peers.into_iter())
-            {
-                let (id, after) = (request.open(cx, peer, 1), cx.replica.accepted().clone());
-                cx.send(peer, Message::Ask { id, purpose: Purpose::Gap, after, upto: None });
+        for (purpose, mut peers) in [(Purpose::NearGap, near), (Purpose::FarGap, far)] {
+            if peers.is_empty() || cx.awaits(purpose) {
+                continue;
+            }
+            let early = cx.replica.early();
+            peers.retain(|&peer| !is_arriving(cx, peer, self.owed_by(peer), &early));
+            if let Choice::Peer(peer) = cx.choose(purpose, &peers) {
+                cx.ask(purpose, peer, want(cx, peer, self.owed_by(peer), early));
             }
         }
         let mut needed = by_patch;
-        let are_logs_read = self.near.missed().max(self.far.missed()) < MISSES_BEFORE_A_PATCH;
+        let are_logs_read =
+            cx.missed(Purpose::NearGap).max(cx.missed(Purpose::FarGap)) < MISSES_BEFORE_A_PATCH;
         needed.retain(|&peer| !(are_logs_read && another_log_will_do(cx, peer, most_batches)));
-        self.patch_needed_us = (!needed.is_empty()).then(|| needed_us.unwrap_or(cx.now_us()));
-        needed.retain(|&peer| cx.config.is_near(peer) || self.has_turn(cx));
-        if !self.patch.is_open(cx)
-            && let Some(peer) = self.patch.choose(cx, needed.into_iter())
+        if !cx.awaits(Purpose::Patch)
+            && !cx.is_patch_arriving()
+            && let Choice::Peer(peer) = cx.choose(Purpose::Patch, &needed)
         {
-            self.patch.open(cx, peer, WHOLE_LAYOUT);
-            cx.work(LiveTask::Base { peer, vector: cx.replica.visible().clone() });
+            let ticket = cx.open(Purpose::Patch, peer);
+            cx.work(LiveTask::Base { peer, ticket, vector: cx.replica.visible().clone() });
         }
     }
 
-    /// One patch serves a whole site, and a peer makes them one after another. So a site's servers ask in turn.
-    fn has_turn(&self, cx: &Context) -> bool {
-        let goes_first = |&other: &usize| other < cx.config.me && cx.config.is_near(other);
-        let wait_us = cx.linked().filter(goes_first).count() as u64 * TURN * cx.config.request_timeout_us;
-        self.patch_needed_us.is_some_and(|since_us| cx.since(since_us) >= wait_us)
+    fn owed_by(&self, peer: usize) -> &Vector {
+        &self.debts[peer].as_ref().expect("an overdue peer has a debt").offer
     }
 
     /// The peers whose debts are old enough not to be on their way, and who have spoken since.
@@ -152,6 +132,28 @@ impl Gaps {
         };
         cx.linked().filter(is_overdue).collect()
     }
+}
+
+/// Whether the transfers on their way here will pay a debt.
+fn is_arriving(cx: &Context, peer: usize, owed: &Vector, early: &Holes) -> bool {
+    let (mut rest, arriving) = (Holes::default(), || cx.arriving(cx.config.is_near(peer)));
+    rest.add(cx.replica.accepted(), owed);
+    let is_awaited = arriving().any(|items| items.meets(&rest));
+    arriving().chain([early]).flat_map(Holes::stretches).for_each(|stretch| rest.fill(stretch));
+    is_awaited && rest.is_empty()
+}
+
+/// What is owed, and any later batches that no push will bring, but for what has come or is arriving.
+fn want(cx: &Context, peer: usize, owed: &Vector, mut had: Holes) -> Want {
+    let (after, mut upto) = (cx.replica.accepted().clone(), owed.clone());
+    let site_of = |server: usize| cx.config.roster.seats.get(server).map(|seat| seat.site);
+    for at in owed.beyond(&after).iter() {
+        if !cx.linked().any(|other| site_of(other) == site_of(at.stream.server.into())) {
+            upto.advance(at.stream, at.seq + cx.config.merge_after_batches);
+        }
+    }
+    cx.arriving(cx.config.is_near(peer)).flat_map(Holes::stretches).for_each(|stretch| had.insert(stretch));
+    Want::Items { after, upto, had }
 }
 
 /// Whether the peer's log still has what this server lacks, and reading it is quicker than a merge.

@@ -1,12 +1,13 @@
-//! The items that a log lacks, though its server has accepted them: those that were trimmed, or came in a patch.
+//! Sets of items, such as those that a log lacks because they were trimmed, or came in a patch.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
+use std::sync::Arc;
 
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::item::{BySource, Source};
+use crate::item::{BySource, Item, Source};
 
 /// The items of a source after one, up to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,12 +22,46 @@ pub(crate) struct Stretch {
 pub(crate) struct Holes(BTreeMap<(Source, u64), u64>);
 
 impl Holes {
+    /// The set of some items, which are in order for each source.
+    pub fn of<'a>(items: impl IntoIterator<Item = &'a Arc<Item>>) -> Self {
+        let mut set = Self::default();
+        for item in items {
+            let before = item.seq().saturating_sub(1);
+            let after = set.0.remove(&(item.source(), before)).unwrap_or(before);
+            set.0.insert((item.source(), item.seq()), after);
+        }
+        set
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
+        self.0.iter().map(|(&(source, last), &after)| Stretch { source, after, last })
+    }
+
+    pub fn has(&self, item: &Item) -> bool {
+        self.first_past(item.source(), item.seq().saturating_sub(1)).is_some_and(|it| it.after < item.seq())
+    }
+
+    /// Whether some item is in both.
+    pub fn meets(&self, other: &Self) -> bool {
+        other
+            .stretches()
+            .any(|it| self.first_past(it.source, it.after).is_some_and(|own| own.after < it.last))
+    }
+
     /// Adds the items in `upto` and not in `after`.
     pub fn add(&mut self, after: &Vector, upto: &Vector) {
         for (source, last) in upto.beyond(after).entries() {
-            self.fill(Stretch { source, after: after.at(source), last });
-            self.0.insert((source, last), after.at(source));
+            self.insert(Stretch { source, after: after.at(source), last });
         }
+    }
+
+    pub fn insert(&mut self, stretch: Stretch) {
+        self.fill(stretch);
+        self.0.insert((stretch.source, stretch.last), stretch.after);
     }
 
     pub fn fill(&mut self, Stretch { source, after, last }: Stretch) {

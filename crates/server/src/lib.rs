@@ -27,7 +27,6 @@
 //! `docs/replication.md` describes the protocol.
 
 mod arbiter;
-mod bulk;
 mod calendar;
 mod clock;
 mod config;
@@ -35,6 +34,7 @@ mod context;
 mod copies;
 mod crossing;
 mod driver;
+mod fetch;
 mod forks;
 mod gaps;
 mod holes;
@@ -50,7 +50,6 @@ mod recovery;
 mod refill;
 mod register;
 mod replica;
-mod request;
 mod routes;
 mod runs;
 mod seed;
@@ -60,8 +59,6 @@ mod shelf;
 mod spool;
 mod status;
 mod stored;
-mod supply;
-mod volumes;
 mod workers;
 
 pub use calendar::Calendar;

@@ -2,20 +2,17 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use loft_layout::Base;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
+use crate::fetch::{Goods, Piece, Purpose, Receipt, Ticket, Want};
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::item::Item;
 use crate::members::{Edition, Membership};
 use crate::register::Change;
 use crate::routes::Parcel;
-use crate::spool::Spool;
 use crate::stored::Patch;
-use crate::workers::Loan;
 
 const SMALL_BYTES: usize = 512;
 
@@ -34,6 +31,7 @@ impl PeerMessage {
         match &self.0 {
             _ if self.size_bytes() > Channel::MAX_SMALL_BYTES => Channel::Large,
             Message::Push(_) => Channel::Datagram,
+            Message::Piece(_) => Channel::Large,
             _ => Channel::Small,
         }
     }
@@ -66,16 +64,11 @@ impl Message {
     pub fn size_bytes(&self) -> usize {
         SMALL_BYTES
             + match self {
-                Message::Push(items) | Message::Items { items, .. } => {
-                    items.iter().map(|item| item.size_bytes()).sum()
-                }
-                Message::Spool { spool, .. } => spool.size_bytes,
-                Message::AskPatch { base, .. } => base.size_bytes(),
-                Message::Patch { patch, .. } => patch.layout.len(),
-                Message::Trailing(loan) => {
-                    loan.checkpoint.trailing.len().saturating_add(loan.checkpoint.record.size_bytes())
-                }
-                Message::Volume { contents, .. } => contents.as_ref().map_or(0, Bytes::len),
+                Message::Push(items) => items.iter().map(|item| item.size_bytes()).sum(),
+                Message::Ask(want, _) => want.size_bytes(),
+                Message::Answer(goods, _) => goods.size_bytes(),
+                Message::Patch(patch) => patch.layout.len(),
+                Message::Piece(piece) => piece.size_bytes(),
                 Message::Consensus { message, .. } => message.size_bytes(),
                 Message::Parcel(parcel) => parcel.contents.len(),
                 Message::Membership(membership) => membership.size_bytes(),
@@ -103,48 +96,14 @@ pub(crate) enum Message {
         message: loft_consensus::Message,
     },
     Parcel(Parcel),
-    /// Asks for the items in `upto` that are not in `after`. Without `upto`, for all that may be given.
-    Ask {
-        id: u64,
-        purpose: Purpose,
-        after: Vector,
-        upto: Option<Vector>,
-    },
-    /// The first of those, in causal order. None if the log no longer has them: a `Stock` then says so.
-    Items {
-        id: u64,
-        items: Vec<Arc<Item>>,
-    },
-    /// The same, for a trailing copy, a rebuild or a refill.
-    Spool {
-        id: u64,
-        purpose: Purpose,
-        spool: Spool,
-    },
+    Ask(Want, Ticket),
+    Answer(Goods, Ticket),
     Stock(Stock),
-    /// Asks for what a live layout at `vector` (in full) lacks.
-    AskPatch {
-        vector: Vector,
-        base: Base,
-    },
-    /// `pending` is what the sender had accepted and did not yet show, if it is of the receiver's site.
-    Patch {
-        patch: Arc<Patch>,
-        pending: Vec<Arc<Item>>,
-    },
-    /// Asks for a trailing copy that has come at least this far.
-    AskTrailing(Extent),
-    Trailing(Arc<Loan>),
-    /// Asks for a volume of the trailing copy's past edits.
-    AskVolume {
-        id: u64,
-        name: String,
-    },
-    /// With no contents if the sender lacks it.
-    Volume {
-        id: u64,
-        contents: Option<Bytes>,
-    },
+    /// A patch that has come from another site, for the rest of this one.
+    Patch(Arc<Patch>),
+    /// A part of a large message.
+    Piece(Piece),
+    Receipt(Receipt),
     /// Asks the arbiter to cut these edits (compact) without waiting for the marks.
     AskCut {
         vector: Vector,
@@ -152,24 +111,6 @@ pub(crate) enum Message {
     },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
-    /// Server `to` is about to be sent a [bulky](crate::bulk) message. It says whether that has items or a patch.
-    Coming {
-        to: usize,
-        fills_gap: bool,
-    },
-}
-
-/// Why items are asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    Gap,
-    /// Only the trailing copy will see them.
-    Trailing,
-    /// For a [rebuild](crate::forks::Rebuild), of the live layout or of the judge's.
-    Audit,
-    Judge,
-    /// To [put back](crate::refill) what a patch has skipped.
-    Refill,
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.
@@ -217,8 +158,8 @@ pub(crate) struct Report {
     pub auditing: Auditing,
     /// The number of rulings as of which it holds all that a server should, if it does.
     pub whole: Option<u64>,
-    /// Items or a patch are arriving from another site, in bulk.
-    pub awaits_bulk: bool,
+    /// What it is [fetching](crate::fetch) from other sites. Only its own site needs to know.
+    pub claims: Vec<Purpose>,
     pub copies: usize,
     /// The fewest copies that any of its relays has.
     pub least_relayed: Option<usize>,

@@ -5,7 +5,7 @@
 
 use loft_wire::{StreamId, Vector};
 
-use crate::bulk::Arriving;
+use crate::fetch::Purpose;
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::ledger::Ledger;
@@ -69,9 +69,8 @@ pub(crate) struct Peer {
     pub whole: Option<u64>,
     /// When it last spoke from data of another origin.
     pub foreign_us: Option<u64>,
-    pub arriving: Option<Arriving>,
-    /// Until when it is taken to await something in bulk from another site.
-    pub awaits_until_us: u64,
+    /// What it is fetching from other sites.
+    pub claims: Vec<Purpose>,
     pub copies: usize,
     pub least_relayed: Option<usize>,
     /// A lower bound on its log's floor.
@@ -111,6 +110,7 @@ impl Peer {
             self.has_arbiter = report.has_arbiter;
             self.is_drowsy = report.is_drowsy;
             self.link.unlinked.clone_from(&report.unlinked);
+            self.claims.clone_from(&report.claims);
             self.met.clone_from(&report.met);
             self.volume_room_bytes = report.volume_room_bytes.or(self.volume_room_bytes);
             (self.whole, self.auditing) = (report.whole, report.auditing);

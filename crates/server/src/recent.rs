@@ -53,8 +53,14 @@ impl Recent {
         }
     }
 
-    /// The first items in `upto` and not in `after`, in log order. `None` if some have been dropped.
-    pub fn read(&self, after: &Vector, upto: &Vector, window_bytes: usize) -> Option<Vec<Arc<Item>>> {
+    /// The first wanted items in `upto` and not in `after`, in log order. `None` if some have been dropped.
+    pub fn read(
+        &self,
+        after: &Vector,
+        upto: &Vector,
+        window_bytes: usize,
+        is_wanted: impl Fn(&Item) -> bool,
+    ) -> Option<Vec<Arc<Item>>> {
         if !after.covers_both(upto, &self.base) {
             return None;
         }
@@ -67,11 +73,14 @@ impl Recent {
         }
         places.sort_unstable();
         let mut size_bytes = 0;
-        let items = places.into_iter().map(|place| &self.items[place]).take_while(|item| {
-            let has_room = size_bytes <= window_bytes;
-            size_bytes += item.size_bytes();
-            has_room
-        });
+        let items =
+            places.into_iter().map(|place| &self.items[place]).filter(|item| is_wanted(item)).take_while(
+                |item| {
+                    let has_room = size_bytes <= window_bytes;
+                    size_bytes += item.size_bytes();
+                    has_room
+                },
+            );
         Some(items.cloned().collect())
     }
 }

@@ -96,6 +96,9 @@ pub fn start(
     let cx = Context {
         now,
         handouts: Default::default(),
+        requests: Default::default(),
+        transfers: Default::default(),
+        passing: Default::default(),
         stream: StreamId { server: config.me as u16, run: config.seed },
         standing: match condition {
             Condition::Fresh | Condition::Intact => Standing::Sound,
@@ -129,6 +132,7 @@ pub fn start(
         Machine::Judge(Judge::default()),
         Machine::Inbox(Pager { folder: folder.clone(), page_bytes: cx.config.window_bytes / 16 }),
         Machine::Scrub(Scrubber { folder }),
+        Machine::Pack,
     ];
     let mut server = Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, disk);
     server.damage = was_damaged.then(Default::default);

@@ -8,13 +8,11 @@ use loft_wire::Vector;
 
 use crate::arbiter::Chain;
 use crate::context::Context;
+use crate::fetch::Purpose;
 use crate::holes::Stretch;
 use crate::item::{BySource, Source};
-use crate::message::Purpose;
-use crate::request::Request;
 use crate::spool::Spool;
 use crate::stored::Logged;
-use crate::supply::ask_for_past;
 
 /// Whether this server would lack its past, with a trailing copy that has come to `done`.
 pub(crate) fn lacks_past(cx: &Context, done: &Vector) -> bool {
@@ -30,17 +28,14 @@ fn lacked<'a>(cx: &'a Context, done: &'a Vector) -> impl Iterator<Item = Stretch
 
 #[derive(Default)]
 pub(crate) struct Refill {
-    request: Request,
     /// What has come, and is not yet given to the log.
     came: Option<Spool>,
     is_writing: bool,
 }
 
 impl Refill {
-    pub fn answered(&mut self, peer: usize, id: u64, spool: Spool) {
-        if self.request.answered(peer, Some(id)) && spool.count() > 0 {
-            self.came = Some(spool);
-        }
+    pub fn came(&mut self, spool: Spool) {
+        self.came = Some(spool);
     }
 
     pub fn written(&mut self) {
@@ -49,7 +44,7 @@ impl Refill {
 
     /// Returns a record for the log, if one is due. The trailing copy has come to `done`.
     pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector) -> Option<Logged> {
-        if self.is_writing || self.request.is_open(cx) {
+        if self.is_writing || cx.awaits(Purpose::Refill) {
             return None;
         }
         let (mut after, mut upto) = (Vector::default(), Vector::default());
@@ -60,10 +55,10 @@ impl Refill {
         // A ruling stays in the consensus log until enough servers have it in their own.
         let agreed =
             || Some(chain.rulings(after.rulings, upto.rulings).collect()).filter(|it: &Spool| it.count() > 0);
-        let spool = self.came.take().or_else(agreed);
+        let spool = self.came.take().or_else(agreed).or_else(|| cx.passing.read(&after, &upto));
         self.is_writing = spool.is_some();
         if spool.is_none() {
-            ask_for_past(cx, &mut self.request, Purpose::Refill, after, &upto);
+            cx.ask_for_past(Purpose::Refill, after, &upto);
         }
         spool.map(Logged::Refill)
     }

@@ -161,6 +161,11 @@ impl Replica {
             || self.early.get(&item.source()).is_some_and(|it| it.contains_key(&item.seq()))
     }
 
+    /// The items that have come, and wait for another.
+    pub fn early(&self) -> Holes {
+        Holes::of(self.early.values().flat_map(BTreeMap::values))
+    }
+
     /// Takes items in any order, and returns how many of them were accepted at once.
     pub fn offer(&mut self, config: &Config, items: impl IntoIterator<Item = Arc<Item>>) -> usize {
         let mut count = 0;

@@ -98,9 +98,7 @@ impl Context {
     /// Sends a message by the route to a peer. Returns it if it must go directly, instead or as well.
     pub fn send_round(&mut self, to: usize, message: Message) -> Option<Message> {
         let route = self.peers.get(to).and_then(|peer| peer.link.go_betweens.split_first());
-        let Some((&first, rest)) =
-            route.filter(|_| !matches!(message, Message::Push(_) | Message::Coming { .. }))
-        else {
+        let Some((&first, rest)) = route.filter(|_| !matches!(message, Message::Push(_))) else {
             return Some(message);
         };
         let wrapped = PeerMessage(message, self.origin());

@@ -21,6 +21,7 @@ use loft_wire::{StreamId, Vector};
 
 use crate::Stacks;
 use crate::context::Context;
+use crate::fetch::Goods;
 use crate::ledger::Ledger;
 use crate::message::{Message, PeerMessage, Standing};
 use crate::peers::Peer;
@@ -117,8 +118,8 @@ impl Context {
                 false
             }
             (None, Some(other)) if other != UNSEEDED => match message {
-                Message::Push(items) | Message::Items { items, .. } => items.is_empty(),
-                Message::Patch { .. } => {
+                Message::Push(items) | Message::Answer(Goods::Items(items), _) => items.is_empty(),
+                Message::Patch(_) | Message::Answer(Goods::Patch { .. }, _) => {
                     self.peers.get(from).is_some_and(|peer| peer.is_member() || peer.visible.rulings > 0)
                 }
                 _ => true,

@@ -1,8 +1,8 @@
 //! Keeping this server's trailing copy supplied with rulings and batches.
 //!
 //! Reads run one window ahead of the trailing copy. When the log lacks what it needs, it is *stuck*, and reads from a
-//! peer's log. If no peer in reach has that, it takes over a trailing copy that is further on, with its
-//! [volumes](crate::volumes). If there is none, it waits: only an administrator can give up on the past.
+//! peer's log. If no peer in reach has that, or only another site has, it takes over a trailing copy that is further on, with its
+//! volumes. If there is none, it waits: only an administrator can give up on the past.
 
 use std::sync::Arc;
 
@@ -11,28 +11,24 @@ use loft_wire::Vector;
 
 use crate::Notice;
 use crate::context::Context;
+use crate::fetch::{Choice, Purpose, Search, Supply, Want};
 use crate::forks::Span;
 use crate::item::{BySource, Source};
 use crate::ledger::Reach;
-use crate::message::{Extent, Message, Purpose};
+use crate::message::Extent;
 use crate::refill::lacks_past;
-use crate::request::{Request, WHOLE_LAYOUT};
 use crate::shelf::Shelf;
 use crate::spool::Spool;
 use crate::stored::Place;
-use crate::supply::{Reader, Supply, ask_for_past};
-use crate::volumes::Volumes;
 use crate::workers::{Loan, Need, Progress, TrailingTask};
 
-#[derive(Default)]
 pub(crate) struct Settlement {
     /// The lane's last word, with `need` moved on past what it has been given since.
     progress: Progress,
     /// Jobs that will each bring a new `Progress`.
     working: usize,
     is_reading: bool,
-    request: Request,
-    volumes: Volumes,
+    volumes: Search,
     is_stuck: bool,
     /// Since when it has been stuck with no peer able to help.
     hopeless_us: Option<u64>,
@@ -40,7 +36,8 @@ pub(crate) struct Settlement {
 
 impl Settlement {
     pub fn new(progress: Progress) -> Self {
-        Self { progress, ..Self::default() }
+        let volumes = Search::new(Purpose::Volume);
+        Self { progress, working: 0, is_reading: false, volumes, is_stuck: false, hopeless_us: None }
     }
 
     /// It could take settlement up again for any edit after this time.
@@ -52,7 +49,13 @@ impl Settlement {
     pub fn lacks_past(&self, cx: &Context, shelf: &Shelf) -> bool {
         self.is_stuck
             || lacks_past(cx, &shelf.trailing)
-            || self.volumes.may_be_elsewhere(cx, &self.progress.past)
+            || !self.progress.past.lacking.iter().all(|name| self.volumes.is_lost(cx, name))
+    }
+
+    /// Whether the volumes that a cut or a take-over waits for may yet come.
+    fn may_get_volumes(&self) -> bool {
+        let past = &self.progress.past;
+        past.urgent > 0 && !past.lacking[..past.urgent].iter().any(|name| self.volumes.has_missed(name))
     }
 
     fn is_in_cut(&self) -> bool {
@@ -111,15 +114,12 @@ impl Settlement {
         self.give(cx, spool);
     }
 
-    pub fn read_there(&mut self, cx: &mut Context, peer: usize, id: u64, spool: Spool) {
-        if self.request.answered(peer, Some(id)) && spool.count() > 0 {
-            cx.notice(Notice::ReadForTrailing(spool.count()));
-            self.give(cx, spool);
-        }
+    pub fn read_there(&mut self, cx: &mut Context, spool: Spool) {
+        cx.notice(Notice::ReadForTrailing(spool.count()));
+        self.give(cx, spool);
     }
 
     pub fn fetched(&mut self, cx: &mut Context, peer: usize, loan: Arc<Loan>) {
-        self.request.answered(peer, None);
         if self.is_stuck && self.working == 0 && loan.rulings() > self.furthest_ruling() {
             #[cfg(feature = "planted")]
             let loan = if crate::config::planted!(cx.config, DropRecord) {
@@ -132,8 +132,8 @@ impl Settlement {
         }
     }
 
-    pub fn volume_came(&mut self, cx: &mut Context, peer: usize, id: u64, contents: Option<Bytes>) {
-        self.volumes.answered(cx, peer, id, contents.is_some());
+    pub fn volume_came(&mut self, cx: &mut Context, peer: usize, contents: Option<Bytes>) {
+        self.volumes.answered(peer, contents.is_some());
         contents.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
     }
 
@@ -142,40 +142,47 @@ impl Settlement {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply) {
+        if self.working > 0 && !self.progress.past.lacking.is_empty() {
+            self.volumes.keep_turn(cx);
+        }
         if self.working > usize::from(self.progress.need.is_some()) {
             return;
         }
         if self.working == 0 {
-            self.volumes.poll(cx, &self.progress.past, shelf.can_take_volume(cx));
+            self.volumes.poll(cx, &self.progress.past.lacking, shelf.can_take_volume(cx));
         }
         if !self.is_in_cut() && self.wants_checkpoint(cx, shelf) {
             return self.work(cx, TrailingTask::Save);
         }
         let mut is_stuck = !self.is_current(cx) || self.progress.past.is_awaited;
+        let mut choice = Choice::Nobody;
         if let Some(need) = self.need(cx).filter(|_| !is_stuck) {
-            let mut here = cx.replica.missing().reach(&need.after, &need.upto);
+            let mut here = cx.unreadable().reach(&need.after, &need.upto);
             here.meet(cx.replica.accepted());
             is_stuck = here.at(need.starved) <= need.after.at(need.starved);
             if !self.is_reading && !need.after.covers(&here) {
                 self.is_reading = true;
-                let reader = Reader { server: cx.config.me, purpose: Purpose::Trailing, id: 0 };
-                if let Some(items) = supply.read(cx, shelf, reader, need.after.clone(), here) {
-                    self.read_here(cx, items.into_iter().collect());
+                if let Some(spool) = supply.read(cx, shelf, Purpose::Trailing, need.after.clone(), here) {
+                    self.read_here(cx, spool);
                 }
             }
-            // The only log that has it may be on a disk that does not answer.
-            let can_take_over = is_stuck && self.is_stuck && self.working == 0;
-            if !(self.request.is_open(cx) || can_take_over && self.request.missed() > 0 && self.fetch(cx)) {
-                let elsewhere = cx.replica.missing().lack(&need.after, &need.upto);
-                ask_for_past(cx, &mut self.request, Purpose::Trailing, need.after, &elsewhere);
+            if !cx.awaits(Purpose::Trailing) && !self.may_get_volumes() {
+                if is_stuck && self.is_stuck && self.working == 0 {
+                    choice = self.skip_reading(cx, &need);
+                }
+                if choice == Choice::Nobody {
+                    let elsewhere = cx.unreadable().lack(&need.after, &need.upto);
+                    choice = cx.ask_for_past(Purpose::Trailing, need.after, &elsewhere);
+                }
             }
         }
         if self.working == 0 {
             self.is_stuck = is_stuck;
             let has_hope = !is_stuck
-                || self.request.is_open(cx)
-                || self.volumes.may_come(&self.progress.past)
-                || self.fetch(cx);
+                || choice != Choice::Nobody
+                || cx.awaits(Purpose::Trailing)
+                || self.may_get_volumes()
+                || self.fetch(cx, |_, _, _| true) != Choice::Nobody;
             self.hopeless_us = (!has_hope).then(|| self.hopeless_us.unwrap_or(cx.now_us()));
         }
     }
@@ -227,15 +234,36 @@ impl Settlement {
         self.place().done.rulings.max(self.progress.incoming_rulings)
     }
 
-    /// Asks for a peer's trailing copy, and returns whether anyone has one that would help.
-    fn fetch(&mut self, cx: &mut Context) -> bool {
+    /// Asks for a trailing copy in place of the items that this one needs, if that is better.
+    fn skip_reading(&self, cx: &mut Context, Need { starved, after, upto }: &Need) -> Choice {
+        let is_past = |vector: &Vector| vector.at(*starved) > after.at(*starved);
+        if cx.missed(Purpose::Trailing) > 0 {
+            // The only log that has them may be on a disk that does not answer.
+            self.fetch(cx, |_, _, _| true)
+        } else if cx
+            .reachable()
+            .any(|peer| cx.config.is_near(peer) && is_past(&cx.past_at(peer, after, upto)))
+        {
+            Choice::Nobody
+        } else {
+            self.fetch(cx, |cx, peer, it| {
+                cx.config.is_near(peer) && !cx.peers[peer].is_hung && is_past(&it.done)
+            })
+        }
+    }
+
+    /// Asks for a trailing copy that is further on, if a peer has one that passes a test.
+    fn fetch(&self, cx: &mut Context, will_do: impl Fn(&Context, usize, &Extent) -> bool) -> Choice {
         let mut wanted = Extent { epoch: cx.replica.ledger().rulings.epoch, ..Extent::default() };
         wanted.done.raise(Source::Rulings, self.furthest_ruling() + 1);
-        let has_it = |&peer: &usize| cx.peers[peer].trailing.as_ref().is_some_and(|it| it.covers(&wanted));
-        let Some(peer) = self.request.choose(cx, cx.reachable().filter(has_it)) else { return false };
-        self.request.open(cx, peer, WHOLE_LAYOUT);
-        cx.send(peer, Message::AskTrailing(wanted));
-        true
+        let has_it = |&peer: &usize| {
+            cx.peers[peer].trailing.as_ref().is_some_and(|it| it.covers(&wanted) && will_do(cx, peer, it))
+        };
+        let choice = cx.choose(Purpose::Trailing, &Vec::from_iter(cx.reachable().filter(has_it)));
+        if let Choice::Peer(peer) = choice {
+            cx.ask(Purpose::Trailing, peer, Want::Trailing(wanted));
+        }
+        choice
     }
 
     fn give(&mut self, cx: &mut Context, spool: Spool) {
@@ -262,7 +290,7 @@ mod tests {
 
     #[test]
     fn a_trailing_copy_that_is_stuck_in_its_first_cut_still_says_that_it_is_empty() {
-        let mut settlement = Settlement { is_stuck: true, ..Settlement::default() };
+        let mut settlement = Settlement { is_stuck: true, ..Settlement::new(Progress::default()) };
         settlement.progress.past.is_awaited = true;
         assert!(settlement.on_offer().is_some_and(|it| it.done == Vector::default()));
         settlement.progress.place.done.rulings = 1;

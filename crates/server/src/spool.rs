@@ -78,11 +78,11 @@ impl Spool {
     }
 
     /// Its items that follow on from `after`, and are in `upto`.
-    pub fn part(self, after: &Vector, upto: &Vector) -> postcard::Result<Self> {
-        let rulings = self.rulings.into_iter().filter(|item| !item.is_in(after) && item.is_in(upto));
+    pub fn part(&self, after: &Vector, upto: &Vector) -> postcard::Result<Self> {
+        let rulings = self.rulings.iter().filter(|item| !item.is_in(after) && item.is_in(upto));
         let in_turn = rulings.zip(after.rulings + 1..).take_while(|(item, seq)| item.seq() == *seq);
-        let mut part: Self = in_turn.map(|(item, _)| item).collect();
-        for (stream, run) in self.runs {
+        let mut part: Self = in_turn.map(|(item, _)| item.clone()).collect();
+        for (&stream, run) in &self.runs {
             let (after, last) = (after.get(stream), upto.get(stream).min(run.last));
             if run.after <= after && after < last {
                 let rest = skip_batches(&run.bytes, after - run.after)?;

@@ -172,6 +172,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         index_step_bytes: dice.pick(&[100, 1_000]),
         checkpoint_bytes: segment_bytes * dice.within(1..=4),
         disk_budget_bytes: if hasty { dice.pick(&[4_000, 12_000, ROOMY_BYTES]) } else { ROOMY_BYTES },
+        bulk_bytes: sizes.inline_bytes * 8 + 100,
         observe: true,
         ..sizes
     }

@@ -13,9 +13,9 @@ use loft_wire::FeedItem;
 use super::Tag;
 use crate::Notice;
 use crate::context::Context;
+use crate::fetch::Purpose;
 use crate::forks::{Rebuild, Sources};
 use crate::item::Item;
-use crate::message::Purpose;
 use crate::workers::{Case, Cloned, JudgeTask, LiveTask};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -111,8 +111,6 @@ impl Intake {
         self.open_bytes = 0;
         self.next_us = cx.now_us() + self.interval_us(cx);
         cx.replica.offer(&cx.config, [item.clone()]);
-        let push = Message::Push(vec![item]);
-        cx.send_each(|config, peer| config.is_near(peer), &push);
-        cx.forewarn_far(&push);
+        cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item]));
     }
 }

@@ -21,8 +21,8 @@ use super::{Forks, Rebuild, Sources, Span};
 use crate::Notice;
 use crate::config::planted;
 use crate::context::Context;
+use crate::fetch::Purpose;
 use crate::ledger::{Ledger, Reach};
-use crate::message::Purpose;
 use crate::register::Change;
 use crate::workers::LiveTask;
 

@@ -10,14 +10,12 @@ use loft_wire::Vector;
 
 use super::Merge;
 use crate::context::Context;
-use crate::item::{BySource, Source};
-use crate::message::{Message, Purpose};
-use crate::request::Request;
+use crate::fetch::{Choice, Purpose, Supply, Want};
+use crate::item::BySource;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::spool::Spool;
 use crate::stored::Place;
-use crate::supply::{Reader, Supply, past_at};
 use crate::workers::{JudgeTask, LiveTask, RebuildTask, TrailingTask};
 
 /// It is stuck once no log has had anything for it, and no server has come within reach, for this many silences.
@@ -45,7 +43,6 @@ struct Replay {
     place: Place,
     merge: Merge,
     is_reading: bool,
-    request: Request,
     /// The servers that have been asked since anything last came.
     tried: BTreeSet<usize>,
     next_round_us: u64,
@@ -78,13 +75,9 @@ impl Rebuild {
     }
 
     /// Takes the answer to a read of a server's log.
-    pub fn read(&mut self, cx: &Context, server: usize, id: u64, spool: Spool) {
+    pub fn read(&mut self, cx: &Context, server: usize, spool: Spool) {
         let Stage::Replaying(replay) = &mut self.stage else { return };
-        if server == cx.config.me {
-            replay.is_reading = false;
-        } else {
-            replay.request.answered(server, Some(id));
-        }
+        replay.is_reading &= server != cx.config.me;
         if replay.merge.take(spool) {
             replay.tried.clear();
             self.moved_us = cx.now_us();
@@ -116,7 +109,7 @@ impl Rebuild {
                 self.stage = Stage::Due;
                 continue;
             }
-            let is_busy = replay.is_reading || replay.request.is_open(cx) || cx.is_backlogged();
+            let is_busy = replay.is_reading || cx.awaits(self.purpose) || cx.is_backlogged();
             let is_ahead = !visible.covers(&replay.place.done) || !visible.covers(&replay.place.judged);
             if is_busy || is_ahead || cx.now_us() < replay.next_round_us {
                 return None;
@@ -130,25 +123,36 @@ impl Rebuild {
                 }
                 Err(starved) => starved,
             };
-            let Some((server, upto)) = replay.next_read(cx, starved) else {
-                replay.tried.clear();
-                replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
-                if !replay.merge.given().covers(&settlement.place().done) {
-                    self.stage = Stage::Due;
-                }
-                return None;
-            };
             let (purpose, after) = (self.purpose, replay.merge.loaded().clone());
-            replay.tried.insert(server);
-            if server != cx.config.me {
-                let id = replay.request.open(cx, server, 1);
-                cx.send(server, Message::Ask { id, purpose, after, upto: Some(upto) });
-                return None;
+            let wanted = visible.only(|source, _| replay.merge.has_room(source, cx.config.window_bytes));
+            let may_help = |server, upto: &Vector| {
+                !replay.tried.contains(&server) && upto.at(starved) > after.at(starved)
+            };
+            let (me, here) = (cx.config.me, cx.unreadable().reach(&after, &wanted));
+            if may_help(me, &here) {
+                replay.tried.insert(me);
+                match sources.supply.read(cx, sources.shelf, purpose, after, here) {
+                    Some(spool) => self.read(cx, me, spool),
+                    None => replay.is_reading = true,
+                }
+                continue;
             }
-            match sources.supply.read(cx, sources.shelf, Reader { server, purpose, id: 0 }, after, upto) {
-                Some(items) => self.read(cx, server, 0, items.into_iter().collect()),
-                None => replay.is_reading = true,
+            let peers = cx.reachable().filter(|&peer| may_help(peer, &cx.past_at(peer, &after, &wanted)));
+            match cx.choose(purpose, &Vec::from_iter(peers)) {
+                Choice::Peer(peer) => {
+                    replay.tried.insert(peer);
+                    cx.ask(purpose, peer, Want::Spool { upto: cx.past_at(peer, &after, &wanted), after });
+                }
+                Choice::Later => {}
+                Choice::Nobody => {
+                    replay.tried.clear();
+                    replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
+                    if !replay.merge.given().covers(&settlement.place().done) {
+                        self.stage = Stage::Due;
+                    }
+                }
             }
+            return None;
         }
     }
 
@@ -157,23 +161,5 @@ impl Rebuild {
             Purpose::Judge => cx.work(JudgeTask::Rebuild(task)),
             _ => cx.work(LiveTask::Rebuild(task)),
         }
-    }
-}
-
-impl Replay {
-    /// A server that has yet to be tried and may have the next of a source, and all that it may have.
-    fn next_read(&self, cx: &Context, starved: Source) -> Option<(usize, Vector)> {
-        let (after, me) = (self.merge.loaded(), cx.config.me);
-        let wanted =
-            cx.replica.visible().only(|source, _| self.merge.has_room(source, cx.config.window_bytes));
-        let supply = |server: usize| match server == me {
-            true => cx.replica.missing().reach(after, &wanted),
-            false => past_at(cx, server, after, &wanted),
-        };
-        let is_untried = |server: &usize| !self.tried.contains(server);
-        let may_help = |server: &usize| is_untried(server) && supply(*server).at(starved) > after.at(starved);
-        let server = Some(me).filter(may_help);
-        let server = server.or_else(|| self.request.choose(cx, cx.reachable().filter(may_help)));
-        server.map(|server| (server, supply(server)))
     }
 }

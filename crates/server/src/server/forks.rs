@@ -6,12 +6,11 @@ use loft_settlement::Understudy;
 use super::Server;
 use crate::Notice;
 use crate::context::Context;
+use crate::fetch::Purpose;
 use crate::forks::{Checkup, Forks, Rebuild, Sources};
-use crate::message::Purpose;
 use crate::register::send_to_arbiter;
 use crate::spool::Spool;
 use crate::stored::Place;
-use crate::supply::Reader;
 
 /// A checkup replays all that is unsettled, so none is begun while settlement is further behind than this.
 pub const MAX_REPLAYED_US: u64 = 10_000_000;
@@ -70,8 +69,8 @@ impl Server {
         self.is_rebuild_due = true;
     }
 
-    pub(super) fn rebuild_read(&mut self, Reader { server, purpose, id }: Reader, spool: Spool) {
-        self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, id, spool));
+    pub(super) fn rebuild_read(&mut self, server: usize, purpose: Purpose, spool: Spool) {
+        self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, spool));
         self.is_rebuild_due = true;
     }
 

@@ -148,6 +148,7 @@ impl Server {
             ("rulings in the consensus log", self.chain.len()),
             ("rulings in flight", self.office.as_ref().map_or(0, Office::len)),
             ("unreleased cuts", self.cx.replica.ledger().rulings.unreleased.len()),
+            ("transfers", self.cx.transfers.len()),
             ("backlog bytes", self.cx.backlog_bytes),
         ]);
         sizes

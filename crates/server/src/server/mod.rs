@@ -2,6 +2,7 @@
 
 mod adopt;
 mod damage;
+mod fetching;
 mod forks;
 mod inspect;
 mod patches;
@@ -21,21 +22,20 @@ pub use self::forks::MAX_REPLAYED_US;
 pub use self::rest::Bookmark;
 pub use self::whole::Files;
 use crate::arbiter::{Chain, Docket, Marks, Office};
-use crate::bulk::Arriving;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::copies::{Copies, Feed};
+use crate::fetch::{Supply, Want};
 use crate::forks::{Audit, Forks};
 use crate::gaps::Gaps;
 use crate::join::Join;
 use crate::members::{Membership, Steward};
-use crate::message::{Message, Purpose};
+use crate::message::Message;
 use crate::refill::Refill;
 use crate::register::{Change, Requests};
 use crate::runs::Runs;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
-use crate::supply::{Reader, Supply, send_items, send_stock};
 use crate::workers::{ArchiveTask, Finished, LogTask, Progress, Synced};
 use crate::{CopyId, Done, Notice, Now, PeerMessage};
 
@@ -223,13 +223,6 @@ impl Server {
         }
     }
 
-    /// Notes that another piece of a large message from `peer` has arrived, so that it is not asked for again.
-    pub fn handle_piece(&mut self, now: Now, peer: usize) {
-        if let Some(arriving) = self.cx.peers.get_mut(peer).and_then(|peer| peer.arriving.as_mut()) {
-            arriving.moved_us = now.monotonic_us;
-        }
-    }
-
     /// Takes a message from the server of index `from`.
     pub fn handle_peer(&mut self, now: Now, from: usize, message: PeerMessage) {
         if self.failure.is_none() && !self.is_resting() {
@@ -245,10 +238,6 @@ impl Server {
         if !cx.admits(from, &message) {
             return;
         }
-        let is_bulky = is_direct && cx.is_bulky(&message.0);
-        if is_peer && !cx.config.roster.is_retired(from) && is_bulky {
-            cx.bulk_came(from, &message.0);
-        }
         match message.0 {
             _ if cx.config.roster.is_retired(from) => cx.inform(from),
             Message::Membership(news) => self.adopt(&news).unwrap_or_else(|cause| self.fail(cause)),
@@ -257,7 +246,7 @@ impl Server {
             Message::Report(report) if !cx.edition().covers(report.edition) => {}
             Message::Push(_) if cx.is_backlogged() => {}
             Message::Push(items) => {
-                if cx.config.is_far(from) && !is_bulky {
+                if cx.config.is_far(from) {
                     cx.hand_round(&items);
                 }
                 cx.replica.offer(&cx.config, items);
@@ -278,26 +267,10 @@ impl Server {
                     self.take_message(sender, message, false);
                 }
             }
-            Message::Ask { id, purpose, after, upto } => {
-                let reader = Reader { server: from, purpose, id };
-                if !self.supply.ask(cx, &self.shelf, reader, after, upto) {
-                    send_stock(cx, from, self.settlement.on_offer());
-                    send_items(cx, reader, Vec::new());
-                }
-            }
-            Message::Items { id, mut items } => {
-                self.gaps.answered(cx, from, id, &mut items);
-                let count = if cx.is_backlogged() { 0 } else { cx.replica.offer(&cx.config, items) };
-                if count > 0 {
-                    self.is_answered = true;
-                    cx.notice(Notice::GapFilled(count));
-                }
-            }
-            Message::Spool { id, purpose: purpose @ (Purpose::Audit | Purpose::Judge), spool } => {
-                self.rebuild_read(Reader { server: from, purpose, id }, spool)
-            }
-            Message::Spool { id, purpose: Purpose::Refill, spool } => self.refill.answered(from, id, spool),
-            Message::Spool { id, spool, .. } => self.settlement.read_there(cx, from, id, spool),
+            Message::Ask(want, ticket) => self.take_request(from, ticket, want),
+            Message::Answer(goods, ticket) => self.take_answer(from, ticket, goods),
+            Message::Piece(piece) => cx.take_piece(from, piece),
+            Message::Receipt(receipt) => cx.take_receipt(from, receipt),
             Message::AskCut { vector, time_us } => {
                 self.office.iter_mut().for_each(|office| office.ask_cut(cx, &vector, time_us))
             }
@@ -306,18 +279,8 @@ impl Server {
                     office.request(change);
                 }
             }
-            Message::Coming { to, fills_gap } if to == cx.config.me => {
-                cx.peers[from].arriving = Some(Arriving { moved_us: cx.now_us(), fills_gap });
-            }
-            Message::Coming { to, fills_gap: true } if cx.config.is_near(to) => cx.note_awaiting(to),
-            Message::Coming { .. } => {}
             Message::Stock(stock) => cx.peers[from].take_stock(stock),
-            Message::AskPatch { vector, base } => self.supply.ask_patch(cx, from, vector, base),
-            Message::Patch { patch, pending } => self.take_patch(from, patch, pending),
-            Message::AskTrailing(wanted) => self.supply.ask_trailing(cx, from, &wanted),
-            Message::AskVolume { id, name } => self.supply.ask_volume(cx, from, id, name),
-            Message::Volume { id, contents } => self.settlement.volume_came(cx, from, id, contents),
-            Message::Trailing(loan) => self.settlement.fetched(cx, from, loan),
+            Message::Patch(patch) => self.take_patch(from, patch, Vec::new()),
         }
     }
 
@@ -337,19 +300,11 @@ impl Server {
         match finished {
             Finished::Failed(cause) => self.fail(cause),
             Finished::Synced(synced) => self.take_synced(&synced),
-            Finished::Read(reader, items) => {
-                self.supply.read_done(reader);
-                send_items(cx, reader, items);
-            }
-            Finished::Spooled(reader, spool) => {
-                self.supply.read_done(reader);
-                if reader.server != cx.config.me {
-                    cx.send(reader.server, Message::Spool { id: reader.id, purpose: reader.purpose, spool });
-                } else if reader.purpose == Purpose::Trailing {
-                    self.settlement.read_here(cx, spool);
-                } else {
-                    self.rebuild_read(reader, spool);
-                }
+            Finished::Supplied(reader, goods) => self.take_supplied(reader, goods),
+            Finished::Packed { to, transfer, packed } => cx.packed(to, transfer, packed),
+            Finished::Unpacked { from, transfer, message } => {
+                cx.unpacked(from, transfer);
+                message.into_iter().for_each(|message| self.take_message(from, message, false));
             }
             Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),
             Finished::LiveSaved { vector } => self.shelf.saved(cx, vector),
@@ -358,15 +313,15 @@ impl Server {
             Finished::Room { free_bytes, used_bytes } => {
                 self.shelf.measured(cx, &self.settlement.place().done, free_bytes, used_bytes)
             }
-            Finished::VolumeRead { peer, id, contents } => self.supply.volume_read(cx, peer, id, contents),
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
             Finished::Snapshot { vector, mended_upto, frames } => {
                 self.copies.snapshot_made(cx, vector, mended_upto, frames)
             }
             Finished::Checkpoint(candidate) => self.shelf.save(candidate),
             Finished::Scrubbed { checkpoint, finding } => self.scrubbed(checkpoint, finding),
-            Finished::Base { peer, vector, base } => cx.send(peer, Message::AskPatch { vector, base }),
-            Finished::Patch { peer, patch, pending } => self.supply.patch_made(cx, peer, patch, pending),
+            Finished::Base { peer, ticket, vector, base } => {
+                cx.send(peer, Message::Ask(Want::Patch { vector, base }, ticket))
+            }
             Finished::Digest { id, digest } => self.copies.digest_made(cx, id, digest),
             Finished::Cloned { seating, layout } => {
                 self.with_docket(|docket, cx| docket.cloned(cx, seating, layout))

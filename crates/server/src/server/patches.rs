@@ -1,8 +1,8 @@
 //! Catching up by a patch, which costs what has changed and not how long the absence was.
 //!
 //! ```text
-//! behind: live lane states the base, AskPatch           merges, and passes it to its site and its copies
-//! ahead:                               live lane makes it, Patch
+//! behind: live lane states the base, and asks           merges, and passes it to its site and its copies
+//! ahead:                               live lane makes it
 //! ```
 //!
 //! - A patch is merged only where all of its base is visible.
@@ -18,6 +18,7 @@ use bytes::Bytes;
 use loft_wire::Vector;
 
 use super::Server;
+use crate::fetch::Purpose;
 use crate::item::{BySource, Item};
 use crate::message::Message;
 use crate::stored::Patch;
@@ -66,7 +67,6 @@ impl Server {
 
     pub(super) fn take_patch(&mut self, from: usize, patch: Arc<Patch>, pending: Vec<Arc<Item>>) {
         let cx = &mut self.cx;
-        self.gaps.patch_came(from);
         if cx.is_backlogged() {
             return;
         }
@@ -78,8 +78,9 @@ impl Server {
         if is_needed && cx.replica.visible().covers(&patch.base) {
             let near = cx.linked().filter(|&peer| cx.config.is_near(peer) && !cx.config.is_near(from));
             for peer in near.filter(|&peer| is_long(&cx.peers[peer].accepted)).collect::<Vec<_>>() {
-                cx.send(peer, Message::Patch { patch: patch.clone(), pending: Vec::new() });
+                cx.send(peer, Message::Patch(patch.clone()));
             }
+            cx.withdraw(Purpose::Patch);
             self.embargo.get_or_insert_default().patched.join(&patch.ledger.vector);
             let merged = cx.replica.merge(&cx.config, patch);
             let shown = vec![merged.shown.clone()];

@@ -47,6 +47,7 @@ impl Server {
             None => [self.copies.deadline_us(), self.cx.handouts.deadline_us(), hearing_us]
                 .into_iter()
                 .flatten()
+                .chain(self.cx.transfers.deadline_us())
                 .fold(self.next_tick_us, u64::min),
         }
     }
@@ -56,6 +57,8 @@ impl Server {
         let is_tick = now_us >= self.next_tick_us || self.tempo == Tempo::Resting && self.is_stirred();
         if is_tick {
             self.chain.with(|consensus| consensus.tick(now_us));
+            self.cx.tick_requests();
+            self.cx.tick_transfers();
         }
         if self
             .join
@@ -90,6 +93,7 @@ impl Server {
         }
         self.answer_reports();
         self.cx.poll_handouts();
+        self.cx.poll_transfers();
         self.write_log();
         if is_tick {
             self.tick_rest();
@@ -196,7 +200,14 @@ impl Server {
                         self.settlement.install(&mut self.cx, None, trailing);
                     }
                     // Batches here will depend on it at once, so it must not reach anyone after they do.
-                    self.cx.send_each(|_, _| true, &Message::Push(vec![item]));
+                    let is_large = self.cx.is_large(&item);
+                    self.cx.send_each(
+                        |config, peer| !is_large || config.is_near(peer),
+                        &Message::Push(vec![item.clone()]),
+                    );
+                    if is_large {
+                        self.cx.push_large(item);
+                    }
                 }
                 Event::Committed { item, .. } => {
                     self.leave_office();

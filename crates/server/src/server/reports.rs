@@ -5,7 +5,6 @@ use loft_wire::StreamId;
 use super::Server;
 use super::tempo::Tempo;
 use crate::message::{Message, Report};
-use crate::supply::send_stock;
 use crate::workers::Condition;
 
 /// About this many servers at other sites are sent each report, so that a server's work on reports does not
@@ -72,7 +71,7 @@ impl Server {
             volume_room_bytes: self.shelf.volume_room_bytes(cx),
             auditing: self.audit.state(),
             whole,
-            awaits_bulk: cx.awaits_bulk(false),
+            claims: cx.claims(),
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),
         };
@@ -88,7 +87,7 @@ impl Server {
             let wants_stock = (peer.stuck || peer.lacks_past) && cx.reaches(to);
             cx.send(to, Message::Report(report));
             if wants_stock {
-                send_stock(cx, to, self.settlement.on_offer());
+                cx.send_stock(to, self.settlement.on_offer());
             }
         }
     }
@@ -100,6 +99,9 @@ impl Server {
             cx.starts_heard += 1;
             self.runs.meet(cx, StreamId { server: from as u16, run: report.run });
         }
+        if cx.peers[from].run.is_some_and(|known| known != report.run) {
+            cx.transfers.forget(from);
+        }
         cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
         if is_direct {
             cx.peers[from].link.take_report(report, now_us);
@@ -107,9 +109,6 @@ impl Server {
         cx.replica.learn_saved(&cx.peers[from].visible);
         if report.is_alert && !self.askers.contains(&from) {
             self.askers.push(from);
-        }
-        if report.awaits_bulk {
-            cx.note_awaiting(from);
         }
         if let (Some(join), Some((seen_run, seen))) = (&mut self.join, &report.seen)
             && !self.runs.has_made_up_for(*seen_run)

@@ -113,7 +113,6 @@ impl Server {
             || !self.clock.is_sure()
             || cx.lacks_past
             || self.settlement.is_stuck()
-            || cx.awaits_bulk(false)
             || self.copies.has_syncs()
             || self.gaps.has_old_debt(cx)
             || cx.config.peers().any(is_half_linked)
@@ -125,6 +124,7 @@ impl Server {
         self.copies.has_connections()
             || self.progress() != self.signs.progress
             || !cx.replica.pending().is_empty()
+            || !cx.claims().is_empty()
             || self.audit.is_at_work()
             || self.chain.arbiter().is_none()
             || cx.reachable().any(|peer| cx.peers[peer].copies > 0)

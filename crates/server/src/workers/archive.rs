@@ -10,25 +10,24 @@ use super::library::read_volume;
 use super::{Blobs, Failure, Finished, Task};
 use crate::CopyId;
 use crate::copies::vet;
+use crate::fetch::{Goods, Reader};
+use crate::holes::Holes;
 use crate::item::{BySource, Item};
 use crate::runs::{RUNS_BLOB, Runs};
 use crate::spool::Spool;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged};
-use crate::supply::Reader;
 
 #[derive(Debug)]
 pub(crate) enum ArchiveTask {
-    Read(Read),
+    /// Leaves out the items in the set.
+    ReadItems(Read, Holes),
+    ReadSpool(Read),
     /// The same, from the one refill at `from`.
     ReadRefill(Read),
     MeasureRoom,
     Save(Arc<Checkpoint>),
     SaveRuns(Runs),
-    ReadVolume {
-        peer: usize,
-        id: u64,
-        name: String,
-    },
+    ReadVolume(Reader, String),
     Trim {
         first_kept: u64,
     },
@@ -67,28 +66,30 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn run(&self, task: ArchiveTask, results: &mut Vec<Finished>) -> Result<(), Failure> {
         let finished = match task {
-            ArchiveTask::Read(read) if read.reader.purpose.is_spooled() => {
+            ArchiveTask::ReadSpool(read) => {
                 let (reader, mut spool) = (read.reader, Spool::default());
                 self.read(read, |item| {
                     spool.push(item);
                     spool.size_bytes
                 })?;
-                Finished::Spooled(reader, spool)
+                Finished::Supplied(reader, Goods::Spool(spool))
             }
-            ArchiveTask::Read(read) => {
+            ArchiveTask::ReadItems(read, had) => {
                 let (reader, mut items, mut size_bytes) = (read.reader, Vec::new(), 0);
                 self.read(read, |item| {
-                    size_bytes += item.size_bytes();
-                    items.push(item);
+                    if !had.has(&item) {
+                        size_bytes += item.size_bytes();
+                        items.push(item);
+                    }
                     size_bytes
                 })?;
-                Finished::Read(reader, items)
+                Finished::Supplied(reader, Goods::Items(items))
             }
             ArchiveTask::ReadRefill(Read { reader, from, after, upto, .. }) => {
                 let Logged::Refill(spool) = stored::decode(&self.folder.read(from)?)? else {
                     return Err("the log lacks a refill that was written to it".into());
                 };
-                Finished::Spooled(reader, spool.part(&after, &upto)?)
+                Finished::Supplied(reader, Goods::Spool(spool.part(&after, &upto)?))
             }
             ArchiveTask::MeasureRoom => {
                 let Usage { log_bytes, blob_bytes } = self.folder.usage();
@@ -102,11 +103,10 @@ impl Archive {
             ArchiveTask::SaveRuns(runs) => {
                 return Ok(self.folder.write_blob(RUNS_BLOB, &stored::encode(&runs))?);
             }
-            ArchiveTask::ReadVolume { peer, id, name } => Finished::VolumeRead {
-                peer,
-                id,
-                contents: read_volume(&self.folder, &name)?.map(Bytes::from),
-            },
+            ArchiveTask::ReadVolume(reader, name) => {
+                let contents = read_volume(&self.folder, &name)?;
+                Finished::Supplied(reader, contents.map_or(Goods::Nothing, |it| Goods::File(it.into())))
+            }
             ArchiveTask::Trim { first_kept } => return Ok(self.folder.trim(first_kept)?),
             ArchiveTask::Vet(copy, edits) => Finished::Vetted(copy, vet(edits)),
         };

@@ -13,6 +13,7 @@ use super::rebuild::NOT_BEGUN;
 use super::{Candidate, Cloned, Failure, Finished, RebuildTask, Task, decode_ruling};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
+use crate::fetch::{Goods, Reader, Ticket};
 use crate::item::Item;
 use crate::ledger::Ledger;
 use crate::stored::{Checkpoint, Patch};
@@ -26,11 +27,12 @@ pub(crate) enum LiveTask {
     /// States the base for a patch that `peer` is to be asked for. `vector` is what is visible.
     Base {
         peer: usize,
+        ticket: Ticket,
         vector: Vector,
     },
-    /// Makes the patch that `peer` has asked for.
+    /// Makes the patch that a peer has asked for.
     Patch {
-        peer: usize,
+        reader: Reader,
         vector: Vector,
         base: Base,
         ledger: Box<Ledger>,
@@ -104,12 +106,12 @@ impl Live {
                 }
                 None
             }
-            LiveTask::Base { peer, vector } => {
-                Some(Finished::Base { peer, vector, base: self.layout.base() })
+            LiveTask::Base { peer, ticket, vector } => {
+                Some(Finished::Base { peer, ticket, vector, base: self.layout.base() })
             }
-            LiveTask::Patch { peer, vector, base, ledger, pending } => {
+            LiveTask::Patch { reader, vector, base, ledger, pending } => {
                 let patch = Patch { base: vector, ledger: *ledger, layout: self.layout.patch(base).into() };
-                Some(Finished::Patch { peer, patch: Arc::new(patch), pending })
+                Some(Finished::Supplied(reader, Goods::Patch { patch: Arc::new(patch), pending }))
             }
             LiveTask::Snapshot { vector, compact, mended_upto } => {
                 let layout = self.solved().live_snapshot().into();

@@ -9,6 +9,7 @@ mod judge;
 mod library;
 mod live;
 mod log;
+mod pack;
 mod rebuild;
 mod scrub;
 mod trailing;
@@ -28,17 +29,15 @@ pub use self::library::Stacks;
 pub(crate) use self::library::{Blobs, Past};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
+pub(crate) use self::pack::PackTask;
 pub(crate) use self::rebuild::RebuildTask;
 pub(crate) use self::scrub::{Candidate, DAMAGE_BLOB, Finding, ScrubTask, Scrubber};
 pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
-use crate::CopyId;
 use crate::arbiter::Tag;
 use crate::copies::Vetted;
-use crate::item::Item;
-use crate::message::Purpose;
-use crate::spool::Spool;
-use crate::stored::{Checkpoint, Patch, Place};
-use crate::supply::Reader;
+use crate::fetch::{Goods, Purpose, Reader, Ticket};
+use crate::stored::{Checkpoint, Place};
+use crate::{CopyId, PeerMessage};
 
 /// A queue of jobs, and the worker that does them. `lane as usize` is its index among the workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,16 +56,26 @@ pub enum Lane {
     Inbox,
     /// Works the live layout out again from the disk, before each checkpoint. Nothing but that checkpoint waits for it.
     Scrub,
+    /// Packs and unpacks large messages between servers. It never waits for the disk.
+    Pack,
 }
 
 impl Lane {
     /// Every lane, in the order of the workers.
-    pub const ALL: [Lane; 7] =
-        [Lane::Log, Lane::Archive, Lane::Live, Lane::Trailing, Lane::Judge, Lane::Inbox, Lane::Scrub];
+    pub const ALL: [Lane; 8] = [
+        Lane::Log,
+        Lane::Archive,
+        Lane::Live,
+        Lane::Trailing,
+        Lane::Judge,
+        Lane::Inbox,
+        Lane::Scrub,
+        Lane::Pack,
+    ];
 
     /// A name for its thread.
     pub fn name(self) -> &'static str {
-        ["log", "archive", "live", "trailing", "judge", "inbox", "scrub"][self as usize]
+        ["log", "archive", "live", "trailing", "judge", "inbox", "scrub", "pack"][self as usize]
     }
 }
 
@@ -79,6 +88,7 @@ pub(crate) enum Task {
     Judge(JudgeTask),
     Scrub(ScrubTask),
     Inbox(InboxTask),
+    Pack(PackTask),
 }
 
 /// Something for a [`Worker`] to do.
@@ -96,7 +106,7 @@ impl Job {
             Task::Log(task) => task.size_bytes(),
             Task::Archive(task) => task.size_bytes(),
             Task::Live(task) => task.size_bytes(),
-            Task::Trailing(_) | Task::Inbox(_) | Task::Scrub(_) => 0,
+            Task::Trailing(_) | Task::Inbox(_) | Task::Scrub(_) | Task::Pack(_) => 0,
             Task::Judge(task) => task.size_bytes(),
         };
         Self { task, size_bytes: size_bytes.min(most_bytes) }
@@ -130,6 +140,7 @@ impl Job {
             Task::Judge(_) => Lane::Judge,
             Task::Scrub(_) => Lane::Scrub,
             Task::Inbox(_) => Lane::Inbox,
+            Task::Pack(_) => Lane::Pack,
         }
     }
 }
@@ -145,8 +156,18 @@ pub struct Done {
 pub(crate) enum Finished {
     Failed(String),
     Synced(Synced),
-    Read(Reader, Vec<Arc<Item>>),
-    Spooled(Reader, Spool),
+    Supplied(Reader, Goods),
+    Packed {
+        to: usize,
+        transfer: u64,
+        packed: Bytes,
+    },
+    /// With no message if it was garbled.
+    Unpacked {
+        from: usize,
+        transfer: u64,
+        message: Option<PeerMessage>,
+    },
     Vetted(CopyId, Result<Vec<Vetted>, String>),
     LiveSaved {
         vector: Vector,
@@ -158,11 +179,6 @@ pub(crate) enum Finished {
     Room {
         free_bytes: u64,
         used_bytes: u64,
-    },
-    VolumeRead {
-        peer: usize,
-        id: u64,
-        contents: Option<Bytes>,
     },
     VolumeCopied,
     Snapshot {
@@ -178,13 +194,9 @@ pub(crate) enum Finished {
     },
     Base {
         peer: usize,
+        ticket: Ticket,
         vector: Vector,
         base: Base,
-    },
-    Patch {
-        peer: usize,
-        patch: Arc<Patch>,
-        pending: Vec<Arc<Item>>,
     },
     Digest {
         id: u64,
@@ -231,6 +243,7 @@ pub(crate) enum Machine {
     Judge(Judge),
     Scrub(Scrubber),
     Inbox(Pager),
+    Pack,
 }
 
 /// Does the jobs of one [`Lane`].
@@ -269,11 +282,7 @@ impl Worker {
         match self.machine.as_mut()? {
             Machine::Live(live) => Some(live.solved()),
             Machine::Trailing(settler) => Some(settler.layout()),
-            Machine::Log(_)
-            | Machine::Archive(_)
-            | Machine::Scrub(_)
-            | Machine::Judge(_)
-            | Machine::Inbox(_) => None,
+            _ => None,
         }
     }
 
@@ -324,6 +333,7 @@ impl Machine {
                 (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task)?),
                 (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
                 (Machine::Scrub(scrubber), Task::Scrub(task)) => results.extend(scrubber.run(task)?),
+                (Machine::Pack, Task::Pack(task)) => results.push(task.run()?),
                 _ => panic!("a job was given to another lane's worker"),
             }
         }

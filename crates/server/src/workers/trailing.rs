@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use super::library::{Shelved, Stacks};
 use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
+use crate::fetch::Purpose;
 use crate::item::{BySource, Cut, Decision, Item, Source};
-use crate::message::Purpose;
 use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 

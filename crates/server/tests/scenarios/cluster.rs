@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use loft_layout::Request;
 use loft_server::{
-    Action, Change, Config, Job, Lane, Notice, Now, PeerMessage, RegisterError, Role, Roster, Seed, Server,
-    Status, Worker, Write,
+    Action, Change, Config, Job, Lane, MAX_SITES, Notice, Now, PeerMessage, RegisterError, Role, Roster,
+    Seed, Server, Status, Worker, Write,
 };
 use loft_store::{Folder, Identity, Store};
 use loft_wan::{Passage, Wan};
@@ -61,6 +61,13 @@ fn identity(server: usize) -> Identity {
     Identity { cluster: "test".into(), layout: "main".into(), server: server.to_string() }
 }
 
+/// Whether a message is of a kind, such as `Answer(File`.
+pub fn is_a(kind: &str, message: &PeerMessage) -> bool {
+    let mut start = [0; 32];
+    _ = std::io::Write::write_fmt(&mut &mut start[..], format_args!("{message:?}"));
+    start["PeerMessage(".len()..].starts_with(kind.as_bytes())
+}
+
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub copies: Vec<Copy>,
@@ -79,9 +86,8 @@ pub struct Cluster {
     /// Messages that are lost on any link.
     pub is_lost: fn(&PeerMessage) -> bool,
     pub messages_sent: usize,
-    /// Messages between sites that are larger than this wait in `slow`, and bring a piece at each step.
-    pub slow_bytes: usize,
-    pub slow: Vec<(usize, usize, PeerMessage)>,
+    /// The encoded size of the pieces and answers that have been sent to each site.
+    pub fetched_bytes: [usize; MAX_SITES],
 }
 
 impl Cluster {
@@ -116,8 +122,7 @@ impl Cluster {
             cut: BTreeSet::new(),
             is_lost: |_| false,
             messages_sent: 0,
-            slow_bytes: usize::MAX,
-            slow: Vec::new(),
+            fetched_bytes: [0; _],
         }
     }
 
@@ -376,11 +381,6 @@ impl Cluster {
         self.step();
     }
 
-    /// Lets the slow messages arrive at the next step.
-    pub fn finish_slow(&mut self) {
-        self.in_flight.extend(self.slow.drain(..));
-    }
-
     /// Every message and job takes one step.
     fn step(&mut self) {
         for (due_us, it) in self.wan.iter_mut().flat_map(|wan| wan.advance(self.now_us)) {
@@ -390,10 +390,6 @@ impl Cluster {
         self.now_us += self.step_us;
         while let Some((_, sent)) = self.crossing.pop_front_if(|(due_us, _)| *due_us < self.now_us) {
             self.in_flight.push_back(sent);
-        }
-        for &(from, to, _) in &self.slow {
-            let now = self.now(to);
-            self.nodes[to].running.iter_mut().for_each(|running| running.server.handle_piece(now, from));
         }
         for (from, to, message) in std::mem::take(&mut self.in_flight) {
             self.messages_sent += 1;
@@ -425,18 +421,18 @@ impl Cluster {
         }
         for action in server.poll(now) {
             let site = |seat: usize| server.roster().seats[seat].site;
+            if let Action::ToPeer { to, message } = &action
+                && site(at) != site(*to)
+                && (is_a("Piece", message) || is_a("Answer", message))
+            {
+                self.fetched_bytes[site(*to)] += postcard::to_stdvec(message).unwrap().len();
+            }
             match action {
                 Action::ToPeer { to, message }
                     if let Some(wan) = &mut self.wan
                         && site(at) != site(to) =>
                 {
                     wan.send(Passage { from: at, to, sites: [at, to].map(site), message })
-                }
-                Action::ToPeer { to, message }
-                    if message.size_bytes() > self.slow_bytes
-                        && node.roster.seats[at].site != node.roster.seats[to].site =>
-                {
-                    self.slow.push((at, to, message))
                 }
                 Action::ToPeer { to, message }
                     if self.wan_us > 0 && node.roster.seats[at].site != node.roster.seats[to].site =>

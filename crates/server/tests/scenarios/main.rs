@@ -1,13 +1,13 @@
 //! Scripted scenarios for a whole cluster, in virtual time, on real data folders.
 
 mod arbiter;
-mod bulk;
 mod cluster;
 mod copy;
 mod crossing;
 mod dates;
 mod disk;
 mod failover;
+mod fetching;
 mod forks;
 mod history;
 mod inbox;

@@ -80,7 +80,7 @@ fn nor_is_it_after_a_seed_of_an_earlier_release_even_if_it_restarts() {
         cluster.start(2);
         cluster.until("all serve", |it| it.servers().all(|at| it.status(at).serving));
         assert_eq!(cluster.status(2).visible.rulings, 0);
-        cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Trailing");
+        cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Answer(Trailing");
         let copy = cluster.open(0);
         cluster.save(copy, set("A.x", 2));
         cluster.sync(copy);
@@ -138,7 +138,7 @@ fn an_empty_server_has_no_settled_layout_to_give_until_it_has_the_restored_one()
     cluster.start(2);
     cluster.run(SECOND);
     assert!(!cluster.server(2).has_settled_layout());
-    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Trailing");
+    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Answer(Trailing");
     (0..2).for_each(|at| cluster.restore(at, &seed(7)));
     cluster.until("it serves", |it| it.status(2).serving);
     assert!(cluster.server(0).has_settled_layout() && !cluster.server(2).has_settled_layout());

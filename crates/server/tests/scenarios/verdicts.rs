@@ -78,8 +78,8 @@ fn no_verdict_rests_on_edits_that_one_site_alone_holds() {
     let arbiter = cluster.arbiter().unwrap();
     let copy = cluster.open(arbiter);
     // The definition is too large to cross, and the ruling on it is not.
-    cluster.slow_bytes = 20_000;
-    let mut requests: Vec<_> = (0..2_000).map(|index| create(&format!("S{index}"), 0)).collect();
+    cluster.is_lost = |message| message.channel() == loft_server::Channel::Large;
+    let mut requests: Vec<_> = (0..8_000).map(|index| create(&format!("S{index}"), 0)).collect();
     requests.push(define("c", "S1.x = S0.x"));
     cluster.save(copy, Request::Batch(requests));
     cluster.run(3 * SECOND);
@@ -88,11 +88,10 @@ fn no_verdict_rests_on_edits_that_one_site_alone_holds() {
     // Its site is lost. The others choose an arbiter that owes nothing to it, and rule on their own edits.
     let site = [0, 1, 2].map(|place| arbiter / 3 * 3 + place);
     cluster.isolate(&site);
-    cluster.slow.clear();
     let other = cluster.open((arbiter + 3) % 9);
     cluster.save(other, Request::Batch(vec![create("A", 0), define("a", "A.y = A.x")]));
     cluster.until("the others have a verdict", |it| it.copies[other].verdicts.len() == 1);
-    cluster.slow_bytes = usize::MAX;
+    cluster.is_lost = |_| false;
     cluster.cut.clear();
     cluster.assert_agreed(&[copy, other]);
     assert_eq!(cluster.copies[copy].verdicts.len(), 2);

@@ -1,0 +1,193 @@
+//! Imports and heals on thin lines between sites.
+
+use loft_layout::Request;
+use loft_server::{Config, Lane, Notice};
+use loft_wan::{Quality, Wan};
+
+use crate::cluster::{Cluster, SECOND, STEP_US, is_a};
+use crate::copy::{create, set};
+
+const MBIT: f64 = 4.0;
+const SHAPES: i64 = 30_000;
+/// The random part of an import, which no packing can shrink. It takes 2 s to cross.
+const IMPORT_BYTES: usize = 32 * SHAPES as usize;
+
+fn thin(sites: usize, servers: usize, tune: fn(&mut Config)) -> Cluster {
+    let (mut cluster, mut wan) = (Cluster::tuned(sites, servers, tune), Wan::default());
+    wan.usual = Quality { round_trip_us: 80_000, mbit: Some(MBIT), loss_percent: 0.0 };
+    cluster.wan = Some(wan);
+    cluster
+}
+
+fn import(shapes: i64) -> Request {
+    let shape = |index: i64| create(&format!("S{}", blake3::hash(&index.to_le_bytes())), 0);
+    Request::Batch((0..shapes).map(shape).chain([create("Last", 1)]).collect())
+}
+
+/// Three sites of three servers with a copy at each, just after the first has made an import.
+fn importing() -> (Cluster, [usize; 3]) {
+    let mut cluster = thin(3, 3, |_| {});
+    let copies = [0, 4, 8].map(|server| cluster.open(server));
+    cluster.edit(copies[0], import(SHAPES));
+    (cluster, copies)
+}
+
+/// How many times an import has crossed to each site.
+fn crossings(cluster: &Cluster) -> [usize; 3] {
+    [0, 1, 2].map(|site| cluster.fetched_bytes[site] / IMPORT_BYTES)
+}
+
+fn until_most_has_crossed(cluster: &mut Cluster) {
+    cluster.until("most has crossed", |it| crossings(it)[1] > 0);
+}
+
+#[test]
+fn an_import_crosses_to_each_site_once_and_other_edits_pass_it() {
+    let (mut cluster, copies) = importing();
+    cluster.run(SECOND);
+    cluster.save(copies[0], set("Last.x", 7));
+    cluster.save(copies[1], create("B", 2));
+    cluster.run(SECOND / 5);
+    assert_eq!(copies.map(|copy| cluster.copies[copy].get("B.x")), [Some(2); 3]);
+    assert_eq!(copies.map(|copy| cluster.copies[copy].get("Last.x")), [Some(7), None, None]);
+    cluster.assert_agreed(&copies);
+    assert_eq!(crossings(&cluster), [0, 1, 1]);
+}
+
+#[test]
+fn an_import_that_is_lost_on_the_way_is_asked_for_again() {
+    let (mut cluster, copies) = importing();
+    cluster.run(SECOND);
+    cluster.is_lost = |message| is_a("Piece", message);
+    cluster.run(20 * SECOND);
+    cluster.is_lost = |_| false;
+    cluster.assert_agreed(&copies);
+    assert_eq!(cluster.copies[copies[2]].get("Last.x"), Some(1));
+}
+
+#[test]
+fn a_site_gets_an_import_although_the_server_that_was_receiving_it_dies() {
+    let (mut cluster, copies) = importing();
+    cluster.run(SECOND);
+    cluster.crash(3);
+    cluster.assert_agreed(&copies);
+    assert_eq!(cluster.copies[copies[1]].get("Last.x"), Some(1));
+}
+
+#[test]
+fn an_import_crosses_once_though_its_origin_is_the_last_to_show_it() {
+    let (mut cluster, copies) = importing();
+    cluster.cut.extend([(1, 0), (2, 0)]);
+    cluster.run(SECOND / 2);
+    cluster.cut.clear();
+    cluster.assert_agreed(&copies);
+    assert_eq!(crossings(&cluster), [0, 1, 1]);
+}
+
+#[test]
+fn a_push_or_an_answer_that_a_cut_breaks_off_goes_on_from_where_it_was() {
+    for is_pushed in [true, false] {
+        let (mut cluster, copies) = importing();
+        if !is_pushed {
+            cluster.isolate(&[3, 4, 5]);
+            cluster.run(20 * SECOND);
+            cluster.cut.clear();
+            cluster.fetched_bytes[1] = 0;
+        }
+        until_most_has_crossed(&mut cluster);
+        cluster.isolate(&[3, 4, 5]);
+        cluster.run(8 * SECOND);
+        assert_eq!(cluster.copies[copies[1]].get("Last.x"), None);
+        cluster.cut.clear();
+        cluster.assert_agreed(&copies);
+        assert_eq!(crossings(&cluster), [0, 1, 1], "{is_pushed}");
+    }
+}
+
+#[test]
+fn edits_of_any_size_cross_a_slow_line_once_as_a_push_or_as_a_gap() {
+    for (shapes, is_gap) in [(1_000, false), (1_000, true), (5_000, false), (5_000, true), (20_000, true)] {
+        let mut cluster = thin(2, 1, |_| {});
+        cluster.wan.as_mut().unwrap().usual.mbit = Some(0.4);
+        let copies = [0, 1].map(|server| cluster.open(server));
+        if is_gap {
+            cluster.isolate(&[1]);
+            cluster.run(2 * SECOND);
+        }
+        cluster.save(copies[0], import(shapes));
+        cluster.cut.clear();
+        cluster.assert_agreed(&copies);
+        assert_eq!(cluster.fetched_bytes[1] / (32 * shapes as usize), 1, "{shapes}, {is_gap}");
+    }
+}
+
+/// Each copy makes an edit at each step. Returns the size of each one's.
+fn work(cluster: &mut Cluster, copies: [usize; 3], duration_us: u64) -> [usize; 3] {
+    let mut sizes = [0; 3];
+    for _ in 0..duration_us / STEP_US {
+        for (site, copy) in copies.into_iter().enumerate() {
+            let noise = blake3::hash(&(cluster.now_us + site as u64).to_le_bytes());
+            let (noise, _) = noise.as_bytes().as_chunks();
+            let write = |(name, &bytes)| set(&format!("A{site}.{name}"), u32::from_le_bytes(bytes).into());
+            let writes = ["y", "a", "b", "c", "d", "e", "f", "g"].iter().zip(noise).map(write);
+            let clock = set(&format!("A{site}.x"), (cluster.now_us / 1_000) as i64);
+            cluster.edit(copy, Request::Batch(writes.chain([clock]).collect()));
+            sizes[site] += cluster.copies[copy].unsaved.last().unwrap().encode().len();
+        }
+        cluster.run(STEP_US);
+    }
+    sizes
+}
+
+/// A cluster whose third site has just come back, and the size of the edits that each site has missed.
+fn healing(tune: fn(&mut Config)) -> (Cluster, [usize; 3], [usize; 3]) {
+    let mut cluster = thin(3, 3, tune);
+    cluster.wan.as_mut().unwrap().usual.mbit = Some(10.0);
+    let copies = [0, 4, 8].map(|server| cluster.open(server));
+    (0..3).for_each(|site| cluster.save(copies[site], create(&format!("A{site}"), 0)));
+    cluster.isolate(&[6, 7, 8]);
+    let [a, b, c] = work(&mut cluster, copies, 10 * SECOND);
+    cluster.cut.clear();
+    cluster.fetched_bytes.fill(0);
+    (cluster, copies, [c, c, a + b])
+}
+
+fn by_patch(config: &mut Config) {
+    (config.merge_after_batches, config.window_bytes) = (1_000, 200_000);
+}
+
+/// These edits are so random that they pack only to about half. So they cannot cross twice, or unpacked, within the limit.
+fn assert_crossed_once(cluster: &Cluster, missed: [usize; 3]) {
+    let percents = [0, 1, 2].map(|site| 100 * cluster.fetched_bytes[site] / missed[site]);
+    assert!(percents.iter().all(|percent| (33..85).contains(percent)), "{percents:?} of {missed:?}");
+}
+
+#[test]
+fn a_heal_brings_each_site_what_it_missed_once_and_packed() {
+    for (tune, is_patched) in [(by_patch as fn(&mut Config), true), (|_| {}, false)] {
+        let (mut cluster, copies, missed) = healing(tune);
+        work(&mut cluster, copies, 5 * SECOND);
+        cluster.assert_agreed(&copies);
+        cluster.until("all have their past", |it| it.servers().all(|at| it.status(at).unfinished.is_none()));
+        assert!(
+            cluster
+                .servers()
+                .all(|at| cluster.noticed(at, |it| matches!(it, Notice::Merged(_))) == is_patched)
+        );
+        assert!(
+            !cluster.servers().any(|at| cluster.noticed(at, |it| matches!(it, Notice::FetchedTrailing(_))))
+        );
+        assert_crossed_once(&cluster, missed);
+    }
+}
+
+#[test]
+fn a_server_that_settles_long_after_its_neighbours_takes_over_from_them() {
+    let (mut cluster, copies, missed) = healing(by_patch);
+    cluster.nodes[7].stalled = Some(Lane::Trailing);
+    cluster.run(20 * SECOND);
+    cluster.nodes[7].stalled = None;
+    cluster.until("it takes over", |it| it.noticed(7, |it| matches!(it, Notice::FetchedTrailing(6 | 8))));
+    cluster.assert_agreed(&copies);
+    assert_crossed_once(&cluster, missed);
+}
