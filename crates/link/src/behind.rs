@@ -32,7 +32,7 @@ struct Introduction {
 #[derive(Serialize, Deserialize)]
 enum Guest {
     /// The parent speaks for this caller.
-    PassedOn { address: SocketAddr, node: Option<Arc<str>>, is_spare: bool },
+    PassedOn { address: SocketAddr, called: Option<SocketAddr>, node: Option<Arc<str>>, is_spare: bool },
     /// The caller's own connection follows.
     HandedOver,
 }
@@ -62,8 +62,8 @@ impl Child {
     }
 
     /// Connects on behalf of a caller.
-    pub async fn open(&self, &Caller { address, ref node, is_spare, .. }: &Caller) -> Result<Inward> {
-        self.introduce(Guest::PassedOn { address, node: node.clone(), is_spare }).await.map(Inward)
+    pub async fn open(&self, &Caller { address, called, ref node, is_spare, .. }: &Caller) -> Result<Inward> {
+        self.introduce(Guest::PassedOn { address, called, node: node.clone(), is_spare }).await.map(Inward)
     }
 
     pub(crate) async fn hand_over(&self, stream: TcpStream) -> Result<()> {
@@ -116,13 +116,13 @@ pub fn serve_behind(
         stream.read_exact(&mut text).await?;
         let Introduction { news, guest } = serde_json::from_slice(&text)?;
         heard.clone().wait_for(|&heard| heard >= news).await?;
-        let Guest::PassedOn { address, node, is_spare } = guest else {
+        let Guest::PassedOn { address, called, node, is_spare } = guest else {
             let own = shortcut::take_over(&stream).await?;
             let address = own.peer_addr()?;
             return Ok(handed_over.send((own, address)).await?);
         };
         let mut caller = Caller::of_node(address, String::new(), places.clone().acquire_owned().await?);
-        (caller.node, caller.is_spare) = (node, is_spare);
+        (caller.called, caller.node, caller.is_spare) = (called, node, is_spare);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(caller), router.clone()));
         let connection = hyper::server::conn::http1::Builder::new()
             .serve_connection(TokioIo::new(Roaming::new(stream)), service);

@@ -223,12 +223,13 @@ impl Connector {
     }
 }
 
-/// Where a WebSocket's other end is.
-pub fn peer_of(socket: &Socket) -> io::Result<std::net::SocketAddr> {
-    match socket.get_ref() {
-        Either::Left(plain) => plain.peer_addr(),
-        Either::Right(tls) => tls.get_ref().0.peer_addr(),
-    }
+/// Where a WebSocket's own end is, and its other.
+pub fn ends_of(socket: &Socket) -> io::Result<[std::net::SocketAddr; 2]> {
+    let stream = match socket.get_ref() {
+        Either::Left(plain) => plain,
+        Either::Right(tls) => tls.get_ref().0,
+    };
+    Ok([stream.local_addr()?, stream.peer_addr()?])
 }
 
 /// For [`Connector::dial`]: a WebSocket that takes no frame or message larger than this.

@@ -24,11 +24,11 @@ mod window;
 
 pub use authority::{Authority, certificate_path};
 pub use behind::{Child, Inward, serve_behind};
-pub use connector::{Connector, Endpoint, READ_BUFFER_BYTES, Socket, frames_up_to, message_in, peer_of};
+pub use connector::{Connector, Endpoint, READ_BUFFER_BYTES, Socket, ends_of, frames_up_to, message_in};
 pub use listener::{Caller, serve, serve_with_shortcuts};
 pub use outside::outside_client;
 pub use places::{Place, Places};
-pub use quic::Quic;
+pub use quic::{Quic, UdpPort};
 pub use shortcut::{Knock, Shortcuts, no_shortcuts};
 pub use sparing::warn_sparingly;
 pub use tls::{Acceptor, Certificate, check_plain, host_of, is_loopback};

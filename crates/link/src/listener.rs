@@ -55,6 +55,8 @@ const USE_TLS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\
 pub struct Caller {
     /// Where it calls from.
     pub address: SocketAddr,
+    /// The address here that it called by TCP.
+    pub called: Option<SocketAddr>,
     /// The name in its certificate, if it showed one that the cluster's authority had signed.
     pub node: Option<Arc<str>>,
     /// Whether the node was at its limit of connections.
@@ -104,7 +106,7 @@ impl Caller {
     pub(crate) fn of_node(address: SocketAddr, name: String, place: OwnedSemaphorePermit) -> Self {
         let (as_stranger, eviction) = Default::default();
         let seat = Seat { _place: place, as_stranger, eviction, turn: Mutex::new(Turn::Needless) };
-        Self { address, node: Some(name.into()), is_spare: false, seat: Arc::new(seat) }
+        Self { address, called: None, node: Some(name.into()), is_spare: false, seat: Arc::new(seat) }
     }
 
     /// Puts this connection ahead of strangers', though it still counts against its address.
@@ -192,7 +194,8 @@ pub(crate) async fn serve_each(
         };
         let (as_stranger, turn) = (Mutex::new(Some(as_stranger)), Mutex::new(Turn::Awaited));
         let seat = Arc::new(Seat { _place: place, as_stranger, eviction: eviction.clone(), turn });
-        let caller = Caller { address, node: None, is_spare, seat: seat.clone() };
+        let caller =
+            Caller { address, called: stream.local_addr().ok(), node: None, is_spare, seat: seat.clone() };
         let (connection, turns) =
             (converse(stream, caller, acceptor.clone(), router.clone(), shortcuts.clone()), turns.clone());
         let evicted = poll_fn(move |cx| eviction.check(cx).map_or(Poll::Ready(()), |()| Poll::Pending));

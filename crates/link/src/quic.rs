@@ -1,6 +1,9 @@
 //! QUIC between nodes, for messages that must not wait behind a lost packet. It uses the UDP port of the node's number.
+//!
+//! A machine's children share its port. Each has a socket there for each caller, connected to that, so the kernel hands it
+//! its packets and the machine's own process sees none.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +13,7 @@ use quinn::{
     AckFrequencyConfig, ClientConfig, Connection, Endpoint, Incoming, ServerConfig, TransportConfig,
 };
 use rustls::pki_types::CertificateDer;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::sync::Semaphore;
 
 use crate::listener::Caller;
@@ -29,9 +33,14 @@ const STREAMS: u32 = 1_024;
 const UNSENT_DATAGRAM_BYTES: usize = 256 << 10;
 const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
 
-/// A node's UDP port.
-#[derive(Clone)]
-pub struct Quic(Endpoint);
+/// Opens a node's UDP ports.
+pub struct Quic {
+    server: ServerConfig,
+    client: ClientConfig,
+}
+
+/// One of them. Dropping it ends its connections.
+pub struct UdpPort(Endpoint);
 
 fn transport() -> Result<Arc<TransportConfig>> {
     let (mut transport, mut acknowledging) = (TransportConfig::default(), AckFrequencyConfig::default());
@@ -51,22 +60,54 @@ fn transport() -> Result<Arc<TransportConfig>> {
 }
 
 impl Quic {
-    /// Takes over the port that `bind` opens, if the cluster has certificates: QUIC cannot do without them.
-    pub fn start(
-        acceptor: &Acceptor,
-        connector: &Connector,
-        bind: impl FnOnce() -> Result<UdpSocket>,
-    ) -> Result<Option<Self>> {
+    /// There is none unless the cluster has certificates: QUIC cannot do without them.
+    pub fn new(acceptor: &Acceptor, connector: &Connector) -> Result<Option<Self>> {
         let (Some(configs), Some(calling)) = (&acceptor.0, connector.tls_config()) else { return Ok(None) };
         let mut server =
             ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(configs.nodes.clone())?));
         server.transport_config(transport()?).max_incoming(MAX_CONNECTIONS);
         let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(calling)?));
         client.transport_config(transport()?);
-        let mut endpoint =
-            Endpoint::new(Default::default(), Some(server), bind()?, Arc::new(quinn::TokioRuntime))?;
-        endpoint.set_default_client_config(client);
-        Ok(Some(Self(endpoint)))
+        Ok(Some(Self { server, client }))
+    }
+
+    /// Takes over a node's own port, and lets its children [share](Self::share) it.
+    pub fn listen(&self, socket: UdpSocket) -> Result<UdpPort> {
+        SockRef::from(&socket).set_reuse_port(true)?;
+        self.open(socket, Some(self.server.clone()))
+    }
+
+    /// For a child: takes, of all that comes to its machine's port, what one caller sends.
+    pub fn share(&self, port: SocketAddr, caller: SocketAddr) -> Result<UdpPort> {
+        let socket = Socket::new(Domain::for_address(port), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&port.into())?;
+        socket.connect(&caller.into())?;
+        self.open(socket.into(), Some(self.server.clone()))
+    }
+
+    /// For a child: any free port, which only makes calls.
+    pub fn call_from(&self, address: IpAddr) -> Result<UdpPort> {
+        self.open(UdpSocket::bind((address, 0))?, None)
+    }
+
+    fn open(&self, socket: UdpSocket, server: Option<ServerConfig>) -> Result<UdpPort> {
+        let mut endpoint = Endpoint::new(Default::default(), server, socket, Arc::new(quinn::TokioRuntime))?;
+        endpoint.set_default_client_config(self.client.clone());
+        Ok(UdpPort(endpoint))
+    }
+}
+
+impl Drop for UdpPort {
+    fn drop(&mut self) {
+        self.0.close(0u32.into(), b"");
+    }
+}
+
+impl UdpPort {
+    /// Its number.
+    pub fn number(&self) -> Result<u16> {
+        Ok(self.0.local_addr()?.port())
     }
 
     /// Calls the node that has this address, and that a TCP connection has just reached at `reached`.
@@ -76,7 +117,7 @@ impl Quic {
 
     /// For ever, gives each node that calls to `converse`.
     pub async fn serve<F: Future<Output = ()> + Send>(
-        self,
+        &self,
         converse: impl Fn(Caller, Connection) -> F + Clone + Send + 'static,
     ) {
         let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
@@ -129,10 +170,10 @@ mod tests {
         let cluster: loft_cluster::ClusterFile = serde_json::from_value(cluster).unwrap();
         let acceptor = Acceptor::tls(&authority.certificate, &cluster.nodes[0], &own, &own).unwrap();
         let connector = Connector::showing(&cluster, Some(&own)).unwrap();
-        let start = || Quic::start(&acceptor, &connector, || Ok(UdpSocket::bind("127.0.0.1:0")?));
-        let [node, caller] = [start(), start()].map(|it| it.unwrap().unwrap());
+        let quic = Quic::new(&acceptor, &connector).unwrap().unwrap();
+        let [node, caller] = [(); 2].map(|()| quic.listen(UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap());
         let (address, started) = (node.0.local_addr().unwrap(), Instant::now());
-        tokio::spawn(node.serve(async |_, connection| _ = connection.closed().await));
+        tokio::spawn(async move { node.serve(async |_, connection| _ = connection.closed().await).await });
         for _ in 0..20 {
             _ = caller.dial("host:1", address).await;
         }

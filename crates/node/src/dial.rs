@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::OptionFuture;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use loft_link::Socket;
+use loft_link::{Socket, UdpPort};
 use loft_server::{Channel, PeerMessage, Roster};
 use loft_wire::{Decoder, MAX_HELLO_BYTES, ToCopy};
 use tokio::runtime::Handle;
@@ -102,7 +102,6 @@ async fn keep_up(
     express: Express,
 ) {
     let peer = node.listing().server(to);
-    let quic = node.quic.as_ref().filter(|_| traffic == Traffic::Small && peer.site != node.own().site);
     let mut logged = String::new();
     loop {
         let attempt = async {
@@ -116,8 +115,8 @@ async fn keep_up(
         };
         let waiting = drain.len();
         let Err(error) = match while_down(traffic, &mut drain, attempt).await {
-            Ok((sink, source, reached)) => tokio::select! {
-                Some(never) = OptionFuture::from(quic.map(|quic| express.keep_up(&node, quic, to, reached))) => match never {},
+            Ok((sink, source, udp)) => tokio::select! {
+                Some(never) = OptionFuture::from(udp.as_ref().map(|(port, reached)| express.keep_up(&node, port, to, *reached))) => match never {},
                 ended = write(sink, traffic, &mut drain) => ended,
                 ended = hear_beats(source) => ended,
             },
@@ -150,16 +149,19 @@ async fn connect(
     node: &Node,
     to: usize,
     traffic: Traffic,
-) -> Result<(SplitSink<Socket, Message>, SplitStream<Socket>, SocketAddr)> {
+) -> Result<(SplitSink<Socket, Message>, SplitStream<Socket>, Option<(Arc<UdpPort>, SocketAddr)>)> {
     let address = &node.listing().server(to).address;
     let config = loft_link::frames_up_to(MAX_HELLO_BYTES);
     let connector = if traffic == Traffic::Large { &node.connector.for_bulk() } else { &node.connector };
     let socket = connector.dial(address, &peer_path(&node.cluster.layout), config).await?;
-    let reached = loft_link::peer_of(&socket)?;
+    let [own, reached] = loft_link::ends_of(&socket)?;
+    let wants_udp = traffic == Traffic::Small && node.listing().server(to).site != node.own().site;
+    let port = wants_udp.then(|| crate::express::port_from(node, own.ip())).flatten();
+    let number = port.as_ref().map(|port| port.number()).transpose()?;
     let (mut sink, mut source) = socket.split();
-    sink.send(PeerHello::encode(node, to, traffic).into()).await?;
+    sink.send(PeerHello::encode(node, to, traffic, number).into()).await?;
     hear_beat(&mut source).await?;
-    Ok((sink, source, reached))
+    Ok((sink, source, port.map(|port| (port, reached))))
 }
 
 async fn hear_beats(mut source: SplitStream<Socket>) -> Result<Infallible> {

@@ -4,7 +4,7 @@
 //! A larger one has a stream to itself. While this link is down, they go with the other small messages.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use loft_link::quinn::{Connection, RecvStream};
-use loft_link::{Caller, Quic};
+use loft_link::{Caller, UdpPort};
 use loft_server::{Channel, PeerMessage};
 use loft_wire::MAX_HELLO_BYTES;
 use tokio::sync::watch;
@@ -49,7 +49,7 @@ impl Express {
     }
 
     /// Keeps the link up for as long as this is polled. `reached` is where the peer's TCP port has answered.
-    pub async fn keep_up(&self, node: &Node, quic: &Quic, to: usize, reached: SocketAddr) -> Infallible {
+    pub async fn keep_up(&self, node: &Node, port: &UdpPort, to: usize, reached: SocketAddr) -> Infallible {
         struct Down<'a>(&'a Express);
         impl Drop for Down<'_> {
             fn drop(&mut self) {
@@ -59,9 +59,9 @@ impl Express {
         let (peer, mut has_failed) = (node.listing().server(to), false);
         loop {
             let attempt = async {
-                let connection = quic.dial(&peer.address, reached).await?;
+                let connection = port.dial(&peer.address, reached).await?;
                 let (mut hello, mut answer) = connection.open_bi().await?;
-                hello.write_chunk(PeerHello::encode(node, to, Traffic::Small)).await?;
+                hello.write_chunk(PeerHello::encode(node, to, Traffic::Small, None)).await?;
                 hello.finish()?;
                 answer.read_to_end(0).await?;
                 anyhow::Ok(connection)
@@ -84,8 +84,37 @@ impl Express {
     }
 }
 
+/// The port to call a peer from, if there is to be such a link. `own` is where the TCP connection to it starts.
+pub fn port_from(node: &Node, own: IpAddr) -> Option<Arc<UdpPort>> {
+    let warn = |error: &_| loft_link::warn_sparingly(format_args!("cannot open a UDP port: {error:#}"));
+    node.udp_port.clone().or_else(|| Some(node.quic.as_ref()?.call_from(own).inspect_err(warn).ok()?.into()))
+}
+
+/// In a machine's child: takes a peer's calls from the UDP port that its TCP link has named, for as long as this is polled.
+pub async fn expect(node: &Arc<Node>, caller: &Caller, udp_port: Option<u16>) -> Infallible {
+    let (Some(quic), None, Some(called), Some(udp_port)) =
+        (&node.quic, &node.udp_port, caller.called, udp_port)
+    else {
+        return std::future::pending().await;
+    };
+    loop {
+        // A connected socket fails if the network says that the peer cannot be reached.
+        match quic.share(called, (caller.address.ip(), udp_port).into()) {
+            Ok(port) => serve_all(node.clone(), &port).await,
+            Err(error) => {
+                loft_link::warn_sparingly(format_args!("cannot listen for UDP on {called}: {error:#}"))
+            }
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 /// The receiving end.
-pub async fn serve(node: Arc<Node>, caller: Caller, connection: Connection) {
+pub async fn serve_all(node: Arc<Node>, port: &UdpPort) {
+    port.serve(move |caller, connection| serve(node.clone(), caller, connection)).await
+}
+
+async fn serve(node: Arc<Node>, caller: Caller, connection: Connection) {
     let greeting = async {
         let (mut answer, mut hello) = connection.accept_bi().await?;
         let hello: PeerHello = socket::decode_hello(&hello.read_to_end(MAX_HELLO_BYTES).await?)?;

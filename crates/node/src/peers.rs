@@ -52,10 +52,14 @@ pub struct PeerHello {
     traffic: Traffic,
     /// The cluster's, for a receiver that could not read what has been ruled since it was raised.
     level: Option<loft_wire::Level>,
+    /// A call by UDP has no path to name it, and may come to another layout's server on the same port.
+    layout: String,
+    /// Where it will call from by [UDP](crate::express) too.
+    udp_port: Option<u16>,
 }
 
 impl PeerHello {
-    pub fn encode(node: &Node, to: usize, traffic: Traffic) -> Bytes {
+    pub fn encode(node: &Node, to: usize, traffic: Traffic, udp_port: Option<u16>) -> Bytes {
         let (secret, cluster) = (node.cluster.secret.clone(), cluster_id(&node.cluster));
         socket::encode_hello(&Self {
             secret,
@@ -65,6 +69,8 @@ impl PeerHello {
             to,
             traffic,
             level: node.register.level(),
+            layout: node.cluster.layout.clone(),
+            udp_port,
         })
     }
 
@@ -75,7 +81,8 @@ impl PeerHello {
         let is_newcomer = (roster.seats.len()..MAX_SEATS).contains(&self.from);
         let is_peer =
             roster.index_of(name).map_or(is_newcomer, |seat| seat == self.from && name != node.name());
-        if self.cluster != cluster || self.to != node.seat() || !is_peer {
+        if self.cluster != cluster || self.layout != node.cluster.layout || self.to != node.seat() || !is_peer
+        {
             let problem = format!("the cluster files differ: this is {} of cluster {cluster}", node.name());
             return Err(Refusal(ErrorKind::Layout, problem));
         }
@@ -118,9 +125,12 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, mut socket: 
     let (sink, source) = socket.split();
     let reader = Reader::from_node(source, ALLOWANCE_BYTES);
     let outcome = tokio::select! {
-        outcome = read(&node, &hello, reader) => outcome,
+        // The peer calls by UDP as soon as it has had a beat.
+        biased;
+        never = crate::express::expect(&node, &caller, hello.udp_port) => match never {},
         outcome = beat(&node, sink) => outcome,
         _ = redialled.changed() => Ok(()),
+        outcome = read(&node, &hello, reader) => outcome,
     };
     socket::log_end(&hello.sender.name, &outcome);
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use loft_access::Gate;
 use loft_cluster::{ClusterFile, Role};
 use loft_link::reqwest::Url;
-use loft_link::{Connector, Quic};
+use loft_link::{Connector, Quic, UdpPort};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -98,8 +98,10 @@ pub(crate) struct Node {
     /// Reaches other nodes, as this node.
     pub connector: Connector,
     pub certificate_expires_s: Option<u64>,
-    /// A server's UDP port, if the cluster has certificates.
+    /// A server has it if the cluster has certificates.
     pub quic: Option<Quic>,
+    /// It then has this too, unless it is a machine's child.
+    pub udp_port: Option<Arc<UdpPort>>,
     pub started: Instant,
     pub engine_thread: EngineThread,
     pub inbox: Inbox,
@@ -212,11 +214,12 @@ async fn serve(options: Options) -> Result<Ending> {
             .with_context(|| format!("cannot listen for UDP on {listen}"))
     };
     let engine_thread = EngineThread::start()?;
-    let ((inbox, inputs), quic) = {
+    let quic = Quic::new(&acceptor, &connector)?.filter(|_| dir.is_some());
+    let ((inbox, inputs), udp_port) = {
         let _runtime = engine_thread.runtime.enter();
         (
             inbox()?,
-            if dir.is_some() && has_port { Quic::start(&acceptor, &connector, bind_udp)? } else { None },
+            quic.as_ref().filter(|_| has_port).map(|it| it.listen(bind_udp()?)).transpose()?.map(Arc::new),
         )
     };
     if let Some(dir) = dir.as_ref().filter(|_| create) {
@@ -231,6 +234,7 @@ async fn serve(options: Options) -> Result<Ending> {
         connector,
         certificate_expires_s,
         quic,
+        udp_port,
         listing: watch::Sender::new(Listing::of(cluster.clone())),
         run: rand::random(),
         ending: watch::Sender::new(None),
@@ -256,11 +260,9 @@ async fn serve(options: Options) -> Result<Ending> {
     if let Some(path) = cuts.clone() {
         cuts::watch(node.clone(), path)?;
     }
-    if let Some(quic) = node.quic.clone() {
+    if let Some(port) = node.udp_port.clone() {
         let (runtime, node) = (&node.engine_thread.runtime, node.clone());
-        runtime.spawn(
-            quic.serve(move |caller, connection| crate::express::serve(node.clone(), caller, connection)),
-        );
+        runtime.spawn(async move { crate::express::serve_all(node, &port).await });
     }
     let (give_up, gave_up) = oneshot::channel();
     let router = if let Some(dir) = dir.clone() {

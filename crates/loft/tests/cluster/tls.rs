@@ -113,18 +113,39 @@ fn beyond_loopback_tls_is_on_unless_it_is_switched_off() {
 
 #[test]
 fn edits_of_any_size_cross_between_sites_by_udp_and_again_after_a_restart() {
+    edits_cross_by_udp("main", ["serve", "serve"]);
+}
+
+#[test]
+fn a_layout_has_udp_behind_the_port_of_a_server_or_of_a_machine() {
+    edits_cross_by_udp("hull", ["machine join", "serve"]);
+}
+
+#[test]
+fn a_server_with_its_own_port_reaches_a_machines_child_by_udp() {
+    edits_cross_by_udp("main", ["serve", "machine join"]);
+}
+
+fn edits_cross_by_udp(layout: &str, commands: [&str; 2]) {
     let (root, addresses) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| free_address()));
     let (dir, path) = (root.path(), root.path().join("cluster.json"));
     run(dir, &format!("init a={} b={}", addresses[0].0, addresses[1].0));
     run(dir, "certificates");
     let serve = |name: &str, flag: &str| {
+        let command = commands[usize::from(name == "b-1")];
         Process::start(&mut in_folder(
             dir,
-            &format!("serve --cluster cluster.json --name {name} --dir {name}{flag}"),
+            &format!("{command} --cluster cluster.json --name {name} --dir {name}{flag}"),
         ))
     };
     let (_first, mut second) = (serve("a-1", " --new"), Some(serve("b-1", " --new")));
-    let (cluster, mut near) = (ClusterFile::read(&path).unwrap(), Copy::open(&path, "a"));
+    if layout != "main" {
+        Copy::open(&path, "a").sync();
+        run(dir, &format!("layout create {layout}"));
+    }
+    let open = |site| Copy::open_with(&path, site, &["--layout", layout]);
+    let (cluster, mut near) =
+        (ClusterFile { layout: layout.into(), ..ClusterFile::read(&path).unwrap() }, open("a"));
     let mut numbers = 0..;
     for size in [1, 300, 1] {
         eventually("an edit goes by UDP", || {
@@ -138,13 +159,13 @@ fn edits_of_any_size_cross_between_sites_by_udp_and_again_after_a_restart() {
             second = Some(serve("b-1", ""));
         }
     }
-    assert_converged(&mut [near, Copy::open(&path, "b")]);
+    assert_converged(&mut [near, open("b")]);
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn udp_bytes(cluster: &ClusterFile) -> u64 {
     let connector = Connector::new(cluster).unwrap();
-    let request = connector.bare_request(Default::default(), &cluster.nodes[0].address, "/metrics");
-    let page = request.bearer_auth(&cluster.secret).send().await.unwrap().text().await.unwrap();
+    let request = connector.at(&cluster.nodes[0].address).get("metrics");
+    let page = request.send().await.unwrap().text().await.unwrap();
     page.lines().find_map(|line| line.strip_prefix("loft_sent_by_udp_bytes_total ")?.parse().ok()).unwrap()
 }
