@@ -77,4 +77,4 @@ The checker mostly missed this, since a sweep names what it removes, as a person
 
 During that wait the ties are in force and hidden, so an older shape can move for no visible cause. A shape's lists leave them out. Deleting the shape does not remove them knowingly, so they are rejected as missing, and the importer hears.
 
-Verdicts on loads used to be printed, even for an import that then failed. Holding them back would put millions into the moment that it shows, so they are dropped. A load names only its own shapes, so nothing can clash with it.
+Verdicts on loads are printed, even for an import that then fails. Holding them back would put millions into the moment that it shows. We dropped them for a while, and that broke the client's contract, which is to print every final verdict.

@@ -148,9 +148,9 @@ impl Layout {
         self.constraints.hidden.covers(id)
     }
 
-    /// Whether a verdict is on a curtain's lock or on something hidden, so that no user is told of it.
+    /// Whether a verdict is on a curtain's lock, so that no user is told of it.
     pub fn hides(&self, verdict: &Verdict) -> bool {
-        is_reserved(&verdict.constraint) || self.is_hidden(verdict.id)
+        is_reserved(&verdict.constraint)
     }
 
     /// How many shapes are behind curtains.

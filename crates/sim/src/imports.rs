@@ -223,13 +223,6 @@ impl World<'_> {
                 "an import stopped half way"
             });
             ensure!(!matches!(import.state, State::Done), Check::Imports, "import {number} was called done");
-            let is_its = |id| import.edits.iter().any(|&it| edit(it).span().contains(&id));
-            let told = self.desks.iter().flat_map(|desk| &desk.verdicts).find(|it| is_its(it.id));
-            ensure!(
-                told.is_none(),
-                Check::Imports,
-                "{told:?} was told of import {number}, which never showed"
-            );
             let is_there = |id| {
                 at_rest.shape_with(id).is_some()
                     || at_rest.has_constraint(id)

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::raw::{CURTAIN, RAISED};
 use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Verdict, model};
 use loft_server::Decision;
 
@@ -127,17 +126,6 @@ fn is_overturned(history: &History, told: &Verdict) -> bool {
         && rulings.any(|it| it.rejection(told.id) == told.rejection.as_ref() && !it.judges(told.id))
 }
 
-/// Whether an edit is a load of an import, or a last edit that has failed to show it.
-fn is_hidden(history: &History, verdicts: &Verdicts, edit: &Edit) -> bool {
-    let so_far =
-        history.edits.iter().map(|it| &it.edit).filter(|it| it.writer == edit.writer && it.seq <= edit.seq);
-    so_far.flat_map(Edit::parts).fold(false, |is_hidden, (id, op)| match op {
-        Op::Create { name, .. } if **name == *CURTAIN => true,
-        Op::Define { name, .. } if **name == *RAISED => verdicts.get(&id) != Some(&None),
-        _ => is_hidden,
-    })
-}
-
 /// What a copy told its user agrees with the rulings, and an author that still runs has heard about all its own.
 pub fn reported(
     history: &History,
@@ -163,7 +151,6 @@ pub fn reported(
     let is_owed = |&&index: &&usize| {
         desk.copy.is_some()
             && !desk.restored.contains(index)
-            && !is_hidden(history, verdicts, &history.edits[index].edit)
             && desk.handed_back.iter().all(|it| it.0 != index)
     };
     for &index in desk.own.iter().filter(is_owed) {
