@@ -80,7 +80,7 @@ fn now() -> Duration {
 
 fn timed(what: &str, work: impl FnOnce() -> usize) {
     let began = now();
-    println!("{what}: {} in {:.0?}", work(), now() - began);
+    println!("{what}: {} in {:.2?}", work(), now() - began);
 }
 
 fn main() {

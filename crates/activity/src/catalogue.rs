@@ -15,14 +15,13 @@ use crate::measure::moves_curtain;
 
 /// A hash of an identity, of a deleted shape's id, or of an edit's priority. Two that share one cost only time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Subject(u32);
+pub(crate) struct Subject(u64);
 
 pub(crate) type Subjects = FxHashSet<Subject>;
 
 impl Subject {
     pub fn of(thing: impl Hash) -> Self {
-        let hash = FxBuildHasher.hash_one(thing);
-        Self((hash ^ hash >> 32) as u32)
+        Self(FxBuildHasher.hash_one(thing))
     }
 
     /// That of the one step that took a shape, a constraint or a check away.
@@ -49,7 +48,7 @@ pub(crate) struct Card {
     pub writers: Box<[u64]>,
 }
 
-/// A card for each volume that has been read. It is only a cache, of about 4 bytes a step.
+/// A card for each volume that has been read. It is only a cache, of about 8 bytes a step.
 #[derive(Default)]
 pub struct Catalogue(Mutex<BTreeMap<String, Arc<Card>>>);
 

@@ -3,18 +3,19 @@
 //! A cone only grows on the way back, as steps put constraints back. One that holds too much costs only time.
 
 use loft_layout::raw::RAISED;
-use loft_layout::{Attr, Id, Layout};
+use loft_layout::{Attr, Field, Id, Layout};
 use loft_settlement::lost::Replaced;
 use loft_solver::Con;
+use rustc_hash::FxHashSet;
 
 use crate::catalogue::{Subject, Subjects};
 use crate::measure::adjustable;
 
 #[derive(Default)]
 pub(crate) struct Cone {
-    /// The attributes that it has gone upstream from, with their shapes, since a handle is used again.
-    attrs: rustc_hash::FxHashSet<(Id, Attr)>,
-    shapes: rustc_hash::FxHashSet<Id>,
+    /// The attributes that it has gone upstream from. Their handles would not last.
+    places: FxHashSet<(Id, Field)>,
+    shapes: FxHashSet<Id>,
     /// Those shapes, and the edits that made their constraints.
     pub subjects: Subjects,
 }
@@ -34,8 +35,9 @@ impl Cone {
     pub fn add(&mut self, layout: &Layout, mut attrs: Vec<Attr>) {
         let (raw, solver) = (layout.raw(), layout.raw().solver());
         while let Some(attr) = attrs.pop() {
-            let (slot, shape) = (solver.owner(attr), raw.shape_id(solver.owner(attr)));
-            if !self.attrs.insert((shape, attr)) {
+            let (slot, field) = raw.place(attr);
+            let shape = raw.shape_id(slot);
+            if !self.places.insert((shape, field.clone())) {
                 continue;
             }
             if self.shapes.insert(shape) {
@@ -73,8 +75,12 @@ impl Cone {
         }
     }
 
-    pub fn attrs(&self) -> impl Iterator<Item = Attr> {
-        self.attrs.iter().map(|&(_, attr)| attr)
+    pub fn attrs(&self, layout: &Layout) -> impl Iterator<Item = Attr> {
+        self.places.iter().filter_map(|(shape, field)| layout.raw().attr_of(*shape, field))
+    }
+
+    pub fn has(&self, shape: Id, field: &Field) -> bool {
+        self.places.contains(&(shape, field.clone()))
     }
 
     pub fn meets(&self, row: &Replaced) -> bool {

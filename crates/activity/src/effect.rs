@@ -81,7 +81,7 @@ pub struct Summary {
 impl Shift {
     /// Whether it is of a position or a size.
     pub fn is_movement(&self) -> bool {
-        !matches!(self.field, Field::Label | Field::Part | Field::Number(_) | Field::Text(_))
+        is_length(&self.field)
     }
 
     fn place(&self) -> (Id, &Field) {
@@ -114,20 +114,15 @@ impl Effect {
         cancel(&mut earlier.created, &mut self.deleted, |it| it.0);
         cancel(&mut earlier.defined, &mut self.removed, |it| *it);
         let (came, went) = (identities(&earlier.created), identities(&self.deleted));
-        self.shifts.retain(|it| !came.contains(&it.shape));
-        earlier.shifts.retain(|it| !went.contains(&it.shape));
-        self.shifts.append(&mut earlier.shifts);
-        self.shifts.sort_by(|a, b| a.place().cmp(&b.place()));
-        self.shifts.dedup_by(|earlier, later| {
-            let is_same = earlier.place() == later.place();
-            if is_same {
-                later.is_interrupted |= earlier.after != later.before;
-                later.distance = later.distance.saturating_add(earlier.distance);
-                std::mem::swap(&mut later.before, &mut earlier.before);
-            }
-            is_same
-        });
-        self.shifts.retain(|it| it.is_interrupted || it.before != it.after);
+        if !(came.is_empty() && went.is_empty()) {
+            self.shifts.retain(|it| !came.contains(&it.shape));
+            earlier.shifts.retain(|it| !went.contains(&it.shape));
+        }
+        match self.shifts.is_empty() {
+            true => self.shifts = earlier.shifts,
+            false if earlier.shifts.is_empty() => {}
+            false => self.merge(earlier.shifts),
+        }
         self.imports.append(&mut earlier.imports);
         self.created.append(&mut earlier.created);
         self.deleted.append(&mut earlier.deleted);
@@ -139,6 +134,21 @@ impl Effect {
         self.written.append(&mut earlier.written);
         self.subjects.retain(|it| !earlier.subjects.contains(it));
         self.subjects.splice(..0, earlier.subjects);
+    }
+
+    fn merge(&mut self, mut earlier: Vec<Shift>) {
+        self.shifts.append(&mut earlier);
+        self.shifts.sort_by(|a, b| a.place().cmp(&b.place()));
+        self.shifts.dedup_by(|earlier, later| {
+            let is_same = earlier.place() == later.place();
+            if is_same {
+                later.is_interrupted |= earlier.after != later.before;
+                later.distance = later.distance.saturating_add(earlier.distance);
+                std::mem::swap(&mut later.before, &mut earlier.before);
+            }
+            is_same
+        });
+        self.shifts.retain(|it| it.is_interrupted || it.before != it.after);
     }
 
     /// Counts it up.
@@ -159,6 +169,10 @@ impl Effect {
             attributes: self.written.iter().take(2 * MOST_SUBJECTS).map(|it| it.name().into()).collect(),
         }
     }
+}
+
+pub(crate) fn is_length(field: &Field) -> bool {
+    !matches!(field, Field::Label | Field::Part | Field::Number(_) | Field::Text(_))
 }
 
 fn identities(shapes: &[Named]) -> BTreeSet<Id> {

@@ -12,10 +12,15 @@ use crate::catalogue::{Card, Subject, Subjects};
 use crate::cone::Cone;
 use crate::{Catalogue, Error};
 
+/// Taking a step back costs as much as cloning so many shapes. None is left out until that has cost as much as a second attempt.
+const SHAPES_FOR_A_STEP: usize = 10;
+
 pub(crate) struct Focus<'a> {
     catalogue: &'a Catalogue,
     wants_writer: &'a dyn Fn(u64) -> bool,
     pub needed: Cone,
+    /// How many steps it has been shown.
+    count: usize,
     /// What it has left out: single steps, and whole volumes.
     skipped: Vec<Subject>,
     unread: Vec<Arc<Card>>,
@@ -27,15 +32,24 @@ impl<'a> Focus<'a> {
         let mut needed = Cone::default();
         needed.subjects = subjects;
         needed.subjects.insert(Subject::of(loft_layout::raw::RAISED));
-        Self { catalogue, wants_writer, needed, skipped: Vec::new(), unread: Vec::new() }
+        Self { catalogue, wants_writer, needed, count: 0, skipped: Vec::new(), unread: Vec::new() }
     }
 
     /// A sheaf's steps, unless its card shows that none is wanted.
-    pub fn read(&mut self, sheaf: &Sheaf, library: &mut dyn Library) -> Result<Vec<Step>, Error> {
+    pub fn read(
+        &mut self,
+        sheaf: &Sheaf,
+        library: &mut dyn Library,
+        shapes: usize,
+    ) -> Result<Vec<Step>, Error> {
         let is_wanted = |card: &Card| {
             self.needs_any(&card.subjects) || card.writers.iter().any(|&it| (self.wants_writer)(it))
         };
-        if let Some(card) = self.catalogue.card(sheaf).filter(|card| !is_wanted(card)) {
+        if let Some(card) = self
+            .catalogue
+            .card(sheaf)
+            .filter(|card| self.count >= shapes / SHAPES_FOR_A_STEP && !is_wanted(card))
+        {
             self.unread.push(card);
             return Ok(Vec::new());
         }
@@ -43,8 +57,12 @@ impl<'a> Focus<'a> {
     }
 
     /// Whether a step is wanted. If not, it counts as left out.
-    pub fn admits(&mut self, step: &Step) -> bool {
-        let is_wanted = self.needed.meets(&step.row) || (self.wants_writer)(step.row.change.writer_number());
+    pub fn admits(&mut self, step: &Step, shapes: usize) -> bool {
+        let first_steps = shapes / SHAPES_FOR_A_STEP;
+        self.count += 1;
+        let is_wanted = self.count <= first_steps
+            || self.needed.meets(&step.row)
+            || (self.wants_writer)(step.row.change.writer_number());
         if !is_wanted {
             self.skipped.extend(Subject::all_of(&step.row));
         }

@@ -15,7 +15,10 @@ mod list;
 mod measure;
 mod past;
 mod rewind;
+mod ripple;
 mod sought;
+mod tally;
+mod trial;
 mod unsettled;
 mod words;
 

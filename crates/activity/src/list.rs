@@ -1,13 +1,14 @@
 //! Listing changes, the newest first. An edit that was made offline stands at the time that it was made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::Role;
+use loft_layout::{Id, Role};
 use loft_query::Query;
 use rustc_hash::FxHashSet;
 
 use crate::rewind::is_first;
 use crate::sought::Sought;
+use crate::tally::Tally;
 use crate::{ChangeId, Effect, Error, Past, Rewind, Shift, Summary};
 
 /// Which changes to list. A change must meet every condition. One that left the layout as it was is never listed.
@@ -60,28 +61,48 @@ pub struct Listing {
 impl Past<'_> {
     /// Answers a question.
     pub fn list(&mut self, question: &Question) -> Result<Listing, Error> {
-        let mut listed = FxHashSet::default();
-        let attempt = |rewind: &mut Rewind| list(rewind, question, &mut listed);
-        match question {
+        let attempt = |rewind: &mut Rewind| list(rewind, question).map(Some);
+        let Draft { mut listing, partial, line } = match question {
             // Whether a deleted shape matched takes all that was upstream of it, wherever it was.
             Question { place: Some(_), .. } | Question { shape: None, is_by: None, .. } => {
                 self.attempt(None, attempt)
             }
             Question { shape: Some(_), .. } => self.attempt(Some(&|_| false), attempt),
             Question { is_by: Some(is_by), .. } => self.attempt(Some(is_by), attempt),
+        }?;
+        if !partial.is_empty() {
+            let effects =
+                self.attempt(Some(&|_| false), |rewind| rewind.effects_of(partial.clone()).map(Some))?;
+            for change in &mut listing.changes {
+                effects
+                    .get(&change.id)
+                    .into_iter()
+                    .for_each(|effect| *change = Change::of(change.id, effect, &line));
+            }
         }
+        Ok(listing)
     }
 }
 
-/// Gives nothing if it has passed a later step of a change before finding that it must list that. `listed` has it next time.
-fn list(
-    rewind: &mut Rewind,
-    question: &Question,
-    listed: &mut FxHashSet<ChangeId>,
-) -> Result<Option<Listing>, Error> {
+impl Change {
+    fn of(id: ChangeId, effect: &Effect, line: &[Id]) -> Self {
+        let shifts = effect.shifts.iter().filter(|it| line.contains(&it.shape)).cloned().collect();
+        Self { id, role: effect.role, summary: effect.summary(), shifts }
+    }
+}
+
+struct Draft {
+    listing: Listing,
+    /// The changes that count too little, since a later step had been passed before an earlier one showed that they are listed.
+    partial: BTreeSet<ChangeId>,
+    /// The shape that was asked about, and the others of its line.
+    line: Vec<Id>,
+}
+
+fn list(rewind: &mut Rewind, question: &Question) -> Result<Draft, Error> {
     let mut passed = FxHashSet::default();
     let mut sought = Sought::new(rewind, question);
-    let (mut open, mut found) = (BTreeMap::<ChangeId, Effect>::new(), BTreeMap::new());
+    let (mut open, mut found) = (BTreeMap::<ChangeId, Tally>::new(), BTreeMap::new());
     let (mut lowest, mut forgotten_us) = (ChangeId::first_at(question.since_us), None);
     while !(sought.is_unborn() && open.is_empty()) {
         let Some(step) = rewind.next_step()? else {
@@ -92,22 +113,25 @@ fn list(
             break;
         }
         let (id, mut ended) = (ChangeId::of(&step), open.split_off(&ChangeId::first_at(step.cut_us + 1)));
-        let is_wanted = id >= lowest
+        let may_be_listed = id >= lowest
             && question.before.is_none_or(|before| id < before)
-            && (open.contains_key(&id) || listed.contains(&id) || sought.may_be_changed_by(&step.row))
             && question.is_by.as_ref().is_none_or(|is_by| is_by(id.0.writer_number()));
-        passed.extend((!is_wanted && !is_first(&step)).then_some(id));
-        if is_wanted {
-            let held = open.entry(id).or_insert_with(|| Effect { role: step.row.role, ..Effect::default() });
-            let (effect, step) = rewind.measure_drag(step)?;
-            held.precede(effect);
+        let is_later_step = !is_first(&step);
+        let to_measure = if !may_be_listed {
+            sought.pass(rewind, step);
+            None
+        } else if open.contains_key(&id) {
+            Some(step)
+        } else {
+            sought.sift(rewind, step)
+        };
+        if let Some(step) = to_measure {
+            let tally = open.entry(id).or_insert_with(|| Tally::counting(&step.row, sought.line()));
+            let step = rewind.measure_drag(step, tally)?;
             sought.follow(rewind, &step.row);
             ended.extend(is_first(&step).then(|| open.remove_entry(&id)).flatten());
-        } else if sought.must_follow(&step.row) {
-            rewind.pass(step.clone());
-            sought.follow(rewind, &step.row);
-        } else {
-            rewind.pass(step);
+        } else if may_be_listed && is_later_step {
+            passed.insert(id);
         }
         found.extend(ended.into_iter().filter_map(|it| judge(&sought, it)));
         while found.len() > question.limit {
@@ -121,13 +145,11 @@ fn list(
     found.extend(open.split_off(&lowest).into_iter().filter_map(|it| judge(&sought, it)));
     let changes = Vec::from_iter(found.into_values().rev().take(question.limit));
     let next = changes.last().map(|it| it.id).filter(|_| changes.len() == question.limit);
-    listed.extend(changes.iter().map(|it| it.id));
-    let is_whole = changes.iter().all(|it| !passed.contains(&it.id));
-    Ok(is_whole.then_some(Listing { changes, next, forgotten_us }))
+    let partial = changes.iter().map(|it| it.id).filter(|it| passed.contains(it)).collect();
+    Ok(Draft { listing: Listing { changes, next, forgotten_us }, partial, line: sought.line() })
 }
 
-fn judge(sought: &Sought, (id, effect): (ChangeId, Effect)) -> Option<(ChangeId, Change)> {
-    let change =
-        || Change { id, role: effect.role, summary: effect.summary(), shifts: sought.shifts_in(&effect) };
-    sought.is_changed_by(&effect).then(|| (id, change()))
+fn judge(sought: &Sought, (id, tally): (ChangeId, Tally)) -> Option<(ChangeId, Change)> {
+    let effect = tally.finish();
+    sought.is_changed_by(&effect).then(|| (id, Change::of(id, &effect, &sought.line())))
 }

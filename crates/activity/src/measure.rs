@@ -22,13 +22,14 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
     let imports = Vec::from_iter(row.raised.clone().filter(|_| !is_behind_curtain(layout, row)));
     let (created, (defined, mut tied)) = (shapes_among(layout, &made), ties_among(layout, &made));
     let (values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
+    let set = Vec::from_iter(row.writes.iter().map(|(shape, field, _)| value_of(layout, *shape, field)));
     row.rewind(layout);
     layout.solve();
 
     let deleted = shapes_among(layout, &Vec::from_iter(row.shapes.iter().map(|it| it.id)));
     let last_values = deleted.iter().filter_map(|&(shape, _)| {
         let standard = Field::standard(layout.shape_with(shape)?.kind()).iter();
-        Some((shape, standard.map(|it| (it, value(layout, it, layout.raw().attr_of(shape, it)))).collect()))
+        Some((shape, standard.map(|it| (it, value_of(layout, shape, it))).collect()))
     });
     let last_values = last_values.collect();
     let ended = row.constraints.iter().map(|it| it.id).chain(row.checks().map(|(check, _)| check));
@@ -39,8 +40,12 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
     let renamed = renamed.filter(|[before, after]| before != after).flatten().collect();
 
     // An undo writes much that stays as it is, only to turn constraints round.
-    let has_shifted = |shape, field| shifts.binary_search_by(|it| (it.shape, &it.field).cmp(&(shape, field)));
-    let written = row.writes.iter().filter(|(shape, field, _)| has_shifted(*shape, field).is_ok());
+    let written = row
+        .writes
+        .iter()
+        .zip(set)
+        .filter(|((shape, field, _), after)| value_of(layout, *shape, field) != *after);
+    let written = written.map(|(write, _)| write).filter(|(_, field, _)| !field.is_hidden());
     let was_pulled =
         |shape: &Id| shifts.is_empty() || shifts.binary_search_by_key(shape, |it| it.shape).is_ok();
     let worked_on = written.clone().map(|(shape, ..)| *shape).chain(tied.iter().copied().filter(was_pulled));
@@ -106,7 +111,7 @@ fn namesakes(layout: &Layout, row: &Replaced, created: &[Named]) -> Vec<Named> {
     shapes_among(layout, &Vec::from_iter(all.map(|shape| raw.shape_id(shape))))
 }
 
-fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
+pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
     row.writes.iter().map(|it| (it.0, &it.1)).chain(row.keeps.iter().map(|it| (it.0, &it.1)))
 }
 
@@ -137,14 +142,14 @@ pub(crate) fn downstream(solver: &Solver, from: impl Iterator<Item = Attr>) -> V
         }
         next += 1;
     }
+    // That is nearly the order of their shapes, and the one that they lie in.
+    reached.sort_unstable();
     reached
 }
 
 /// The values that show of those, and of the attributes that a step has taken away, in order of shape and field.
-fn values(layout: &Layout, row: &Replaced, mut reach: Vec<Attr>) -> Vec<(Id, Field, Value)> {
+fn values(layout: &Layout, row: &Replaced, reach: Vec<Attr>) -> Vec<(Id, Field, Value)> {
     let raw = layout.raw();
-    // That is nearly the order wanted, and the one that they lie in.
-    reach.sort_unstable();
     let mut reached = Vec::from_iter(reach.into_iter().map(|attr| {
         let (shape, field) = raw.place(attr);
         (raw.shape_id(shape), field, Some(attr))
@@ -173,4 +178,16 @@ fn shift(layout: &Layout, (shape, field, after): (Id, Field, Value)) -> Option<S
         _ => 0,
     };
     (before != after).then_some(Shift { shape, field, before, after, distance, is_interrupted: false })
+}
+
+fn value_of(layout: &Layout, shape: Id, field: &Field) -> Value {
+    value(layout, field, layout.raw().attr_of(shape, field))
+}
+
+pub(crate) fn takes_nothing_away(row: &Replaced) -> bool {
+    row.shapes.is_empty() && row.constraints.is_empty() && row.checks().next().is_none()
+}
+
+pub(crate) fn only_writes(row: &Replaced) -> bool {
+    row.keeps.is_empty() && takes_nothing_away(row) && row.made().next().is_none()
 }

@@ -1,13 +1,21 @@
 //! A scratch copy of the settled layout, on its way back through the record.
 
-use loft_layout::{Attr, Layout};
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::{Attr, Id, Layout};
 use loft_record::{Changes, Sheaf, Step};
 use loft_settlement::Library;
 use loft_settlement::lost::Replaced;
+use rustc_hash::FxHashSet;
 
 use crate::catalogue::Subject;
 use crate::focus::Focus;
-use crate::measure::{downstream, is_behind_curtain, measure, moves_curtain, reach};
+use crate::measure::{
+    downstream, is_behind_curtain, measure, moves_curtain, only_writes, reach, takes_nothing_away,
+};
+use crate::ripple::{Ripples, Shared};
+use crate::tally::Tally;
+use crate::trial::pass_unless_it_changed;
 use crate::{ChangeId, Effect, Error};
 
 /// Steps that are passed are taken back only once something older is looked at, or so many wait.
@@ -18,6 +26,7 @@ pub struct Rewind<'a> {
     layout: Layout,
     library: &'a mut dyn Library,
     focus: Option<Focus<'a>>,
+    ripples: Ripples,
     pub(crate) step_count: u64,
     oldest: Vec<Sheaf>,
     /// What is still to come, the oldest first.
@@ -35,6 +44,7 @@ impl<'a> Rewind<'a> {
             layout,
             library,
             focus: None,
+            ripples: Ripples::default(),
             step_count,
             oldest: stretches[0].clone(),
             stretches,
@@ -47,14 +57,14 @@ impl<'a> Rewind<'a> {
     pub fn next_step(&mut self) -> Result<Option<Step>, Error> {
         loop {
             while let Some(step) = self.steps.pop() {
-                if self.focus.as_mut().is_none_or(|focus| focus.admits(&step)) {
+                if self.focus.as_mut().is_none_or(|focus| focus.admits(&step, self.layout.shape_count())) {
                     return Ok(Some(step));
                 }
             }
             let Some(stretch) = self.stretches.pop() else { return Ok(None) };
             for sheaf in stretch {
                 self.steps.append(&mut match &mut self.focus {
-                    Some(focus) => focus.read(&sheaf, self.library)?,
+                    Some(focus) => focus.read(&sheaf, self.library, self.layout.shape_count())?,
                     None => sheaf.steps(self.library)?,
                 });
             }
@@ -73,13 +83,16 @@ impl<'a> Rewind<'a> {
 
     /// Goes back past a step, and says what it did.
     pub fn measure(&mut self, step: &Step) -> Effect {
-        let reach = self.approach(&step.row);
-        reach.map(|reach| self.cross(&step.row, reach)).unwrap_or_default()
+        let mut tally = Tally::new(&step.row);
+        if let Some(reach) = self.approach(&step.row) {
+            self.cross(&step.row, reach, &mut tally);
+        }
+        tally.finish()
     }
 
-    /// The same, with the steps just before it that are frames of the same drag. Gives the earliest of them too.
-    pub(crate) fn measure_drag(&mut self, mut step: Step) -> Result<(Effect, Step), Error> {
-        let Some(reach) = self.approach(&step.row) else { return Ok((Effect::default(), step)) };
+    /// The same, with the steps just before it that are frames of the same drag. Returns the earliest of them.
+    pub(crate) fn measure_drag(&mut self, mut step: Step, tally: &mut Tally) -> Result<Step, Error> {
+        let Some(reach) = self.approach(&step.row) else { return Ok(step) };
         while !is_first(&step)
             && let Some(earlier) = self.next_step()?
         {
@@ -89,7 +102,27 @@ impl<'a> Rewind<'a> {
             }
             step = earlier;
         }
-        Ok((self.cross(&step.row, reach), step))
+        self.cross(&step.row, reach, tally);
+        Ok(step)
+    }
+
+    /// Goes back past a step if it is plain that it left a few shapes as they were, and says whether it did.
+    pub(crate) fn pass_unless_it_changed(
+        &mut self,
+        row: &Replaced,
+        shapes: &FxHashSet<Id>,
+        may_stay: impl FnOnce(&Layout) -> bool,
+    ) -> bool {
+        if is_unseen(self.layout(), row) {
+            return true;
+        }
+        // What the step made gets new handles either way.
+        self.ripples.release(row);
+        let has_passed = pass_unless_it_changed(&mut self.layout, row, shapes, may_stay);
+        if has_passed {
+            self.follow(row);
+        }
+        has_passed
     }
 
     /// The layout from before all the steps so far, solved. An import that is taken back stays, behind its curtain.
@@ -101,24 +134,33 @@ impl<'a> Rewind<'a> {
 
     /// Goes back to before a change, and says what it did.
     pub fn effect_of(&mut self, change: ChangeId) -> Result<Effect, Error> {
-        self.need([Subject::of(change.0)]);
-        let mut whole: Option<Effect> = None;
-        while let Some(step) = self.next_step()? {
-            if step.cut_us < change.0.time() {
+        self.effects_of([change].into())?.remove(&change).ok_or(Error::UnknownChange(change))
+    }
+
+    /// The same for those of several changes that it knows.
+    pub(crate) fn effects_of(
+        &mut self,
+        mut changes: BTreeSet<ChangeId>,
+    ) -> Result<BTreeMap<ChangeId, Effect>, Error> {
+        self.need(changes.iter().map(|change| Subject::of(change.0)));
+        let mut tallies = BTreeMap::new();
+        while let Some(oldest) = changes.first()
+            && let Some(step) = self.next_step()?
+        {
+            let change = ChangeId::of(&step);
+            if step.cut_us < oldest.0.time() {
                 self.steps.push(step);
                 break;
-            } else if ChangeId::of(&step) != change {
+            } else if !changes.contains(&change) {
                 self.pass(step);
                 continue;
             }
-            let whole = whole.get_or_insert_with(|| Effect { role: step.row.role, ..Effect::default() });
-            let (effect, step) = self.measure_drag(step)?;
-            whole.precede(effect);
-            if is_first(&step) {
-                break;
+            let tally = tallies.entry(change).or_insert_with(|| Tally::new(&step.row));
+            if is_first(&self.measure_drag(step, tally)?) {
+                changes.remove(&change);
             }
         }
-        whole.ok_or(Error::UnknownChange(change))
+        Ok(tallies.into_iter().map(|(change, tally)| (change, tally.finish())).collect())
     }
 
     /// If some steps are no longer kept, a time that none of those is after.
@@ -154,37 +196,66 @@ impl<'a> Rewind<'a> {
     }
 
     fn catch_up(&mut self) {
-        for Step { row, .. } in self.passed.drain(..) {
+        for Step { row, .. } in std::mem::take(&mut self.passed) {
             if !is_unseen(&self.layout, &row) {
                 row.rewind(&mut self.layout);
                 if moves_curtain(&row) {
                     self.layout.solve();
                 }
-                self.focus.iter_mut().for_each(|focus| focus.needed.widen(&self.layout, &row));
+                self.follow(&row);
             }
         }
     }
 
-    /// Gets ready to measure a step, and gives its reach, unless nobody saw it.
-    fn approach(&mut self, row: &Replaced) -> Option<Vec<Attr>> {
-        let layout = Some(self.layout()).filter(|layout| !is_unseen(layout, row))?;
-        let (raw, mut reach) = (layout.raw(), reach(layout, row));
-        let made = row.made().last().zip(row.made().next()).map(|(first, last)| first..=last);
-        made.inspect(|made| reach.retain(|&attr| !made.contains(&raw.shape_id(raw.solver().owner(attr)))));
-        self.need(Subject::all_of(row).chain(row.made().map(Subject::end_of)));
-        self.focus.iter_mut().for_each(|focus| focus.needed.add(&self.layout, reach.clone()));
-        Some(reach)
+    fn follow(&mut self, row: &Replaced) {
+        if !only_writes(row) {
+            self.focus.iter_mut().for_each(|focus| focus.needed.widen(&self.layout, row));
+            self.ripples.follow(&self.layout, row);
+        }
     }
 
-    fn cross(&mut self, row: &Replaced, reach: Vec<Attr>) -> Effect {
-        let effect = measure(&mut self.layout, row, reach);
-        self.focus.iter_mut().for_each(|focus| focus.needed.widen(&self.layout, row));
-        effect
+    /// Gets ready to measure a step, and gives its reach, unless nobody saw it.
+    fn approach(&mut self, row: &Replaced) -> Option<Reach> {
+        if is_unseen(self.layout(), row) {
+            return None;
+        }
+        self.need(Subject::all_of(row).chain(row.made().map(Subject::end_of)));
+        let Self { layout, focus, ripples, .. } = self;
+        let mut ripple = ripples.find(layout, row);
+        if ripple.is_none() {
+            let (raw, mut reach) = (layout.raw(), reach(layout, row));
+            let made = row.made().last().zip(row.made().next()).map(|(first, last)| first..=last);
+            made.inspect(|made| {
+                reach.retain(|&attr| !made.contains(&raw.shape_id(raw.solver().owner(attr))))
+            });
+            focus.iter_mut().for_each(|focus| focus.needed.add(layout, reach.clone()));
+            ripple = ripples.add(layout, row, &reach);
+            if ripple.is_none() {
+                return Some(Reach { rest: reach, ripple });
+            }
+        }
+        let rest = ripple.as_ref()?.borrow().rest(layout);
+        focus.iter_mut().for_each(|focus| focus.needed.add(layout, rest.clone()));
+        Some(Reach { rest, ripple })
+    }
+
+    fn cross(&mut self, row: &Replaced, Reach { ripple, rest }: Reach, tally: &mut Tally) {
+        let ripples = ripple.is_some().then_some(&self.ripples);
+        ripples.inspect(|it| it.refresh(&self.layout));
+        tally.add(&mut self.layout, ripple, |layout| {
+            let effect = measure(layout, row, rest);
+            ripples.inspect(|it| it.refresh(layout));
+            effect
+        });
+        self.follow(row);
     }
 }
 
-fn takes_nothing_away(row: &Replaced) -> bool {
-    row.shapes.is_empty() && row.constraints.is_empty() && row.checks().next().is_none()
+/// What a step can have changed.
+struct Reach {
+    ripple: Option<Shared>,
+    /// All that is not among the ripple's lengths.
+    rest: Vec<Attr>,
 }
 
 /// Whether a step only made things behind a curtain. Taking an import apart costs as much as making it, and shows nothing.
@@ -194,8 +265,6 @@ fn is_unseen(layout: &Layout, row: &Replaced) -> bool {
 
 /// Whether two steps of one change only wrote, and the same attributes.
 fn are_frames(a: &Replaced, b: &Replaced) -> bool {
-    let only_writes =
-        |it: &Replaced| it.keeps.is_empty() && takes_nothing_away(it) && it.made().next().is_none();
     let [of_a, of_b] = [a, b].map(|row| row.writes.iter().map(|(shape, field, _)| (shape, field)));
     a.change == b.change && only_writes(a) && only_writes(b) && of_a.eq(of_b)
 }

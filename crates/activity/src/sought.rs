@@ -2,12 +2,17 @@
 
 use loft_layout::{Id, Layout, identity_in};
 use loft_query::Matcher;
+use loft_record::Step;
 use loft_settlement::lost::Replaced;
 use rustc_hash::FxHashSet;
 
 use crate::catalogue::Subject;
 use crate::cone::Cone;
-use crate::{Effect, Question, Rewind, Shift};
+use crate::measure::{only_writes, takes_nothing_away};
+use crate::{Effect, Question, Rewind};
+
+/// Looking at more than this costs as much as measuring a step.
+const FEW_SHAPES: usize = 1_000;
 
 pub(crate) struct Sought<'a> {
     question: &'a Question,
@@ -54,9 +59,49 @@ impl<'a> Sought<'a> {
         self.is_unborn
     }
 
-    pub fn may_be_changed_by(&self, row: &Replaced) -> bool {
-        let is_everything = self.question.shape.is_none() && self.question.place.is_none();
-        is_everything || self.cone.meets(row) || self.may_have_deleted(row)
+    /// Goes back past a step that did not change them. One that may have is given back.
+    pub fn sift(&mut self, rewind: &mut Rewind, step: Step) -> Option<Step> {
+        let shapes = match self.question {
+            Question { shape: Some(_), .. } => &self.line,
+            Question { place: Some(_), .. } => &self.placed,
+            _ => return Some(step),
+        };
+        let is_upstream = match only_writes(&step.row) {
+            true => step
+                .row
+                .writes
+                .iter()
+                .any(|(shape, field, _)| shapes.contains(shape) || self.cone.has(*shape, field)),
+            false => self.cone.meets(&step.row),
+        };
+        if is_upstream && shapes.len() > FEW_SHAPES
+            || step.row.shapes.iter().any(|it| self.is_kin(it.id, &it.name))
+        {
+            return Some(step);
+        } else if !is_upstream && !self.may_have_deleted(&step.row) {
+            rewind.pass(step);
+            return None;
+        }
+        let none = FxHashSet::default();
+        let has_deleted_none = |layout: &Layout| self.deleted_there(layout, &step.row).is_empty();
+        if !rewind.pass_unless_it_changed(
+            &step.row,
+            if is_upstream { shapes } else { &none },
+            has_deleted_none,
+        ) {
+            return Some(step);
+        }
+        self.follow(rewind, &step.row);
+        None
+    }
+
+    /// Goes back past a step whose change is not to be listed.
+    pub fn pass(&mut self, rewind: &mut Rewind, step: Step) {
+        let may_widen =
+            !takes_nothing_away(&step.row) && self.cone.meets(&step.row) || self.may_have_deleted(&step.row);
+        let row = may_widen.then(|| step.row.clone());
+        rewind.pass(step);
+        row.into_iter().for_each(|row| self.follow(rewind, &row));
     }
 
     pub fn is_changed_by(&self, effect: &Effect) -> bool {
@@ -70,14 +115,8 @@ impl<'a> Sought<'a> {
             && (self.question.place.is_none() || is_placed())
     }
 
-    pub fn shifts_in(&self, effect: &Effect) -> Vec<Shift> {
-        effect.shifts.iter().filter(|it| self.line.contains(&it.shape)).cloned().collect()
-    }
-
-    /// Whether a step may have taken away something that bears on them.
-    pub fn must_follow(&self, row: &Replaced) -> bool {
-        let unties = !row.constraints.is_empty() || row.checks().next().is_some();
-        unties && self.cone.meets(row) || self.may_have_deleted(row)
+    pub fn line(&self) -> Vec<Id> {
+        self.line.iter().copied().collect()
     }
 
     /// Takes in what a step had taken away, once the rewind has passed it.
@@ -92,13 +131,22 @@ impl<'a> Sought<'a> {
             }
         }
         let layout = rewind.layout();
-        if let Some(query) = self.question.place.as_ref().filter(|_| !row.shapes.is_empty()) {
-            let mut matcher = Matcher::new(query, layout);
-            let back = row.shapes.iter().filter_map(|it| shown(layout, it.id));
-            back.filter(|&slot| matcher.matches(slot)).for_each(|slot| self.add_placed(layout, slot));
-        }
+        self.deleted_there(layout, row).into_iter().for_each(|slot| self.add_placed(layout, slot));
         self.cone.widen(layout, row);
         self.is_unborn = self.origin.is_some_and(|it| self.line.contains(&it) && shown(layout, it).is_none());
+    }
+
+    /// The shapes that a step deleted and that match the query, once the layout has them again.
+    fn deleted_there(&self, layout: &Layout, row: &Replaced) -> Vec<u32> {
+        let Some(query) = self.question.place.as_ref().filter(|_| !row.shapes.is_empty()) else {
+            return Vec::new();
+        };
+        let mut matcher = Matcher::new(query, layout);
+        row.shapes
+            .iter()
+            .filter_map(|it| shown(layout, it.id))
+            .filter(|&slot| matcher.matches(slot))
+            .collect()
     }
 
     fn is_kin(&self, shape: Id, name: &str) -> bool {

@@ -33,7 +33,7 @@ impl Settled {
             Some(shape) => {
                 let mut cone = Cone::default();
                 cone.add_shape(live, shape);
-                cone.attrs()
+                cone.attrs(live)
                     .chain(raw.attrs(shape).map(|it| it.1))
                     .filter_map(|it| raw.write_in_force(it))
                     .collect()

@@ -17,6 +17,7 @@ pub const MAX_RAW: i64 = 1 << 62;
 pub const MAX_TEXT_BYTES: usize = 16_384;
 
 /// Whether a raw number shows as a number and not as an error.
+#[inline]
 pub fn in_range(raw: i64) -> bool {
     (-MAX_LENGTH..=MAX_LENGTH).contains(&raw)
 }
