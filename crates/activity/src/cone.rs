@@ -59,11 +59,17 @@ impl Cone {
         // A tie does not come back while a step that deleted one of its shapes is left out.
         let absent = ties.iter().flat_map(|it| it.1).filter(|&&shape| raw.find_shape(shape).is_none());
         self.subjects.extend(absent.copied().map(Subject::end_of));
+        let returned = FxHashSet::from_iter(row.shapes.iter().map(|it| it.id));
         // One tie may lead to another's shape.
         while let near @ [_, ..] =
             &Vec::from_iter(ties.extract_if(.., |it| it.1.iter().any(|it| self.shapes.contains(it))))[..]
         {
-            for &(tie, _) in near {
+            for &(tie, shapes) in near {
+                // No step about a shape that has just come back has been left out yet, so wanting them now saves an attempt.
+                for &shape in shapes.iter().filter(|shape| returned.contains(shape)) {
+                    self.subjects.insert(Subject::of(shape));
+                    self.add_maker(shape);
+                }
                 self.add_maker(tie);
                 let is_held = |attr| self.shapes.contains(&raw.shape_id(solver.owner(attr)));
                 if let Some(con) =
