@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use loft_cluster::ClusterFile;
-use loft_node::{Certificates, Ending, REMOVED};
+use loft_node::{Bookmark, Certificates, Ending, REMOVED, Waking};
 
 /// Run one node of a cluster
 #[derive(clap::Args)]
@@ -28,6 +28,9 @@ pub struct Args {
     /// What this server left with its machine as it came to rest
     #[arg(long, hide = true, requires = "behind")]
     bookmark: Option<u64>,
+    /// Somebody waits for it to wake
+    #[arg(long, hide = true, requires = "bookmark")]
+    called: bool,
     #[command(flatten)]
     service: Service,
 }
@@ -118,7 +121,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         dir: args.dir,
         listen: args.service.listen,
         behind: args.behind,
-        bookmark: args.bookmark.map(loft_node::Bookmark),
+        waking: args.bookmark.map(|it| Waking { bookmark: Bookmark(it), is_called: args.called }),
         rest_after: args.service.rest_after,
         create: args.service.new,
         cuts: args.service.cuts.clone(),

@@ -71,6 +71,7 @@ pub use past::Restore;
 pub use peers::peer_path;
 pub use process::{Ending, Options, REMOVED, max_connections, run};
 pub use register::RegisterHandle;
+pub use rest::Waking;
 pub use restart::{installed_level, program};
 pub use status::NodeStatus;
 pub use survey::StatusClient;

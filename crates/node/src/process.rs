@@ -79,8 +79,8 @@ pub struct Options {
     pub disk_budget_bytes: Option<u64>,
     /// How long a server behind a machine's port is unused before it rests: this one, or else this one's children.
     pub rest_after: Option<Duration>,
-    /// For a machine's child, what it left as it came to rest.
-    pub bookmark: Option<loft_server::Bookmark>,
+    /// For a machine's child that has rested.
+    pub waking: Option<crate::Waking>,
     /// For fault tests, a file that lists cut links.
     pub cuts: Option<PathBuf>,
 }
@@ -173,7 +173,7 @@ async fn serve(options: Options) -> Result<Ending> {
         origins,
         create,
         rest_after,
-        bookmark,
+        waking,
         disk_budget_bytes,
         cuts,
     } = options;
@@ -196,6 +196,11 @@ async fn serve(options: Options) -> Result<Ending> {
     let behind = behind
         .map(|socket| brief::follow(gate.clone(), tell_level).map(|heard| (socket, heard)))
         .transpose()?;
+
+    if behind.is_some() {
+        // Linux shares processors between sessions before it does between threads.
+        rustix::process::setsid().context("cannot start a session")?;
+    }
 
     let address = &cluster.nodes[me].address;
     let listen = listen.or(behind.as_ref().map(|_| (Ipv4Addr::LOCALHOST, 0).into()));
@@ -271,8 +276,7 @@ async fn serve(options: Options) -> Result<Ending> {
             peers.dial_all();
         }
         let ends = Arc::new(Ends { inputs, peers }.into());
-        let supervisor =
-            Supervisor { node: node.clone(), dir, disk_budget_bytes, rest_after, bookmark, ends };
+        let supervisor = Supervisor { node: node.clone(), dir, disk_budget_bytes, rest_after, waking, ends };
         std::thread::Builder::new().name("supervisor".into()).spawn(|| give_up.send(supervisor.run()))?;
         let ailment = node.ailments.temporary_folder.clone();
         std::thread::Builder::new()

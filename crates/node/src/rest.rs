@@ -30,10 +30,20 @@ pub(crate) struct Keepsake {
     pub status: NodeStatus,
 }
 
+/// How a server that has rested is started.
+#[derive(Clone, Copy)]
+pub struct Waking {
+    /// What it left with its machine.
+    pub bookmark: Bookmark,
+    /// Whether somebody waits, so that it does not first read its whole folder back.
+    pub is_called: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Rest {
     /// Each request in hand has a clone.
     requests: Arc<()>,
+    is_parting: watch::Sender<bool>,
     pub bookmark: watch::Sender<Option<Bookmark>>,
 }
 
@@ -54,7 +64,11 @@ pub(crate) fn heed(node: &Node, server: &mut Server) {
     if Arc::strong_count(&node.rest.requests) > 1 {
         server.note_use();
     }
-    node.connector.set_waking(server.wakes_peers());
+    let is_parting = !server.wakes_peers();
+    if is_parting != *node.rest.is_parting.borrow() {
+        node.connector.set_waking(!is_parting);
+        node.rest.is_parting.send_replace(is_parting);
+    }
 }
 
 /// Holds a request back while the server wakes, and keeps that awake until the whole answer has gone.
@@ -78,16 +92,25 @@ pub(crate) async fn attend(State(node): State<Arc<Node>>, request: Request, next
     })
 }
 
-/// Waits until the server has come to rest.
+/// Waits until the server has come to rest. Callers are refused from then until this returns, so slow work is done ahead.
 pub(crate) async fn keepsake(node: &Arc<Node>) -> Keepsake {
-    let rested = node.rest.bookmark.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| *it);
-    let own = node.clone();
-    // What is not synced is written again from the log at the next start.
-    _ = tokio::task::spawn_blocking(move || own.past.sync_history()).await;
-    let status = NodeStatus { settled_digest: settled_up_to(node, 0).await, ..crate::status::of(node).await };
-    Keepsake {
-        bookmark: rested.expect("the node outlives its tasks"),
-        roster: node.listing().roster.clone(),
-        status,
+    let (mut rested, mut is_parting) = (node.rest.bookmark.subscribe(), node.rest.is_parting.subscribe());
+    loop {
+        let bookmark = tokio::select! {
+            biased;
+            Ok(bookmark) = rested.wait_for(Option::is_some) => *bookmark,
+            _ = is_parting.changed() => None,
+        };
+        if !*is_parting.borrow() {
+            continue;
+        }
+        let own = node.clone();
+        // What is not synced is written again from the log at the next start.
+        _ = tokio::task::spawn_blocking(move || own.past.sync_history()).await;
+        let settled_digest = settled_up_to(node, 0).await;
+        if let Some(bookmark) = bookmark {
+            let status = NodeStatus { settled_digest, ..crate::status::of(node).await };
+            return Keepsake { bookmark, roster: node.listing().roster.clone(), status };
+        }
     }
 }

@@ -32,7 +32,7 @@ pub struct Supervisor {
     pub disk_budget_bytes: Option<u64>,
     pub rest_after: Option<Duration>,
     /// For the first run alone.
-    pub bookmark: Option<loft_server::Bookmark>,
+    pub waking: Option<crate::Waking>,
     /// Each run of the server holds them while it lasts.
     pub ends: Arc<Mutex<Ends>>,
 }
@@ -69,15 +69,18 @@ impl Supervisor {
         let context = || format!("cannot open the data folder {}", self.dir.display());
         let folder = once_released(self.dir.display(), || Folder::lock(&self.dir)).with_context(context)?;
         let watchdog = Watchdog::new(node.cuts.disk.clone(), node.ailments.slow_disk.clone());
-        let store = Store::open(watchdog.watch(folder), &identity(&node.cluster, node.name()))
-            .with_context(context)?;
+        let waking = self.waking.take();
+        let is_spared = |blob: &str| waking.is_some_and(|it| it.is_called) && loft_server::is_volume(blob);
+        let store =
+            Store::open_sparing(watchdog.watch(folder), &identity(&node.cluster, node.name()), is_spared)
+                .with_context(context)?;
         if let Some(damage) = store.damage() {
             tracing::warn!("{damage}; the files in {} are set aside as damaged.*", self.dir.display());
         }
         let mut config = Config::of(node.seat(), node.listing().roster.clone(), rand::random());
         config.disk_budget_bytes = self.disk_budget_bytes.unwrap_or(config.disk_budget_bytes);
         config.rest_after_us = self.rest_after.map(|it| it.as_micros().try_into().unwrap_or(u64::MAX));
-        config.bookmark = self.bookmark.take();
+        config.bookmark = waking.map(|it| it.bookmark);
         config.segment_bytes = config.segment_bytes.min(config.disk_budget_bytes / MIN_SEGMENTS);
         config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;

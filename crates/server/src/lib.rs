@@ -75,7 +75,7 @@ pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;
 pub use server::{Bookmark, Files, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
-pub use workers::{Done, Job, Lane, Stacks, Worker};
+pub use workers::{Done, Job, Lane, Stacks, Worker, is_volume};
 
 /// The part of serving copies that a relay shares with a server.
 pub mod serving {

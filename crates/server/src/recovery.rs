@@ -2,10 +2,11 @@
 //!
 //! The log is replayed as if its items had just arrived. Those that nothing in the log shows to be saved
 //! stay pending until the site's reports say so.
+//!
+//! Somebody waits for a server that wakes. So its workers build their layouts later, and its first copies get the checkpoint itself.
 
 use bytes::Bytes;
 use loft_consensus::Disk;
-use loft_layout::Layout;
 use loft_settlement::Trailing;
 use loft_store::{Condition, Handle, Position, Store};
 use loft_wire::{StreamId, Vector};
@@ -22,7 +23,7 @@ use crate::runs::{RUNS_BLOB, Runs};
 use crate::shelf::Shelf;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged, TRAILING_BLOB, TrailingCheckpoint};
 use crate::workers::{
-    Archive, Blobs, DAMAGE_BLOB, Failure, Judge, Lane, Live, LiveTask, Log, Machine, Pager, Scrubber, Settler,
+    Archive, Blobs, DAMAGE_BLOB, Failure, Judge, Lane, Live, Log, Machine, Pager, Scrubber, Settler,
 };
 use crate::{Action, Bookmark, Config, Notice, Now, Server, Worker};
 
@@ -58,15 +59,23 @@ pub fn start(
 ) -> Result<(Server, [Worker; Lane::ALL.len()]), StartError> {
     config.check().map_err(StartError::Config)?;
     let folder = store.handle().clone();
-    let (replica, layout) = load_checkpoint(&folder, &config)?;
-    let (place, trailing, record) = match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
-        Some(it) => {
-            let trailing =
-                Trailing::load(&it.trailing).map_err(|cause| unusable("the trailing copy", cause))?;
-            (it.place, trailing, it.record)
-        }
-        None => Default::default(),
-    };
+    let (replica, checkpoint) = load_checkpoint(&folder, &config)?;
+    let is_waking = config.bookmark.is_some();
+    let first_snapshot =
+        checkpoint.clone().filter(|_| is_waking).map(|layout| (replica.ledger().clone(), layout));
+    let mut live = Box::new(Live::at_checkpoint(checkpoint));
+    if !is_waking {
+        live.build().map_err(|cause| unusable("the live layout", cause))?;
+    }
+    let (place, trailing, record, unbuilt) =
+        match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
+            Some(it) => {
+                let (trailing, layout) = Trailing::load_all_but_layout(&it.trailing)
+                    .map_err(|cause| unusable("the trailing copy", cause))?;
+                (it.place, trailing, it.record, Some(it.trailing.slice_ref(layout)))
+            }
+            None => Default::default(),
+        };
     let runs = read_blob(&folder, RUNS_BLOB, stored::decode::<Runs>)?.unwrap_or_default();
     let mut shelf = Shelf::default();
     shelf.checkpointed_us = now.monotonic_us;
@@ -76,7 +85,7 @@ pub fn start(
         feed: Feed::starting_at(replica.visible().clone()),
         forks_version: Forks::version(&replica.ledger().rulings.register),
         replica,
-        live: Box::new(Live::new(layout)),
+        live,
         logged: Vector::default(),
         consensus: Vec::new(),
         bookmark: None,
@@ -121,7 +130,11 @@ pub fn start(
         actions: replay.actions,
         config,
     };
-    let settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record);
+    let mut settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record);
+    settler.unbuilt = unbuilt;
+    if !is_waking {
+        settler.build().map_err(|cause| unusable("the trailing copy", cause))?;
+    }
     let progress = settler.progress();
     let was_damaged = folder.read_blob(DAMAGE_BLOB)?.is_some();
     let machines = [
@@ -136,17 +149,21 @@ pub fn start(
     ];
     let mut server = Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, disk);
     server.damage = was_damaged.then(Default::default);
+    first_snapshot.into_iter().for_each(|(ledger, layout)| server.offer_checkpoint(&ledger, layout));
     Ok((server, machines.map(Worker::new)))
 }
 
-/// The live layout's checkpoint, or an empty layout if there is none.
-pub(crate) fn load_checkpoint(folder: &Handle, config: &Config) -> Result<(Replica, Layout), StartError> {
+/// The live layout's checkpoint, if there is one, and a replica at that.
+pub(crate) fn load_checkpoint(
+    folder: &Handle,
+    config: &Config,
+) -> Result<(Replica, Option<Bytes>), StartError> {
     let Some(checkpoint) = read_blob(folder, LIVE_BLOB, stored::decode::<Checkpoint>)? else {
-        return Ok((Replica::default(), Layout::new()));
+        return Ok((Replica::default(), None));
     };
     let mut replica = Replica::at_checkpoint(checkpoint.ledger);
     replica.offer(config, checkpoint.pending);
-    Ok((replica, Layout::load(&checkpoint.layout).map_err(|cause| unusable("the live layout", cause))?))
+    Ok((replica, Some(checkpoint.layout)))
 }
 
 fn read_blob<T>(
@@ -232,7 +249,7 @@ impl Replay {
                         true => self.feed.push(shown.clone(), false),
                         false => self.feed = Feed::starting_at(self.replica.visible().clone()),
                     }
-                    self.live.run(LiveTask::Apply(vec![shown]))?;
+                    self.live.replay(shown)?;
                 }
             }
             Logged::Item(item) => {
@@ -270,7 +287,7 @@ impl Replay {
         for (item, shown) in self.replica.promote(|_| true) {
             self.feed.push(shown.clone(), item.retires());
             self.actions.extend(config.observe.then_some(Action::Notice(Notice::Visible(item))));
-            self.live.run(LiveTask::Apply(vec![shown]))?;
+            self.live.replay(shown)?;
         }
         Ok(())
     }

@@ -431,6 +431,17 @@ impl Trailing {
 
     /// Reads a [`checkpoint`](Trailing::checkpoint).
     pub fn load(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (mut trailing, layout) = Self::load_all_but_layout(bytes)?;
+        trailing.load_layout(layout).map(|()| trailing)
+    }
+
+    /// The slow half of [`load`](Self::load). Until then, only its bound and its volumes may be asked for.
+    pub fn load_layout(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        Layout::load(bytes).map(|layout| self.layout = layout)
+    }
+
+    /// The quick half, and the bytes for the other.
+    pub fn load_all_but_layout(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let (version, rest) = postcard::take_from_bytes(bytes)?;
         if !(1..=FORMAT).contains(&version) {
             return Err(DecodeError::Version(version));
@@ -449,6 +460,6 @@ impl Trailing {
         forked.vacated = vacated;
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;
-        Ok(Self { layout: Layout::load(rest)?, progress, annals, forked, watch, ..Self::default() })
+        Ok((Self { progress, annals, forked, watch, ..Self::default() }, rest))
     }
 }

@@ -54,14 +54,18 @@ fn is_used(names: &BTreeSet<String>) -> Result<bool, Error> {
     Ok(names.iter().any(|name| is_data(name) || name.starts_with(SET_ASIDE_PREFIX)))
 }
 
-pub(crate) fn open(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
+pub(crate) fn open(
+    disk: &dyn Disk,
+    identity: &Identity,
+    is_spared: &dyn Fn(&str) -> bool,
+) -> Result<Recovered, Error> {
     let names = list(disk)?;
     if !is_used(&names)? {
         return format(disk, identity, Condition::Empty);
     }
     // A read that fails only once is no damage.
-    match check(disk, identity).or_else(|error| match error {
-        Error::Damaged { .. } => check(disk, identity),
+    match check(disk, identity, is_spared).or_else(|error| match error {
+        Error::Damaged { .. } => check(disk, identity, is_spared),
         error => Err(error),
     }) {
         Ok(mut recovered) => {
@@ -111,7 +115,7 @@ fn format(disk: &dyn Disk, identity: &Identity, condition: Condition) -> Result<
 }
 
 /// Reads everything and changes nothing.
-fn check(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
+fn check(disk: &dyn Disk, identity: &Identity, is_spared: &dyn Fn(&str) -> bool) -> Result<Recovered, Error> {
     let found: Identity = sealed::read_value(disk, IDENTITY)?;
     if found != *identity {
         return Err(Error::WrongIdentity { found: found.into(), expected: identity.clone().into() });
@@ -136,7 +140,11 @@ fn check(disk: &dyn Disk, identity: &Identity) -> Result<Recovered, Error> {
     }
     sizes.segments.insert(end.segment, end.offset);
     for name in &manifest.blobs {
-        sizes.blobs.insert(name.clone(), sealed::read(disk, &blob_file(name))?.len() as u64);
+        let size_bytes = match is_spared(name) {
+            true => sealed::size_bytes(disk, &blob_file(name))?,
+            false => sealed::read(disk, &blob_file(name))?.len() as u64,
+        };
+        sizes.blobs.insert(name.clone(), size_bytes);
     }
     Ok(Recovered { manifest, sizes, damage: None })
 }

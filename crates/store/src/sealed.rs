@@ -42,6 +42,12 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, body: &[u8], trailer: &[u8]) 
     disk.sync_names().during("fsync", "the folder")
 }
 
+/// That of the body, which is not checked.
+pub(crate) fn size_bytes(disk: &dyn Disk, name: &str) -> Result<u64, Error> {
+    let size_bytes = disk.open(name).during("open", name)?.size_bytes().during("read", name)?;
+    size_bytes.checked_sub(TRAILER_BYTES as u64).ok_or_else(|| Error::damaged(name, "it is cut short"))
+}
+
 pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, Error> {
     let file = disk.open(name).during("open", name)?;
     let mut bytes = vec![0; file.size_bytes().during("read", name)? as usize];

@@ -58,7 +58,16 @@ impl Store {
     /// Opens a folder in any condition, checking every byte. It fails, with the folder untouched, if that is
     /// another server's, in another format, or unfinished.
     pub fn open(disk: Arc<dyn Disk>, identity: &Identity) -> Result<Self, Error> {
-        let recovered = recovery::open(&*disk, identity)?;
+        Self::open_sparing(disk, identity, |_| false)
+    }
+
+    /// The same, but the blobs that `is_spared` names are checked only when they are read.
+    pub fn open_sparing(
+        disk: Arc<dyn Disk>,
+        identity: &Identity,
+        is_spared: impl Fn(&str) -> bool,
+    ) -> Result<Self, Error> {
+        let recovered = recovery::open(&*disk, identity, &is_spared)?;
         Self::start(disk, recovered)
     }
 

@@ -32,8 +32,7 @@ pub struct Running {
 /// Whether a child may come to rest.
 pub enum Habit {
     Awake,
-    /// With what it left the last time.
-    Resting(Option<loft_server::Bookmark>),
+    Resting(Option<crate::Waking>),
 }
 
 /// Runs the server until it rests, or is no longer wanted. Any other end is an error.
@@ -55,10 +54,11 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
         .arg("--certificate")
         .arg(&options.certificates.own);
     command.args(["--restart-by-exit", "--behind", &socket]);
-    if let Habit::Resting(bookmark) = habit {
+    if let Habit::Resting(waking) = habit {
         let rest_after = options.rest_after.unwrap_or(super::resting::DEFAULT_REST_AFTER);
         command.arg(format!("--rest-after={}ms", rest_after.as_millis()));
-        command.args(bookmark.map(|it| format!("--bookmark={}", it.0)));
+        command.args(waking.map(|it| format!("--bookmark={}", it.bookmark.0)));
+        command.args(waking.filter(|it| it.is_called).map(|_| "--called"));
     }
     if let Some(bytes) = options.disk_budget_bytes {
         command.args(["--disk-budget-mb", &(bytes >> 20).to_string()]);

@@ -23,6 +23,7 @@ mod reporting;
 mod restart;
 mod resting;
 mod service;
+mod shares;
 mod usage;
 mod view;
 
@@ -85,6 +86,7 @@ pub(crate) struct Machine {
     children: watch::Sender<BTreeMap<String, child::Running>>,
     resting: watch::Sender<BTreeMap<String, resting::Resting>>,
     keepsakes: Mutex<resting::Keepsakes>,
+    shares: shares::Shares,
     turns: tokio::sync::Semaphore,
     is_stopping: watch::Sender<bool>,
     report_now: Notify,
@@ -104,6 +106,7 @@ impl Machine {
             children: watch::Sender::default(),
             resting: watch::Sender::default(),
             keepsakes: Mutex::new(resting::take_over(&options)),
+            shares: shares::Shares::new(crate::process::max_connections()?),
             turns: resting::turns(),
             is_stopping: watch::Sender::new(false),
             report_now: Notify::new(),

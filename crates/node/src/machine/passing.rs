@@ -142,9 +142,13 @@ impl Machine {
                     || !self.servers_in(it, loft_roster::Stage::is_old).is_empty()
             })
         };
+        let mut _share = None;
         let way = async {
             let user = self.recognise(caller, &secret_in(head.uri.path(), &hello)?).await?;
             let id = self.admit(&user, name).await?;
+            let crowded =
+                || Denied::Unavailable("this layout has its share of the machine's connections".into());
+            _share = Some(self.shares.take(&id).ok_or_else(crowded)?);
             caller.has_signed_in();
             if is_use(&head.method, route_of(head.uri.path())) {
                 self.wake(&id).await;

@@ -79,14 +79,17 @@ pub async fn run_when_needed(machine: &Machine, id: &str, server: &str, is_due: 
             () = call.notified() => None,
             turn = own_turn => turn,
         };
-        let bookmark = machine.keepsakes().remove(id).map(|it| it.bookmark);
+        let waking = machine
+            .keepsakes()
+            .remove(id)
+            .map(|it| crate::Waking { bookmark: it.bookmark, is_called: turn.is_none() });
         let give_way = async {
             sleep(LONGEST_TURN).await;
             drop(turn);
             std::future::pending().await
         };
         let outcome = tokio::select! {
-            outcome = child::run(machine, id, server, child::Habit::Resting(bookmark)) => outcome,
+            outcome = child::run(machine, id, server, child::Habit::Resting(waking)) => outcome,
             never = give_way => never,
         };
         if !machine.keepsakes().contains_key(id) {

@@ -7,11 +7,14 @@
 //! Nothing else here bears on safety. A server is *drowsy* once it has been unused and well for a while. It rests when all
 //! in its reach are drowsy too. Until then its calls wake its peers, and from then on they do not.
 
+use bytes::Bytes;
 use loft_consensus::Consensus;
+use loft_wire::ToCopy;
 use serde::{Deserialize, Serialize};
 
 use super::Server;
 use crate::Notice;
+use crate::ledger::Ledger;
 use crate::stored::Logged;
 
 /// All must be drowsy for this many silences, so that each has heard so before the first goes.
@@ -88,6 +91,16 @@ impl Server {
     /// Whether it has stopped, in order to rest.
     pub fn is_resting(&self) -> bool {
         matches!(self.state(), Some(State::Closing | State::Resting))
+    }
+
+    /// Lets a checkpoint do as the first snapshot, unless a fork may have made it differ from the layout since.
+    pub(crate) fn offer_checkpoint(&mut self, ledger: &Ledger, layout: Bytes) {
+        if !ledger.doubts.is_open && ledger.doubts.raised == self.cx.replica.ledger().doubts.raised {
+            let (vector, mended_upto) = (&ledger.vector, ledger.doubts.mended_upto(ledger.vector.rulings));
+            let frames =
+                loft_wire::encode(&ToCopy::Snapshot { vector: ledger.compact(vector), layout, mended_upto });
+            self.copies.snapshot_made(&mut self.cx, vector.clone(), mended_upto, frames);
+        }
     }
 
     pub(super) fn is_drowsy(&self) -> bool {

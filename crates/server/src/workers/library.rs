@@ -81,6 +81,11 @@ fn names_in(trailing: &Trailing) -> impl DoubleEndedIterator<Item = &String> {
     trailing.volumes().map(|volume| &volume.name)
 }
 
+/// Whether a blob is a volume. A start needs none of those, and they can take gigabytes.
+pub fn is_volume(blob: &str) -> bool {
+    blob.starts_with(PREFIX)
+}
+
 impl Shelved {
     pub fn new(folder: Handle, saved: &Trailing, record: &Record) -> Self {
         let names =

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_layout::{Base, Edit, Layout};
 use loft_settlement::Understudy;
 use loft_wire::{FeedItem, ToCopy, Vector};
@@ -20,6 +21,8 @@ use crate::stored::{Checkpoint, Patch};
 
 /// Solving is put off until something is read, but for no more than this many edits.
 const MAX_UNSOLVED_EDITS: usize = 4_096;
+/// The same for building it, in items.
+const MAX_UNAPPLIED_ITEMS: usize = 50_000;
 
 #[derive(Debug)]
 pub(crate) enum LiveTask {
@@ -78,6 +81,8 @@ impl From<LiveTask> for Task {
 }
 
 pub(crate) struct Live {
+    /// A checkpoint and the items since, which stand in for the layout until that is first needed.
+    unbuilt: Option<(Bytes, Vec<FeedItem>)>,
     layout: Layout,
     unsolved_edits: usize,
     /// During an audit.
@@ -85,8 +90,33 @@ pub(crate) struct Live {
 }
 
 impl Live {
-    pub fn new(layout: Layout) -> Self {
-        Self { layout, unsolved_edits: 0, understudy: None }
+    pub fn at_checkpoint(checkpoint: Option<Bytes>) -> Self {
+        Self {
+            unbuilt: checkpoint.map(|it| (it, Vec::new())),
+            layout: Layout::new(),
+            unsolved_edits: 0,
+            understudy: None,
+        }
+    }
+
+    /// Takes an item of the log, at a start.
+    pub fn replay(&mut self, item: FeedItem) -> Result<(), Failure> {
+        match &mut self.unbuilt {
+            Some((_, items)) if items.len() < MAX_UNAPPLIED_ITEMS => items.push(item),
+            _ => _ = self.run(LiveTask::Apply(vec![item]))?,
+        }
+        Ok(())
+    }
+
+    /// Call it before `solved`.
+    pub fn build(&mut self) -> Result<(), Failure> {
+        if let Some((checkpoint, items)) = &self.unbuilt {
+            self.layout = Layout::load(checkpoint)?;
+            self.unsolved_edits =
+                items.iter().map(|item| apply(&mut self.layout, item)).sum::<Result<_, _>>()?;
+        }
+        self.unbuilt = None;
+        Ok(())
     }
 
     pub fn solved(&mut self) -> &mut Layout {
@@ -96,6 +126,7 @@ impl Live {
     }
 
     pub fn run(&mut self, task: LiveTask) -> Result<Option<Finished>, Failure> {
+        self.build()?;
         Ok(match task {
             LiveTask::Apply(items) => {
                 for item in &items {

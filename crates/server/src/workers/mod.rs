@@ -25,8 +25,8 @@ use loft_wire::{Page, Reading, Vector};
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
 pub(crate) use self::inboxes::{InboxTask, Pager};
 pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
-pub use self::library::Stacks;
 pub(crate) use self::library::{Blobs, Past};
+pub use self::library::{Stacks, is_volume};
 pub(crate) use self::live::{Live, LiveTask};
 pub(crate) use self::log::{Condition, Log, LogTask, Synced};
 pub(crate) use self::pack::PackTask;
@@ -280,8 +280,8 @@ impl Worker {
     /// The live layout or the trailing copy's, if this worker keeps one.
     pub fn layout(&mut self) -> Option<&Layout> {
         match self.machine.as_mut()? {
-            Machine::Live(live) => Some(live.solved()),
-            Machine::Trailing(settler) => Some(settler.layout()),
+            Machine::Live(live) => live.build().ok().map(|()| &*live.solved()),
+            Machine::Trailing(settler) => settler.build().ok().map(|()| settler.layout()),
             _ => None,
         }
     }
@@ -289,7 +289,7 @@ impl Worker {
     /// The live layout, solved, if this worker keeps it. The caller must leave its state as it is.
     pub fn live_layout(&mut self) -> Option<&mut Layout> {
         match self.machine.as_mut()? {
-            Machine::Live(live) => Some(live.solved()),
+            Machine::Live(live) => live.build().ok().map(|()| live.solved()),
             _ => None,
         }
     }
@@ -308,7 +308,9 @@ impl Worker {
         time_us: u64,
         watcher: impl FnOnce(&Layout, &Vector, &Record) + Send + 'static,
     ) {
-        if let Some(Machine::Trailing(settler)) = &mut self.machine {
+        if let Some(Machine::Trailing(settler)) = &mut self.machine
+            && settler.build().is_ok()
+        {
             settler.when_settled(time_us, Box::new(watcher));
         }
     }
@@ -329,7 +331,9 @@ impl Machine {
                 (Machine::Log(log), Task::Log(task)) => log.append(task)?,
                 (Machine::Archive(archive), Task::Archive(task)) => archive.run(task, results)?,
                 (Machine::Live(live), Task::Live(task)) => results.extend(live.run(task)?),
-                (Machine::Trailing(settler), Task::Trailing(task)) => settler.run(task, results)?,
+                (Machine::Trailing(settler), Task::Trailing(task)) => {
+                    settler.build().and_then(|()| settler.run(task, results))?
+                }
                 (Machine::Judge(judge), Task::Judge(task)) => results.extend(judge.run(task)?),
                 (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
                 (Machine::Scrub(scrubber), Task::Scrub(task)) => results.extend(scrubber.run(task)?),

@@ -71,10 +71,10 @@ impl Scrubber {
 
     fn compare(&self, candidate: &Candidate, from: Position, config: &Config) -> Result<Finding, Failure> {
         let Ledger { vector: upto, doubts, rulings, .. } = &candidate.checkpoint.ledger;
-        let (mut replica, layout) = load_checkpoint(&self.folder, config)?;
+        let (mut replica, checkpoint) = load_checkpoint(&self.folder, config)?;
         let earlier = &replica.ledger().doubts;
         let was_in_doubt = earlier.is_open || doubts.is_open || earlier.raised != doubts.raised;
-        let (mut live, mut records) = (Live::new(layout), self.folder.records_from(from));
+        let (mut live, mut records) = (Live::at_checkpoint(checkpoint), self.folder.records_from(from));
         replica.learn_saved(upto);
         show(&mut replica, &mut live, upto)?;
         while !replica.visible().covers(upto) {

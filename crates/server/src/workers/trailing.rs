@@ -118,6 +118,8 @@ pub(crate) struct Settler {
     folder: Handle,
     library: Shelved,
     window_bytes: usize,
+    /// The layout in the checkpoint that `trailing` is from, until it is first needed.
+    pub unbuilt: Option<Bytes>,
     trailing: Trailing,
     record: Record,
     /// The bound of the last cut that has ended.
@@ -145,6 +147,7 @@ impl Settler {
         record: Record,
     ) -> Self {
         Self {
+            unbuilt: None,
             library: Shelved::new(folder.clone(), &trailing, &record),
             record,
             recorded_us: trailing.bound(),
@@ -161,6 +164,13 @@ impl Settler {
             watchers: Vec::new(),
             key_watcher: None,
         }
+    }
+
+    /// Call it before anything that needs the layout.
+    pub fn build(&mut self) -> Result<(), Failure> {
+        self.unbuilt.iter().try_for_each(|bytes| self.trailing.load_layout(bytes))?;
+        self.unbuilt = None;
+        Ok(())
     }
 
     pub fn layout(&self) -> &Layout {
