@@ -31,6 +31,13 @@ impl ClusterFile {
         self.roster.clone().unwrap_or_else(founding)
     }
 
+    /// The file without the servers that have been [given up](loft_roster::Stage::Missing), whom nobody should wait for.
+    pub fn without_missing(&self) -> ClusterFile {
+        let (mut file, roster) = (self.clone(), self.roster());
+        file.nodes.retain(|node| !roster.is_missing(&node.name));
+        file
+    }
+
     /// The version of that roster.
     pub fn version(&self) -> u64 {
         self.roster.as_ref().map_or(0, |roster| roster.version)

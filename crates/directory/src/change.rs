@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Stage};
+use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Duty, Layout, Life, Machine, Source, Wanted};
+use crate::{Directory, Duty, Layout, Life, Machine, Placement, Source, Wanted};
 
 const USUAL_SERVERS: usize = 3;
 const MAX_NAMES: usize = 64;
@@ -38,6 +38,8 @@ pub enum Change {
     CreateLayout { name: String, sites: Option<Vec<String>>, servers: Option<usize>, from: Option<Source> },
     /// Gives a layout another name. The old ones still lead to it.
     RenameLayout { layout: String, name: String },
+    /// Has a layout brought to these sites and taken from any others. By default a new site gets as many servers as its first.
+    SetSites { layout: String, sites: Vec<String>, servers: Option<usize> },
     /// Lets a layout only be read.
     ArchiveLayout { layout: String },
     /// Lets it be edited again.
@@ -74,8 +76,19 @@ impl Directory {
                 require!(names.len() < MAX_NAMES, "a layout can have {MAX_NAMES} names in its life");
                 names.push(name.clone());
             }
-            Change::ArchiveLayout { layout } => self.set_archived(layout, true)?,
-            Change::UnarchiveLayout { layout } => self.set_archived(layout, false)?,
+            Change::SetSites { layout: name, sites, servers } => {
+                let is_first = self.find(name).is_some_and(|(id, _)| id == self.first);
+                let is_by_hand = is_first && self.machines.values().any(|it| !it.has_joined);
+                require!(
+                    !is_by_hand,
+                    "{name} has servers that `loft serve` runs: change its sites with `loft cluster`"
+                );
+                let roster = &self.placement(name)?.roster;
+                let usual = roster.serving_sites().next().map(|site| roster.set(site, Stage::is_old).count());
+                self.placement(name)?.sites = Some(self.sites_for(Some(sites), servers.or(usual))?);
+            }
+            Change::ArchiveLayout { layout } => self.placement(layout)?.is_archived = true,
+            Change::UnarchiveLayout { layout } => self.placement(layout)?.is_archived = false,
             Change::DeleteLayout { layout: name } => {
                 let is_first = self.find(name).is_some_and(|(id, _)| id == self.first);
                 require!(!is_first, "{name} is the cluster's first layout, whose servers keep the directory");
@@ -110,8 +123,10 @@ impl Directory {
                 let site = self.machine(name)?.site.clone();
                 for layout in self.layouts_on(name) {
                     let used = layout.machines();
-                    let is_leaving =
-                        layout.moving().is_some_and(|it| loft_roster::machine_of(&it.from) == name);
+                    let mut seats = layout.placement().into_iter().flat_map(|it| &it.roster.seats);
+                    let is_leaving = seats.any(|it| {
+                        machine_of(&it.name) == name && matches!(it.stage, Stage::Leaving | Stage::Missing)
+                    });
                     require!(
                         is_leaving || self.working_at(&site).any(|it| !used.contains(&it)),
                         "no other machine at site {site} can take a server of {}: join one first",
@@ -135,7 +150,7 @@ impl Directory {
     }
 
     /// The machines of a site that take servers.
-    pub(crate) fn working_at<'a>(&'a self, site: &'a str) -> impl Iterator<Item = &'a str> {
+    pub(crate) fn working_at<'a>(&'a self, site: &'a str) -> impl Iterator<Item = &'a str> + Clone {
         let machines =
             self.machines.iter().filter(move |(_, it)| it.site == site && it.duty == Duty::Working);
         machines.map(|(name, _)| name.as_str())
@@ -183,12 +198,11 @@ impl Directory {
         Ok(())
     }
 
-    fn set_archived(&mut self, name: &str, is_archived: bool) -> Result<(), Refusal> {
+    fn placement(&mut self, name: &str) -> Result<&mut Placement, Refusal> {
         let Life::Placed(placement) = &mut self.layout(name)?.life else {
             return Err(Refusal::Rule(format!("{name} is still being created")));
         };
-        placement.is_archived = is_archived;
-        Ok(())
+        Ok(placement)
     }
 
     fn layout(&mut self, name: &str) -> Result<&mut Layout, Refusal> {

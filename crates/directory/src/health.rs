@@ -1,17 +1,23 @@
 //! What machines say of themselves and of their neighbours.
 //!
 //! Silence proves nothing, since it may be the planner that is cut off. So a silent machine is only a *suspect*. Machines
-//! of its own site are asked to call it, and it counts as dead by their word alone.
+//! of its own site are asked to call it, and it counts as dead by their word alone. Those are a layout's other servers
+//! there, and in case too few of those are left, a few of its neighbours.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_roster::{Roster, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
-use crate::Crowd;
+use crate::{Crowd, Directory, Layout};
 
 /// A machine is a suspect once it has missed this many reports.
 const MISSED_REPORTS: u64 = 3;
+const NEIGHBOURS: usize = 3;
+/// A machine is overloaded while its processes take more than this of its memory or its processor.
+const OVERLOAD_PERCENT: u64 = 85;
+/// For so many reports after a failure, a machine is the last choice. It would otherwise be the first, being the emptiest.
+const SHUNNED_REPORTS: u64 = 360;
 
 /// An amount of memory and processor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +37,10 @@ pub struct Report {
     pub servers: BTreeMap<String, Usage>,
     /// The copies of each server that has any, by id.
     pub crowds: BTreeMap<String, Crowd>,
+    /// The layouts whose server or relay keeps ending, or cannot use its folder.
+    pub failing: BTreeSet<String>,
+    /// Whether it cannot write to its disk.
+    pub has_disk_failed: bool,
     /// The layouts being founded whose data folders it has made.
     pub founded: BTreeSet<String>,
     /// The rosters that its servers go by, where the directory has an older one.
@@ -42,45 +52,141 @@ pub struct Report {
 struct Heard {
     at_ms: u64,
     report: Report,
-    /// Since when it has missed each suspect, in every report and with no break in its reports.
-    missed_since_ms: BTreeMap<String, u64>,
+    /// Since when each has been in every report, with no break in its reports.
+    since_ms: BTreeMap<Trouble, u64>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    Misses(String),
+    Fails(String),
+    Disk,
+    Overload,
+}
+
+impl Report {
+    /// What all its servers and relays take.
+    pub fn used(&self) -> Usage {
+        self.servers.values().copied().fold(Usage::default(), Usage::plus)
+    }
+
+    /// Whether too much is taken of its memory, and of its processor.
+    pub(crate) fn overloads(&self) -> [bool; 2] {
+        self.used().shares_of(self.capacity).map(|share| share > OVERLOAD_PERCENT * crate::placing::PERCENT)
+    }
+
+    fn troubles(&self) -> impl Iterator<Item = Trouble> {
+        (self.unreachable.iter().cloned().map(Trouble::Misses))
+            .chain(self.failing.iter().cloned().map(Trouble::Fails))
+            .chain(self.has_disk_failed.then_some(Trouble::Disk))
+            .chain(self.overloads().contains(&true).then_some(Trouble::Overload))
+    }
 }
 
 /// Each machine's last report, for as long as that is fresh.
 #[derive(Default)]
-pub(crate) struct Health(BTreeMap<String, Heard>);
+pub(crate) struct Health {
+    heard: BTreeMap<String, Heard>,
+    /// Since when most of a site's machines have been reporting.
+    in_touch_ms: BTreeMap<String, u64>,
+    /// When a machine last had a failure, if that was lately.
+    failed_ms: BTreeMap<String, u64>,
+    now_ms: u64,
+}
 
 impl Health {
     pub fn take(&mut self, now_ms: u64, machine: &str, report: Report) {
-        let before = self.0.get(machine).map(|it| &it.missed_since_ms);
-        let since = |suspect: &String| before.and_then(|it| it.get(suspect).copied()).unwrap_or(now_ms);
-        let missed_since_ms = report.unreachable.iter().map(|it| (it.clone(), since(it))).collect();
-        self.0.insert(machine.into(), Heard { at_ms: now_ms, report, missed_since_ms });
+        let before = self.heard.remove(machine).map(|it| it.since_ms).unwrap_or_default();
+        let since_ms = report.troubles().map(|it| (*before.get(&it).unwrap_or(&now_ms), it));
+        let since_ms = since_ms.map(|(since_ms, trouble)| (trouble, since_ms)).collect();
+        if report.has_disk_failed || !report.failing.is_empty() {
+            self.failed_ms.insert(machine.into(), now_ms);
+        }
+        self.heard.insert(machine.into(), Heard { at_ms: now_ms, report, since_ms });
     }
 
-    pub fn expire(&mut self, now_ms: u64, interval_ms: u64) {
-        self.0.retain(|_, heard| now_ms < heard.at_ms + MISSED_REPORTS * interval_ms);
+    pub fn advance(&mut self, now_ms: u64, directory: &Directory) {
+        let interval_ms = directory.report_interval_ms();
+        self.now_ms = now_ms;
+        self.heard.retain(|_, heard| now_ms < heard.at_ms + MISSED_REPORTS * interval_ms);
+        self.failed_ms.retain(|_, at_ms| now_ms < *at_ms + SHUNNED_REPORTS * interval_ms);
+        // A silent machine that no layout counts on has probably been dead for long.
+        let rosters = directory.layouts.values().filter_map(Layout::placement).map(|it| &it.roster);
+        let seats = rosters.flat_map(|it| &it.seats).filter(|it| it.stage.is_old() || it.stage.is_new());
+        let silent =
+            BTreeSet::from_iter(seats.map(|it| machine_of(&it.name)).filter(|it| self.report(it).is_none()));
+        let mut leads = BTreeMap::<&String, isize>::new();
+        for (name, machine) in &directory.machines {
+            *leads.entry(&machine.site).or_default() +=
+                isize::from(self.report(name).is_some()) - isize::from(silent.contains(name.as_str()));
+        }
+        let since = |site: &String| (site.clone(), *self.in_touch_ms.get(site).unwrap_or(&now_ms));
+        self.in_touch_ms =
+            leads.into_iter().filter(|&(_, lead)| lead > 0).map(|(site, _)| since(site)).collect();
     }
 
     /// `None` for a suspect.
     pub fn report(&self, machine: &str) -> Option<&Report> {
-        self.0.get(machine).map(|heard| &heard.report)
+        self.heard.get(machine).map(|heard| &heard.report)
     }
 
     /// Whether most of these servers are on machines that report.
     pub fn hears_most(&self, roster: &Roster, servers: impl Iterator<Item = usize> + Clone) -> bool {
-        is_majority(roster, servers, |machine| self.0.contains_key(machine))
+        is_majority(roster, servers, |machine| self.report(machine).is_some())
     }
 
-    /// Whether a silent machine has been missed for so long by most of a layout's servers at its site.
+    /// Whether a machine could run a server.
+    pub fn is_fit(&self, machine: &str) -> bool {
+        self.report(machine).is_some_and(|report| !report.has_disk_failed)
+    }
+
+    pub fn has_failed_lately(&self, machine: &str) -> bool {
+        self.failed_ms.contains_key(machine)
+    }
+
+    pub fn has_failed(&self, machine: &str, id: &str, for_ms: u64) -> bool {
+        self.has_failed_lately(machine)
+            && [Trouble::Disk, Trouble::Fails(id.into())].iter().any(|it| self.has_had(machine, it, for_ms))
+    }
+
+    pub fn has_been_overloaded(&self, machine: &str, for_ms: u64) -> bool {
+        self.has_had(machine, &Trouble::Overload, for_ms)
+    }
+
+    /// A server is leaving the machine, so it remains to be seen whether that is still overloaded.
+    pub fn relieve(&mut self, machine: &str) {
+        self.heard.get_mut(machine).map(|heard| heard.since_ms.remove(&Trouble::Overload));
+    }
+
+    /// Whether a suspect has been missed for so long by most of a layout's servers at its site.
     pub fn is_dead(&self, roster: &Roster, site: usize, suspect: &str, for_ms: u64) -> bool {
-        let has_missed = |witness: &str| self.has_missed(witness, suspect, for_ms);
-        !self.0.contains_key(suspect) && is_majority(roster, roster.set(site, Stage::is_old), has_missed)
+        let has_missed = |witness: &str| self.has_had(witness, &Trouble::Misses(suspect.into()), for_ms);
+        self.report(suspect).is_none() && is_majority(roster, roster.set(site, Stage::is_old), has_missed)
     }
 
-    fn has_missed(&self, witness: &str, suspect: &str, for_ms: u64) -> bool {
-        let missed_ms = |heard: &Heard| Some(heard.at_ms - heard.missed_since_ms.get(suspect)?);
-        self.0.get(witness).and_then(missed_ms).is_some_and(|missed_ms| missed_ms >= for_ms)
+    /// Whether, for the whole time, most of a suspect's site has been in touch and all its neighbours have missed it.
+    pub fn is_gone(&self, directory: &Directory, suspect: &str) -> bool {
+        let for_ms = directory.replace_after_ms;
+        let in_touch_ms = directory.machines.get(suspect).and_then(|it| self.in_touch_ms.get(&it.site));
+        self.report(suspect).is_none()
+            && in_touch_ms.is_some_and(|since_ms| self.now_ms >= since_ms + for_ms)
+            && self
+                .neighbours(directory, suspect)
+                .all(|it| self.has_had(it, &Trouble::Misses(suspect.into()), for_ms))
+    }
+
+    /// The next few machines of its site that report.
+    pub fn neighbours<'a>(&self, directory: &'a Directory, suspect: &str) -> impl Iterator<Item = &'a str> {
+        let (machines, name) = (&directory.machines, suspect.to_owned());
+        let site = machines.get(suspect).map(|it| &it.site);
+        let ring = machines.range(name.clone()..).chain(machines.range(..name));
+        let heard = ring.filter(move |(name, it)| Some(&it.site) == site && self.report(name).is_some());
+        heard.take(NEIGHBOURS).map(|(name, _)| name.as_str())
+    }
+
+    fn has_had(&self, machine: &str, trouble: &Trouble, for_ms: u64) -> bool {
+        let lasted_ms = |heard: &Heard| Some(heard.at_ms - heard.since_ms.get(trouble)?);
+        self.heard.get(machine).and_then(lasted_ms).is_some_and(|lasted_ms| lasted_ms >= for_ms)
     }
 }
 

@@ -10,6 +10,7 @@
 mod change;
 mod health;
 mod mirror;
+mod moves;
 mod placing;
 mod planner;
 mod records;
@@ -18,6 +19,7 @@ mod relays;
 pub use change::{Change, Refusal};
 pub use health::{Report, Usage};
 pub use mirror::{Mirror, Taken, Update};
-pub use planner::{MOVES_PER_SITE, Planner, Step};
-pub use records::{Directory, Duty, Layout, Life, Machine, Move, Placement, Source, Wanted};
+pub use moves::{MOVES_PER_SITE, Step};
+pub use planner::Planner;
+pub use records::{Directory, Duty, Layout, Life, Machine, Placement, Source, Wanted};
 pub use relays::Crowd;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::{Node, Request, Roster, machine_of};
+use loft_roster::{Node, Roster, machine_of};
 use serde::{Deserialize, Serialize};
 
 const LAYOUTS: &str = "layouts/";
@@ -87,33 +87,42 @@ pub enum Source {
 pub struct Placement {
     /// Each server is [named after](machine_of) its machine.
     pub roster: Roster,
-    /// It is recorded before it begins and until it has ended, so that any later planner sees it through.
-    pub moving: Option<Move>,
+    /// The sites that an administrator has asked for, with the number of servers at a new one, until it has just those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sites: Option<Vec<(String, usize)>>,
     /// Whether it can only be read.
     pub is_archived: bool,
 }
 
-/// One server taking the place of another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Move {
-    /// The name of the one that goes.
-    pub from: String,
-    /// The one that comes.
-    pub to: Node,
-}
-
-impl Move {
-    /// What to ask of the layout's servers.
-    pub fn request(&self, roster: &Roster) -> Request {
-        let relay = roster.relay_on(machine_of(&self.to.name)).map(|it| it.name.clone());
-        let remove = relay.into_iter().chain([self.from.clone()]).collect();
-        Request { add_servers: vec![self.to.clone()], remove, ..Request::default() }
-    }
-}
-
 impl Placement {
     pub(crate) fn new(roster: Roster) -> Self {
-        Self { roster, moving: None, is_archived: false }
+        Self { roster, sites: None, is_archived: false }
+    }
+
+    /// The sites that it has yet to get.
+    pub(crate) fn lacking_sites(&self) -> impl Iterator<Item = &(String, usize)> {
+        let has = |name: &String| self.roster.serving_sites().any(|site| self.roster.sites[site] == *name);
+        self.sites.iter().flatten().filter(move |(name, _)| !has(name))
+    }
+
+    /// One that it has yet to leave.
+    pub(crate) fn unwanted_site(&self) -> Option<&String> {
+        let (wanted, roster) = (self.sites.as_ref()?, &self.roster);
+        roster
+            .serving_sites()
+            .map(|site| &roster.sites[site])
+            .find(|&name| wanted.iter().all(|it| it.0 != *name))
+    }
+
+    /// With a newer roster, or without a wish that has been met, if either is news.
+    pub(crate) fn following(&self, newer: Option<&Roster>) -> Option<Self> {
+        let is_met = || {
+            self.sites.is_some() && self.lacking_sites().next().is_none() && self.unwanted_site().is_none()
+        };
+        match newer {
+            Some(roster) => Some(Self { roster: roster.clone(), ..self.clone() }),
+            None => (is_met() && !self.roster.is_changing()).then(|| Self { sites: None, ..self.clone() }),
+        }
     }
 }
 
@@ -139,18 +148,12 @@ impl Layout {
         }
     }
 
-    /// The move in hand.
-    pub fn moving(&self) -> Option<&Move> {
-        self.placement()?.moving.as_ref()
-    }
-
-    /// The machines that have one of its servers, or are about to.
+    /// The machines that have one of its servers.
     pub fn machines(&self) -> Vec<&str> {
         let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &self.life else {
             return Vec::new();
         };
-        let coming = self.moving().map(|it| &it.to.name).filter(|name| roster.index_of(name).is_none());
-        roster.present().map(|seat| &roster.seats[seat].name).chain(coming).map(|it| machine_of(it)).collect()
+        roster.present().map(|seat| machine_of(&roster.seats[seat].name)).collect()
     }
 }
 
@@ -254,7 +257,12 @@ impl Directory {
 
     /// Whether it has an older roster for a layout than this.
     pub fn is_behind(&self, id: &str, roster: &Roster) -> bool {
-        self.layouts.get(id).and_then(Layout::placement).is_some_and(|it| it.roster.version < roster.version)
+        self.roster(id).is_some_and(|own| own.version < roster.version)
+    }
+
+    /// That of a layout whose servers run.
+    pub fn roster(&self, id: &str) -> Option<&Roster> {
+        Some(&self.layouts.get(id)?.placement()?.roster)
     }
 
     /// The layout that has or had this name, with its id, unless it has been deleted.
@@ -264,7 +272,7 @@ impl Directory {
         (layout.life != Life::Deleted).then_some((id, layout))
     }
 
-    /// The layouts that have a server on a machine, or are about to.
+    /// The layouts that have a server on a machine.
     pub fn layouts_on<'a>(&'a self, machine: &'a str) -> impl Iterator<Item = &'a Layout> {
         self.layouts.values().filter(move |layout| layout.machines().contains(&machine))
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::{Node, Request, Roster, Stage, machine_of};
+use loft_roster::{Node, Request, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
 use crate::health::Health;
@@ -72,10 +72,6 @@ pub(crate) struct Relays {
 }
 
 impl Relays {
-    pub fn has_plan(&self, id: &str) -> bool {
-        self.plans.contains_key(id)
-    }
-
     pub fn plan<'a>(
         &mut self,
         now_ms: u64,
@@ -88,7 +84,7 @@ impl Relays {
         for (id, layout) in &directory.layouts {
             let Some(roster) = layout.placement().map(|it| &it.roster) else { continue };
             let mut plan = Vec::new();
-            for site in roster.serving_sites() {
+            for site in roster.serving_sites().filter(|&it| roster.set(it, Stage::is_new).next().is_some()) {
                 let servers = roster.set(site, Stage::is_old);
                 let present =
                     Vec::from_iter(roster.placed_relays().filter(|it| it.site == roster.sites[site]));
@@ -112,7 +108,10 @@ impl Relays {
                 }
                 self.quotas.insert(key, quota);
 
-                let is_dead = |relay: &Node| health.is_dead(roster, site, machine_of(&relay.name), 0);
+                let is_dead = |relay: &Node| {
+                    let machine = machine_of(&relay.name);
+                    health.is_dead(roster, site, machine, 0) || health.has_failed(machine, id, 0)
+                };
                 let fit = present.iter().filter(|it| may_stay(directory, layout, it) && !is_dead(it));
                 let mut chosen = Vec::from_iter(fit.map(|it| machine_of(&it.name)));
                 // One goes at a time, so that no copy loses both its connections.
@@ -141,8 +140,8 @@ impl Relays {
     }
 
     /// What would bring a layout's roster into line, if it is not.
-    pub fn request(&self, directory: &Directory, id: &str, roster: &Roster) -> Option<Request> {
-        let plan = self.plans.get(id)?;
+    pub fn request(&self, directory: &Directory, id: &str) -> Option<Request> {
+        let (plan, roster) = (self.plans.get(id)?, directory.roster(id)?);
         let missing = plan.iter().filter(|machine| roster.relay_on(machine).is_none());
         let surplus =
             roster.placed_relays().filter(|it| !plan.iter().any(|machine| machine == machine_of(&it.name)));
@@ -151,7 +150,7 @@ impl Relays {
             remove: surplus.map(|it| it.name.clone()).collect(),
             ..Request::default()
         };
-        (request != Request::default()).then_some(request)
+        (request != Request::default()).then_some(Request { version: Some(roster.version), ..request })
     }
 }
 

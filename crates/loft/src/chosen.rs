@@ -44,7 +44,7 @@ impl Chosen {
                 } else {
                     file.of_layout(&layout, &roster)
                 };
-                ClusterFile { shortcut, ..file }
+                ClusterFile { shortcut, ..file.without_missing() }
             }
             Err(_) if layout == file.layout => file,
             Err(silence) => {

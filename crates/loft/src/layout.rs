@@ -55,6 +55,17 @@ enum Command {
         #[arg(value_parser = parse_name)]
         name: String,
     },
+    /// Brings a layout to these sites and takes it from any others, while people edit
+    Sites {
+        /// The layout
+        layout: String,
+        /// All its sites from now on, separated by commas
+        #[arg(value_delimiter = ',', required = true)]
+        sites: Vec<String>,
+        /// The number of its servers at each new site [default: as at its first]
+        #[arg(long, value_name = "N")]
+        servers: Option<usize>,
+    },
     /// Lets a layout only be read
     Archive {
         /// The layout
@@ -91,6 +102,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::Rename { layout, name } => {
             (format!("Renamed {layout} to {name}."), Change::RenameLayout { layout, name })
         }
+        Command::Sites { layout, sites, servers } => (
+            format!(
+                "{layout} is moving to the sites {}. `loft layout list` shows how far it has come.",
+                sites.join(", ")
+            ),
+            Change::SetSites { layout, sites, servers },
+        ),
         Command::Archive { layout } => {
             (format!("{layout} can only be read."), Change::ArchiveLayout { layout })
         }

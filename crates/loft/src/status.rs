@@ -64,10 +64,11 @@ async fn examine<T>(
         let client = StatusClient::new(cluster)?;
         anyhow::Ok(if args.no_digests { client.all().await } else { client.all_with_digests().await })
     };
+    cluster = cluster.without_missing();
     let mut answers = ask(&cluster).await?;
     if answers.iter().flatten().any(|status| status.roster > cluster.version()) {
         eprintln!("loft: the nodes have changed; `loft cluster wait` brings the cluster file up to date");
-        cluster = cluster.following(&StatusClient::new(&cluster)?.roster().await?);
+        cluster = cluster.following(&StatusClient::new(&cluster)?.roster().await?).without_missing();
         answers = ask(&cluster).await?;
     }
     let depth = match Claims::read(&cluster.secret) {

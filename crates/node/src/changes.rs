@@ -78,7 +78,12 @@ async fn begin(
     user: User,
     Json(request): Json<Request>,
 ) -> Result<Json<Roster>, Problem> {
+    let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
     step(&node, &user, |roster| {
+        for name in &request.give_up {
+            let is_up = roster.index_of(name).is_some_and(|seat| seat == node.seat() || server.reaches(seat));
+            ensure!(!is_up, "{name} is up, and may be saving edits");
+        }
         if let Ok(directory) = node.directory_in(&*node.register.read()?) {
             crate::directory::check_request(&directory, &request)?;
         }

@@ -97,7 +97,7 @@ pub(crate) async fn watch(node: Arc<Node>) {
         if outcome != Some(Checkup::Different) {
             mending_pause = WATCH_POLL;
         } else if of_server(&node).await.is_ok_and(|status| !status.in_doubt)
-            && let Ok(client) = StatusClient::new(&node.listing().file)
+            && let Ok(client) = StatusClient::new(&node.listing().file.without_missing())
         {
             tracing::error!(
                 "the live layout differs from the settled one, so the other servers are asked for theirs"

@@ -80,7 +80,8 @@ async fn raise_to_own(node: &Node, who: &str) -> Result<()> {
 async fn check_nodes(node: &Node) -> Result<()> {
     let listing = node.listing();
     ensure!(!listing.roster.is_changing(), "the change of servers that is in hand");
-    for (peer, answer) in listing.file.nodes.iter().zip(StatusClient::new(&listing.file)?.all().await) {
+    let file = listing.file.without_missing();
+    for (peer, answer) in file.nodes.iter().zip(StatusClient::new(&file)?.all().await) {
         match answer {
             Ok(status) if status.program_level == Some(Level::own()) => {}
             Ok(_) => bail!("{}: it runs another program", peer.name),

@@ -49,10 +49,10 @@ pub async fn next_nodes(listing: &mut watch::Receiver<Arc<Listing>>) -> NodeList
     loop {
         _ = listing.changed().await;
         let listing = listing.borrow_and_update();
-        let nodes = listing.file.nodes.iter().map(|node| ListedNode {
-            name: node.name.clone(),
-            site: node.site.clone(),
-            address: node.address.clone(),
+        let nodes = listing.file.without_missing().nodes.into_iter().map(|node| ListedNode {
+            name: node.name,
+            site: node.site,
+            address: node.address,
             is_relay: node.role == Role::Relay,
         });
         if listing.roster.version > 0 {

@@ -78,7 +78,8 @@ impl PeerHello {
         let (name, roster) = (&self.sender.name, node.listing().roster.clone());
         node.gate.admit_node(caller, &self.secret, layout, name)?;
         let cluster = cluster_id(&node.cluster);
-        let is_newcomer = (roster.seats.len()..MAX_SEATS).contains(&self.from);
+        let is_newcomer = (roster.seats.len()..MAX_SEATS).contains(&self.from)
+            || self.from < MAX_SEATS && loft_roster::seated_at(name) > Some(roster.version);
         let is_peer =
             roster.index_of(name).map_or(is_newcomer, |seat| seat == self.from && name != node.name());
         if self.cluster != cluster || self.layout != node.cluster.layout || self.to != node.seat() || !is_peer

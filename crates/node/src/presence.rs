@@ -79,13 +79,15 @@ impl Presence {
     pub fn watch_servers(self: &Arc<Self>) {
         let (presence, mut listing) = (self.clone(), self.node.listing.subscribe());
         self.thread.spawn(async move {
-            let mut watched = 0;
+            let mut watched = std::collections::BTreeMap::<String, tokio::task::JoinHandle<()>>::new();
             loop {
-                let seats = listing.borrow_and_update().roster.seats.len();
-                for server in (watched..seats).filter(|&server| server != presence.node.seat()) {
-                    tokio::spawn(presence.clone().keep_watching(server));
+                let roster = listing.borrow_and_update().roster.clone();
+                watched.retain(|_, task| !task.is_finished());
+                for server in roster.present().filter(|&server| server != presence.node.seat()) {
+                    watched.entry(roster.seats[server].name.clone()).or_insert_with_key(|name| {
+                        tokio::spawn(presence.clone().keep_watching(server, name.clone()))
+                    });
                 }
-                watched = seats;
                 _ = listing.changed().await;
             }
         });
@@ -224,8 +226,8 @@ impl Presence {
         }
     }
 
-    async fn keep_watching(self: Arc<Self>, server: usize) {
-        while !self.node.listing().roster.is_retired(server) {
+    async fn keep_watching(self: Arc<Self>, server: usize, name: String) {
+        while !self.node.listing().roster.is_done_with(&name) {
             let Err(error) = self.watch(server).await;
             tracing::debug!("no presence from {}: {error}", self.node.listing().server(server).name);
             self.hub().forget(server);

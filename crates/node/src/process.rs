@@ -179,7 +179,7 @@ async fn serve(options: Options) -> Result<Ending> {
     } = options;
     check_cluster(&cluster).context("the cluster file is unusable")?;
     let roster = cluster.roster();
-    if roster.index_of(&name).is_some_and(|seat| roster.is_retired(seat)) {
+    if roster.is_done_with(&name) {
         return Ok(Ending::Removed);
     }
     let me = index_of(&cluster, &name)?;

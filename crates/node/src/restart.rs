@@ -102,7 +102,7 @@ impl NodeStatus {
 
 /// A server that must be back before its site can save, and the cluster can rule, without this one.
 async fn needed_first(node: &Node) -> Option<String> {
-    let file = &node.listing().file;
+    let file = &node.listing().file.without_missing();
     let servers = ClusterFile { nodes: file.servers().cloned().collect(), ..file.clone() };
     let answers = match StatusClient::new(&servers) {
         Ok(client) => client.all().await,

@@ -1,6 +1,7 @@
-//! The roster: every server that a cluster has ever had, and its relays.
+//! The roster: a layout's servers and relays.
 //!
-//! - A server's index is the place of its *seat*. Seats are only added, so no index or name is used twice.
+//! - A server's index is the place of its *seat*. No name is used twice. A seat is, but only at the same site, and only
+//!   among servers whose names say [when they were seated](seated_at), so that one which has been forgotten is known as such.
 //! - A site's *old set* is its servers before the change in hand, and its *new set* those after it. A majority
 //!   of the site means one of the old set, and while the sets *overlap* one of the new set as well.
 //! - Each roster follows from the one before by one step, and its version is one higher.
@@ -27,14 +28,21 @@ pub use steps::{Refusal, Request};
 pub const MAX_SITES: usize = 8;
 /// The most servers at one site, before or after a change.
 pub const MAX_SITE_SERVERS: usize = 5;
-/// The most servers that a cluster can have in its whole life.
+/// The most seats.
 pub const MAX_SEATS: usize = 1_024;
+/// Past so many seats, no server is called just what its machine is, since its seat could not be used again.
+const MAX_PLAIN_NAMES: usize = 32;
 /// The most relays.
 pub const MAX_RELAYS: usize = 1_024;
 
 /// The machine that a server is on: its name, up to any dot.
 pub fn machine_of(server: &str) -> &str {
     server.split_once('.').map_or(server, |(machine, _)| machine)
+}
+
+/// The version of the roster that first listed a server, if it was [named](Roster::name_on) after the one before.
+pub fn seated_at(server: &str) -> Option<u64> {
+    server.split_once('.')?.1.parse::<u64>().ok()?.checked_add(1)
 }
 
 /// A server or a relay, as people name it.
@@ -63,6 +71,9 @@ pub enum Stage {
     /// In neither set, since its change was cancelled or its site abandoned. It may still be one of the arbiter's voters, so it
     /// goes on answering, and is retired once they have handed over.
     Withdrawn,
+    /// In neither set, since its site has gone on without it or has closed. Its disk may have saved edits that no other has, so it
+    /// stays a peer for however long, and is retired once it has handed those over.
+    Missing,
 }
 
 impl Stage {
@@ -99,7 +110,7 @@ pub struct Roster {
     pub founders: usize,
     /// The name of every site that it has ever had.
     pub sites: Vec<String>,
-    /// Every server that it has ever had.
+    /// Its servers, and the retired ones whose seats have not been used again.
     pub seats: Vec<Seat>,
     /// Whether the new sets count as well as the old.
     pub is_overlapping: bool,
@@ -132,7 +143,19 @@ impl Roster {
 
     /// The name of a new server on a machine. That is the machine's own, unless an earlier server has had it.
     pub fn name_on(&self, machine: &str) -> String {
-        self.index_of(machine).map_or_else(|| machine.into(), |_| format!("{machine}.{}", self.version))
+        let is_plain = self.index_of(machine).is_none() && self.seats.len() < MAX_PLAIN_NAMES;
+        if is_plain { machine.into() } else { format!("{machine}.{}", self.version) }
+    }
+
+    /// Whether a server by this name will never run again.
+    pub fn is_done_with(&self, name: &str) -> bool {
+        let is_forgotten = || seated_at(name).is_some_and(|version| version <= self.version);
+        self.index_of(name).map_or_else(is_forgotten, |server| self.is_retired(server))
+    }
+
+    /// Whether the server with this name is [missing](Stage::Missing).
+    pub fn is_missing(&self, name: &str) -> bool {
+        self.index_of(name).is_some_and(|server| self.seats[server].stage == Stage::Missing)
     }
 
     /// The name of a new relay on a machine.
@@ -157,9 +180,10 @@ impl Roster {
     }
 
     /// Whether something that every server but these has said it lacks can be taken as lost. Silence is no answer,
-    /// except from a minority that an administrator is removing.
+    /// except from the missing, and from a minority that is being removed.
     pub fn can_do_without(&self, silent: impl IntoIterator<Item = usize>) -> bool {
-        let silent = Vec::from_iter(silent);
+        let silent =
+            Vec::from_iter(silent.into_iter().filter(|&server| self.seats[server].stage != Stage::Missing));
         silent.iter().all(|&server| self.seats[server].stage == Stage::Leaving)
             && 2 * silent.len() < self.servers(Stage::is_old).count()
     }
@@ -218,9 +242,22 @@ impl Roster {
         (0..self.sites.len()).filter(move |&site| self.set(site, is_changing).next().is_some())
     }
 
+    /// Whether a site has given up most of its servers, and those that take their places have yet to take over.
+    pub fn is_rebuilding(&self, site: usize) -> bool {
+        self.is_overlapping
+            && self.set(site, |stage| stage == Stage::Missing).next().is_some()
+            && self.set(site, |stage| stage == Stage::Joining).count()
+                >= self.set(site, Stage::is_old).count().max(1)
+    }
+
+    /// Whether a site is handing its edits over to the others, and takes no more.
+    pub fn is_closing(&self, site: usize) -> bool {
+        self.is_overlapping && self.set(site, Stage::is_new).next().is_none()
+    }
+
     /// Whether a change of servers is in hand.
     pub fn is_changing(&self) -> bool {
-        self.changing_sites().next().is_some() || self.has_withdrawn()
+        self.changing_sites().next().is_some() || self.has_withdrawn() || self.is_overlapping
     }
 
     fn seat(&mut self, Node { name, site, address }: Node, stage: Stage) {
@@ -228,6 +265,13 @@ impl Roster {
             self.sites.push(site);
             self.sites.len() - 1
         });
-        self.seats.push(Seat { name, site, address, stage });
+        let vacant = self.set(site, |stage| stage == Stage::Retired).filter(|&it| it >= self.founders);
+        let oldest = vacant.filter_map(|it| Some((seated_at(&self.seats[it].name)?, it))).min();
+        let is_dated = seated_at(&name).is_some();
+        let seat = Seat { name, site, address, stage };
+        match oldest.filter(|_| is_dated) {
+            Some((_, index)) => self.seats[index] = seat,
+            None => self.seats.push(seat),
+        }
     }
 }

@@ -8,12 +8,14 @@
 //!    └──── abandon ──▶ withdrawing ◀──────────────────┘                      │
 //!                          └───────────────────────────────── finish ────────┘
 //! ```
+//!
+//! A site that has lost its majority cannot wait for its old set. Giving those servers up leads straight to the overlap, from any state.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_RELAYS, MAX_SEATS, MAX_SITE_SERVERS, MAX_SITES, Node, Roster, Stage, machine_of};
+use crate::{MAX_RELAYS, MAX_SEATS, MAX_SITE_SERVERS, MAX_SITES, Node, Roster, Stage, machine_of, seated_at};
 
 /// A smaller site cannot lose a server and go on saving.
 const MIN_SAFE_SERVERS: usize = 3;
@@ -42,12 +44,23 @@ pub struct Request {
     pub add_relays: Vec<Node>,
     /// The names of servers to retire and relays to remove.
     pub remove: Vec<String>,
+    /// The names of servers to go on without at once, where too few are left for any other change. As many must be added.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub give_up: Vec<String>,
+    /// A working site to take out, once the others have all its edits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub close: Option<String>,
+    /// The version of the roster that this was decided on, if it must not be applied to another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
 }
 
 impl Roster {
     /// Whether a request adds or removes a server, and not only relays.
     pub fn has_servers_in(&self, request: &Request) -> bool {
-        !request.add_servers.is_empty() || request.remove.iter().any(|name| self.index_of(name).is_some())
+        !request.add_servers.is_empty()
+            || request.close.is_some()
+            || request.remove.iter().any(|name| self.index_of(name).is_some())
     }
 
     /// Where the numbers in new relays' names start: above that of every removed relay, whose name is not kept.
@@ -61,13 +74,15 @@ impl Roster {
         }
     }
 
-    /// Starts a change. Nothing counts differently yet.
+    /// Starts a change. Nothing counts differently yet, unless servers are given up.
     pub fn begin(&self, request: &Request) -> Result<Self, Refusal> {
+        require!(request.version.is_none_or(|it| it == self.version), "the nodes have changed meanwhile");
         let mut next = self.next(|stage| stage);
         for name in &request.remove {
             if let Some(server) = self.index_of(name) {
                 require!(!self.is_retired(server), "{name} has been retired already");
-                next.seats[server].stage = Stage::Leaving;
+                next.seats[server].stage =
+                    if self.is_missing(name) { Stage::Withdrawn } else { Stage::Leaving };
             } else {
                 require!(self.relays.iter().any(|relay| relay.name == *name), "there is no node {name:?}");
                 // A machine's address is known without this.
@@ -76,13 +91,30 @@ impl Roster {
                 next.former_relays.drain(..next.former_relays.len().saturating_sub(MAX_FORMER_RELAYS));
             }
         }
-        require!(
-            !self.has_servers_in(request) || !self.is_changing(),
-            "another change of servers is in hand"
-        );
-        request.add_servers.iter().for_each(|server| next.seat(server.clone(), Stage::Joining));
+        for server in &request.add_servers {
+            require!(
+                !self.is_done_with(&server.name),
+                "{} was retired, and cannot be used again",
+                server.name
+            );
+            require!(
+                seated_at(&server.name).is_none_or(|it| it == next.version),
+                "the name {} is for a later server",
+                server.name
+            );
+            next.seat(server.clone(), Stage::Joining);
+        }
         next.relays.extend(request.add_relays.iter().cloned());
-        for site in next.changing_sites() {
+        if !request.give_up.is_empty() {
+            next.give_up(self, &request.give_up)?;
+        } else if self.has_servers_in(request) {
+            require!(!self.is_changing(), "another change of servers is in hand");
+            require!(
+                !next.has_withdrawn() || next.changing_sites().next().is_none() && request.close.is_none(),
+                "a missing server has been replaced already, and can only be retired"
+            );
+        }
+        for site in next.changing_sites().filter(|&site| self.changing_sites().all(|it| it != site)) {
             let [old, new] = [Stage::is_old, Stage::is_new].map(|is_in| next.set(site, is_in).count());
             require!(
                 new >= old.min(MIN_SAFE_SERVERS),
@@ -94,13 +126,61 @@ impl Roster {
         for Node { site, .. } in &request.add_relays {
             require!(self.serving_sites().any(|it| self.sites[it] == *site), "there is no site {site:?}");
         }
+        request.close.iter().try_for_each(|site| next.close(site))?;
         next.check().map(|()| next)
+    }
+
+    fn close(&mut self, name: &str) -> Result<(), Refusal> {
+        let site = self.serving_site(name)?;
+        require!(self.serving_sites().count() > 1, "{name} is the only site");
+        self.relays.retain(|relay| relay.site != name);
+        let servers = Vec::from_iter(self.set(site, Stage::is_old));
+        servers.into_iter().for_each(|server| self.seats[server].stage = Stage::Leaving);
+        Ok(())
+    }
+
+    fn serving_site(&self, name: &str) -> Result<usize, Refusal> {
+        let site = self.serving_sites().find(|&site| self.sites[site] == name);
+        site.ok_or_else(|| Refusal(format!("there is no site {name:?}")))
+    }
+
+    fn give_up(&mut self, before: &Self, names: &[String]) -> Result<(), Refusal> {
+        for name in names {
+            let counts =
+                |seat: &&mut crate::Seat| seat.name == *name && (seat.stage.is_old() || seat.stage.is_new());
+            let seat = self.seats.iter_mut().find(counts);
+            seat.ok_or_else(|| Refusal(format!("there is no server {name:?} to give up")))?.stage =
+                Stage::Missing;
+        }
+        let voters = before.voters();
+        let left = voters.iter().filter(|&&voter| self.seats[voter].stage != Stage::Missing);
+        require!(2 * left.clone().count() > voters.len(), "the other servers could not choose an arbiter");
+        require!(
+            BTreeSet::from_iter(left.map(|&voter| self.seats[voter].site)).len() > 1,
+            "one site alone cannot rule"
+        );
+        for (site, name) in before.sites.iter().enumerate() {
+            let sizes = |is_in| [before, &*self].map(|roster| roster.set(site, is_in).count());
+            let ([old, old_left], [new, new_left]) = (sizes(Stage::is_old), sizes(Stage::is_new));
+            // Any one of those that are left may be alone in having an edit, so their majority must be all of them.
+            require!(
+                old_left == old || 2 * old_left <= old,
+                "site {name} has a majority left: replace its servers instead"
+            );
+            require!(new_left == new, "site {name} needs a new server for each that is given up");
+        }
+        self.is_overlapping = true;
+        Ok(())
     }
 
     /// Gives up the change in hand. Only the old sets count again, which have had a part in all that was saved.
     pub fn cancel(&self) -> Result<Self, Refusal> {
         require!(!self.has_withdrawn(), "the change is ending already; see `loft cluster wait`");
         require!(self.is_changing(), "no change is in hand");
+        require!(
+            !self.changing_sites().any(|site| self.is_rebuilding(site)),
+            "too few of the old servers are left to go back to"
+        );
         let next = self.next(|stage| match stage {
             Stage::Joining => Stage::Withdrawn,
             Stage::Leaving => Stage::Serving,
@@ -111,8 +191,7 @@ impl Roster {
 
     /// Takes out a whole site at once, and with it whatever only that site has saved.
     pub fn abandon(&self, name: &str) -> Result<Self, Refusal> {
-        let site = self.serving_sites().find(|&site| self.sites[site] == name);
-        let site = site.ok_or_else(|| Refusal(format!("there is no site {name:?}")))?;
+        let site = self.serving_site(name)?;
         require!(self.changing_sites().next().is_none(), "a change of servers is in hand; cancel it first");
         require!(
             2 * self.set(site, Stage::is_old).count() < self.servers(Stage::is_old).count(),
@@ -124,7 +203,8 @@ impl Roster {
         );
         let relays = self.relays.iter().filter(|relay| relay.site == name).map(|relay| relay.name.clone());
         let mut next = self.begin(&Request { remove: relays.collect(), ..Request::default() })?;
-        self.set(site, Stage::is_old).for_each(|server| next.seats[server].stage = Stage::Withdrawn);
+        self.set(site, |it| it != Stage::Retired)
+            .for_each(|server| next.seats[server].stage = Stage::Withdrawn);
         Ok(next)
     }
 
@@ -135,7 +215,15 @@ impl Roster {
 
     /// Makes only the new sets count, and retires the rest. They must be the [voters](Self::voters) by then.
     pub fn finish(&self) -> Self {
-        let next = self.next(|stage| if stage.is_new() { Stage::Serving } else { Stage::Retired });
+        let mut next = self.next(|stage| stage);
+        for seat in &mut next.seats {
+            seat.stage = match seat.stage {
+                Stage::Joining | Stage::Serving => Stage::Serving,
+                Stage::Leaving if self.is_closing(seat.site) => Stage::Missing,
+                Stage::Missing => Stage::Missing,
+                Stage::Leaving | Stage::Withdrawn | Stage::Retired => Stage::Retired,
+            };
+        }
         Self { is_overlapping: false, ..next }
     }
 
@@ -240,6 +328,33 @@ mod tests {
         assert!(roster.abandon("b").is_err() && roster.abandon("c").is_err());
         let two_sites = Roster::founding(nodes("a1 a2 a3 b1"), Vec::new());
         assert!(two_sites.abandon("b").unwrap_err().to_string().contains("empty folders"));
+    }
+
+    #[test]
+    fn servers_are_given_up_only_where_no_majority_is_left_and_there_is_no_way_back() {
+        let giving_up = |add, lost| Request { give_up: request("", lost).remove, ..request(add, "") };
+        let first = Roster::founding(nodes("a1 a2 a3 b1 b2 b3"), []);
+        let cases = [
+            ("a4", "a1", "a majority left"),
+            ("a4", "a1 a2", "for each"),
+            ("a4 a5 a6", "a1 a2 a3", "an arbiter"),
+        ];
+        for (add, lost, expected) in cases {
+            assert!(
+                first.begin(&giving_up(add, lost)).unwrap_err().to_string().contains(expected),
+                "{expected}"
+            );
+        }
+        let rebuilding = first.begin(&giving_up("a4 a5", "a1 a2")).unwrap();
+        assert_eq!(Vec::from_iter(rebuilding.sets(0).map(Vec::from_iter)), [vec![2], vec![2, 6, 7]]);
+        assert!(rebuilding.cancel().is_err());
+        let rebuilt = rebuilding.begin(&giving_up("a6", "a5")).unwrap().finish();
+        assert!(
+            rebuilt.is_missing("a1")
+                && !rebuilt.is_changing()
+                && rebuilt.begin(&request("a7", "a1")).is_err()
+        );
+        assert!(rebuilt.begin(&request("", "a1")).unwrap().finish().is_done_with("a1"));
     }
 
     #[test]

@@ -47,9 +47,10 @@ impl Step {
     /// cluster's time also takes two peers, who may have to be at other sites.
     fn is_answered(self, cx: &Context) -> bool {
         let has = |server| self.is_answered_by(cx, server);
-        let needed = if self.length_us < MAX_AHEAD_US.into() { 0 } else { cx.config.peers().count().min(2) };
-        cx.config.peers().filter(|&peer| cx.config.is_near(peer)).all(has)
-            && cx.config.peers().filter(|&peer| has(peer)).count() >= needed
+        let needed =
+            if self.length_us < MAX_AHEAD_US.into() { 0 } else { cx.config.expected_peers().count().min(2) };
+        cx.config.expected_peers().filter(|&peer| cx.config.is_near(peer)).all(has)
+            && cx.config.expected_peers().filter(|&peer| has(peer)).count() >= needed
             || cx.since(self.ended_us) > cx.config.silence_us
                 && cx.majority_at(cx.config.site(), |it| has(it).into()) > 0
     }
@@ -190,7 +191,7 @@ impl Clock {
         let now_us = i128::from(cx.now_us());
         let offsets = offsets_us(cx);
         self.median_us = median_of(&offsets);
-        let are_most_silent = 2 * cx.reachable().count() < cx.config.peers().count();
+        let are_most_silent = 2 * cx.reachable().count() < cx.config.expected_peers().count();
         self.mended_us.take_if(|it| !are_most_silent || *it < self.median_us + i128::from(WATCHED_STEP_US));
         self.median_us = self.mended_us.unwrap_or(self.median_us);
         if !are_enough(cx, &offsets) {
@@ -290,7 +291,7 @@ fn agree(offsets: &[i128]) -> bool {
 
 /// Whether the clocks that it has not heard could not change the median.
 fn are_enough(cx: &Context, offsets: &[i128]) -> bool {
-    let servers = cx.config.peers().count() + 1;
+    let servers = cx.config.expected_peers().count() + 1;
     offsets.len() >= servers || offsets.windows(servers / 2 + 1).any(agree)
 }
 

@@ -270,6 +270,11 @@ impl Config {
         self.roster.present().filter(|&server| server != self.me)
     }
 
+    /// The same but for the missing, whom nobody waits for.
+    pub(crate) fn expected_peers(&self) -> impl Iterator<Item = usize> + '_ {
+        self.peers().filter(|&peer| self.roster.seats[peer].stage != loft_roster::Stage::Missing)
+    }
+
     /// Whether `server` is at this server's site.
     pub(crate) fn is_near(&self, server: usize) -> bool {
         self.roster.seats.get(server).is_some_and(|seat| seat.site == self.site())

@@ -149,6 +149,6 @@ impl Context {
 
     fn reaches_most(&self, counts_empty: bool) -> bool {
         let alike = self.reachable().filter(|&peer| counts_empty || self.peers[peer].has_origin);
-        2 * (alike.count() + 1) > self.config.peers().count() + 1
+        2 * (alike.count() + 1) > self.config.expected_peers().count() + 1
     }
 }

@@ -195,7 +195,7 @@ impl Settlement {
         self.lacks_seed(cx)
             || is_empty(&self.place().done)
                 && cx.replica.floor().rulings > 0
-                && !cx.config.peers().all(has_none)
+                && !cx.config.expected_peers().all(has_none)
     }
 
     /// Whether only the live layout has had the seed. A checkpoint would forget that.

@@ -18,8 +18,14 @@ use crate::world::{Event, World, note};
 
 /// From this seed on, runs change their servers.
 pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
+/// From this seed on, for ten million seeds, the changes use seats again, and may close a site.
+pub const FIRST_RESEATING_SEED: u64 = FIRST_CHANGING_SEED + 710_000_000;
 /// A change that is not cancelled takes this many versions of the roster.
 const STEPS: u64 = 3;
+
+pub fn reseats(seed: u64) -> bool {
+    (FIRST_RESEATING_SEED..FIRST_RESEATING_SEED + 10_000_000).contains(&seed)
+}
 
 /// The changes of one run.
 #[derive(Debug)]
@@ -46,6 +52,39 @@ impl Plan {
             }
         }
         plan
+    }
+
+    /// One change, if it is allowed.
+    pub fn of(first: &Roster, request: Request) -> Option<Self> {
+        let mut plan = Self::none(first);
+        plan.add(request).then_some(plan)
+    }
+
+    /// One server is moved again and again, as a machine's would be.
+    pub fn draw_moves(dice: &mut Dice, first: &Roster) -> Self {
+        let (mut plan, mut last) = (Self::none(first), first.node(dice.index(first.seats.len())));
+        for _ in 0..dice.within(3..=5) {
+            let name = format!("m.{}", plan.last().version);
+            let next = Node { address: name.clone(), name, site: last.site.clone() };
+            let remove = vec![std::mem::replace(&mut last, next.clone()).name];
+            plan.add(Request { add_servers: vec![next], remove, ..Request::default() });
+        }
+        if dice.percent(40) {
+            plan = Self::none(first);
+            plan.add(Request { close: Some(last.site), ..Request::default() });
+        }
+        plan
+    }
+
+    fn add(&mut self, request: Request) -> bool {
+        let Ok(begun) = self.last().begin(&request) else { return false };
+        self.rosters.push(begun.overlap().finish());
+        self.requests.push(request);
+        true
+    }
+
+    pub fn closes(&self, site: usize) -> bool {
+        self.last().serving_sites().all(|it| it != site)
     }
 
     /// It has every seat.
@@ -90,15 +129,19 @@ fn request(dice: &mut Dice, roster: &Roster) -> Request {
         true => (dice.pick(&[1, 3]), 0),
         false => dice.pick(&[(1, 1), (1, 1), (1, 1), (3, 3), (2, 2), (1, 0), (2, 0), (0, 1), (0, 2)]),
     };
-    let node =
-        |server| Node { name: format!("s{server}"), site: site.to_string(), address: format!("s{server}") };
     let mut old: Vec<usize> = roster.set(site, Stage::is_old).collect();
     old.sort_by_cached_key(|_| dice.bits());
     Request {
-        add_servers: (roster.seats.len()..).take(added).map(node).collect(),
+        add_servers: newcomers(roster, site, added),
         remove: old.iter().take(removed).map(|&server| roster.seats[server].name.clone()).collect(),
-        add_relays: Vec::new(),
+        ..Request::default()
     }
+}
+
+pub fn newcomers(roster: &Roster, site: usize, count: usize) -> Vec<Node> {
+    let node =
+        |server| Node { name: format!("s{server}"), site: site.to_string(), address: format!("s{server}") };
+    (roster.seats.len()..).take(count).map(node).collect()
 }
 
 /// What has come of the plan so far.
@@ -106,7 +149,7 @@ pub struct Administrator {
     /// Every roster that a server has gone by, in order.
     rosters: Vec<Arc<Roster>>,
     /// Servers that stay down for the rest of the storm.
-    dead: BTreeSet<usize>,
+    pub dead: BTreeSet<usize>,
     /// Servers that have stopped on being retired.
     dismissed: BTreeSet<usize>,
     /// Newcomers whose folders do not yet say that they have caught up. A crash may leave those half made.
@@ -155,7 +198,8 @@ impl World<'_> {
         match &self.administrator.rosters[..] {
             [only] => only.clone(),
             all => {
-                let listed = &all[all.partition_point(|roster| roster.seats.len() <= server)..];
+                let name = &self.administrator.roster().seats[server].name;
+                let listed = &all[all.partition_point(|roster| roster.index_of(name).is_none())..];
                 listed[self.dice.index(listed.len())].clone()
             }
         }
@@ -171,6 +215,9 @@ impl World<'_> {
     /// Asks some server for the next step, as far as that server knows.
     pub fn administer(&mut self) {
         self.schedule_administration();
+        if self.awaits_vanishing() {
+            return;
+        }
         let (server, id) = (self.dice.index(self.machines.len()), self.dice.bits());
         let (first, true_us) = (self.administrator.rosters[0].clone(), self.now_us());
         let now = self.machines[server].now_at(true_us);
@@ -194,9 +241,21 @@ impl World<'_> {
             return Ok(());
         }
         let seated = rosters.last().map_or(0, |last| last.seats.len());
+        let is_new = |server: &usize| {
+            loft_roster::seated_at(&roster.seats[*server].name) > rosters.last().map(|it| it.version)
+        };
+        let reseated = Vec::from_iter((0..seated.min(roster.seats.len())).filter(is_new));
         rosters.insert(place, roster.clone());
         note!(self, Story, "ROSTER {roster:?}");
-        for server in seated..roster.seats.len() {
+        for &server in &reseated {
+            self.tally.path("a seat was used again");
+            self.stop_server(server, Stop::PowerCut);
+            self.administrator.dead.remove(&server);
+            self.administrator.dismissed.remove(&server);
+            let machine = &mut self.machines[server];
+            (machine.disk, machine.backups) = (crate::disk::SimDisk::new(self.dice.fork()), Vec::new());
+        }
+        for server in reseated.into_iter().chain(seated..roster.seats.len()) {
             self.administrator.blank.insert(server);
             let delay_us = self.dice.scale(MS..=SECOND);
             self.queue.after(delay_us, Event::Start { server });
@@ -234,7 +293,8 @@ impl World<'_> {
                 server.is_serving() || server.roster().present().any(|known| !roster.is_retired(known))
             })
         };
-        if roster.is_changing() || self.scenario.plan.step_from(roster).is_some() {
+        let has_missing = roster.servers(|stage| stage == Stage::Missing).next().is_some();
+        if roster.is_changing() || has_missing || self.scenario.plan.step_from(roster).is_some() {
             return Some(format!("the servers are still changing: {roster:?}"));
         }
         let retired = roster.servers(|stage| stage == Stage::Retired).find(should_stop);

@@ -93,7 +93,8 @@ impl World<'_> {
         let (seed, near) = (self.dice.bits(), self.ways_in(site));
         let far = (0..self.scenario.servers()).filter(|&server| self.scenario.site_of(server) != site);
         // Half of all copies cannot reach another site, and a few have no second connection.
-        let far = far.filter(|_| seed.is_multiple_of(2)).map(Callee::Server);
+        let far =
+            far.filter(|_| seed.is_multiple_of(2) || self.scenario.plan.closes(site)).map(Callee::Server);
         let nodes: Vec<Callee> = near.iter().copied().chain(far).collect();
         let earlier = folder.iter().flatten().flat_map(|record| &record.edits).next();
         let user = earlier.map(|edit| user_of(Edit::heading(edit).expect("a journal decodes").0));

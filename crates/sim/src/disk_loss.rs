@@ -31,7 +31,9 @@ impl World<'_> {
 
     pub fn may_lose_state(&mut self, server: usize) -> bool {
         let site = self.scenario.site_of(server);
-        self.recovering_at(site).iter().filter(|&&other| other != server).count() < self.minority_at(site)
+        self.scenario.vanishing.servers.iter().all(|&it| self.scenario.site_of(it) != site)
+            && self.recovering_at(site).iter().filter(|&&other| other != server).count()
+                < self.minority_at(site)
     }
 
     pub fn lose_state(&mut self, fault: Fault, server: usize) {

@@ -21,6 +21,7 @@ const PATIENCE_US: u64 = 60 * SECOND;
 impl World<'_> {
     pub fn finish(&mut self) -> Checked {
         self.mend()?;
+        self.do_without_the_vanished()?;
         // However the network is split, only what settlement needs is kept past the disk budget.
         self.network.prolong(self.now_us());
         self.wait_until(Check::Bounded, Self::why_over_budget)?;
@@ -86,6 +87,9 @@ impl World<'_> {
         }
         for site in 0..self.scenario.sites() {
             let is_added = site >= self.scenario.server.roster.sites.len();
+            if self.scenario.plan.closes(site) {
+                continue;
+            }
             // A site that doubts most of its disks waits for the others.
             if self.recovering_at(site).len() > self.minority_at(site) || is_added && !self.has_joined(site) {
                 continue;

@@ -19,7 +19,7 @@ impl World<'_> {
         if self.scenario.is_ring {
             return self.check_progress_in_a_ring();
         }
-        let is_link_cut = self.scenario.server.roster.sites.len() == 3 && self.dice.percent(50);
+        let is_link_cut = self.scenario.plan.least_sites() == 3 && self.dice.percent(50);
         let ailing = if is_link_cut && self.dice.percent(50) { Vec::new() } else { self.minorities() };
         let ailment = self.dice.pick(&[Ailment::Frozen, Ailment::HungDisk, Ailment::CutFromSite]);
         note!(self, Story, "FOR GOOD: {ailment:?} at {ailing:?}");

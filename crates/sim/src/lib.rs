@@ -27,6 +27,7 @@ mod imports;
 mod inboxes;
 mod lasting;
 mod lines;
+mod missing;
 mod network;
 mod notices;
 mod people;
@@ -48,11 +49,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
 
-pub use changes::FIRST_CHANGING_SEED;
+pub use changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED};
 pub use checks::{Check, Violation};
 pub use forker::FIRST_FORKING_SEED;
 pub use imports::FIRST_IMPORTING_SEED;
 pub use lines::FIRST_THIN_SEED;
+pub use missing::FIRST_MISSING_SEED;
 pub use relays::{FIRST_RELAYED_SEED, has_relays};
 pub use rest::FIRST_RESTING_SEED;
 pub use rings::FIRST_RING_SEED;

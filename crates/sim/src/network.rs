@@ -70,7 +70,7 @@ impl World<'_> {
         let now_us = self.now_us();
         let weather =
             Some(self.network.weather).filter(|weather| weather.until_us > now_us).unwrap_or_default();
-        if self.network.cut_until_us[from][to] > now_us {
+        if self.network.cut_until_us[from][to] > now_us || self.are_parted(from, to) {
             return;
         }
         if self.dice.percent(weather.loss_percent) {

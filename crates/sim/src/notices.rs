@@ -81,7 +81,10 @@ impl World<'_> {
         let own = process.server.status();
         let site = self.scenario.servers_at(self.scenario.site_of(server));
         let may_be_misled = !own.witness && site.iter().any(|&it| self.machines[it].lost_unseen);
-        if may_be_misled || self.administrator.roster().is_retired(server) {
+        let roster = self.administrator.roster();
+        let is_given_up =
+            self.scenario.vanishing.servers.contains(&server) && !roster.seats[server].stage.is_old();
+        if may_be_misled || is_given_up || roster.is_retired(server) {
             return Ok(());
         }
         let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();

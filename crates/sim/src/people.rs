@@ -102,9 +102,10 @@ impl World<'_> {
     }
 
     pub fn sync(&mut self, copy: usize) -> Checked {
+        let wanted = self.unless_stranded(self.history.saved.clone());
         let desk = &mut self.desks[copy];
         let id = desk.copy().sync();
-        desk.syncs.push((id, self.history.saved.clone(), desk.own.len()));
+        desk.syncs.push((id, wanted, desk.own.len()));
         note!(self, Story, "c{copy} asks for sync {id}");
         self.advance_copy(copy)
     }

@@ -79,7 +79,7 @@ impl World<'_> {
     pub fn why_relays_not_at_rest(&self) -> Option<String> {
         let open = self.open_connections();
         self.posts.iter().enumerate().find_map(|(index, post)| {
-            let relay = &post.process.as_ref()?.relay;
+            let relay = &post.process.as_ref().filter(|_| !self.scenario.plan.closes(post.site))?.relay;
             let copies =
                 open.iter().filter(|&&id| self.connections[id].callee == Callee::Relay(index)).count();
             let status = relay.status();

@@ -44,6 +44,7 @@ pub struct Scenario {
     /// Every server's settings, but for its index and seed.
     pub server: Config,
     pub plan: Plan,
+    pub vanishing: crate::missing::Vanishing,
     pub is_ring: bool,
     pub is_thin: bool,
     pub copies: usize,
@@ -80,6 +81,7 @@ impl Scenario {
         let server = server_config(dice, sites);
         Self {
             plan: Plan::none(&server.roster),
+            vanishing: Default::default(),
             is_ring,
             is_thin,
             server,

@@ -129,6 +129,9 @@ impl World<'_> {
     fn start_server(&mut self, server: usize, store: Result<Store, loft_store::Error>) -> Checked {
         note!(self, Story, "s{server} starts");
         let roster = self.roster_for(server);
+        let owes = self.unless_stranded(
+            self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
+        );
         let config = Config { me: server, roster, seed: self.dice.bits(), ..self.scenario.server.clone() };
         #[cfg(feature = "planted")]
         let config = Config { planted: self.options.planted, ..config };
@@ -150,7 +153,7 @@ impl World<'_> {
             server: started,
             workers,
             paused: None,
-            owes: self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
+            owes,
             has_caught_up: false,
             has_been_checked: false,
             started_us,

@@ -146,7 +146,11 @@ impl<'a> World<'a> {
     pub fn new(seed: u64, options: &'a Options) -> Self {
         let mut dice = Dice::new(seed);
         let mut scenario = Scenario::draw(&mut dice, is_ring(seed), is_thin(seed));
-        if seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED {
+        if crate::missing::has_missing(seed) {
+            scenario = crate::missing::draw_scenario(&mut dice);
+        } else if crate::changes::reseats(seed) {
+            scenario.plan = Plan::draw_moves(&mut dice, &scenario.server.roster);
+        } else if seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED {
             scenario.plan = Plan::draw(&mut dice, &scenario.server.roster);
         }
         if seed >= FIRST_FORKING_SEED {

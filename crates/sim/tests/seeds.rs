@@ -103,6 +103,19 @@ fn an_import_in_loads_is_all_or_nothing() {
 }
 
 #[test]
+fn a_site_is_rebuilt_or_closed_and_seats_are_used_again_with_nothing_saved_lost() {
+    let firsts = [loft_sim::FIRST_MISSING_SEED, loft_sim::FIRST_RESEATING_SEED];
+    let summary =
+        run_many(firsts.into_iter().flat_map(|first| first..first + 150), &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    assert!(summary.tally.times(Section::Check, "a site was rebuilt without most of its servers") > 50);
+    for path in ["a missing server brought back saved edits", "a seat was used again"] {
+        assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+    }
+}
+
+#[test]
 fn a_ring_or_a_line_of_sites_keeps_every_promise() {
     let kinds = [(FIRST_RING_SEED, 150), (FIRST_CHANGING_SEED + FIRST_RING_SEED, 50)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| first..first + count);

@@ -2,34 +2,50 @@
 
 mod world;
 
+use std::collections::BTreeSet;
+
 use loft_directory::{Change, Directory, Usage};
+use loft_roster::{Stage, machine_of};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use self::world::{CAPACITY, MINUTE_MS, World};
 
 fn yard(seed: u64, sites: usize, machines: usize, layouts: usize) -> World {
-    let mut world = World::new(seed, sites, machines);
+    with_layouts(World::new(seed, sites, machines), layouts)
+}
+
+fn with_layouts(mut world: World, layouts: usize) -> World {
     (0..layouts).for_each(|number| world.create(&format!("hull-{number}")));
     world.run_until_whole(MINUTE_MS);
     world
 }
 
 fn storm(seed: u64) {
-    let mut world = yard(seed, 4, 24, 8);
+    let mut world = yard(seed, 4, 24 + 12 * (seed % 2) as usize, 8);
     world.mishaps = 0.2;
     for round in 0..40 {
         let (name, until_ms) =
             (world.any_machine(), world.now_ms + world.random.random_range(0..8 * MINUTE_MS));
         let site = world.machines[&name].site.clone();
-        let coming = world.directory.layouts.values().find_map(|it| Some(it.moving()?.to.name.clone()));
-        match (world.random.random_range(0..10), coming) {
-            (0..5, Some(server)) => world.machine(loft_roster::machine_of(&server)).down_until_ms = until_ms,
+        let mut seats = world.layouts.values().flat_map(|it| &it.roster().seats);
+        let coming = seats.find(|it| it.stage == Stage::Joining).map(|it| it.name.clone());
+        match (world.random.random_range(0..12), coming) {
+            (0..5, Some(server)) => world.machine(machine_of(&server)).down_until_ms = until_ms,
             (0..3, _) => world.machine(&name).down_until_ms = until_ms,
             (3, _) => world.machine(&name).unheard_until_ms = until_ms,
             (4 | 5, _) => _ = world.cut_until_ms.insert(site.clone(), until_ms),
             (6, _) => world.replace_planner(),
             (7, _) => world.create(&format!("late-{round}")),
+            (9, _) => {
+                let sites = (0..4).map(|it| format!("s{it}")).filter(|it| *it != site).collect();
+                _ = world.directory.apply(&Change::SetSites {
+                    layout: "hull-1".into(),
+                    sites,
+                    servers: None,
+                });
+            }
+            (10, _) => (2..4).for_each(|it| world.machine(&format!("{site}-{it}")).down_until_ms = until_ms),
             (8, _) => _ = world.directory.apply(&Change::DrainMachine { machine: format!("{site}-0") }),
             _ => world.directory.apply(&Change::ResumeMachine { machine: format!("{site}-0") }).unwrap(),
         }
@@ -97,35 +113,96 @@ fn every_layout_is_whole_after_a_storm_of_faults() {
     }
 }
 
-/// Kills a tenth of 1,000 machines, which have 520 layouts, and waits until all of those are whole.
-fn lose_a_tenth(may_be_neighbours: bool) {
-    let mut world = yard(1, 6, 1_000, 520);
-    let mut dead = Vec::<String>::new();
-    while dead.len() < 100 {
-        let name = world.any_machine();
-        let mut others = world.directory.layouts_on(&name).flat_map(|layout| layout.machines());
-        let has_dead_neighbour = others.any(|it| it[..2] == name[..2] && dead.iter().any(|dead| dead == it));
-        if !dead.contains(&name) && (may_be_neighbours || !has_dead_neighbour) {
-            dead.push(name.clone());
-        }
+/// Kills a tenth of the machines, which have 20 layouts in work and 500 at rest, and waits until all of those are whole.
+fn lose_a_tenth(machines: usize, sites_each: usize) -> World {
+    let mut world = World::new(1, 6, machines);
+    world.sites_each = sites_each;
+    let mut world = with_layouts(world, 520);
+    let in_work = Vec::from_iter((500..520).map(|number| format!("hull-{number}")));
+    for id in &in_work {
+        world.open_copies(id, &world.layouts[id].roster().sites[0].clone(), 30, 500);
     }
+    let dead = world.machines.keys().cloned().choose_multiple(&mut world.random, machines / 10);
     let lost = dead.iter().flat_map(|name| world.directory.layouts_on(name)).count();
     dead.iter().for_each(|name| world.machine(name).down_until_ms = u64::MAX);
-    let taken_ms = world.run_until_whole(10 * MINUTE_MS);
-    println!("{lost} servers were replaced in {taken_ms} ms, with {} writes in all", world.writes);
+    let began_ms = world.now_ms;
+    while !in_work.iter().all(|id| world.is_layout_whole(id)) {
+        assert!(world.now_ms < began_ms + 3 * MINUTE_MS + 15_000, "the layouts in work did not go first");
+        world.run(1_000);
+    }
+    let first_ms = world.now_ms - began_ms;
+    let all_ms = first_ms + world.run_until_whole(10 * MINUTE_MS - first_ms);
+    println!(
+        "{lost} servers of {machines} machines were replaced in {all_ms} ms, those in work in {first_ms} ms"
+    );
     assert_eq!(world.moves, lost as u64);
+    world
 }
 
 #[test]
-fn a_tenth_of_a_thousand_machines_are_replaced_within_ten_minutes() {
-    lose_a_tenth(false);
+fn a_tenth_of_the_machines_are_replaced_within_ten_minutes() {
+    lose_a_tenth(120, 6);
 }
 
-/// A known issue. A change of servers needs a majority of the site's old ones.
 #[test]
-#[should_panic(expected = "some layout is not whole")]
 fn two_dead_servers_of_one_site_are_replaced_too() {
-    lose_a_tenth(true);
+    let mut world = lose_a_tenth(1_000, 3);
+    let missing = |world: &World| {
+        let seats = world.layouts.values().flat_map(|it| &it.roster().seats);
+        BTreeSet::from_iter(
+            seats.filter(|it| it.stage == Stage::Missing).map(|it| machine_of(&it.name).to_owned()),
+        )
+    };
+    assert!(missing(&world).len() > 20);
+    for (number, machine) in missing(&world).into_iter().enumerate() {
+        match number % 2 {
+            0 => world.machine(&machine).down_until_ms = 0,
+            _ => world.directory.apply(&Change::DrainMachine { machine }).unwrap(),
+        }
+    }
+    world.run(MINUTE_MS);
+    assert_eq!(missing(&world), BTreeSet::new());
+}
+
+#[test]
+fn all_three_are_replaced_but_not_while_half_of_their_site_is_silent() {
+    let mut world = yard(10, 3, 36, 6);
+    let until_ms = world.now_ms + 20 * MINUTE_MS;
+    (0..6).for_each(|it| {
+        world.machine(&format!("s0-{it}")).down_until_ms = if it < 3 { u64::MAX } else { until_ms }
+    });
+    world.run(21 * MINUTE_MS);
+    assert_eq!(world.layouts["main"].roster().version, 0);
+    world.run_until_whole(5 * MINUTE_MS);
+}
+
+#[test]
+fn servers_leave_a_failed_disk_and_one_that_keeps_failing_leaves_alone() {
+    let mut world = yard(11, 3, 18, 6);
+    let count = |world: &World, machine| world.directory.layouts_on(machine).count();
+    let before = count(&world, "s1-0");
+    world.machine("s0-0").has_disk_failed = true;
+    world.machine("s1-0").failing.insert("main".into());
+    world.run(MINUTE_MS);
+    assert_eq!(world.moves, 0);
+    world.run(10 * MINUTE_MS);
+    assert!(world.is_whole());
+    assert_eq!((count(&world, "s0-0"), count(&world, "s1-0")), (0, before - 1));
+}
+
+#[test]
+fn one_of_two_layouts_leaves_a_machine_that_they_overload_unless_no_other_would_be_better_off() {
+    let half = [Usage { memory_mib: 2_000, millicores: 0 }, Usage { memory_mib: 0, millicores: 480 }];
+    for (usage, machines, moves) in [(half[0], 18, 9), (half[1], 18, 9), (CAPACITY, 18, 0)] {
+        let mut world = yard(12, 3, machines, 2);
+        let shares_all = |id: &&String| world.directory.layouts[*id].machines().contains(&"s0-0");
+        let ids = Vec::from_iter(world.directory.layouts.keys().filter(shares_all).cloned());
+        assert_eq!(ids.len(), 2);
+        world.usage.extend(ids.into_iter().map(|id| (id, usage)));
+        world.run(30 * MINUTE_MS);
+        assert!(world.is_whole());
+        assert_eq!(world.moves, moves);
+    }
 }
 
 #[test]
@@ -173,20 +250,9 @@ fn servers_are_spread_evenly_and_keep_away_from_a_large_or_busy_layout() {
 }
 
 #[test]
-fn a_layout_comes_back_to_a_machine_that_it_has_left() {
-    drain_again_and_again(20);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "some layout is not whole")]
 fn a_layout_never_runs_out_of_seats() {
-    drain_again_and_again(600);
-}
-
-fn drain_again_and_again(times: usize) {
     let mut world = yard(5, 3, 12, 2);
-    for _ in 0..times {
+    for _ in 0..2_000 {
         let machine = world
             .machines
             .keys()
@@ -198,7 +264,8 @@ fn drain_again_and_again(times: usize) {
         world.run_until_whole(2 * MINUTE_MS);
         world.directory.apply(&Change::ResumeMachine { machine }).unwrap();
     }
-    assert!(world.moves > 20);
+    assert!(world.moves > 3 * loft_roster::MAX_SEATS as u64);
+    assert!(world.layouts.values().all(|it| it.roster().seats.len() < 20));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_directory::{Change, Crowd, Directory, Duty, Life, MOVES_PER_SITE, Planner, Report, Step, Usage};
-use loft_roster::{Node, Roster, Stage, machine_of};
+use loft_roster::{Node, Request, Roster, Stage, machine_of};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +22,8 @@ pub struct Machine {
     pub down_until_ms: u64,
     /// It reaches its own site, and not the planner.
     pub unheard_until_ms: u64,
+    pub has_disk_failed: bool,
+    pub failing: BTreeSet<String>,
     /// Whether it was up at each step so far.
     was_up: Vec<bool>,
     next_report_ms: u64,
@@ -43,14 +45,13 @@ impl Machine {
 }
 
 pub struct Servers {
-    /// Every version so far.
-    rosters: Vec<Roster>,
+    roster: Roster,
     stepped_ms: u64,
 }
 
 impl Servers {
     pub fn roster(&self) -> &Roster {
-        self.rosters.last().unwrap()
+        &self.roster
     }
 }
 
@@ -68,9 +69,13 @@ pub struct World {
     pub cut_until_ms: BTreeMap<String, u64>,
     /// The chance that a write fails, an answer is old, or a request is late.
     pub mishaps: f64,
+    /// How many sites a new layout is at.
+    pub sites_each: usize,
     pub writes: u64,
     pub moves: u64,
     planner: Planner,
+    /// The last that each layout was asked to begin.
+    steps: BTreeMap<String, Step>,
     /// Requests on their way to layouts, with when each arrives.
     requests: Vec<(u64, String, Step)>,
 }
@@ -93,9 +98,11 @@ impl World {
             crowds: BTreeMap::new(),
             cut_until_ms: BTreeMap::new(),
             mishaps: 0.0,
+            sites_each: 3,
             writes: 0,
             moves: 0,
             planner: Planner::new(0),
+            steps: BTreeMap::new(),
             requests: Vec::new(),
         };
         for Node { name, site, address } in (0..machines).map(node) {
@@ -108,10 +115,10 @@ impl World {
         world
     }
 
-    /// Asks for a layout at three sites.
+    /// Asks for a layout.
     pub fn create(&mut self, name: &str) {
         let sites = BTreeSet::from_iter(self.machines.values().map(|it| it.site.clone()));
-        let sites = Some(sites.into_iter().choose_multiple(&mut self.random, 3));
+        let sites = Some(sites.into_iter().choose_multiple(&mut self.random, self.sites_each));
         self.directory
             .apply(&Change::CreateLayout { name: name.into(), sites, servers: Some(3), from: None })
             .unwrap();
@@ -144,24 +151,30 @@ impl World {
 
     /// Whether every layout has three servers at each of its sites, all on working machines that are up, as the directory says.
     pub fn is_whole(&self) -> bool {
-        self.directory.layouts.iter().all(|(id, layout)| {
-            let (Some(placement), Some(servers)) = (layout.placement(), self.layouts.get(id)) else {
-                return false;
-            };
-            let is_fit = |it: &&str| self.is_up(it) && self.directory.machines[*it].duty == Duty::Working;
-            placement.moving.is_none()
-                && placement.roster == *servers.roster()
-                && (0..3).all(|site| placement.roster.set(site, Stage::is_old).count() == 3)
-                && layout.machines().iter().all(is_fit)
-                && placement.roster.relays.iter().all(|it| is_fit(&machine_of(&it.name)))
-        })
+        self.directory.layouts.keys().all(|id| self.is_layout_whole(id))
+    }
+
+    pub fn is_layout_whole(&self, id: &str) -> bool {
+        let (Some(placement), Some(Servers { roster, .. })) =
+            (self.directory.layouts[id].placement(), self.layouts.get(id))
+        else {
+            return false;
+        };
+        let servers = roster.servers(Stage::is_old).map(|seat| &roster.seats[seat].name);
+        let mut machines = servers.chain(roster.relays.iter().map(|it| &it.name)).map(|it| machine_of(it));
+        placement.roster == *roster
+            && placement.sites.is_none()
+            && !roster.is_changing()
+            && roster.serving_sites().all(|site| roster.set(site, Stage::is_old).count() == 3)
+            && roster.serving_sites().count() >= 3
+            && machines.all(|it| self.is_up(it) && self.directory.machines[it].duty == Duty::Working)
     }
 
     /// Gives how long that took.
     pub fn run_until_whole(&mut self, limit_ms: u64) -> u64 {
         let began_ms = self.now_ms;
-        while !self.is_whole() {
-            assert!(self.now_ms - began_ms < limit_ms, "some layout is not whole");
+        while let Some(id) = self.directory.layouts.keys().find(|id| !self.is_layout_whole(id)) {
+            assert!(self.now_ms - began_ms < limit_ms, "{id} is not whole: {:?}", self.directory.roster(id));
             self.step();
         }
         self.now_ms - began_ms
@@ -197,7 +210,16 @@ impl World {
                 (machine.reports, machine.calls) =
                     (machine.reports + 1, machine.calls + machine.suspects.len() as u64);
                 let unreachable = std::mem::take(&mut machine.suspects);
-                reports.insert(name.clone(), Report { capacity: CAPACITY, unreachable, ..Report::default() });
+                reports.insert(
+                    name.clone(),
+                    Report {
+                        capacity: CAPACITY,
+                        unreachable,
+                        has_disk_failed: machine.has_disk_failed,
+                        failing: machine.failing.clone(),
+                        ..Report::default()
+                    },
+                );
             }
         }
         for (id, layout) in &self.directory.layouts {
@@ -238,17 +260,6 @@ impl World {
                 machines.len(),
                 "{id} has two servers on one machine"
             );
-            let Some(new) = layout.moving().filter(|_| self.directory.layouts[id].moving().is_none()) else {
-                continue;
-            };
-            self.moves += 1;
-            let from = &self.machines[machine_of(&new.from)];
-            assert_eq!(from.site, new.to.site);
-            assert!(
-                next.machines[machine_of(&new.from)].duty == Duty::Draining || from.was_dead(&next),
-                "{} was taken for dead",
-                new.from
-            );
         }
         let changes = next.changes_since(&self.directory);
         assert!(
@@ -259,28 +270,17 @@ impl World {
             machine.news +=
                 u64::from(changes.keys().any(|key| key.starts_with("layouts/") && next.concerns(key, name)));
         }
-        // A move that is held up makes way for another, and counts again once it can go on.
-        if self.mishaps == 0.0 {
-            let moves = Vec::from_iter(next.layouts.values().filter_map(|it| it.moving()));
-            let at = |site: &str| moves.iter().filter(|it| it.to.site == site).count();
-            assert!(moves.iter().all(|it| at(&it.to.site) <= MOVES_PER_SITE), "too many moves at once");
-        }
         (self.directory, self.writes) = (next, self.writes + 1);
     }
 
     fn steer(&mut self) {
-        for (id, layout) in &self.directory.layouts {
-            if !self.planner.is_steering(id, layout) {
-                continue;
+        for id in self.directory.layouts.keys() {
+            let Some(step) = self.planner.step(&self.directory, id) else { continue };
+            if let Step::Begin(request) = &step
+                && self.steps.insert(id.clone(), step.clone()).as_ref() != Some(&step)
+            {
+                self.check_cause(id, request);
             }
-            let rosters = &self.layouts[id].rosters;
-            let age = if self.random.random_bool(self.mishaps) {
-                self.random.random_range(0..rosters.len())
-            } else {
-                0
-            };
-            let step =
-                self.planner.handle_roster(&self.directory, id, rosters[rosters.len() - 1 - age].clone());
             let delay_ms = if self.random.random_bool(self.mishaps) {
                 self.random.random_range(0..MINUTE_MS)
             } else {
@@ -290,28 +290,66 @@ impl World {
         }
     }
 
+    fn check_cause(&self, id: &str, request: &Request) {
+        let (directory, roster) = (&self.directory, self.directory.roster(id).unwrap());
+        for name in
+            request.remove.iter().filter(|name| roster.index_of(name).is_some()).map(|it| machine_of(it))
+        {
+            let (machine, is_drained) =
+                (&self.machines[name], directory.machines[name].duty == Duty::Draining);
+            let has_trouble =
+                machine.has_disk_failed || machine.failing.contains(id) || self.usage.contains_key(id);
+            assert!(is_drained || has_trouble || machine.was_dead(directory), "{name} was taken for dead");
+        }
+        for name in &request.give_up {
+            assert!(self.machines[machine_of(name)].was_dead(directory), "{name} was given up");
+        }
+    }
+
     fn advance_rosters(&mut self) {
         for (id, placement) in
             self.directory.layouts.iter().filter_map(|(id, it)| Some((id, it.placement()?)))
         {
             if !self.layouts.contains_key(id) {
-                self.layouts
-                    .insert(id.clone(), Servers { rosters: vec![placement.roster.clone()], stepped_ms: 0 });
+                self.layouts.insert(id.clone(), Servers { roster: placement.roster.clone(), stepped_ms: 0 });
             }
         }
         let arrived = Vec::from_iter(self.requests.extract_if(.., |(at_ms, ..)| *at_ms <= self.now_ms));
-        let changing = self.layouts.iter().filter(|(_, it)| it.roster().is_changing());
-        let changing = Vec::from_iter(changing.map(|(id, _)| (0, id.clone(), Step::Wait)));
-        for (_, id, step) in arrived.into_iter().chain(changing) {
+        let changing = self.layouts.iter().filter(|(_, it)| {
+            it.roster.seats.iter().any(|it| !matches!(it.stage, Stage::Serving | Stage::Retired))
+        });
+        let changing = Vec::from_iter(changing.map(|(id, _)| (id.clone(), None)));
+        for (id, step) in arrived.into_iter().map(|(_, id, step)| (id, Some(step))).chain(changing) {
             if let Some(next) = self.next_roster(&self.layouts[&id], &step) {
+                if let Some(Step::Begin(request)) = &step {
+                    self.moves += request.add_servers.len() as u64;
+                }
+                // Machines report a new roster at once.
+                if !self.random.random_bool(self.mishaps) {
+                    self.planner.handle_roster(&id, next.clone());
+                }
                 let servers = self.layouts.get_mut(&id).unwrap();
-                servers.rosters.push(next);
-                servers.stepped_ms = self.now_ms;
+                if next.seats != servers.roster.seats || next.is_overlapping != servers.roster.is_overlapping
+                {
+                    servers.stepped_ms = self.now_ms;
+                }
+                servers.roster = next;
             }
+        }
+        // A move that is held up makes way for another, and counts again once it can go on.
+        if self.mishaps == 0.0 {
+            let mut counts = BTreeMap::<&str, usize>::new();
+            for roster in self.layouts.values().map(Servers::roster) {
+                let joining = roster.seats.iter().filter(|it| it.stage == Stage::Joining);
+                joining.for_each(|seat| *counts.entry(&roster.sites[seat.site]).or_default() += 1);
+            }
+            let limit =
+                |site| MOVES_PER_SITE.max(self.machines.values().filter(|it| it.site == site).count() / 2);
+            assert!(counts.into_iter().all(|(site, count)| count <= limit(site)), "too many moves at once");
         }
     }
 
-    fn next_roster(&self, servers: &Servers, step: &Step) -> Option<Roster> {
+    fn next_roster(&self, servers: &Servers, step: &Option<Step>) -> Option<Roster> {
         let roster = Some(servers.roster()).filter(|it| self.reaches_most(it, it.voters().into_iter()))?;
         let is_ready =
             roster.changing_sites().all(|site| roster.sets(site).all(|set| self.reaches_most(roster, set)));
@@ -320,11 +358,17 @@ impl World {
                 .servers(|it| it == Stage::Joining)
                 .all(|seat| self.is_reached(&roster.seats[seat].name));
         match step {
-            Step::Begin(request) => roster.begin(request).ok(),
-            Step::Cancel => roster.cancel().ok(),
-            Step::Wait if !is_ready || !roster.is_changing() || servers.stepped_ms == self.now_ms => None,
-            Step::Wait if roster.is_overlapping || roster.has_withdrawn() => Some(roster.finish()),
-            Step::Wait => has_caught_up.then(|| roster.overlap()),
+            Some(Step::Begin(request)) => roster.begin(request).ok(),
+            Some(Step::Cancel) => roster.cancel().ok(),
+            None if !roster.is_changing() => {
+                let back =
+                    roster.seats.iter().find(|it| it.stage == Stage::Missing && self.is_reached(&it.name))?;
+                roster.begin(&Request { remove: vec![back.name.clone()], ..Request::default() }).ok()
+            }
+            None if roster.changing_sites().any(|site| roster.is_rebuilding(site)) && !has_caught_up => None,
+            None if !is_ready || servers.stepped_ms == self.now_ms => None,
+            None if roster.is_overlapping || roster.has_withdrawn() => Some(roster.finish()),
+            None => has_caught_up.then(|| roster.overlap()),
         }
     }
 }

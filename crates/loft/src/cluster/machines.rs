@@ -77,7 +77,8 @@ async fn restart_unless_above(
         ask_any::<ListedLayouts>(file, "/layouts").await??.layouts.iter().filter(|it| it.state != "creating")
     {
         let located: Located = ask_any(file, &format!("/layouts/{}/placement", layout.name)).await??;
-        let mut restarted = files.push_mut(file.of_layout(&layout.name, &located.roster)).clone();
+        let mut restarted =
+            files.push_mut(file.of_layout(&layout.name, &located.roster).without_missing()).clone();
         restarted
             .nodes
             .retain(|node| machines.iter().any(|it| it.name == loft_cluster::machine_of(&node.name)));

@@ -48,6 +48,13 @@ pub fn summary(survey: &Survey) -> Vec<String> {
             .iter()
             .map(|site| format!("No server at {site} can be seen to take edits.")),
     );
+    let seats = survey.cluster.roster().seats.into_iter();
+    sentences.extend(seats.filter(|it| it.stage == loft_roster::Stage::Missing).map(|it| {
+        format!(
+            "{} has been given up. If it starts again, it hands over any edits that only it has.",
+            it.name
+        )
+    }));
     sentences.extend(match survey.digests() {
         Digests::NotTaken => None,
         Digests::Equal => Some("The digests are equal.".into()),

@@ -169,7 +169,8 @@ async fn until_open(node: &Node, id: &str) -> Result<(), Problem> {
 
 /// Checks a change of the first layout's servers, which are machines too.
 pub fn check_request(directory: &Directory, request: &Request) -> anyhow::Result<()> {
-    if directory.layouts[&directory.first].moving().is_some_and(|it| request.add_servers == [it.to.clone()]) {
+    // The planner has seen to all this.
+    if request.version.is_some() {
         return Ok(());
     }
     for name in

@@ -11,7 +11,7 @@ use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_directory::{Directory, Duty, Layout, Life, Planner, Report, Step, Usage};
 use loft_link::reqwest::Method;
-use loft_roster::{Roster, machine_of};
+use loft_roster::{Stage, machine_of};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
@@ -25,7 +25,6 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const CALM_INTERVAL: Duration = Duration::from_secs(1);
 /// It goes on taking reports through an election this long. A new planner starts every wait for a death afresh.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
-const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
 const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The answer to a report.
@@ -137,7 +136,7 @@ pub(super) async fn listed(node: &Node) -> Result<ListedMachines, Problem> {
             awake: (report.iter().flat_map(|it| it.servers.keys()))
                 .filter_map(|id| Some(directory.layouts.get(id)?.name().into()))
                 .collect(),
-            used: report.map(|it| it.servers.values().copied().fold(Usage::default(), Usage::plus)),
+            used: report.map(Report::used),
             capacity: report.map(|it| it.capacity),
             site: machine.site,
             address: machine.address,
@@ -167,25 +166,26 @@ async fn plan(node: Arc<Node>) {
             node.planner().as_mut().expect("only this task removes it").poll(node.now_ms(), &directory);
         let writes = writes_for(&register, &directory, &next);
         if !writes.is_empty() && node.register.write(writes).await.is_ok() {
-            log_moves(&directory, &next);
             continue;
         }
         steering.retain(|_, task| !task.is_finished());
-        let is_steered = |(id, layout): &(&String, &Layout)| {
-            node.planner().as_ref().is_some_and(|it| it.is_steering(id, layout))
-        };
-        for (id, _) in directory.layouts.iter().filter(is_steered) {
+        for id in directory.layouts.keys() {
+            let Some(step) = node.planner().as_ref().and_then(|it| it.step(&directory, id)) else { continue };
             let (node, directory, id) = (node.clone(), directory.clone(), id.clone());
             steering.entry(id.clone()).or_insert_with(|| {
                 tokio::spawn(async move {
-                    if let Err(error) = steer(&node, &directory, &id).await {
+                    if let Err(error) = steer(&node, &directory, &id, step).await {
                         loft_link::warn_sparingly(format_args!("a change of layout {id} waits: {error:#}"));
+                        tokio::time::sleep(CALM_INTERVAL).await;
                     }
                 })
             });
         }
-        let is_unplaced = |it: &Layout| matches!(it.life, Life::Wanted(_) | Life::Founding(..));
-        let pause = match !steering.is_empty() || directory.layouts.values().any(is_unplaced) {
+        let is_unsettled = |it: &Layout| {
+            matches!(it.life, Life::Wanted(_) | Life::Founding(..))
+                || it.placement().is_some_and(|it| it.roster.is_changing())
+        };
+        let pause = match !steering.is_empty() || directory.layouts.values().any(is_unsettled) {
             true => BUSY_INTERVAL,
             false => CALM_INTERVAL.min(Duration::from_millis(directory.report_interval_ms() / 2)),
         };
@@ -194,37 +194,30 @@ async fn plan(node: Arc<Node>) {
     *node.planner() = None;
 }
 
-fn log_moves(old: &Directory, new: &Directory) {
-    for (id, layout) in &new.layouts {
-        match (old.layouts[id].moving(), layout.moving()) {
-            (None, Some(it)) => {
-                tracing::info!("layout {id}: moving its server {} to {}", it.from, it.to.name)
-            }
-            (Some(it), None) => tracing::info!("layout {id}: the move of its server {} has ended", it.from),
-            _ => {}
-        }
-    }
-}
-
-/// Asks one of a layout's servers how far a change has come, and takes the next step.
-async fn steer(node: &Node, directory: &Directory, id: &str) -> Result<()> {
-    let file = file_of(&node.cluster, directory, id).expect("a steered layout is placed");
+/// Asks one of a layout's servers to take a step.
+async fn steer(node: &Node, directory: &Directory, id: &str, step: Step) -> Result<()> {
+    let roster = file_of(&node.cluster, directory, id).expect("a steered layout is placed").roster();
     let server = {
         let planner = node.planner();
-        let is_heard = |name: &str| planner.as_ref().is_some_and(|it| it.report(machine_of(name)).is_some());
-        file.servers().filter(|it| is_heard(&it.name)).choose(&mut rand::rng())
+        let is_heard = |&seat: &usize| {
+            planner.as_ref().is_some_and(|it| it.report(machine_of(&roster.seats[seat].name)).is_some())
+        };
+        let sets = roster.serving_sites().map(|site| roster.set(site, Stage::is_old));
+        let sets = sets.filter(|set| 2 * set.clone().filter(is_heard).count() > set.clone().count());
+        sets.flatten().filter(is_heard).choose(&mut rand::rng())
     };
-    let address = &server.context("none of its machines reports")?.address;
-    let request =
-        |method, path: &str| node.connector.bare_request(method, address, &format!("/layouts/{id}/{path}"));
-    let shown: Roster = ask(&node.cluster, request(Method::GET, "roster").timeout(LOOK_TIMEOUT)).await?;
-    let step = node.planner().as_mut().map_or(Step::Wait, |it| it.handle_roster(directory, id, shown));
-    let request = match step {
-        Step::Begin(change) => request(Method::POST, "roster/begin").json(&change),
-        Step::Cancel => request(Method::POST, "roster/cancel"),
-        Step::Wait => return Ok(()),
+    let address = &roster.seats[server.context("too few of its machines report")?].address;
+    let post = |path: &str| {
+        node.connector.bare_request(Method::POST, address, &format!("/layouts/{id}/roster/{path}"))
+    };
+    let (request, what) = match &step {
+        Step::Begin(change) => (post("begin").json(change), serde_json::to_string(change)?),
+        Step::Cancel => (post("cancel"), "to cancel a change, since a new server has died".into()),
     };
     let shown = ask(&node.cluster, request.timeout(STEP_TIMEOUT)).await?;
-    node.planner().as_mut().map(|it| it.handle_roster(directory, id, shown));
+    tracing::info!("layout {id} was asked {what}");
+    if let Some(planner) = node.planner().as_mut() {
+        planner.handle_roster(id, shown);
+    }
     Ok(())
 }

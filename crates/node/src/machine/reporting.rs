@@ -62,7 +62,7 @@ fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
         capacity: capacity(),
         servers: meter.read(children.chain(own)).into_iter().collect(),
         founded: founding.map(|(id, _)| id.clone()).filter(|id| machine.has_founded(id)).collect(),
-        unreachable: BTreeSet::new(),
+        ..Report::default()
     }
 }
 

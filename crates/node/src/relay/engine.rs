@@ -38,7 +38,7 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(node: Arc<Node>, chosen: watch::Sender<Option<String>>) -> Self {
-        let (cluster, site) = (&node.cluster, &node.cluster.nodes[node.me].site);
+        let (cluster, site) = (node.cluster.without_missing(), &node.cluster.nodes[node.me].site);
         let servers: Vec<Member> = cluster.servers().filter(|it| it.site == *site).cloned().collect();
         let config = Config::new(&cluster.layout, &cluster.secret, servers.len(), rand::random());
         Self {
@@ -68,8 +68,11 @@ impl Engine {
 
     fn follow_listing(&mut self) {
         let listing = self.listing.borrow_and_update().clone();
-        let near: Vec<&Member> =
-            listing.file.servers().filter(|it| it.site == self.node.own().site).collect();
+        let near: Vec<&Member> = listing
+            .file
+            .servers()
+            .filter(|it| it.site == self.node.own().site && !listing.roster.is_missing(&it.name))
+            .collect();
         let new: Vec<Member> =
             near.iter().filter(|it| !self.servers.contains(it)).map(|&it| it.clone()).collect();
         self.servers.extend(new);

@@ -9,11 +9,12 @@
 //! - No server is retired while it is on the panel.
 //! - A site tells its retired servers to stop only once those that stay would not need them after a crash.
 
+mod estates;
 mod steward;
 
 use std::sync::Arc;
 
-use loft_roster::{Roster, Stage};
+use loft_roster::{Roster, Stage, seated_at};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::steward::Steward;
@@ -96,12 +97,9 @@ impl Membership {
         let roster = if other.roster.version > self.roster.version { &other.roster } else { &self.roster };
         let panel = if other.panel.number > self.panel.number { &other.panel } else { &self.panel };
         let keeps_seats = roster.seats.len() >= self.roster.seats.len()
-            && self
-                .roster
-                .seats
-                .iter()
-                .zip(&roster.seats)
-                .all(|(a, b)| (&a.name, a.site) == (&b.name, b.site));
+            && self.roster.seats.iter().zip(&roster.seats).all(|(a, b)| {
+                a.site == b.site && (a.name == b.name || seated_at(&b.name) > Some(self.roster.version))
+            });
         let is_seated = panel.voters.is_sorted_by(|a, b| a < b)
             && panel.voters.last().is_some_and(|&last| last < roster.seats.len());
         (keeps_seats && is_seated && roster.check().is_ok())
@@ -160,6 +158,14 @@ impl Members {
 impl Context {
     pub fn edition(&self) -> Edition {
         self.members.current.edition()
+    }
+
+    /// Whether to take a server's word under this edition: not from ahead of its own, nor from an earlier holder of that seat.
+    pub fn believes(&self, server: usize, edition: Edition) -> bool {
+        let own = self.edition();
+        own == edition
+            || own.covers(edition)
+                && seated_at(&self.config.roster.seats[server].name) <= Some(edition.roster)
     }
 
     pub fn panel(&self) -> &Panel {

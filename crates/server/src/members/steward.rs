@@ -9,12 +9,16 @@
 //!
 //! An administrator may *withdraw* servers, by cancelling the change or abandoning their site. They stop counting for their site at
 //! once. They are retired only once the panel has handed over, since a retired voter never answers again.
+//!
+//! Where servers have been *given up*, the old set is those that are left, if any, and the change starts at step 2.
+//! A site that is closed has no new set, so another site must hold its edits in step 3.
 
 use std::sync::Arc;
 
-use loft_roster::{Roster, Stage};
+use loft_roster::{Request, Roster, Stage};
 use loft_wire::Vector;
 
+use super::estates::Estates;
 use super::{Membership, Panel};
 use crate::arbiter::Office;
 use crate::context::Context;
@@ -34,6 +38,7 @@ pub(crate) struct Steward {
     /// What new servers must hold, and since when. It may name unsaved batches that are lost for good.
     target: Option<(Vector, u64)>,
     retargets: u64,
+    estates: Estates,
     awaited: Option<Awaited>,
 }
 
@@ -42,8 +47,8 @@ impl Steward {
         self.awaited.as_ref()
     }
 
-    /// `whole` is what this server would report of itself.
-    pub fn tick(&mut self, cx: &Context, office: &mut Office, whole: Option<u64>) {
+    /// `whole` is what this server would report of itself, and its trailing copy has come to `settled`.
+    pub fn tick(&mut self, cx: &Context, office: &mut Office, whole: Option<u64>, settled: &Vector) {
         let roster = &*cx.config.roster;
         if self.version != roster.version {
             *self = Self { version: roster.version, ..Self::default() };
@@ -52,7 +57,9 @@ impl Steward {
         office.hand_over(None);
         let is_ahead = || register.roster().is_some_and(|next| next.version > roster.version);
         let voters = roster.voters();
-        if !roster.is_changing() && cx.panel().voters == voters || is_ahead() {
+        let is_steady = !roster.is_changing() && cx.panel().voters == voters;
+        let spent = if is_steady { self.estates.handed_over(cx, settled) } else { Vec::new() };
+        if is_steady && spent.is_empty() || is_ahead() {
             // The last step is taken, though it may have yet to reach the disks.
             self.awaited = None;
             return;
@@ -69,7 +76,10 @@ impl Steward {
             let id = cx.stream.run.reverse_bits() ^ register.version();
             office.request(Change { id, writes: vec![register.replacing_roster(next)] });
         };
-        if roster.has_withdrawn() {
+        if is_steady {
+            return roster.begin(&Request { remove: spent, ..Request::default() }).iter().for_each(step_to);
+        }
+        if roster.has_withdrawn() && !roster.is_overlapping {
             return step_to(&roster.finish());
         }
         if self.rulings == 0 {
@@ -117,27 +127,29 @@ impl Steward {
             let knows = |server| cx.held_by(server).is_some_and(|held| held.rulings >= self.rulings);
             let mut target = cx.replica.visible().clone();
             for site in roster.changing_sites() {
-                // A new site must be known to a majority somewhere, so that every `sync` comes to ask it.
-                let is_new = !cx.members.serving_sites.contains(&site);
-                let witnesses =
-                    roster.set(if is_new { informed_site(cx, &knows) } else { site }, Stage::is_old);
-                majority(roster, witnesses.clone(), &knows, "learn of the change")?;
-                let informed = witnesses.filter(|&server| knows(server));
-                informed.filter_map(|server| cx.held_by(server)).for_each(|held| target.join(held));
+                // A new set that no old majority leads to must be known to a majority elsewhere, so that every `sync` comes to ask it.
+                let is_new = !cx.members.serving_sites.contains(&site) || roster.is_rebuilding(site);
+                for site in best_other_site(cx, site, &knows).filter(|_| is_new).into_iter().chain([site]) {
+                    let witnesses = roster.set(site, Stage::is_old);
+                    majority(roster, witnesses.clone(), &knows, "learn of the change")?;
+                    let informed = witnesses.filter(|&server| knows(server));
+                    informed.filter_map(|server| cx.held_by(server)).for_each(|held| target.join(held));
+                }
             }
             self.target = Some((target, cx.now_us()));
         }
         let has_all = |server| self.target.as_ref().is_some_and(|(target, _)| holds(cx, server, target));
-        let mut sets = roster.changing_sites().map(|site| roster.set(site, Stage::is_new));
+        let heir =
+            |site| best_other_site(cx, site, &has_all).filter(|_| roster.is_closing(site)).unwrap_or(site);
+        let mut sets = roster.changing_sites().map(|site| roster.set(heir(site), Stage::is_new));
         sets.try_for_each(|set| majority(roster, set, &has_all, "hold the edits from before the change"))
     }
 }
 
-/// A site where a majority knows of the change, if there is one.
-fn informed_site(cx: &Context, knows: &dyn Fn(usize) -> bool) -> usize {
-    let sites = cx.members.serving_sites.iter().copied();
-    let best = sites.max_by_key(|&site| cx.majority_at(site, |server| knows(server).into()));
-    best.expect("a roster has a serving site")
+/// Another site than this. A majority of it passes the test, if that is so anywhere.
+fn best_other_site(cx: &Context, site: usize, passes: &dyn Fn(usize) -> bool) -> Option<usize> {
+    let others = cx.members.serving_sites.iter().copied().filter(|&other| other != site);
+    others.max_by_key(|&other| cx.majority_at(other, |server| passes(server).into()))
 }
 
 /// Whether saving and voting would go on with the new sets.
@@ -155,13 +167,13 @@ fn successor(cx: &Context, voters: Vec<usize>) -> Membership {
 }
 
 /// A server that died just before the last step still seems to be in reach, but has not answered since.
-fn answers(cx: &Context, server: usize) -> bool {
+pub(super) fn answers(cx: &Context, server: usize) -> bool {
     let peer = &cx.peers[server];
     server == cx.config.me
         || cx.reaches(server) && peer.is_member() && peer.answered_us >= Some(cx.members.since_us)
 }
 
-fn holds(cx: &Context, server: usize, target: &Vector) -> bool {
+pub(super) fn holds(cx: &Context, server: usize, target: &Vector) -> bool {
     cx.kept_by(server).is_some_and(|kept| kept.covers(target))
 }
 

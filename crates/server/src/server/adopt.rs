@@ -10,6 +10,8 @@ use crate::members::{Members, Membership};
 use crate::peers::Peer;
 use crate::stored::Logged;
 
+pub(super) const RETIRED: &str = "the server has been retired from the cluster";
+
 impl Server {
     /// Adopts the register's roster, as soon as its [heirs](Membership::heirs) allow.
     pub(super) fn follow_register(&mut self) -> Result<(), String> {
@@ -34,6 +36,13 @@ impl Server {
     pub(super) fn adopt(&mut self, news: &Membership) -> Result<(), String> {
         let Some(next) = self.cx.members.current.updated_by(news) else { return Ok(()) };
         let (before, cx) = (self.cx.members.current.clone(), &mut self.cx);
+        let is_reseated = |server: usize| {
+            before.roster.seats.get(server).is_some_and(|it| it.name != next.roster.seats[server].name)
+        };
+        if is_reseated(cx.config.me) {
+            self.dismiss();
+            return Ok(());
+        }
         self.log.records.push(Logged::Membership(next.clone()));
         let is_new_roster = next.roster.version > before.roster.version;
         cx.config.roster = next.roster.clone();
@@ -41,8 +50,10 @@ impl Server {
             Members::new(next.clone(), if is_new_roster { cx.now_us() } else { cx.members.since_us });
         cx.peers.resize(next.roster.seats.len(), Peer::default());
         // It goes ahead of anything that a peer could not take without it, and to whoever it retires.
-        for server in (0..cx.peers.len()).filter(|&server| !before.roster.is_retired(server)) {
-            if next.roster.is_retired(server) {
+        for server in
+            (0..cx.peers.len()).filter(|&server| !before.roster.is_retired(server) || is_reseated(server))
+        {
+            if next.roster.is_retired(server) || is_reseated(server) {
                 cx.peers[server] = Peer::default();
             }
             if server != cx.config.me {
@@ -79,9 +90,13 @@ impl Server {
     /// Stops for good if the roster says so, once that is on disk.
     pub(super) fn stop_if_retired(&mut self) {
         if self.cx.stage(self.cx.config.me) == Stage::Retired && self.cx.backlog_bytes == 0 {
-            self.failure = self.problem();
-            self.copies.close_all(&mut self.cx, self.failure.as_deref().unwrap_or_default());
-            self.cx.notice(Notice::Dismissed);
+            self.dismiss();
         }
+    }
+
+    fn dismiss(&mut self) {
+        self.failure = Some(RETIRED.into());
+        self.copies.close_all(&mut self.cx, RETIRED);
+        self.cx.notice(Notice::Dismissed);
     }
 }

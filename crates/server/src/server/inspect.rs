@@ -164,14 +164,23 @@ impl Server {
         let is_cut_off = cx.majority_at(cx.config.site(), |server| can_save(server).into()) == 0;
         let is = |stage| cx.stage(cx.config.me) == stage;
         (self.failure.clone())
-            .or_else(|| is(Stage::Retired).then(|| "the server has been retired from the cluster".into()))
-            .or_else(|| is(Stage::Withdrawn).then(|| "the server is being taken out of the cluster".into()))
+            .or_else(|| is(Stage::Retired).then(|| super::adopt::RETIRED.into()))
+            .or_else(|| {
+                (is(Stage::Withdrawn) || is(Stage::Missing) || cx.config.roster.is_closing(cx.config.site()))
+                    .then(|| "the server is being taken out of the cluster".into())
+            })
             .or_else(|| self.is_resting().then(|| "the server is coming to rest".into()))
             .or_else(|| cx.mismatch())
             .or_else(|| cx.is_hung.then(|| "the server's disk has stopped answering".into()))
             .or_else(|| cx.is_full.then(|| OUT_OF_ROOM.into()))
             .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
+            .or_else(|| {
+                cx.config
+                    .roster
+                    .is_rebuilding(cx.config.site())
+                    .then(|| "most of the site's servers are being replaced".into())
+            })
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))
             .or_else(|| {
                 (!cx.has_counted).then(|| "the server has yet to hear what its site has saved".into())
@@ -186,7 +195,7 @@ impl Server {
     /// What settlement waits for.
     fn awaits(&self) -> Option<String> {
         let cx = &self.cx;
-        let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
+        let silent = cx.names(cx.config.expected_peers().filter(|&peer| !cx.reaches(peer)));
         if self.office.as_ref().is_some_and(|office| office.docket.is_stuck(cx)) {
             let cure = match silent.is_empty() {
                 true => "if the disks that had them are lost for good,".into(),

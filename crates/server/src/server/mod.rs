@@ -242,8 +242,8 @@ impl Server {
             _ if cx.config.roster.is_retired(from) => cx.inform(from),
             Message::Membership(news) => self.adopt(&news).unwrap_or_else(|cause| self.fail(cause)),
             _ if !is_peer => {}
-            Message::Held { edition, .. } if !cx.edition().covers(edition) => {}
-            Message::Report(report) if !cx.edition().covers(report.edition) => {}
+            Message::Held { edition, .. } if !cx.believes(from, edition) => {}
+            Message::Report(report) if !cx.believes(from, report.edition) => {}
             Message::Push(_) if cx.is_backlogged() => {}
             Message::Push(items) => {
                 if cx.config.is_far(from) {

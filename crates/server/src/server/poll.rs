@@ -294,7 +294,7 @@ impl Server {
             self.marks.tick(cx);
         }
         if let Some(office) = &mut self.office {
-            self.steward.tick(cx, office, whole);
+            self.steward.tick(cx, office, whole, &self.settlement.place().done);
         }
         self.supply.expire(cx);
         let settled = &self.settlement.place().done;

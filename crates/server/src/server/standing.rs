@@ -82,7 +82,7 @@ impl Server {
     pub(super) fn awaited_by_vote(&self) -> Option<String> {
         let cx = &self.cx;
         let is_stalled = self.chain.consensus().is_some_and(|it| !it.is_voting()) && !self.hears_of_arbiter();
-        let silent = cx.names(cx.config.peers().filter(|&peer| !cx.reaches(peer)));
+        let silent = cx.names(cx.config.expected_peers().filter(|&peer| !cx.reaches(peer)));
         (is_stalled && !silent.is_empty()).then(|| {
             format!(
                 "verdicts, sync and settlement wait for {silent}, without which this server cannot tell that it has \
@@ -96,7 +96,8 @@ impl Server {
         let cx = &self.cx;
         let is_witness = |server| cx.reaches(server) && cx.peers[server].is_witness;
         let is_needed = cx.majority_at(cx.config.site(), |server| is_witness(server).into()) == 0;
-        let silent = cx.names(cx.config.peers().filter(|&peer| cx.config.is_near(peer) && !cx.reaches(peer)));
+        let silent =
+            cx.names(cx.config.expected_peers().filter(|&peer| cx.config.is_near(peer) && !cx.reaches(peer)));
         let or_replace = if self.hears_of_arbiter() { ", or replace it" } else { "" };
         (self.probation.is_some() && is_needed && !silent.is_empty()).then(|| {
             format!(

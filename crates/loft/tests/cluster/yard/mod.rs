@@ -3,6 +3,7 @@
 mod backups;
 mod layouts;
 mod machines;
+mod moves;
 mod relays;
 mod rest;
 mod roles;

@@ -1,0 +1,240 @@
+//! Which servers should move, and where to.
+//!
+//! - A request names the version of the roster that it was decided on, so one that is late or repeated does nothing. None is
+//!   recorded: a roster says itself that it is changing.
+//! - A server moves within its site, to a machine that has no other of that layout's.
+
+use std::collections::BTreeSet;
+
+use loft_roster::{Request, Roster, Stage, machine_of};
+
+use crate::health::Health;
+use crate::placing::Loads;
+use crate::{Directory, Duty, Layout, Placement};
+
+/// A machine receives one server at a time. At a site, this many do at once, or half of all if that is more.
+pub const MOVES_PER_SITE: usize = 4;
+
+/// What to ask of a layout's servers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// To begin this change.
+    Begin(Request),
+    /// To give up the one in hand.
+    Cancel,
+}
+
+/// Why a layout's servers change, the most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    LostMajority,
+    Dead,
+    Unwanted,
+    NewSite,
+    Overload,
+}
+
+/// One site's part in a change.
+struct Need<'a> {
+    cause: Cause,
+    site: &'a str,
+    leaving: Vec<usize>,
+    coming: usize,
+}
+
+/// One layout, as the planner knows it.
+pub(crate) struct Case<'a> {
+    pub directory: &'a Directory,
+    pub health: &'a Health,
+    pub id: &'a str,
+    pub layout: &'a Layout,
+    pub placement: &'a Placement,
+}
+
+impl<'a> Case<'a> {
+    fn roster(&self) -> &'a Roster {
+        &self.placement.roster
+    }
+
+    fn machine(&self, seat: usize) -> &'a str {
+        machine_of(&self.roster().seats[seat].name)
+    }
+
+    fn is_heard(&self, seat: usize) -> bool {
+        self.health.report(self.machine(seat)).is_some()
+    }
+
+    fn is_dead(&self, seat: usize) -> bool {
+        let (roster, for_ms) = (self.roster(), self.directory.replace_after_ms);
+        self.health.is_dead(roster, roster.seats[seat].site, self.machine(seat), for_ms)
+    }
+
+    fn keeps_failing(&self, seat: usize) -> bool {
+        self.health.has_failed(self.machine(seat), self.id, self.directory.replace_after_ms)
+    }
+
+    fn is_drained(&self, seat: usize) -> bool {
+        let (directory, machine) = (self.directory, self.machine(seat));
+        // A machine that is the first layout's server itself ends with that.
+        directory.machines.get(machine).is_some_and(|it| it.duty == Duty::Draining)
+            && (self.id != directory.first || directory.layouts_on(machine).count() == 1)
+    }
+
+    /// Otherwise an administrator starts the server, and moving it would end its machine.
+    fn is_run_by_machine(&self, seat: usize) -> bool {
+        self.id != self.directory.first
+            || self.directory.machines.get(self.machine(seat)).is_some_and(|it| it.has_joined)
+    }
+
+    fn is_in_work(&self) -> bool {
+        let mut reports = self.roster().present().filter_map(|seat| self.health.report(self.machine(seat)));
+        reports.any(|report| report.crowds.contains_key(self.id))
+    }
+
+    fn can_rule(&self) -> bool {
+        self.health.hears_most(self.roster(), self.roster().voters().into_iter())
+    }
+
+    fn request(&self) -> Request {
+        Request { version: Some(self.roster().version), ..Request::default() }
+    }
+
+    /// The machines that are receiving one of its servers. A change that cannot go on holds up no other.
+    pub fn receivers(&self) -> impl Iterator<Item = &'a str> {
+        let roster = self.roster();
+        let has_majority = |site| roster.sets(site).all(|set| self.health.hears_most(roster, set));
+        let goes_on = move |&seat: &usize| {
+            self.is_heard(seat) && self.can_rule() && has_majority(roster.seats[seat].site)
+        };
+        roster.servers(|stage| stage == Stage::Joining).filter(goes_on).map(|seat| self.machine(seat))
+    }
+
+    /// A step that takes no machine.
+    fn free_step(&self) -> Option<Step> {
+        let roster = self.roster();
+        if roster.is_changing() {
+            let is_lost = |seat| {
+                self.is_run_by_machine(seat)
+                    && (self.is_dead(seat) || self.is_gone(seat) || self.keeps_failing(seat))
+            };
+            let is_hopeless = roster.servers(|stage| stage == Stage::Joining).any(is_lost);
+            return (is_hopeless && roster.cancel().is_ok()).then_some(Step::Cancel);
+        }
+        let missing = roster.servers(|stage| stage == Stage::Missing);
+        let written_off = missing.filter(|&seat| self.is_drained(seat) && !self.is_heard(seat));
+        let remove = Vec::from_iter(written_off.map(|seat| roster.seats[seat].name.clone()));
+        if !remove.is_empty() {
+            return Some(Step::Begin(Request { remove, ..self.request() }));
+        }
+        let close =
+            self.placement.unwanted_site().filter(|_| self.placement.lacking_sites().next().is_none())?;
+        let is_up = |site| self.health.hears_most(roster, roster.set(site, Stage::is_old));
+        roster
+            .serving_sites()
+            .all(is_up)
+            .then(|| Step::Begin(Request { close: Some(close.into()), ..self.request() }))
+    }
+
+    fn is_gone(&self, seat: usize) -> bool {
+        self.health.is_gone(self.directory, self.machine(seat))
+    }
+
+    fn needs(&self, loads: &Loads<'a>) -> Vec<Need<'a>> {
+        let roster = self.roster();
+        let rebuilding = Vec::from_iter((0..roster.sites.len()).filter_map(|site| self.rebuilding(site)));
+        if !rebuilding.is_empty() || roster.is_changing() {
+            return rebuilding;
+        }
+        let moving = roster.servers(Stage::is_old).filter_map(|seat| {
+            let site = roster.seats[seat].site;
+            let cause = self
+                .cause(loads, seat)
+                .filter(|_| self.health.hears_most(roster, roster.set(site, Stage::is_old)))?;
+            Some(Need { cause, site: &roster.sites[site], leaving: vec![seat], coming: 1 })
+        });
+        let opening = self.placement.lacking_sites();
+        let opening = opening.map(|(site, coming)| Need {
+            cause: Cause::NewSite,
+            site,
+            leaving: Vec::new(),
+            coming: *coming,
+        });
+        moving.chain(opening).collect()
+    }
+
+    fn cause(&self, loads: &Loads<'a>, seat: usize) -> Option<Cause> {
+        let machine = self.machine(seat);
+        if self.is_dead(seat) {
+            Some(Cause::Dead)
+        } else if self.is_drained(seat) || self.keeps_failing(seat) && self.is_run_by_machine(seat) {
+            Some(Cause::Unwanted)
+        } else {
+            let is_overloaded = self.health.has_been_overloaded(machine, self.directory.replace_after_ms);
+            (is_overloaded && self.is_run_by_machine(seat) && loads.relief_for(machine) == Some(self.id))
+                .then_some(Cause::Overload)
+        }
+    }
+
+    /// What a site needs if it has lost its majority, and no other change could bring that back.
+    fn rebuilding(&self, site: usize) -> Option<Need<'a>> {
+        let roster = self.roster();
+        let sets =
+            roster.sets(site).take(if roster.is_overlapping && roster.cancel().is_err() { 2 } else { 1 });
+        let lost = sets.filter(|set| !self.health.hears_most(roster, set.clone()));
+        let leaving = BTreeSet::from_iter(lost.flatten().filter(|&seat| !self.is_heard(seat)));
+        let has_old_majority = self.health.hears_most(roster, roster.set(site, Stage::is_old));
+        let leaving = Vec::from_iter(
+            leaving.into_iter().filter(|&seat| !has_old_majority || !roster.seats[seat].stage.is_old()),
+        );
+        let coming = leaving.iter().filter(|&&seat| roster.seats[seat].stage.is_new()).count();
+        let is_sure = !leaving.is_empty() && leaving.iter().all(|&seat| self.is_gone(seat));
+        is_sure.then(|| Need { cause: Cause::LostMajority, site: &roster.sites[site], leaving, coming })
+    }
+
+    /// Adds a need to a request, if there are machines for all of it now.
+    fn meet(
+        &self,
+        need: &Need<'a>,
+        request: &mut Request,
+        loads: &mut Loads<'a>,
+        receiving: &mut BTreeSet<&'a str>,
+    ) {
+        let (usage, used) = (loads.need(self.id, self.layout), self.layout.machines());
+        let machines = self.directory.working_at(need.site);
+        let room = MOVES_PER_SITE.max(machines.clone().count() / 2);
+        let busy = machines.filter(|machine| receiving.contains(machine)).count();
+        if busy > 0 && busy + need.coming > room {
+            return;
+        }
+        let mut free = loads.ranked(need.site, usage);
+        free.retain(|it| self.health.is_fit(it) && !used.contains(it) && !receiving.contains(it));
+        free.retain(|machine| need.cause != Cause::Overload || loads.has_ample_room(machine, usage));
+        let Some(chosen) = free.get(..need.coming) else { return };
+        for machine in chosen {
+            loads.add(machine, usage);
+            receiving.insert(machine);
+            request.remove.extend(self.roster().relay_on(machine).map(|relay| relay.name.clone()));
+            request.add_servers.extend(self.directory.node_on(machine, self.roster().name_on(machine)));
+        }
+        let leaving =
+            if need.cause == Cause::LostMajority { &mut request.give_up } else { &mut request.remove };
+        leaving.extend(need.leaving.iter().map(|&seat| self.roster().seats[seat].name.clone()));
+    }
+}
+
+/// The next step of each layout that has one. Layouts in work have the first choice of machines.
+pub(crate) fn decide<'a>(
+    cases: impl Iterator<Item = Case<'a>>,
+    loads: &mut Loads<'a>,
+    mut receiving: BTreeSet<&'a str>,
+) -> Vec<(Case<'a>, Step)> {
+    let mut cases = Vec::from_iter(cases.filter(Case::can_rule).map(|case| (case.needs(loads), case)));
+    cases.sort_by_cached_key(|(needs, case)| (!case.is_in_work(), needs.iter().map(|it| it.cause).min()));
+    let decide = |(needs, case): (Vec<Need<'a>>, Case<'a>)| {
+        let mut request = case.request();
+        needs.iter().for_each(|need| case.meet(need, &mut request, loads, &mut receiving));
+        let step = if request == case.request() { case.free_step()? } else { Step::Begin(request) };
+        Some((case, step))
+    };
+    cases.into_iter().filter_map(decide).collect()
+}
