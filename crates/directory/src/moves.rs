@@ -91,6 +91,17 @@ impl<'a> Case<'a> {
         reports.any(|report| report.crowds.contains_key(self.id))
     }
 
+    /// Whether it rests, and waking it would add to a passing overload, as from other layouts that were woken to move.
+    fn should_sleep_on(&self) -> bool {
+        let machines = self.roster().present().map(|seat| self.machine(seat));
+        let mut reports = machines.filter_map(|machine| Some((machine, self.health.report(machine)?)));
+        reports.clone().all(|(_, report)| !report.servers.contains_key(self.id))
+            && reports.any(|(machine, report)| {
+                report.overloads().contains(&true)
+                    && !self.health.has_been_overloaded(machine, self.directory.replace_after_ms)
+            })
+    }
+
     fn can_rule(&self) -> bool {
         self.health.hears_most(self.roster(), self.roster().voters().into_iter())
     }
@@ -229,6 +240,7 @@ pub(crate) fn decide<'a>(
     mut receiving: BTreeSet<&'a str>,
 ) -> Vec<(Case<'a>, Step)> {
     let mut cases = Vec::from_iter(cases.filter(Case::can_rule).map(|case| (case.needs(loads), case)));
+    cases.retain(|(needs, case)| needs.is_empty() || !case.should_sleep_on());
     cases.sort_by_cached_key(|(needs, case)| (!case.is_in_work(), needs.iter().map(|it| it.cause).min()));
     let decide = |(needs, case): (Vec<Need<'a>>, Case<'a>)| {
         let mut request = case.request();

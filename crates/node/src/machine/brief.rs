@@ -15,11 +15,15 @@ use tokio::sync::watch;
 use super::view::View;
 use crate::process::Node;
 
+const FAILURE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// A line from a child.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Told {
     Roster(Arc<loft_roster::Roster>),
     Crowd(loft_directory::Crowd),
+    /// Its server has stopped for a failure of its folder. It says so every few seconds.
+    Failed,
     /// The last.
     Rested(Arc<crate::rest::Keepsake>),
 }
@@ -73,11 +77,22 @@ pub async fn keep_telling(node: Arc<Node>) {
     let (mut output, mut listings) = (tokio::io::stdout(), node.listing.subscribe());
     let mut crowds = crate::crowd::watch(node.clone());
     let mut keepsake = std::pin::pin!(crate::rest::keepsake(&node));
+    let outages = node.outage.subscribe();
+    let mut failures = std::pin::pin!(futures_util::stream::unfold(false, |has_started| {
+        let mut outages = outages.clone();
+        async move {
+            outages.wait_for(|outage| has_started || outage.is_none()).await.ok()?;
+            outages.wait_for(Option::is_some).await.ok()?;
+            tokio::time::sleep(FAILURE_INTERVAL).await;
+            Some((Told::Failed, true))
+        }
+    }));
     listings.mark_changed();
     loop {
         let told = tokio::select! {
             _ = listings.changed() => Told::Roster(listings.borrow_and_update().roster.clone()),
             _ = crowds.changed() => Told::Crowd(*crowds.borrow_and_update()),
+            Some(told) = futures_util::StreamExt::next(&mut failures) => told,
             keepsake = &mut keepsake => Told::Rested(keepsake.into()),
         };
         let line = serde_json::to_string(&told).expect("it is plain data") + "\n";

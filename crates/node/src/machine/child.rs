@@ -94,7 +94,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
     let outdated = async {
         loop {
             let Some(now) = current(&views.borrow_and_update()) else { return Ok(()) };
-            if is_relay && now.nodes.iter().all(|it| it.name != server) {
+            if now.nodes.iter().all(|it| it.name != server) && now.roster().index_of(server).is_none() {
                 tokio::time::sleep(crate::relay::door::NOTICE).await;
                 return Ok(());
             }
@@ -159,6 +159,7 @@ async fn hear(machine: &Machine, id: &str, output: ChildStdout) {
                     machine.report_now.notify_one();
                 }
             }),
+            brief::Told::Failed => machine.failures.note(id),
             brief::Told::Rested(keepsake) => {
                 machine.keepsakes().insert(id.into(), keepsake);
                 machine.lay_to_rest(id);

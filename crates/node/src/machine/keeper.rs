@@ -59,6 +59,13 @@ pub fn remove_folder(path: &Path) -> Result<()> {
     }
 }
 
+fn remove_retired(folder: &Path, roster: &Roster) -> Result<()> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut retired =
+        entries.filter(|it| it.path().is_dir() && roster.is_done_with(&it.file_name().to_string_lossy()));
+    retired.try_for_each(|entry| remove_folder(&entry.path()))
+}
+
 pub async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await?
 }
@@ -121,6 +128,7 @@ async fn keep(machine: Arc<Machine>, id: String) {
             continue;
         };
         pause = if began.elapsed() > LONGEST_PAUSE { FIRST_PAUSE } else { pause };
+        machine.failures.note(&id);
         tracing::warn!("layout {id}: {error:#}; trying again in {pause:?}");
         sleep(pause).await;
         pause = LONGEST_PAUSE.min(2 * pause);
@@ -138,9 +146,8 @@ async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life, is_due: bool) -> 
         Life::Placed(placement) => {
             let backup = machine.backup_folder(id);
             on_disk(move || remove_folder(&backup)).await?;
-            let retired = machine.servers_in(&placement.roster, |stage| stage == Stage::Retired);
-            on_disk(move || retired.iter().try_for_each(|server| remove_folder(&folder.join(server))))
-                .await?;
+            let roster = placement.roster.clone();
+            on_disk(move || remove_retired(&folder, &roster)).await?;
             let relay = placement.roster.relay_on(machine.name()).map(|it| &it.name);
             match machine.servers_in(&placement.roster, |stage| stage != Stage::Retired).first().or(relay) {
                 Some(server)

@@ -24,6 +24,7 @@ mod restart;
 mod resting;
 mod service;
 mod shares;
+mod troubles;
 mod usage;
 mod view;
 
@@ -88,6 +89,7 @@ pub(crate) struct Machine {
     keepsakes: Mutex<resting::Keepsakes>,
     shares: shares::Shares,
     turns: tokio::sync::Semaphore,
+    failures: troubles::Failures,
     is_stopping: watch::Sender<bool>,
     report_now: Notify,
     restart_now: Notify,
@@ -108,6 +110,7 @@ impl Machine {
             keepsakes: Mutex::new(resting::take_over(&options)),
             shares: shares::Shares::new(crate::process::max_connections()?),
             turns: resting::turns(),
+            failures: Default::default(),
             is_stopping: watch::Sender::new(false),
             report_now: Notify::new(),
             restart_now: Notify::new(),

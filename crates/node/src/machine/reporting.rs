@@ -23,10 +23,12 @@ pub async fn keep_reporting(machine: Arc<Machine>) {
     let (mut meter, mut planner, mut views) = (Meter::default(), None, machine.view.subscribe());
     let mut unreachable = BTreeSet::new();
     let own_crowd = machine.resident.as_ref().map(|it| crate::crowd::watch(it.node.clone()));
+    let mut disk = super::troubles::DiskProbe::default();
     loop {
         let view = machine.view();
         let mut report = Report { unreachable: unreachable.clone(), ..draw_up(&machine, &view, &mut meter) };
         report.crowds.extend(own_crowd.as_ref().map(|it| (view.directory.first.clone(), *it.borrow())));
+        report.has_disk_failed = disk.has_failed(machine.options.dir.clone()).await;
         report.crowds.retain(|_, crowd| crowd.copies > 0);
         let interval_ms = view.directory.report_interval_ms();
         let Some(suspects) = deliver(&machine, &report, &mut planner).await else {
@@ -59,6 +61,7 @@ fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
     Report {
         rosters,
         crowds,
+        failing: machine.failures.failing(),
         capacity: capacity(),
         servers: meter.read(children.chain(own)).into_iter().collect(),
         founded: founding.map(|(id, _)| id.clone()).filter(|id| machine.has_founded(id)).collect(),

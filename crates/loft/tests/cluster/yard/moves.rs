@@ -3,6 +3,7 @@
 use loft_node::Located;
 use loft_roster::{Roster, Stage};
 
+use super::rest::wait_until_it_rests;
 use super::{api, command, copy, restart, run};
 use crate::harness::{Cluster, Copy, assert_converged, eventually};
 
@@ -49,7 +50,8 @@ fn names(roster: &Roster, stage: Stage) -> Vec<String> {
 
 #[test]
 fn two_dead_servers_of_one_site_are_replaced_and_retired_when_they_come_back() {
-    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--machines", "5"]);
+    let mut cluster =
+        Cluster::start(&["--sites", "2", "--servers", "1", "--machines", "5", "--rest-after", "1s"]);
     let file = &cluster.path();
     run(file, "layout create hull --servers 3");
     run(file, "machine replace-after 6s");
@@ -114,4 +116,36 @@ fn a_layout_moves_to_and_fro_in_the_same_seats_and_then_to_other_sites() {
         roster.present().map(|it| roster.node(it).site).eq(["b", "c"])
     });
     editor.assert_nothing_lost(&cluster, "c", 0);
+}
+
+#[test]
+fn a_resting_layout_is_rebuilt_and_rests_again() {
+    let mut cluster =
+        Cluster::start(&["--sites", "2", "--servers", "1", "--machines", "5", "--rest-after", "1s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull --servers 3");
+    run(file, "machine replace-after 6s");
+    copy(file, "hull", "a").save_box("A", 1);
+    wait_until_it_rests(file);
+    let dead = &names(&roster(&cluster), Stage::Serving)[..2];
+    dead.iter().for_each(|machine| cluster.kill(machine));
+    wait_until_it_rests(file);
+    assert_eq!(names(&roster(&cluster), Stage::Missing), dead);
+    assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}
+
+#[test]
+fn a_server_that_cannot_start_is_moved() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "5"]);
+    let file = &cluster.path();
+    run(file, "layout create hull --servers 3");
+    run(file, "machine replace-after 3s");
+    let (mut editor, broken) = (Editor::at(&cluster, "a"), &names(&roster(&cluster), Stage::Serving)[0]);
+    cluster.kill(broken);
+    let folder = cluster.dir().join(format!("{broken}/layouts/hull/{broken}"));
+    std::fs::rename(&folder, cluster.dir().join("aside")).unwrap();
+    std::fs::write(folder, "not a folder").unwrap();
+    restart(&mut cluster, broken);
+    editor.until(&cluster, "it has moved", |roster| roster.is_done_with(broken));
+    editor.assert_nothing_lost(&cluster, "a", 0);
 }

@@ -12,7 +12,7 @@ fn status(file: &Path) -> Value {
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-fn wait_until_it_rests(file: &Path) {
+pub fn wait_until_it_rests(file: &Path) {
     let has_rested =
         |node: &Value| node["resting"] == true && node["uptime_s"] == 0 && node["problem"].is_null();
     eventually("the layout rests", || status(file)["nodes"].as_array().unwrap().iter().all(has_rested));
