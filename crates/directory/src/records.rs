@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::{Node, Roster, machine_of};
+use loft_roster::{Node, Roster, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
 const LAYOUTS: &str = "layouts/";
@@ -148,6 +148,12 @@ impl Layout {
         }
     }
 
+    /// Whether a machine's server, if it has one, is any but [missing](Stage::Missing).
+    pub fn counts_on(&self, machine: &str) -> bool {
+        let mut seats = self.placement().into_iter().flat_map(|it| &it.roster.seats);
+        !seats.any(|seat| seat.stage == Stage::Missing && machine_of(&seat.name) == machine)
+    }
+
     /// The machines that have one of its servers.
     pub fn machines(&self) -> Vec<&str> {
         let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &self.life else {
@@ -247,6 +253,8 @@ impl Directory {
     pub fn concerns(&self, key: &str, machine: &str) -> bool {
         match key.strip_prefix(LAYOUTS).and_then(|id| self.layouts.get(id)).map(|layout| &layout.life) {
             Some(Life::Wanted(_)) => false,
+            // Any machine may be asked the way to a new site.
+            Some(Life::Placed(Placement { sites: Some(_), .. })) => true,
             Some(Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) => {
                 roster.seats.iter().any(|seat| machine_of(&seat.name) == machine)
                     || roster.relay_on(machine).is_some()

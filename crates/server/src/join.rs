@@ -9,7 +9,7 @@
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
 //! | any, if its site is being added and so has no majority yet | the same as that, since the site may have begun to save meanwhile |
-//! | shown by a [bookmark](crate::Bookmark) to have lost nothing | as if it were sound, with no wait |
+//! | shown by a [bookmark](crate::Bookmark) to have lost nothing | as if it were sound, with no wait. If no neighbour answers, it votes meanwhile |
 //!
 //! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
 //! were retired while they were down, and would make a second cluster with it.
@@ -45,6 +45,8 @@ pub(crate) struct Join {
     pub may_refill: bool,
     /// Whether the disk is known to have lost nothing.
     is_kept: bool,
+    /// It goes on without its site, but only to vote. That may be needed to replace its dead neighbours.
+    pub is_alone: bool,
 }
 
 impl Join {
@@ -56,6 +58,7 @@ impl Join {
             roster: cx.config.roster.version,
             may_refill: false,
             is_kept,
+            is_alone: false,
         }
     }
 
@@ -96,7 +99,8 @@ impl Join {
         let has_enough = |set: &Vec<usize>| {
             self.has_all(cx, set) || set.iter().filter(vouches).count() >= set.len().div_ceil(2)
         };
-        self.is_kept || cx.members.sets[cx.config.site()].iter().all(has_enough)
+        self.is_kept && (!self.is_alone || self.has_sound_majority(cx))
+            || cx.members.sets[cx.config.site()].iter().all(has_enough)
     }
 
     /// Whether a peer in its reach has yet to confirm.
@@ -120,18 +124,17 @@ impl Join {
             return false;
         }
         let sets = &cx.members.sets[cx.config.site()];
-        let confirmed = || cx.config.peers().filter(|&peer| self.has_confirmed(cx, peer));
-        let is_sound = |&&peer: &&usize| {
-            self.has_confirmed(cx, peer)
-                && matches!(cx.peers[peer].standing, Standing::Sound | Standing::Member)
-        };
-        let has_enough =
-            |set: &Vec<usize>| set.iter().filter(is_sound).count() >= sound_peers_needed(cx, set);
         let whole_site = sets.iter().all(|set| self.has_all(cx, set));
         let has_waited = whole_site || self.waited_us(cx) >= cx.config.join_wait_us;
-        if (has_waited || self.is_kept) && !sets.is_empty() && sets.iter().all(has_enough) {
+        if (has_waited || self.is_kept) && self.has_sound_majority(cx) {
             return true;
         }
+        self.is_alone =
+            self.is_kept && !whole_site && has_waited && !cx.reachable().any(|peer| cx.config.is_near(peer));
+        if self.is_alone {
+            return true;
+        }
+        let confirmed = || cx.config.peers().filter(|&peer| self.has_confirmed(cx, peer));
         let has_heard = |&site: &usize| {
             site == cx.config.site() || confirmed().any(|peer| cx.config.roster.seats[peer].site == site)
         };
@@ -180,6 +183,16 @@ impl Join {
         cx.standing == Standing::Blank
             && !self.may_refill
             && old_sets.all(|set| 2 * set.iter().filter(has_folder).count() < set.len())
+    }
+
+    fn has_sound_majority(&self, cx: &Context) -> bool {
+        let is_sound = |&&peer: &&usize| {
+            self.has_confirmed(cx, peer)
+                && matches!(cx.peers[peer].standing, Standing::Sound | Standing::Member)
+        };
+        let sets = &cx.members.sets[cx.config.site()];
+        !sets.is_empty()
+            && sets.iter().all(|set| set.iter().filter(is_sound).count() >= sound_peers_needed(cx, set))
     }
 
     fn has_all(&self, cx: &Context, set: &[usize]) -> bool {

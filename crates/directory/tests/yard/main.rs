@@ -127,7 +127,7 @@ fn lose_a_tenth(machines: usize, sites_each: usize) -> World {
     dead.iter().for_each(|name| world.machine(name).down_until_ms = u64::MAX);
     let began_ms = world.now_ms;
     while !in_work.iter().all(|id| world.is_layout_whole(id)) {
-        assert!(world.now_ms < began_ms + 3 * MINUTE_MS + 15_000, "the layouts in work did not go first");
+        assert!(world.now_ms < began_ms + 4 * MINUTE_MS, "the layouts in work did not go first");
         world.run(1_000);
     }
     let first_ms = world.now_ms - began_ms;

@@ -40,7 +40,9 @@ pub(super) async fn targets(State(node): State<Arc<Node>>, user: User) -> Result
     let Survey { directory, awake, .. } = survey(&node, &user).await?;
     let mut targets = Vec::new();
     for (id, layout) in directory.layouts.iter().filter(|(_, layout)| awake.contains(layout.name())) {
-        for node in file_of(&node.cluster, &directory, id).into_iter().flat_map(|file| file.nodes) {
+        for node in
+            file_of(&node.cluster, &directory, id).into_iter().flat_map(|file| file.without_missing().nodes)
+        {
             let labels = json!({
                 "__metrics_path__": format!("/layouts/{id}/metrics"),
                 "layout": layout.name(),
@@ -71,7 +73,9 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
     for ListedMachine { name, site, used, capacity, layouts, .. } in &machines {
         reports.with_label_values(&[name, site]).set(used.is_some().into());
         let Some((used, all)) = used.zip(*capacity) else {
-            let shown = layouts.iter().filter(|it| directory.find(it).is_some());
+            let shown = layouts
+                .iter()
+                .filter(|it| directory.find(it).is_some_and(|(_, layout)| layout.counts_on(name)));
             shown.for_each(|layout| silent.with_label_values(&[layout]).inc());
             continue;
         };
@@ -91,7 +95,7 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
             Some(_) => "resting",
         };
         counts.with_label_values(&[state]).inc();
-        if layout.placement().is_none() || layout.moving().is_some() {
+        if layout.placement().is_none_or(|it| it.roster.is_changing() || it.sites.is_some()) {
             placing.with_label_values(&[layout.name()]).set(1.0);
         }
     }

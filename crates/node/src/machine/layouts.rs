@@ -66,6 +66,7 @@ pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Js
         };
         let role = machine.gate.role_on(&user, &view.terms.layouts[id].scope)?;
         let mut machines = Vec::from_iter(layout.machines().into_iter().map(String::from));
+        machines.retain(|machine| layout.counts_on(machine));
         machines.sort();
         let rosters = layout.placement().map(|it| &it.roster).into_iter();
         let sites = rosters.flat_map(|it| it.serving_sites().map(|site| it.sites[site].clone())).collect();

@@ -173,7 +173,12 @@ impl Server {
             .or_else(|| cx.mismatch())
             .or_else(|| cx.is_hung.then(|| "the server's disk has stopped answering".into()))
             .or_else(|| cx.is_full.then(|| OUT_OF_ROOM.into()))
-            .or_else(|| self.join.as_ref().map(|join| join.problem(cx)))
+            .or_else(|| {
+                self.join
+                    .as_ref()
+                    .or(self.probation.as_ref().filter(|it| it.is_alone))
+                    .map(|join| join.problem(cx))
+            })
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| {
                 cx.config

@@ -113,7 +113,9 @@ impl Server {
         self.cx.arbiter_known_us = self.cx.now_us();
         self.reported_us = None;
         self.clock.resume(&self.cx);
-        self.cx.notice(Notice::Serving);
+        if !self.probation.as_ref().is_some_and(|join| join.is_alone) {
+            self.cx.notice(Notice::Serving);
+        }
         Ok(())
     }
 

@@ -54,7 +54,10 @@ impl Server {
 
     pub(super) fn tick_standing(&mut self) {
         let cx = &mut self.cx;
-        if self.probation.take_if(|join| join.is_vouched_for(cx)).is_some() {
+        if let Some(join) = self.probation.take_if(|join| join.is_vouched_for(cx)) {
+            if join.is_alone {
+                cx.notice(crate::Notice::Serving);
+            }
             (cx.is_witness, self.reported_us) = (true, None);
         }
         if cx.is_member() {
