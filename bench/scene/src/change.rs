@@ -65,6 +65,9 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Origin { .. }
         | Request::Gesture(_)
         | Request::Incidental
+            | Request::Freeze { .. }
+            | Request::Thaw { .. }
+            | Request::Mend { .. }
         | Request::Close { .. } => Vec::new(),
         Request::Place { .. } => unreachable!("a script names shapes by id"),
         Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),

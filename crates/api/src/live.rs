@@ -14,7 +14,7 @@ use futures_util::future::try_join;
 use loft_access::User;
 use loft_authoring::{Authoring, Delivery};
 use loft_exchange::{Incoming, Report};
-use loft_layout::{Id, Layout, Op, Refusal, Rejection, Request, Standing, Verdict, Writer};
+use loft_layout::{Id, Layout, Refusal, Rejection, Request, Standing, Verdict, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
     Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
@@ -253,8 +253,8 @@ impl Live {
     pub async fn verdicts(&self, draft: &Draft) -> Result<Vec<Verdict>, Problem> {
         let mut verdicts = Vec::new();
         for (id, op) in draft.decode().parts() {
-            if let Op::Define { name, .. } = op {
-                verdicts.push(Verdict { id, constraint: name.to_string(), rejection: None });
+            if let Some((subject, name)) = op.subject() {
+                verdicts.push(Verdict { id, subject, constraint: name.to_string(), rejection: None });
             }
         }
         // One ruling judges all the definitions of an edit.

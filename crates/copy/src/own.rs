@@ -15,6 +15,7 @@ use crate::outbox::{Fate, Outbox, Unsaved};
 
 #[derive(Clone, Debug)]
 struct Awaited {
+    subject: loft_layout::Subject,
     name: String,
     /// The last sync that was asked for before it was made.
     after_sync: u64,
@@ -53,8 +54,8 @@ impl Own {
             None => _ = self.lasts.insert(edit.writer, (edit.seq, edit.time)),
         }
         for (id, op) in edit.parts() {
-            if let Op::Define { name, .. } = op {
-                self.definitions.insert(id, Awaited { name: name.to_string(), after_sync });
+            if let Some((subject, name)) = op.subject() {
+                self.definitions.insert(id, Awaited { subject, name: name.to_string(), after_sync });
             } else if let Op::Heard { constraint } = op {
                 self.forget(constraint.resolve(edit.priority()));
             }
@@ -152,7 +153,7 @@ impl Own {
         let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
         let unsaved: BTreeSet<Id> = unsaved.flat_map(|edit| Vec::from_iter(edit.definitions())).collect();
         let mut needs_sync = None;
-        self.definitions.retain(|&id, Awaited { name, after_sync }| {
+        self.definitions.retain(|&id, Awaited { subject, name, after_sync }| {
             if unsaved.contains(&id) {
                 return true;
             }
@@ -165,7 +166,7 @@ impl Own {
             let rejection = match layout.standing(id) {
                 Standing::Pending => return true,
                 Standing::Rejected(rejection) => Some(rejection),
-                Standing::Accepted if layout.has_constraint(id) => None,
+                Standing::Accepted if layout.has_constraint(id) || layout.freeze_with(id).is_some() => None,
                 _ if synced <= *after_sync => {
                     needs_sync = needs_sync.max(Some(*after_sync));
                     return true;
@@ -174,11 +175,14 @@ impl Own {
                 _ => match record.verdict_on(id) {
                     Finding::Rejected(rejection) => Some(rejection.clone()),
                     Finding::Accepted => None,
-                    Finding::Unknown => Some(Rejection::forgotten(id, name.clone())),
+                    Finding::Unknown => {
+                        Some(Rejection { subject: *subject, ..Rejection::forgotten(id, name.clone()) })
+                    }
                 },
             };
             self.told.extend(rejection.is_some().then_some(id));
-            let verdict = Box::new(Verdict { id, constraint: std::mem::take(name), rejection });
+            let verdict =
+                Box::new(Verdict { id, subject: *subject, constraint: std::mem::take(name), rejection });
             events.push_back(Event::Verdict { verdict, own: true });
             false
         });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Gesture, Request, Role, Value, format_mm, parse_held_mm, parse_identity};
+use loft_layout::{Gesture, Request, Role, Sign, Value, format_mm, parse_held_mm, parse_identity};
 use loft_settlement::lost::Closing;
 
 use crate::object::{quoted, read_value, wrong_type};
@@ -52,6 +52,12 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
             origin: parse_identity(&object.require("origin", Object::take_str)?)
                 .ok_or_else(|| FormatError::new("\"origin\" must be a shape's origin, as Loft gave it"))?,
         },
+        "freeze" => Request::Freeze {
+            sign: read_sign(&mut object)?,
+            shapes: object.require("shapes", Object::take_strs)?,
+        },
+        "thaw" => Request::Thaw { freeze: object.require("freeze", Object::take_str)? },
+        "mend" => Request::Mend { freeze: object.require("freeze", Object::take_str)? },
         "incidental" => Request::Incidental,
         "gesture" => Request::Gesture(read_gesture(&mut object)?),
         "close" => read_close(&mut object)?,
@@ -71,6 +77,12 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
     };
     object.finish()?;
     Ok(request)
+}
+
+/// Takes a new freeze's name and note. Its owner is whoever makes the edit.
+pub fn read_sign(object: &mut Object) -> Result<Box<Sign>, FormatError> {
+    let (name, note) = (object.require("freeze", Object::take_str)?, object.take_str("note")?);
+    Ok(Sign { name, note: note.unwrap_or_default(), ..Sign::default() }.into())
 }
 
 fn read_close(object: &mut Object) -> Result<Request, FormatError> {
@@ -202,6 +214,11 @@ pub fn edit_json(request: &Request) -> String {
             op("origin").field("shape", shape).field("origin", &format!("{origin:?}"))
         }
         Request::Import(_) => op("import"),
+        Request::Freeze { sign, shapes } => {
+            op("freeze").field("freeze", &sign.name).field("note", &sign.note).field("shapes", shapes)
+        }
+        Request::Thaw { freeze } => op("thaw").field("freeze", freeze),
+        Request::Mend { freeze } => op("mend").field("freeze", freeze),
         Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {
             op("gesture").field("gesture", number).field("role", role.as_str())

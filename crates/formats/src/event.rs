@@ -3,7 +3,7 @@
 //! An `id` is the JSON text of the request's own `id`, which is repeated untouched.
 
 use loft_authoring::Restoration;
-use loft_layout::{Layout, Reason, Refusal, Rejection, Request, Value, Verdict};
+use loft_layout::{Layout, Reason, Refusal, Rejection, Request, Sign, Value, Verdict};
 use loft_piping::Problem;
 use loft_query::{Query, QueryError};
 
@@ -21,7 +21,7 @@ pub fn plain(name: &str, id: Option<&str>) -> ObjectWriter {
 /// An edit that the author's copy would not take.
 pub fn refused(refusal: &Refusal, id: Option<&str>) -> ObjectWriter {
     let clash = matches!(refusal.reason, Reason::Cycle | Reason::Conflict);
-    plain("refused", id)
+    with_sign(plain("refused", id), refusal.freeze.as_deref())
         .optional("constraint", refusal.constraint.as_ref())
         .optional("accepted", clash.then_some(false))
         .field("reason", refusal.reason.as_str())
@@ -32,6 +32,13 @@ pub fn refused(refusal: &Refusal, id: Option<&str>) -> ObjectWriter {
         .field("message", &refusal.message)
 }
 
+/// Adds the name, owner and note of a freeze, if there is one.
+pub fn with_sign(object: ObjectWriter, sign: Option<&Sign>) -> ObjectWriter {
+    sign.into_iter().fold(object, |object, it| {
+        object.field("freeze", &it.name).field("owner", &it.owner).field("note", &it.note)
+    })
+}
+
 /// A request that could not be read.
 pub fn malformed(error: &FormatError, id: Option<&str>) -> ObjectWriter {
     plain("refused", id).field("reason", Reason::Malformed.as_str()).field("message", &error.to_string())
@@ -39,7 +46,7 @@ pub fn malformed(error: &FormatError, id: Option<&str>) -> ObjectWriter {
 
 /// A definition's final verdict. It has no `id`, so it is the same line on every copy.
 pub fn verdict(verdict: &Verdict) -> ObjectWriter {
-    let event = plain("verdict", None).field("constraint", &verdict.constraint);
+    let event = plain("verdict", None).field(verdict.subject.as_str(), &verdict.constraint);
     match &verdict.rejection {
         None => event.field("accepted", &true),
         Some(rejection) => with_rejection(event.field("accepted", &false), rejection),
@@ -48,7 +55,7 @@ pub fn verdict(verdict: &Verdict) -> ObjectWriter {
 
 /// Adds why a definition was rejected.
 pub fn with_rejection(object: ObjectWriter, rejection: &Rejection) -> ObjectWriter {
-    object
+    with_sign(object, rejection.freeze.as_deref())
         .field("reason", rejection.reason.as_str())
         .field("with", &rejection.with)
         .optional("more", (rejection.more > 0).then_some(rejection.more))

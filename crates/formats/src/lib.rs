@@ -18,7 +18,7 @@ mod object;
 mod problem;
 mod writer;
 
-pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit};
+pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit, read_sign};
 pub use layout_file::{
     LayoutFile, OutOfRange, check_json, check_line, constraint_json, constraint_line, out_of_range_lines,
     read_layout, shape_json, shape_line, write_layout, write_part, write_shown,

@@ -331,7 +331,9 @@ impl Rows {
                 | Op::Gesture(_)
                 | Op::Names(_)
                 | Op::Close { .. }
-                | Op::Given { .. } => {}
+                | Op::Given { .. }
+                | Op::Freeze(_)
+                | Op::Thaw(_) => {}
             }
         }
         for run in edit.named().filter(|run| run.start().with_part(0) != here) {

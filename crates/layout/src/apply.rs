@@ -162,6 +162,7 @@ impl Layout {
             .flatten()
             .for_each(|relation| self.forms.release(&mut self.solver, relation));
         self.constraints.hidden.is_current &= !context.looks_behind;
+        self.update_pins();
         self.draw_curtains();
     }
 
@@ -207,6 +208,14 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
+            Op::Freeze(freeze) => {
+                self.await_verdict(context, priority);
+                self.add_freeze(priority, freeze.clone());
+            }
+            Op::Thaw(thaw) => {
+                self.await_verdict(context, priority);
+                self.add_thaw(priority, thaw, context.accepted);
+            }
             Op::Saw { .. }
             | Op::Gesture(_)
             | Op::Names(_)
@@ -214,6 +223,15 @@ impl Layout {
             | Op::Incidental
             | Op::Given { .. } => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
+        }
+    }
+
+    fn await_verdict(&mut self, context: &Context, id: Id) {
+        if !context.accepted {
+            // A twin's edit may have the same priority.
+            let definitions = self.unjudged.entry(context.edit).or_default();
+            let index = definitions.partition_point(|it| it.part < id.part());
+            definitions.insert(index, Definition { part: id.part(), ended: None });
         }
     }
 
@@ -226,12 +244,7 @@ impl Layout {
         shapes: &[Ref],
         gap: i64,
     ) {
-        if !context.accepted {
-            // A twin's edit may have the same priority.
-            let definitions = self.unjudged.entry(context.edit).or_default();
-            let index = definitions.partition_point(|it| it.part < id.part());
-            definitions.insert(index, Definition { part: id.part(), ended: None });
-        }
+        self.await_verdict(context, id);
         let shapes: Option<SmallVec<[u32; 4]>> =
             shapes.iter().map(|shape| self.shapes.find(shape.resolve(context.edit))).collect();
         let added = relation

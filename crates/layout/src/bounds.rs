@@ -107,6 +107,8 @@ impl Op {
                 }
                 Self::Template(template) => equation(template),
                 Self::Names(runs) => size_of_val(&**runs),
+                Self::Freeze(freeze) => freeze.size_bytes(),
+                Self::Thaw(thaw) => size_of_val(&*thaw.ended) + size_of_val(&*thaw.strays),
                 Self::Define { name, shapes, .. } => listed(name, &**shapes),
                 Self::Check { name, rule, shapes, .. } => listed(name, &**shapes) + equation(rule),
                 Self::Remove { keep: Some(keep), .. } => {

@@ -16,7 +16,7 @@ use crate::{Id, Layout, MAX_NAMED};
 /// A place in the order: whether a constraint is pending, and its priority.
 pub(crate) type Order = (bool, Id);
 /// Constraints to try, by their place in the order.
-type Queue = BTreeSet<(Order, Con)>;
+pub(crate) type Queue = BTreeSet<(Order, Con)>;
 
 impl Layout {
     pub(crate) fn find_constraint(&self, id: Id) -> Option<Con> {
@@ -184,12 +184,12 @@ impl Layout {
         self.drain(queue);
     }
 
-    fn order(&self, con: Con) -> Order {
+    pub(crate) fn order(&self, con: Con) -> Order {
         let id = self.solver.priority(con);
         (self.is_unjudged(id), id)
     }
 
-    fn drain(&mut self, mut queue: Queue) {
+    pub(crate) fn drain(&mut self, mut queue: Queue) {
         while let Some((_, con)) = queue.pop_first() {
             self.waiting.remove(&self.solver, con);
             self.try_to_activate(con, &mut queue);
@@ -197,6 +197,9 @@ impl Layout {
     }
 
     fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
+        if self.is_barred(con, queue) {
+            return self.waiting.bar(&self.solver, con);
+        }
         if let Some(obstacles) = self.waiting.routes.closed_by(&self.solver, con, |con| self.order(con)) {
             return self.waiting.insert_with_many(&self.solver, con, &obstacles);
         }
@@ -220,9 +223,18 @@ impl Layout {
     }
 
     fn deactivate(&mut self, con: Con, keep: Option<(Attr, Keep)>, queue: &mut Queue) {
+        let barred = self.waiting.barred().filter(|&other| self.share_a_group(con, other));
+        queue.extend(barred.map(|other| (self.order(other), other)).filter(|it| it.0 > self.order(con)));
         self.solver.deactivate(con, keep);
         let freed = self.waiting.freed_by(&self.solver, con, self.order(con));
         queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+    }
+
+    /// Deactivates a constraint, to be tried again in its turn.
+    pub(crate) fn requeue(&mut self, con: Con, queue: &mut Queue) {
+        self.deactivate(con, None, queue);
+        self.free_links(con, queue);
+        queue.insert((self.order(con), con));
     }
 
     /// Call it after a deactivation, unless that was half of a swap.
@@ -244,6 +256,16 @@ impl Layout {
     pub(crate) fn obstacles_of(&self, con: Con) -> Option<Clash> {
         match self.waiting.get(&con)? {
             Obstacles::Few(clash) => Some(clash.clone()),
+            Obstacles::Barred => {
+                let (attrs, adjustable) =
+                    (Vec::from_iter(self.solver.terms(con)), self.solver.adjustable(con));
+                let clashes =
+                    self.solver.clash(&attrs, adjustable, Naming { since: Rank::LOCKED.wish, newest: 1 });
+                clashes.map(|_| self.trace_clash(con, MAX_NAMED)).or_else(|| {
+                    let with = self.bar_on(&attrs[..adjustable]).map_or_else(Vec::new, |it| it.1);
+                    Some(Clash { kind: loft_solver::ClashKind::Conflict, with, more: 0, bond: None })
+                })
+            }
             _ => Some(self.trace_clash(con, MAX_NAMED)),
         }
     }
@@ -282,7 +304,8 @@ impl Layout {
     pub(crate) fn check_waiting(&self) -> Result<(), String> {
         let (active, waiting): (Vec<Con>, Vec<Con>) =
             self.constraints_in_order().into_iter().partition(|&con| self.solver.is_active(con));
-        for con in waiting {
+        for con in waiting.into_iter().filter(|con| !matches!(self.waiting.get(con), Some(Obstacles::Barred)))
+        {
             let is_obstacle = |&other: &Con| {
                 self.waiting
                     .get(&con)

@@ -87,13 +87,16 @@ fn widened(raw: i32) -> i64 {
 type Section = ([Values; PLACES], u64);
 
 impl Layout {
-    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks and solved values.
+    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks, freezes and solved values.
     pub fn digest(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
         self.pour(&mut hasher);
         // A layout with no checks has the digest that it had in version 1.
         let checks = (self.checks.len() > 0).then(|| self.check_columns(|_| true));
         checks.iter().flatten().for_each(|column| hasher.column(&[&column.bytes]));
+        let mut freezes = Column::default();
+        self.put_freezes(&mut freezes, |_| true);
+        hasher.update(&freezes.bytes);
         hasher.finalize().into()
     }
 
@@ -153,7 +156,14 @@ impl Layout {
 
     #[inline]
     fn put_solved(&self, column: &mut Column, held: &Held) {
-        let raw = held.cell.map_or(held.raw, |attr| self.solver.value(attr));
+        // One that was taken away may have a cell only because it was once pinned or named.
+        let is_bare = |attr| {
+            self.solver.pin(attr).is_none() && self.slot_version(attr).is_none() && self.is_absent(attr)
+        };
+        let raw = held
+            .cell
+            .filter(|&attr| held.raw != ABSENT || !is_bare(attr))
+            .map_or(held.raw, |attr| self.solver.value(attr));
         if held.is_text { self.put_text(column, raw) } else { column.put_near(raw) }
     }
 

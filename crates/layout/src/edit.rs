@@ -1,12 +1,15 @@
 //! Edits as they travel and are stored.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use loft_solver::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, is_light, take};
-use crate::{Closing, Field, Gesture, Id, Key, Priority, Run, Template, Value, Writer};
+use crate::{
+    Closing, Field, Freeze, Gesture, Id, Key, Priority, Run, Subject, Template, Thaw, Value, Writer,
+};
 
 /// The largest encoded edit. An import is one edit.
 pub const MAX_EDIT_BYTES: usize = 512 << 20;
@@ -138,9 +141,31 @@ pub enum Op {
     Incidental,
     /// Says that the edit reads an attribute which nobody had written, and which its author had only by a constraint.
     Given { shape: Ref, field: Field, by: Ref },
+    /// Pins the values of some shapes.
+    Freeze(Arc<Freeze>),
+    /// Ends a freeze. What it writes has the priorities after its own, so its edit does nothing else.
+    Thaw(Arc<Thaw>),
+}
+
+/// Whether just one of some ops changes a layout.
+pub fn does_one_thing(ops: &[Op]) -> bool {
+    let is_note =
+        |op: &&Op| matches!(op, Op::Start { .. } | Op::Gesture(_) | Op::Names(_) | Op::Heard { .. });
+    ops.iter().filter(|op| !is_note(op)).count() == 1
 }
 
 impl Op {
+    /// If it gets a verdict, what that is about, and the id or name of that.
+    #[inline]
+    pub fn subject(&self) -> Option<(Subject, &str)> {
+        match self {
+            Self::Define { name, .. } => Some((Subject::Constraint, name)),
+            Self::Freeze(freeze) => Some((freeze.subject(), &freeze.sign.name)),
+            Self::Thaw(thaw) => Some((Subject::Thaw, &thaw.name)),
+            _ => None,
+        }
+    }
+
     #[inline]
     fn is_valid(&self, time: u64) -> bool {
         let past = |target: &Ref| target.0.time() < time;
@@ -161,6 +186,8 @@ impl Op {
             }
             Self::Close { .. } | Self::Incidental => true,
             Self::Given { shape, by, .. } => past(shape) && past(by),
+            Self::Freeze(freeze) => freeze.is_valid(time),
+            Self::Thaw(thaw) => thaw.is_valid(time),
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -209,9 +236,9 @@ impl Edit {
         (start_of(&self.ops)..).zip(&self.ops).map(|(index, op)| (op_priority(self.priority(), index), op))
     }
 
-    /// The constraints that it defines.
+    /// What it needs verdicts on: the constraints that it defines, and its freezes and thaws.
     pub fn definitions(&self) -> impl Iterator<Item = Id> {
-        self.parts().filter(|(_, op)| matches!(op, Op::Define { .. })).map(|(id, _)| id)
+        self.parts().filter(|(_, op)| op.subject().is_some()).map(|(id, _)| id)
     }
 
     /// The other edits whose shapes, constraints or checks it names: for each writer, the time of the latest. Its effect
@@ -234,6 +261,8 @@ impl Edit {
                 | Op::Uncheck { check: one }
                 | Op::Given { by: one, .. } => (Some(one), &[]),
                 Op::Define { shapes, .. } | Op::Check { shapes, .. } => (None, shapes),
+                Op::Freeze(freeze) => (freeze.whole.as_ref(), &freeze.shapes),
+                Op::Thaw(thaw) => (None, &thaw.ended),
                 Op::Remove { constraint, keep } => {
                     (keep.as_ref().map(|keep| &keep.shape), std::slice::from_ref(constraint))
                 }
@@ -254,7 +283,9 @@ impl Edit {
 
     /// Whether a verdict or a correction may follow it.
     pub fn needs_settling(&self) -> bool {
-        self.ops.iter().any(|op| matches!(op, Op::Define { .. } | Op::Remove { .. } | Op::Delete { .. }))
+        self.ops
+            .iter()
+            .any(|op| matches!(op, Op::Remove { .. } | Op::Delete { .. }) || op.subject().is_some())
     }
 
     /// Its bytes.
@@ -317,7 +348,9 @@ impl Edit {
             "the edit has too many parts",
         )?;
         require(
-            self.ops.iter().all(|op| op.is_valid(self.time)),
+            self.ops.iter().all(|op| {
+                op.is_valid(self.time) && (!matches!(op, Op::Thaw(_)) || does_one_thing(&self.ops))
+            }),
             "the edit is past a limit or names the future",
         )
     }

@@ -78,7 +78,7 @@ pub(crate) enum Stored<'a> {
 }
 
 impl<'a> Stored<'a> {
-    fn of_packed(packed: &'a [u8]) -> Result<Self, DecodeError> {
+    pub fn of_packed(packed: &'a [u8]) -> Result<Self, DecodeError> {
         let (plain_bytes, rest): (usize, _) = postcard::take_from_bytes(packed)?;
         require(plain_bytes / MOST_RATIO <= rest.len(), DAMAGED)?;
         Ok(if plain_bytes == 0 { Self::Plain(rest) } else { Self::Deflated { plain_bytes, stream: rest } })

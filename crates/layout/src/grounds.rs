@@ -21,6 +21,7 @@ impl Layout {
                 || self.shapes.find(id).is_some()
                 || self.find_constraint(id).is_some()
                 || self.checks.find(id).is_some()
+                || self.freezes.has(id)
         };
         edit.names().filter(move |&id| !is_known(id)).map(WrittenBy::writer)
     }

@@ -62,7 +62,11 @@ impl Layout {
     /// An attribute's write, if that makes it a source. Solve first.
     pub(crate) fn write_in_force(&self, attr: Attr) -> Option<Priority> {
         let view = self.attribute_view(attr);
-        (view.is_source() && view.kept().is_none() && !self.is_unwritten(attr)).then(|| view.written())
+        (view.is_source()
+            && view.kept().is_none()
+            && self.solver.pin(attr).is_none()
+            && !self.is_unwritten(attr))
+        .then(|| view.written())
     }
 
     fn raw_keep(&mut self, attr: Attr, rank: Rank, value: &Value) -> Keep {

@@ -1,4 +1,4 @@
-//! One copy's state: shapes, constraints, checks, keeps and verdicts, as a function of the set of edits.
+//! One copy's state: shapes, constraints, checks, freezes, keeps and verdicts, as a function of the set of edits.
 //!
 //! An author turns a [`Request`] into an [`Edit`], which every other copy applies in any causal order. The
 //! arbiter's [`Ruling`]s make definitions final, and the trailing copy settles what removals keep.
@@ -20,6 +20,7 @@ mod equation;
 mod field;
 mod forgotten;
 mod forms;
+mod freezes;
 mod gears;
 mod gesture;
 mod grounds;
@@ -72,12 +73,13 @@ pub use equation::{
 };
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
+pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw};
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
 pub use load::{ImportStep, Load};
 pub use loft_solver::{
-    Attr, BLOCK_SLOTS, Changes, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm, places,
-    recovers_from_panic,
+    Attr, BLOCK_SLOTS, Changes, Hold, Holds, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm,
+    places, recovers_from_panic,
 };
 pub use names::Run;
 pub use origins::Handle;
@@ -88,7 +90,8 @@ pub use piece::Piece;
 pub use registry::{identity_in, parse_identity};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
-    Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Verdict, Verdicts,
+    Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Subject, Verdict,
+    Verdicts,
 };
 pub use shapes::outline::Outline;
 pub use shapes::scan::{Cell, Column, Scan};
@@ -117,6 +120,7 @@ pub struct Layout {
     /// The constraints that are [gears], by identity.
     gears: BTreeMap<Id, loft_solver::Con>,
     checks: checks::Checks,
+    freezes: freezes::Freezes,
     /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
     waiting: waiting::Waiting,
     /// The definitions of each edit that has no verdicts yet, in order.
@@ -133,7 +137,7 @@ pub struct Layout {
 }
 
 loft_solver::in_pieces! {
-    Layout: solver; shapes, constraints, forms, gears, waiting, unjudged, rejections, slot_versions,
+    Layout: solver; shapes, constraints, forms, gears, freezes, waiting, unjudged, rejections, slot_versions,
     writers, forgotten, latest_time, removed, curtain_calls; checks
 }
 
@@ -145,6 +149,7 @@ impl Layout {
 
     /// Brings every value up to date, and returns about how many have changed since the last call.
     pub fn solve(&mut self) -> usize {
+        self.update_pins();
         self.draw_curtains();
         self.solver.solve()
     }
@@ -162,6 +167,7 @@ impl Layout {
     /// Checks the solution, and the choice of active constraints, against the reference solver. Slow.
     pub fn self_check(&self) -> Result<(), String> {
         self.solver.self_check()?;
+        self.check_barred()?;
         self.check_waiting()
     }
 }

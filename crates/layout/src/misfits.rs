@@ -6,10 +6,9 @@ use crate::{Layout, Rejection, Verdict, Verdicts, WrittenBy};
 impl Layout {
     /// Adds their rejections to `verdicts`, but for those in flight. The layout must have every side of every fork.
     pub fn reject_misfits(&self, in_flight: &[&Verdicts], verdicts: &mut Verdicts) {
-        let is_due = |it: &Rejection| {
-            !self.is_unjudged(it.id) && in_flight.iter().all(|v| v.rejection(it.id).is_none())
-        };
-        verdicts.rejected.extend(self.waiting.keys().filter_map(|&con| self.clash(con)).filter(is_due));
+        let is_due = |it: &Rejection| in_flight.iter().all(|v| v.rejection(it.id).is_none());
+        let judged = self.waiting.keys().filter(|&&con| !self.is_unjudged(self.solver.priority(con)));
+        verdicts.rejected.extend(judged.filter_map(|&con| self.clash(con)).filter(is_due));
         verdicts.rejected.sort_by_key(|rejection| rejection.id);
     }
 
@@ -23,6 +22,7 @@ impl Layout {
             // Its writer's next edit names it.
             self.latest_time = self.latest_time.max(rejection.id.time());
             self.find_constraint(rejection.id).into_iter().for_each(|con| self.drop_constraint(con, None));
+            self.drop_freeze(rejection.id);
             self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
             applied.push(rejection.verdict());
         }

@@ -5,13 +5,14 @@
 //! [`Layout`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use loft_solver::{Rank, Texts, reference};
+use loft_solver::{Pin, Rank, Texts, Tier, reference};
 
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};
 use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
-use crate::{Belated, Edit, Field, Id, Layout, Op, Priority, Ruling, Value};
+use crate::{Belated, Edit, Field, Freeze, Id, Layout, Op, Priority, Ruling, Value};
 
 /// More keeps than one edit of a test makes.
 const PARTS_PER_EDIT: u32 = 1 << 10;
@@ -41,7 +42,9 @@ pub fn observe(layout: &Layout) -> Picture {
     // The model lacks an attribute that only a check or an empty keep slot holds. Nothing depends on one.
     let is_held = |attr| {
         let mut naming = layout.solver.constraints_at(attr).chain(layout.waiting.at(attr));
-        naming.next().is_some() || layout.solver.keep(attr).is_some()
+        naming.next().is_some()
+            || layout.solver.keep(attr).is_some()
+            || layout.solver.pin(attr).is_some_and(|pin| pin.value != loft_solver::ABSENT)
     };
     let attrs = attrs.filter(|&(_, attr)| !layout.is_unwritten(attr) || is_held(attr));
     Picture {
@@ -54,8 +57,42 @@ pub fn observe(layout: &Layout) -> Picture {
     }
 }
 
+/// Checks that each shape of an accepted freeze shows just its pins, unless the layout reports a breach of it.
+pub fn check_freezes(layout: &Layout) -> Result<(), String> {
+    for (id, freeze) in layout.freezes.iter().filter(|it| !layout.is_unjudged(it.0) && it.1.mends().is_none())
+    {
+        let view = layout.freeze_with(id).expect("it is no part");
+        let (pins, mut unsound) = (freeze.values(), 0);
+        for &shape in freeze.frozen() {
+            let is_said = |(field, value): &(Field, Value)| *value != Value::empty(field);
+            let pinned = pins
+                .iter()
+                .filter(|it| it.0 == shape)
+                .map(|(_, field, value)| (field.clone(), value.clone().shown()));
+            let pinned = BTreeSet::from_iter(pinned.filter(is_said));
+            let shows = |it: crate::ShapeView| {
+                pinned == it.attributes().map(|it| (it.field().clone(), it.value())).filter(is_said).collect()
+            };
+            // One that was mended has another identity.
+            let is_sound = layout
+                .shape_with(shape.resolve(id.with_part(0)))
+                .map_or_else(|| view.shapes().filter(|it| it.id() > id).any(shows), shows);
+            unsound += usize::from(!is_sound);
+        }
+        if unsound > view.breaches().len() {
+            return Err(format!(
+                "{unsound} shapes of {} have changed, with the breaches {:?}",
+                freeze.sign,
+                view.breaches()
+            ));
+        }
+    }
+    Ok(())
+}
+
 #[derive(Default)]
 struct Model {
+    freezes: BTreeMap<Id, Arc<Freeze>>,
     shapes: BTreeSet<Id>,
     writes: BTreeMap<Place, (Rank, Value)>,
     keeps: BTreeMap<Place, (Rank, Value)>,
@@ -74,6 +111,7 @@ impl Model {
     /// Takes a layout with no pending definition as settled.
     fn of(layout: &Layout) -> Self {
         let mut model = Self { checks: observe(layout).checks, ..Self::default() };
+        model.freezes.extend(layout.freezes.iter().map(|(id, freeze)| (id, freeze.clone())));
         for shape in layout.shapes.slots() {
             let id = layout.shapes.id(shape);
             model.shapes.insert(id);
@@ -94,6 +132,29 @@ impl Model {
         model
     }
 
+    /// Puts pins in the place of writes. Each attribute has that of the oldest freeze which lists it or freezes its shape.
+    fn pin(&self, writes: &mut BTreeMap<Place, (Rank, Value)>) {
+        let (mut pinned, mut frozen) = (BTreeSet::new(), BTreeSet::new());
+        for ((id, freeze), tier) in self.freezes.iter().zip(0..) {
+            let (edit, rank) = (id.with_part(0), |place| Pin { tier: Tier(tier), place, value: 0 }.rank());
+            for ((shape, field, value), turn) in freeze.values().into_iter().zip(0..) {
+                let place = (shape.resolve(edit), field);
+                if self.shapes.contains(&place.0)
+                    && !frozen.contains(&place.0)
+                    && pinned.insert(place.clone())
+                {
+                    writes.insert(place, (rank(turn), value));
+                }
+            }
+            frozen.extend(freeze.frozen().iter().map(|it| it.resolve(edit)));
+            for (place @ (shape, field), wish) in writes.iter_mut() {
+                if frozen.contains(shape) && !field.is_hidden() && pinned.insert(place.clone()) {
+                    *wish = (rank(crate::freezes::unlisted_place(*shape, field)), Value::Absent);
+                }
+            }
+        }
+    }
+
     fn solve(&self) -> Solved {
         let mut texts = Texts::default();
         let mut writes = self.writes.clone();
@@ -105,10 +166,11 @@ impl Model {
                 |(shape, field): &Place| (unwritten_priority(*shape, field).into(), Value::empty(field));
             writes.entry(place).or_insert_with_key(unwritten);
         }
+        self.pin(&mut writes);
         let places: Vec<&Place> = writes.keys().collect();
         let wish = |(place, write): (&Place, &(Rank, Value))| {
             let (rank, value) = self.keeps.get(place).filter(|keep| keep.0 > write.0).unwrap_or(write);
-            (*rank, value.to_raw(place.1.is_text(), &mut texts))
+            (*rank, value.or_empty(&place.1).to_raw(place.1.is_text(), &mut texts))
         };
         let wishes: Vec<_> = writes.iter().map(wish).collect();
         let mut active = Vec::new();
@@ -149,7 +211,8 @@ impl Model {
     fn remove(&mut self, id: Id, priority: Priority, lift: Priority, is_belated: bool) {
         let solved = self.solve();
         if let Some((place, rank)) = solved.outputs.get(&id) {
-            let wish = if *rank == Rank::LOCKED || is_belated && rank.wish > priority {
+            let wish = if *rank == Rank::LOCKED || rank.tier().is_some() || is_belated && rank.wish > priority
+            {
                 priority
             } else {
                 rank.wish.max(FIRST_WRITTEN)
@@ -185,6 +248,25 @@ impl Model {
             field.can_be_added() || self.writes.contains_key(&(shapes[*slot], field.clone()))
         };
         shapes.iter().all(|shape| self.shapes.contains(shape)) && terms.iter().all(may_have)
+    }
+
+    fn thaw(&mut self, priority: Priority, thaw: &crate::Thaw) {
+        let mut values = Vec::new();
+        for (id, freeze) in thaw.ended().filter_map(|id| self.freezes.remove_entry(&id)) {
+            values.extend(
+                freeze
+                    .values()
+                    .into_iter()
+                    .map(|(shape, field, value)| ((shape.resolve(id.with_part(0)), field), value)),
+            );
+        }
+        values.extend(thaw.strays.iter().map(|place| (place.clone(), Value::Absent)));
+        for ((place, value), turn) in values.into_iter().rev().zip(1..) {
+            let rank = priority.with_part(priority.part() + turn * Priority::PARTS_PER_OP).into();
+            if self.shapes.contains(&place.0) && self.writes.get(&place).is_none_or(|held| held.0 < rank) {
+                self.writes.insert(place, (rank, value));
+            }
+        }
     }
 
     /// `placed` orders the keeps of a belated edit.
@@ -254,7 +336,13 @@ impl Model {
                     self.writes.retain(|place, _| place.0 != shape);
                     self.keeps.retain(|place, _| place.0 != shape);
                 }
-                Op::Write { .. }
+                Op::Freeze(freeze) if !rejected.contains(&priority) => {
+                    self.freezes.insert(priority, freeze.clone());
+                }
+                Op::Thaw(thaw) if !rejected.contains(&priority) => self.thaw(priority, thaw),
+                Op::Freeze(_)
+                | Op::Thaw(_)
+                | Op::Write { .. }
                 | Op::Define { .. }
                 | Op::Heard { .. }
                 | Op::Saw { .. }

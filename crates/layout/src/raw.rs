@@ -18,9 +18,10 @@ pub use crate::apply::{Context, FETCHED_OPS};
 pub use crate::bounds::{MAX_ATTRIBUTES, MAX_DECODED_BYTES, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 pub use crate::checks::{CheckRecord, Compiled};
 pub use crate::curtains::{ABANDONED, CURTAIN, RAISED};
-pub use crate::edit::{LATEST_TIME, is_name, op_priority, require, start_of};
+pub use crate::edit::{LATEST_TIME, does_one_thing, is_name, op_priority, require, start_of};
 pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
 pub use crate::field::{HIDDEN, PIPE_KIND, shorthand};
+pub use crate::freezes::{Missing, Original, OriginalTie};
 pub use crate::keeps::Slot;
 pub use crate::names::ops_naming;
 pub use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
@@ -29,8 +30,8 @@ pub use crate::twins::{Lineage, MOST_MOVES, STARTS, overlap};
 pub use crate::unwritten::UNWRITTEN;
 pub use crate::writers::Progress;
 use crate::{
-    AttributeView, CheckView, ConstraintView, Edit, Field, Id, Layout, Priority, Refusal, Rejection,
-    Template, Trace, Value, Writer, WrittenBy,
+    AttributeView, CheckView, ConstraintView, Edit, Field, Freeze, Id, Layout, Priority, Refusal, Rejection,
+    Sign, Template, Thaw, Trace, Value, Writer, WrittenBy,
 };
 
 /// Declares methods, each of which passes its arguments to the layout's method after the `=`.
@@ -217,6 +218,20 @@ impl<'a> Raw<'a> {
     /// The checks whose first shape is in some slots.
     pub fn checks_first_in(self, shapes: Range<u32>) -> impl Iterator<Item = CheckView<'a>> {
         self.0.checks.first_in(shapes).map(move |check| self.0.check_at(check))
+    }
+
+    // Freezes.
+    forward! {
+        /// Every freeze and part of one, oldest first.
+        fn freezes() -> impl Iterator<Item = (Id, &'a Arc<Freeze>)> = freezes.iter;
+        /// The freeze of some shapes as they are now, for an edit to carry, and the attributes that it pins. Solve first.
+        fn survey(shapes: &[u32], edit: Priority, sign: Sign, mends: Option<Id>) -> Result<(Freeze, Vec<Attr>), Refusal> = survey;
+        /// What a thaw would write, the weakest first.
+        fn thawed_values(thaw: &Thaw) -> Vec<(Id, Field, Value)> = thawed_values;
+        /// If all of some attributes are held and a freeze has a part in that: its sign, and the constraints that have.
+        fn bar_on(attrs: &[Attr]) -> Option<(&'a Sign, Vec<Con>)> = bar_on;
+        /// Whether a constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
+        fn may_tie_again(relation: RelationId, attrs: &[Attr], gap: i64) -> bool = may_tie_again;
     }
 
     // Writers and their edits.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Closing, Gesture, Id, ImportStep, Key, Value};
+use crate::{Closing, Gesture, Id, ImportStep, Key, Sign, Value};
 
 /// An edit that names things by their ids, before an author has checked it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +39,12 @@ pub enum Request {
     Import(ImportStep),
     /// A `Set` of numbers that names its shapes by identity, as a drag does. Each attribute must exist.
     Place { values: Vec<Placed> },
+    /// Keeps some shapes as they are, until it is thawed.
+    Freeze { sign: Box<Sign>, shapes: Vec<String> },
+    /// Ends a freeze, and moves nothing.
+    Thaw { freeze: String },
+    /// Mends all the breaches of a freeze.
+    Mend { freeze: String },
 }
 
 /// A shape's identity, one of its fields, and a length in micrometres.
@@ -67,6 +73,8 @@ pub enum Reason {
     CutOff,
     /// Its author may only view.
     ReadOnly,
+    /// It would change only what a freeze holds, or delete a frozen shape.
+    Frozen,
 }
 
 impl Reason {
@@ -83,6 +91,7 @@ impl Reason {
             Self::Limit => "limit",
             Self::ReadOnly => "read_only",
             Self::CutOff => "cut_off",
+            Self::Frozen => "frozen",
         }
     }
 }
@@ -96,7 +105,7 @@ pub struct Refusal {
     /// The place and the cause, in words.
     pub message: String,
     /// The definition at fault, if one is.
-    pub constraint: Option<String>,
+    pub constraint: Option<Box<str>>,
     /// For a cycle or conflict, the active constraints responsible.
     pub with: Vec<String>,
     /// How many others are responsible too.
@@ -105,6 +114,8 @@ pub struct Refusal {
     pub item: Option<usize>,
     /// For a definition that can be kept as a check instead, the rule of that check.
     pub rule: Option<Box<str>>,
+    /// The freeze that stands in the way, if one does.
+    pub freeze: Option<Box<Sign>>,
 }
 
 impl Refusal {
@@ -118,6 +129,7 @@ impl Refusal {
             more: 0,
             item: None,
             rule: None,
+            freeze: None,
         }
     }
 

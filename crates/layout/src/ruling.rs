@@ -12,12 +12,39 @@ use crate::{Field, Id, Priority, Writer};
 /// A ruling has an entry for each block of so many ops that has a definition.
 pub(crate) const BLOCK_OPS: u32 = 16;
 
+/// What a verdict is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// The definition of a constraint.
+    Constraint,
+    /// A freeze.
+    Freeze,
+    /// The thaw of a freeze.
+    Thaw,
+    /// The mending of a freeze.
+    Mending,
+}
+
+impl Subject {
+    /// The key under which an event names it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Constraint => "constraint",
+            Self::Freeze => "freeze",
+            Self::Thaw => "thaw",
+            Self::Mending => "mend",
+        }
+    }
+}
+
 /// The verdict on one definition, as a copy reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
     /// Which definition.
     pub id: Id,
-    /// The id that its author gave it.
+    /// Of what kind that is.
+    pub subject: Subject,
+    /// The id that its author gave the constraint, or else the name of the freeze.
     pub constraint: String,
     /// `None` if it was accepted.
     pub rejection: Option<Rejection>,

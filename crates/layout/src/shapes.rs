@@ -155,11 +155,13 @@ impl Layout {
         let shape = self.shapes.insert(id, &kind, first);
         self.shapes.register(shape);
         self.shapes.registry.insert_name(shape, name);
+        self.note_coming(id);
         shape
     }
 
     /// Removes a shape that no constraint names.
     pub(crate) fn drop_shape(&mut self, shape: u32) {
+        self.note_going(shape);
         self.columns_of(shape).into_iter().for_each(|column| self.drop_from_column(shape, column));
         let (id, first) = (self.shapes.slab[shape].id, self.shapes.slab[shape].first());
         let count = self.shapes.standard(shape).len();

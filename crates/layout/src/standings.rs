@@ -40,7 +40,12 @@ impl Standings {
 impl Rejection {
     /// The verdict that it is.
     pub fn verdict(&self) -> Verdict {
-        Verdict { id: self.id, constraint: self.constraint.clone(), rejection: Some(self.clone()) }
+        Verdict {
+            id: self.id,
+            subject: self.subject,
+            constraint: self.constraint.clone(),
+            rejection: Some(self.clone()),
+        }
     }
 }
 
@@ -52,6 +57,7 @@ impl Layout {
         let unjudged =
             self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
         let rejected = self.rejections.keys().map(|&(_, id)| (id, Stage::Rejected));
+        let live = live.chain(self.freezes.iter().map(|(id, _)| (id, Stage::Accepted)));
         let stages = live.chain(unjudged.map(|id| (id, Stage::Pending))).chain(rejected).collect();
         Standings { stages, sight: self.sight(), deleted: Vec::new() }
     }
@@ -68,10 +74,22 @@ impl Layout {
         };
         let accepted = self.constraints_in_order().into_iter().filter_map(|con| {
             let id = self.solver.priority(con);
-            let verdict =
-                || Verdict { id, constraint: self.constraints.given_name(con.0).into(), rejection: None };
+            let verdict = || Verdict {
+                id,
+                subject: crate::Subject::Constraint,
+                constraint: self.constraints.given_name(con.0).into(),
+                rejection: None,
+            };
             (is_news(id, Stage::Accepted) && !self.is_unjudged(id)).then(verdict)
         });
+        let freezes =
+            self.freezes.iter().filter(|&(id, _)| is_news(id, Stage::Accepted) && !self.is_unjudged(id));
+        let accepted = accepted.chain(freezes.map(|(id, it)| Verdict {
+            id,
+            subject: it.subject(),
+            constraint: it.sign.name.clone(),
+            rejection: None,
+        }));
         let rejected = self.rejections.values().filter(|it| is_news(it.id, Stage::Rejected));
         let mut verdicts = Vec::from_iter(accepted.chain(rejected.map(Rejection::verdict)));
         verdicts.sort_unstable_by_key(|verdict| verdict.id);

@@ -7,6 +7,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 
@@ -53,16 +54,25 @@ impl Request {
             Self::Batch(items) => items.iter().any(Self::makes_something),
             _ => matches!(
                 self,
-                Self::Create { .. } | Self::Define { .. } | Self::Check { .. } | Self::Import(_)
+                Self::Create { .. }
+                    | Self::Define { .. }
+                    | Self::Check { .. }
+                    | Self::Import(_)
+                    | Self::Freeze { .. }
+                    | Self::Thaw { .. }
+                    | Self::Mend { .. }
             ),
         }
     }
 }
 
 impl Op {
-    /// Whether it makes a shape, a constraint or a check.
+    /// Whether it makes a shape, a constraint, a check, a freeze or a thaw.
     pub fn makes_something(&self) -> bool {
-        matches!(self, Self::Create { .. } | Self::Define { .. } | Self::Check { .. })
+        matches!(
+            self,
+            Self::Create { .. } | Self::Define { .. } | Self::Check { .. } | Self::Freeze(_) | Self::Thaw(_)
+        )
     }
 }
 
@@ -86,9 +96,9 @@ impl Layout {
     pub fn trace(&self, edit: &Edit) -> Trace {
         let trace = |(priority, op): (Priority, &Op)| {
             let rejection = || self.rejections.get(&(priority.writer(), priority));
-            match (self.trace_op(priority, op), op) {
-                (Trace::Outranked | Trace::Gone, Op::Define { name, .. }) if let Some(it) = rejection() => {
-                    found_if(it.constraint == **name)
+            match (self.trace_op(priority, op), op.subject()) {
+                (Trace::Outranked | Trace::Gone, Some((_, name))) if let Some(it) = rejection() => {
+                    found_if(it.constraint == name)
                 }
                 (trace, _) => trace,
             }
@@ -171,6 +181,10 @@ impl Layout {
                 None => gone_from(shapes),
             },
             _ if constraint.is_some() => Trace::Displaced,
+            Op::Freeze(_) | Op::Thaw(_) => match self.freeze_subject(priority) {
+                None => Trace::Gone,
+                found => found_if(found == op.subject()),
+            },
             Op::Write { shape, field, value } => {
                 let Some(shape) = self.shapes.find(shape.resolve(edit)) else { return Trace::Outranked };
                 let Some(attr) = self.attr(shape, field) else {
@@ -297,6 +311,11 @@ impl Edit {
                     keep.iter_mut().flat_map(|keep| [&mut keep.shape, &mut keep.above]).for_each(&mut rename);
                 }
                 Op::Given { shape, by, .. } => [shape, by].into_iter().for_each(&mut rename),
+                Op::Freeze(freeze) => {
+                    let freeze = Arc::make_mut(freeze);
+                    freeze.shapes.iter_mut().chain(&mut freeze.whole).for_each(&mut rename)
+                }
+                Op::Thaw(thaw) => Arc::make_mut(thaw).ended.iter_mut().for_each(&mut rename),
                 // What it names of other edits is nothing that it depends on.
                 Op::Names(runs) => {
                     let own = runs.iter_mut().filter(|run| run.first.resolve(edit).with_part(0) == edit);

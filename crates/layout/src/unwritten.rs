@@ -84,7 +84,7 @@ impl Layout {
     #[inline]
     pub(crate) fn is_absent(&self, attr: Attr) -> bool {
         self.solver.wished(attr) == 0
-            && self.solver.written(attr).0 == ABSENT
+            && self.solver.pin(attr).map_or_else(|| self.solver.written(attr).0, |pin| pin.value) == ABSENT
             && self.solver.column(attr).is_some()
             && !self.is_named(attr)
     }
@@ -93,7 +93,11 @@ impl Layout {
     pub(crate) fn drop_unheld(&mut self, attrs: &[Attr]) {
         for &attr in attrs {
             let attr = self.solver.cell(attr).unwrap_or(attr);
-            if self.is_unwritten(attr) && !self.slot_versions.contains_key(&attr) && !self.is_named(attr) {
+            if self.is_unwritten(attr)
+                && self.solver.pin(attr).is_none_or(|pin| pin.value == ABSENT)
+                && !self.slot_versions.contains_key(&attr)
+                && !self.is_named(attr)
+            {
                 let (shape, field) = self.place(attr);
                 self.drop_further(shape, &field.clone());
             }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::curtains::{RAISED, is_reserved};
 use crate::{
-    Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Standing, Verdict, Verdicts, Writer, WrittenBy,
+    Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Standing, Subject, Verdict, Verdicts, Writer, WrittenBy,
 };
 
 /// The reserved writer that stands for every author who has stayed away.
@@ -61,6 +61,7 @@ impl Layout {
     pub(crate) fn withdraw_unjudged(&mut self, edit: &crate::Edit) {
         let mut all = Verdicts::default();
         edit.definitions().for_each(|id| all.list(id));
+        edit.definitions().for_each(|id| self.drop_freeze(id));
         self.take_judged(&all);
     }
 
@@ -129,7 +130,7 @@ impl Layout {
         }
     }
 
-    /// Why a constraint is waiting, if it is.
+    /// Why a constraint is waiting, if it is. Solve first, if anything is frozen.
     pub(crate) fn clash(&self, con: Con) -> Option<Rejection> {
         let clash = self.obstacles_of(con)?;
         // A newcomer's clash is most likely with other newcomers, so the last in order are named.
@@ -140,8 +141,12 @@ impl Layout {
         }
         let mut with: Vec<Con> = orders[more..].iter().map(|&(_, other)| other).collect();
         with.sort_unstable_by_key(|&other| self.solver.priority(other));
+        let adjustable = Vec::from_iter(self.solver.terms(con).take(self.solver.adjustable(con)));
+        let is_barred = clash.kind == ClashKind::Conflict && clash.bond.is_none();
         Some(Rejection {
             id: self.solver.priority(con),
+            subject: Subject::Constraint,
+            freeze: is_barred.then(|| self.bar_on(&adjustable)).flatten().map(|it| it.0.clone().into()),
             constraint: self.constraints.given_name(con.0).to_owned(),
             reason: match clash.kind {
                 ClashKind::Cycle => Reason::Cycle,
@@ -158,6 +163,15 @@ impl Layout {
     /// waiting ones rejected. That holds only if the verdicts in flight agree with what is enforced. If a newer
     /// edit has upset one, this gives `None`: see [`judge_after`](Layout::judge_after).
     pub fn judge(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
+        if self.unjudged_freezes().is_empty() && self.waiting.barred().next().is_none() {
+            self.judge_definitions(in_flight)
+        } else {
+            Some(self.judge_with_freezes(in_flight))
+        }
+    }
+
+    /// The same where no freeze is pending. Solve first, if any definition is barred.
+    pub(crate) fn judge_definitions(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
         let mut verdicts = Verdicts::default();
         for (&edit, definitions) in &self.unjudged {
             // An import's ties to the layout fall with the lock that was to raise its curtain.
@@ -189,13 +203,22 @@ impl Layout {
     /// The verdicts that [`judge`](Layout::judge) would give once those in flight had been applied. It leaves the
     /// layout as it was, and solved.
     pub fn judge_after(&mut self, in_flight: &[&Verdicts]) -> Verdicts {
-        self.judge(in_flight).unwrap_or_else(|| {
+        if !self.unjudged_freezes().is_empty() {
+            return self.judge_with_freezes(in_flight);
+        }
+        let judge = |layout: &mut Self, in_flight| {
+            if layout.waiting.barred().next().is_some() {
+                layout.solve();
+            }
+            layout.judge_definitions(in_flight)
+        };
+        judge(self, in_flight).unwrap_or_else(|| {
             let unjudged = self.unjudged.clone();
             in_flight.iter().for_each(|verdicts| _ = self.take_judged(verdicts));
             let rejected = in_flight.iter().flat_map(|verdicts| &verdicts.rejected);
             let rejected: Vec<Con> = rejected.filter_map(|it| self.find_constraint(it.id)).collect();
             self.set_aside(&rejected);
-            let verdicts = self.judge(&[]).expect("no verdict is left in flight");
+            let verdicts = judge(self, &[]).expect("no verdict is left in flight");
             self.unjudged = unjudged;
             self.retry_all(&rejected);
             self.solve();
@@ -242,17 +265,27 @@ impl Layout {
         for (id, definition) in self.take_judged(verdicts) {
             let (con, rejection) = (self.find_constraint(id), verdicts.rejection(id).cloned());
             let live_name = con.map(|con| self.constraints.given_name(con.0).to_owned());
-            let constraint = live_name.or(definition.ended.map(|ended| ended.1)).unwrap_or_default();
+            let (subject, constraint) = match self.freeze_subject(id) {
+                Some((subject, name)) => (subject, name.to_owned()),
+                None => (
+                    Subject::Constraint,
+                    live_name.or(definition.ended.map(|ended| ended.1)).unwrap_or_default(),
+                ),
+            };
+            if subject != Subject::Constraint {
+                self.conclude_freeze(id, rejection.is_none());
+            }
             if let Some(rejection) = &rejection {
                 con.into_iter().for_each(|con| self.drop_constraint(con, None));
                 self.rejections.insert((id.writer(), id), rejection.clone());
             }
-            applied.push(Verdict { id, constraint, rejection });
+            applied.push(Verdict { id, subject, constraint, rejection });
         }
         let is_done = |id: Id| self.rejections.contains_key(&(id.writer(), id)) && !self.has_constraint(id);
         let is_left = |it: &&Rejection| is_due(self, it.id) && !is_done(it.id);
         let left: Vec<_> = verdicts.rejected.iter().filter(is_left).collect();
         self.drop_rejected(left, &mut applied);
+        self.update_pins();
         self.retry_accepted();
         self.constraints.hidden.is_current &= !applied.iter().any(|it| is_reserved(&it.constraint));
         self.draw_curtains();

@@ -22,6 +22,8 @@ pub(crate) enum Obstacles {
     Bonded(Bond, [Order; 2]),
     /// They are in the shared set, and are traced again likewise.
     Many,
+    /// Freezes hold all that it could compute.
+    Barred,
 }
 
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -41,13 +43,14 @@ pub(crate) struct Waiting {
     #[serde(with = "loft_solver::image::bits")]
     shared: FixedBitSet,
     pub routes: Routes,
+    barred: BTreeSet<Con>,
 }
 
 impl Obstacles {
     fn keys(&self) -> Vec<Option<Con>> {
         match self {
             Self::Few(clash) => clash.with.iter().copied().map(Some).collect(),
-            Self::Bonded(..) => Vec::new(),
+            Self::Bonded(..) | Self::Barred => Vec::new(),
             Self::Many => vec![None],
         }
     }
@@ -90,6 +93,15 @@ impl Waiting {
         self.enter(solver, con, Obstacles::Many);
     }
 
+    pub fn bar(&mut self, solver: &Solver, con: Con) {
+        self.barred.insert(con);
+        self.enter(solver, con, Obstacles::Barred);
+    }
+
+    pub fn barred(&self) -> impl Iterator<Item = Con> {
+        self.barred.iter().copied()
+    }
+
     fn enter(&mut self, solver: &Solver, con: Con, obstacles: Obstacles) {
         self.by_attr.extend(solver.terms(con).map(|attr| (attr, con)));
         self.by_obstacle.extend(obstacles.keys().into_iter().map(|key| (key, con)));
@@ -99,6 +111,7 @@ impl Waiting {
     /// Returns whether it was waiting.
     pub fn remove(&mut self, solver: &Solver, con: Con) -> bool {
         let Some(obstacles) = self.entries.remove(&con) else { return false };
+        self.barred.remove(&con);
         solver.terms(con).for_each(|attr| _ = self.by_attr.remove(&(attr, con)));
         obstacles.keys().into_iter().for_each(|key| _ = self.by_obstacle.remove(&(key, con)));
         if let Obstacles::Bonded(_, bounds) = obstacles {
@@ -140,6 +153,7 @@ impl Waiting {
                 order <= bounds[usize::from(order.0)].max((false, self.swapped_in))
             }
             Obstacles::Many => self.shared.contains(active.0 as usize),
+            Obstacles::Barred => false,
         }
     }
 

@@ -21,7 +21,7 @@ mod upstream;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::raw::{LATEST_TIME, Slot, require};
-use loft_layout::{Belated, Correction, DecodeError, Edit, Id, Layout, Op, Priority, Ruling, Trace, Writer};
+use loft_layout::{Belated, Correction, DecodeError, Edit, Id, Layout, Priority, Ruling, Trace, Writer};
 use serde::{Deserialize, Serialize};
 
 use self::annals::{Annals, Draft};
@@ -384,7 +384,7 @@ impl Trailing {
             (recorder.begin(layout, edit, !is_belated), recorder)
         });
         Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
-            let is_rejected = matches!(op, Op::Define { .. }) && rejected.remove(&id);
+            let is_rejected = op.subject().is_some() && rejected.remove(&id);
             if let Some((reading, recorder)) = &mut watch {
                 recorder.before(layout, reading, (id, op), is_rejected);
             }
@@ -402,6 +402,7 @@ impl Trailing {
         let vacating = holder.vacating();
         draft.notes.rejected.extend(holder.definitions());
         self.watch.recorder().into_iter().for_each(|recorder| recorder.forget_writes(holder));
+        holder.definitions().for_each(|id| self.layout.raw_mut().drop_freeze(id));
         self.reopened.add(&vacating, false);
         self.settle(&vacating, draft, true);
     }

@@ -4,9 +4,10 @@
 //! Keeps do. When a step is replayed and they come out differently, a later chapter replaces its *track*.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use loft_layout::raw::{ConstraintRecord, ShapeRecord, UNWRITTEN};
-use loft_layout::{Field, Id, Layout, Op, Priority, Value};
+use loft_layout::{Field, Freeze, Id, Layout, Op, Priority, Value};
 use loft_solver::{Attr, Con, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -29,19 +30,30 @@ pub(crate) struct Notes {
     pub rejected: Vec<Id>,
     /// By the number of the chapter that each is for.
     pub tracks: Vec<(u64, Track)>,
+    /// The freezes that it thawed. Notes that have none end before this.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "unless_ended")]
+    pub freezes: Vec<(Id, Arc<Freeze>)>,
+}
+
+fn unless_ended<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<(Id, Arc<Freeze>)>, D::Error> {
+    Ok(Vec::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Notes {
     /// Notes what an op is about to displace.
     pub fn before(&mut self, layout: &Layout, edit: Priority, op: &Op) {
         match op {
-            Op::Write { shape, field, .. } => {
-                let shape = shape.resolve(edit);
-                self.writes.entry((shape, field.clone())).or_insert_with(|| {
-                    let held =
-                        layout.raw().attr_of(shape, field).map(|attr| layout.raw().attr_record(field, attr));
-                    held.map_or((UNWRITTEN, Value::empty(field)), |held| (held.priority, held.written))
-                });
+            Op::Write { shape, field, .. } => self.write(layout, shape.resolve(edit), field),
+            Op::Thaw(thaw) => {
+                layout
+                    .raw()
+                    .thawed_values(thaw)
+                    .iter()
+                    .for_each(|(shape, field, _)| self.write(layout, *shape, field));
+                let ended = layout.raw().freezes().filter(|(id, _)| thaw.ended().any(|it| it == *id));
+                self.freezes.extend(ended.map(|(id, freeze)| (id, freeze.clone())));
             }
             Op::Define { shapes, .. } => {
                 let named = shapes.iter().map(|shape| shape.resolve(edit));
@@ -64,6 +76,13 @@ impl Notes {
             }
             _ => {}
         }
+    }
+
+    fn write(&mut self, layout: &Layout, shape: Id, field: &Field) {
+        self.writes.entry((shape, field.clone())).or_insert_with(|| {
+            let held = layout.raw().attr_of(shape, field).map(|attr| layout.raw().attr_record(field, attr));
+            held.map_or((UNWRITTEN, Value::empty(field)), |held| (held.priority, held.written))
+        });
     }
 
     fn end(&mut self, layout: &Layout, con: Con) {

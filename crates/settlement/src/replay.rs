@@ -42,7 +42,12 @@ impl Reopened {
     pub fn add(&mut self, edit: &Edit, is_belated: bool) {
         self.from_us = Some(self.from_us.map_or(edit.time, |from_us| from_us.min(edit.time)));
         self.is_certain |= is_belated || edit.needs_settling();
-        self.belated.extend(is_belated.then(|| (edit.span().start, edit.span().end)));
+        if is_belated {
+            // A thaw's writes lie past its edit's ops.
+            let (span, thaws) = (edit.span(), edit.ops.iter().any(|op| matches!(op, Op::Thaw(_))));
+            self.belated
+                .insert(span.start, if thaws { span.end.with_part(Priority::MAX_PART) } else { span.end });
+        }
         for op in edit.ops.iter().filter(|_| !self.is_certain) {
             if let Op::Write { shape, field, .. } = op {
                 self.written.insert((shape.resolve(edit.priority()), field.clone()));
@@ -71,6 +76,7 @@ struct Past {
     /// What existed at the start and has ended since.
     shapes: Vec<ShapeRecord>,
     constraints: Vec<ConstraintRecord>,
+    freezes: Vec<(Id, std::sync::Arc<loft_layout::Freeze>)>,
     freed: BTreeSet<Id>,
     rejected: BTreeSet<Id>,
     tracks: BTreeMap<u64, Track>,
@@ -161,6 +167,8 @@ impl Past {
         }
         notes.shapes.retain(|record| !self.is_later(record.id));
         notes.constraints.retain(|record| !self.is_later(record.id));
+        notes.freezes.retain(|(id, _)| !self.is_later(*id));
+        self.freezes.extend(notes.freezes);
         self.shapes.extend(notes.shapes);
         self.constraints.extend(notes.constraints);
         self.freed.extend(notes.freed);
@@ -190,6 +198,8 @@ impl Stage {
     /// Undoes all but keeps. What overdue edits from before the start did may be undone too.
     fn take_back_structure(&mut self) {
         let (layout, past) = (&mut self.layout, &self.past);
+        let made = Vec::from_iter(layout.raw().freezes().map(|(id, _)| id).filter(|&id| past.is_later(id)));
+        made.into_iter().for_each(|id| layout.raw_mut().drop_freeze(id));
         let constraints = layout.raw().constraints().map(|con| layout.raw().constraint_id(con));
         let mut made: Vec<Id> = constraints.filter(|&id| past.is_later(id)).collect();
         made.sort_unstable();
@@ -206,6 +216,7 @@ impl Stage {
                 layout.raw_mut().set_write(attr, raw, *priority);
             }
         }
+        past.freezes.iter().for_each(|(id, freeze)| layout.raw_mut().add_freeze(*id, freeze.clone()));
         for record in &past.constraints {
             if layout.raw().find_constraint(record.id).is_none() {
                 layout.raw_mut().insert_constraint(record);
@@ -242,6 +253,8 @@ impl Stage {
                 Op::Define { .. } => {
                     !self.past.rejected.contains(&id) && layout.raw().find_constraint(id).is_none()
                 }
+                Op::Freeze(_) => !is_again && !self.past.rejected.contains(&id),
+                Op::Thaw(_) => !self.past.rejected.contains(&id),
                 Op::Start { .. } => true,
                 _ => matches!(op, Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }),
             });

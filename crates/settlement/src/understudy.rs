@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use loft_layout::raw::Context;
-use loft_layout::{Edit, Id, Layout, Op, Priority, Writer};
+use loft_layout::{Edit, Id, Layout, Priority, Writer};
 
 use crate::annals::{Annals, Library};
 use crate::claims::Step;
@@ -132,7 +132,7 @@ impl Understudy {
     fn play(&mut self, edit: &Edit, accepted: bool) {
         let mut context = Context { accepted, ..Context::new(edit.priority()) };
         for (priority, op) in edit.parts() {
-            if !(matches!(op, Op::Define { .. }) && self.rejected.remove(&priority)) {
+            if !(op.subject().is_some() && self.rejected.remove(&priority)) {
                 self.layout.raw_mut().apply_op(&mut context, priority, op);
             }
         }

@@ -168,7 +168,7 @@ impl Solver {
         self.graph.attributes.written(attr)
     }
 
-    /// The raw value of the stronger of its write and its keep.
+    /// The raw value of its pin, or else of the stronger of its write and its keep.
     #[inline]
     pub fn wished(&self, attr: Attr) -> i64 {
         self.graph.attributes.wished(attr)
@@ -212,7 +212,7 @@ impl Solver {
     }
 
     #[inline]
-    fn change_wish(&mut self, attr: Attr, change: impl FnOnce(&mut Attributes)) {
+    pub(crate) fn change_wish(&mut self, attr: Attr, change: impl FnOnce(&mut Attributes)) {
         let before = self.graph.attributes.wish(attr);
         let used = self.uses(attr);
         change(&mut self.graph.attributes);

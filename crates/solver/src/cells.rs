@@ -2,7 +2,7 @@
 //!
 //! - Attributes that are added together are a run, which has their owner and the priority that they were made at.
 //! - An attribute's *cell* holds its value while that is still the first, and fits in 32 bits. Any other has a
-//!   *write* of its own, which the cell points to. So has one with a keep.
+//!   *write* of its own, which the cell points to. So has one with a keep or a pin.
 //! - One that is added by [column](crate::columns) has no cell at first. Any handle can be read, but only that of a
 //!   cell can be changed here.
 
@@ -12,7 +12,7 @@ use crate::pile::{HANDLE, Pile};
 use crate::runs::Runs;
 use crate::slab::NONE;
 use crate::{
-    ABSENT, Attr, Column, Columns, Keep, MAX_HANDLES, MAX_STAMPS, Priority, Rank, Slab, Stamp, Stamps,
+    ABSENT, Attr, Column, Columns, Keep, MAX_HANDLES, MAX_STAMPS, Pin, Priority, Rank, Slab, Stamp, Stamps,
 };
 
 const TEXT: u32 = 1 << 31;
@@ -20,6 +20,7 @@ const HAS_WRITE: u32 = 1 << 30;
 const HAS_NODE: u32 = 1 << 29;
 /// Beside the handle of a write.
 const KEPT: u32 = 1 << 31;
+const PINNED: u32 = 1 << 30;
 
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 struct Cell {
@@ -45,11 +46,14 @@ pub(crate) struct Attributes {
     stamps: Stamps,
     writes: Slab<(i64, Priority)>,
     keeps: FxHashMap<Attr, Keep>,
+    /// By the handle of the write.
+    pins: Vec<Pin>,
+    pin_count: usize,
     pub columns: Columns,
 }
 
 crate::in_pieces! {
-    Attributes: ; cells, origins, stamps, writes, keeps, columns
+    Attributes: ; cells, origins, stamps, writes, keeps, pins, pin_count, columns
 }
 
 #[inline]
@@ -124,6 +128,7 @@ impl Attributes {
     pub fn remove(&mut self, first: Attr, count: usize) {
         for attr in (0..count).map(|index| first.nth(index)) {
             self.store_keep(attr, None);
+            self.store_pin(attr, None);
             let cell = std::mem::replace(&mut self.cells[attr.0], Cell { word: 0, link: HANDLE });
             if cell.link & HAS_WRITE != 0 {
                 self.writes.remove(cell.word);
@@ -182,9 +187,41 @@ impl Attributes {
         }
     }
 
-    /// The rank and value of the stronger of the attribute's write and keep.
+    #[inline]
+    pub fn has_pins(&self) -> bool {
+        self.pin_count > 0
+    }
+
+    #[inline]
+    pub fn pin(&self, attr: Attr) -> Option<Pin> {
+        let cell = self.cells[self.has_pins().then(|| self.cell(attr))??.0];
+        (cell.link & HAS_WRITE != 0 && cell.word & PINNED != 0)
+            .then(|| self.pins[(cell.word & HANDLE) as usize])
+    }
+
+    pub fn store_pin(&mut self, attr: Attr, pin: Option<Pin>) {
+        if self.pin(attr).is_some() {
+            self.cells[attr.0].word &= !PINNED;
+            self.pin_count -= 1;
+        }
+        if let Some(pin) = pin {
+            self.store_write(attr, self.written(attr));
+            let write = (self.cells[attr.0].word & HANDLE) as usize;
+            self.pins.resize(self.pins.len().max(write + 1), Pin::default());
+            self.pins[write] = pin;
+            self.cells[attr.0].word |= PINNED;
+            self.pin_count += 1;
+        } else if !self.has_pins() {
+            self.pins = Vec::new();
+        }
+    }
+
+    /// The rank and value of the attribute's pin, or else of the stronger of its write and keep.
     #[inline]
     pub fn wish(&self, attr: Attr) -> (Rank, i64) {
+        if let Some(pin) = self.pin(attr) {
+            return (pin.rank(), wished_by(pin.value));
+        }
         let (value, priority) = self.written(attr);
         let write = (Rank::from(priority), value);
         let keep = self.keep(attr).filter(|keep| keep.rank > write.0);

@@ -134,14 +134,21 @@ impl Solver {
 
     /// Whether the values of the last solve satisfy the constraint, taking `output` as the one that is rounded.
     pub fn holds(&self, con: Con, output: Attr) -> bool {
-        let (relation, gap) = self.equation(con);
-        if self.is_text(output) && self.relation(relation.0).coefficients().is_some() {
-            let shown = self.value(output);
+        let ((relation, gap), attrs) =
+            (self.equation(con), smallvec::SmallVec::<[Attr; 8]>::from_iter(self.terms(con)));
+        let index = attrs.iter().position(|&attr| attr == output).expect("the output is a term");
+        self.would_hold(self.relation(relation.0), gap, &attrs, index)
+    }
+
+    /// The same of a relation over some attributes, given the number of its output.
+    #[inline]
+    pub fn would_hold(&self, relation: &Relation, gap: i64, attrs: &[Attr], output: usize) -> bool {
+        if self.is_text(attrs[output]) && relation.coefficients().is_some() {
+            let shown = self.value(attrs[output]);
             return shown != crate::ERROR
-                && self.terms(con).all(|it| self.texts.are_equal(self.value(it), shown));
+                && attrs.iter().all(|&it| self.texts.are_equal(self.value(it), shown));
         }
-        let index = self.terms(con).position(|attr| attr == output).expect("the output is a term");
-        self.relation(relation.0).holds(index, gap, |term| self.value(self.term(con, term)), &self.texts)
+        relation.holds(output, gap, |term| self.value(attrs[term]), &self.texts)
     }
 
     /// The attribute that an active constraint computes, as of the last solve.

@@ -8,7 +8,7 @@ use crate::{Attr, Con, Rank, Solver};
 
 /// Gives [`Solver::output`] for many constraints, paying for the depth of each rigid group once.
 pub struct Flow<'a> {
-    solver: &'a Solver,
+    pub(crate) solver: &'a Solver,
     /// The bodies whose turned constraints are listed.
     bodies: FxHashSet<u32>,
     turned: FxHashSet<u32>,

@@ -1,6 +1,6 @@
 //! Multi-way dataflow constraints whose solution is a function of priorities alone.
 //!
-//! Attributes carry writes and keeps, and constraints carry the priority of their definition. Each is a
+//! Attributes carry writes, keeps and pins, and constraints carry the priority of their definition. Each is a
 //! *wish*. [`reference`] states in plain form which wishes are granted and what every value then is.
 //! [`Solver`] gives the same answer incrementally, whatever order the wishes arrive in.
 //!
@@ -62,6 +62,7 @@ mod log;
 mod number;
 mod parts;
 mod pile;
+mod pins;
 mod plan;
 mod prepare;
 mod priority;
@@ -99,6 +100,7 @@ pub use fraction::Fraction;
 pub use log::{Changes, Mover};
 pub use number::{ABSENT, ERROR, MAX_LENGTH, MAX_RAW, MAX_TEXT_BYTES, format_mm, in_range};
 pub use pile::MAX_HANDLES;
+pub use pins::{Hold, Holds, Pin, Tier};
 pub use priority::{Priority, Rank};
 pub use recovery::recovers_from_panic;
 pub use relation::{Relation, Step, run_exactly};

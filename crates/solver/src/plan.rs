@@ -165,11 +165,20 @@ impl Solver {
         }
     }
 
-    /// The wish at whose step the attribute was taken, or `None` if it is locked. A keep counts as the wish that
+    /// The wish at whose step the attribute was taken, or `None` if it is locked or held. A keep counts as the wish that
     /// it stands above.
     pub fn taken_at(&mut self, attr: Attr) -> Option<Priority> {
-        let Some(node) = self.node_of(attr) else { return Some(self.graph.attributes.wish(attr).0.wish) };
-        (!self.is_locked_node(node)).then(|| self.groups.parts.claim_on(&self.graph, node).rank.wish)
+        Some(self.rank_of(attr))
+            .filter(|rank| *rank != Rank::LOCKED && rank.tier().is_none())
+            .map(|rank| rank.wish)
+    }
+
+    pub(crate) fn rank_of(&mut self, attr: Attr) -> Rank {
+        match self.node_of(attr) {
+            None => self.graph.attributes.wish(attr).0,
+            Some(node) if self.is_locked_node(node) => Rank::LOCKED,
+            Some(node) => self.groups.parts.claim_on(&self.graph, node).rank,
+        }
     }
 
     /// The attribute that an active constraint computes, and what it was [`taken_at`](Solver::taken_at). Solve first.

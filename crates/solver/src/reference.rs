@@ -139,7 +139,20 @@ pub fn check(attributes: usize, constraints: &[Constraint]) -> Result<(), ClashK
     if (0..constraints.len()).any(stranded) { Err(ClashKind::Conflict) } else { Ok(()) }
 }
 
-/// Solves constraints that pass [`check`], given each attribute's wish as (rank, raw value).
+/// Whether all that a new constraint could compute is held: taken once the locks and some pins have had their turns.
+pub fn has_only_held(
+    attributes: usize,
+    constraints: &[Constraint],
+    pinned: &[usize],
+    new: &Constraint,
+) -> bool {
+    let mut plan = Plan::locked(attributes, constraints);
+    pinned.iter().for_each(|&attribute| plan.grant(Rank::LOCKED, attribute, None));
+    new.adjustable().iter().all(|&attribute| plan.taken[attribute].is_some())
+}
+
+/// Solves constraints that pass [`check`], given each attribute's wish as (rank, raw value). That of a
+/// pinned attribute is its [pin](crate::Pin::rank).
 pub fn solve(wishes: &[(Rank, i64)], constraints: &[Constraint], texts: &mut Texts) -> Solution {
     let writes = wishes.iter().enumerate().map(|(attribute, wish)| (wish.0, attribute, None));
     let definitions =

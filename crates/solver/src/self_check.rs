@@ -40,7 +40,11 @@ impl Solver {
         for attr in attrs() {
             let mut found = (self.value(attr), self.is_locked(attr));
             if let Some(text) = self.is_text(attr).then(|| self.texts.get(found.0)).flatten() {
-                let wishes = [self.written(attr).0, self.keep(attr).map_or(0, |keep| keep.value)];
+                let wishes = [
+                    self.written(attr).0,
+                    self.keep(attr).map_or(0, |keep| keep.value),
+                    self.pin(attr).map_or(0, |pin| pin.value),
+                ];
                 computed_bytes +=
                     text.len().saturating_sub(wishes.into_iter().map(|raw| texts.bytes(raw)).sum());
                 found.0 = texts.intern(text);

@@ -1,6 +1,6 @@
 //! Counting the uses and the bytes of texts, whether they are written or computed.
 //!
-//! An attribute counts for its write and its keep, or for the text that it shows if that is longer. So a layout that is
+//! An attribute counts for its write, keep and pin, or for the text that it shows if that is longer. So a layout that is
 //! made by writing every value that another shows is no larger than that one.
 
 use crate::strings::as_caption;
@@ -9,7 +9,7 @@ use crate::{Attr, Solver};
 /// The raw values that an attribute of text has.
 #[derive(Clone, Copy)]
 pub(crate) struct Uses {
-    write_and_keep: [i64; 2],
+    wishes: [i64; 3],
     /// What it shows, unless that is its wish.
     computed: Option<i64>,
 }
@@ -39,22 +39,26 @@ impl Solver {
     }
 
     fn uses_showing(&self, attr: Attr, shown: i64) -> Uses {
-        let write_and_keep = [self.written(attr).0, self.keep(attr).map_or(0, |keep| keep.value)];
-        Uses { write_and_keep, computed: (shown != self.wished(attr)).then_some(shown) }
+        let wishes = [
+            self.written(attr).0,
+            self.keep(attr).map_or(0, |keep| keep.value),
+            self.pin(attr).map_or(0, |pin| pin.value),
+        ];
+        Uses { wishes, computed: (shown != self.wished(attr)).then_some(shown) }
     }
 
     /// Adds an attribute's texts to the counts, or takes them out. Add the new before taking out the old.
     #[inline]
     pub(crate) fn count_uses(&mut self, uses: Option<Uses>, more: i32) {
         if let Some(uses) = uses {
-            uses.write_and_keep.into_iter().for_each(|raw| self.count_write(true, raw, more));
+            uses.wishes.into_iter().for_each(|raw| self.count_write(true, raw, more));
             self.count_computed(uses, more);
         }
     }
 
-    fn count_computed(&mut self, Uses { write_and_keep, computed }: Uses, more: i32) {
+    fn count_computed(&mut self, Uses { wishes, computed }: Uses, more: i32) {
         let Some(raw) = computed else { return };
-        let wished_bytes = write_and_keep.into_iter().map(|raw| self.texts.bytes(raw)).sum();
+        let wished_bytes = wishes.into_iter().map(|raw| self.texts.bytes(raw)).sum();
         add(&mut self.computed_bytes, self.texts.bytes(raw).saturating_sub(wished_bytes), more);
         match as_caption(raw) {
             Some(caption) if more > 0 => self.texts.captions.hold(caption, wished_bytes),

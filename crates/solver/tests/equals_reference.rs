@@ -5,7 +5,7 @@ mod reader;
 use std::collections::BTreeMap;
 
 use loft_solver::{
-    Attr, Con, ERROR, Fraction, Keep, Naming, Priority, Rank, Relation, Solver, Step, reference,
+    Attr, Con, ERROR, Fraction, Keep, Naming, Pin, Priority, Rank, Relation, Solver, Step, Tier, reference,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +18,7 @@ struct Run {
     clock: u64,
     /// How often a relation is something other than a two-way offset, in percent.
     variety: u32,
+    has_pins: bool,
     extremes: bool,
     clashes: usize,
     reader: reader::Reader,
@@ -36,6 +37,7 @@ impl Run {
             active,
             clock: 0,
             variety,
+            has_pins: false,
             extremes,
             clashes: 0,
             reader: Default::default(),
@@ -179,6 +181,10 @@ impl Run {
         let lift = Priority::new(self.clock, self.clock, 0);
         let rank = Rank { wish: taken_at.unwrap_or(lift), lift };
         self.remove(con, Some((attr, Keep { rank, value: self.solver.value(attr) })));
+        // These pins are drawn at random, so one may have been overruled.
+        if self.has_pins && taken_at.is_none() {
+            return;
+        }
         assert_eq!(self.solver.solve(), 0);
         assert_eq!(self.values(), before, "a removal moves nothing");
     }
@@ -216,6 +222,16 @@ impl Run {
         let mut found = solver.sources_behind(start, &mut Default::default());
         [&mut found, &mut sources].into_iter().for_each(|list| list.sort());
         assert_eq!(found, sources);
+    }
+
+    /// Following the plan finds the holds that the ranks give, which the self-check compares with the reference.
+    fn check_holds(&mut self) {
+        self.solve_and_compare();
+        let unpinned =
+            Vec::from_iter(self.attrs.iter().copied().filter(|&attr| self.solver.pin(attr).is_none()));
+        let by_rank = Vec::from_iter(unpinned.iter().map(|&attr| self.solver.hold_on(attr)));
+        let mut holds = self.solver.hold_reader();
+        assert_eq!(Vec::from_iter(unpinned.iter().map(|&attr| holds.on(attr))), by_rank);
     }
 
     fn replace_attribute(&mut self) {
@@ -336,6 +352,16 @@ impl Run {
                 self.solve_and_compare();
             }
             (60, _) => self.rebuild(),
+            (61..66, _) if self.has_pins => {
+                self.clock += 1;
+                let pin = Pin {
+                    tier: Tier(self.random.random_range(0..3)),
+                    place: self.clock as u32,
+                    value: self.value(),
+                };
+                self.solver.set_pin(attr, self.random.random_ratio(1, 3).then_some(pin));
+            }
+            (66, _) if self.has_pins => self.check_holds(),
             _ => {
                 let (value, priority) = (self.value(), self.priority());
                 self.solver.write(attr, value, priority);
@@ -365,6 +391,19 @@ fn every_change_leaves_the_reference_solution() {
         clashes += run.clashes;
     }
     assert!(clashes > seeds as usize, "the runs reach cycles and conflicts");
+}
+
+#[test]
+fn pins_leave_the_reference_solution() {
+    for seed in 0..seeds(400) {
+        let mut run = Run { has_pins: true, ..Run::new(seed, 60, false) };
+        let root = run.add_attr();
+        run.grow_group(root, 30, [0, 30, 100][seed as usize % 3]);
+        for _ in 0..200 {
+            run.step();
+            run.solve_and_compare();
+        }
+    }
 }
 
 /// Riders and lines form when a place is dragged, and go wrong only if it is dragged once more

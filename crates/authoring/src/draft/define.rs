@@ -1,7 +1,7 @@
 //! Requests that define a constraint: binding an equation's names to this copy's shapes.
 
 use loft_layout::raw::{Slotted, Statement, check_term_count, shorthand};
-use loft_layout::{Field, Op, Reason, Ref, Refusal, Template, Value, split_attribute};
+use loft_layout::{Field, Hold, MAX_NAMED, Op, Reason, Ref, Refusal, Template, Value, split_attribute};
 use loft_solver::RelationId;
 use smallvec::SmallVec;
 
@@ -58,7 +58,7 @@ impl Draft<'_> {
         })?;
 
         self.note_given(statement)?;
-        let id = self.next_priority();
+        let (id, bar) = (self.next_priority(), self.bar(&op));
         self.push(op)?;
         let cause = "two of its shapes have one identity, until a fork is mended";
         let con = self
@@ -66,12 +66,22 @@ impl Draft<'_> {
             .raw()
             .find_constraint(id)
             .ok_or_else(|| explain(Refusal::new(Reason::Unknown, cause)))?;
-        if let Some(clash) = self.layout.raw().clash(con) {
-            let refusal = Refusal {
-                with: clash.with.clone(),
-                more: clash.more,
-                ..Refusal::new(clash.reason, clash.message())
-            };
+        if bar.is_some() {
+            self.solve();
+        }
+        let clash = self.layout.raw().clash(con).map(|clash| Refusal {
+            with: clash.with.clone(),
+            more: clash.more,
+            freeze: clash.freeze.clone(),
+            ..Refusal::new(clash.reason, clash.message())
+        });
+        if let Some(refusal) = clash.or(bar) {
+            let was_let_in = self.layout.raw().solver().is_active(con);
+            if was_let_in {
+                // A pending freeze keeps nothing out by itself.
+                self.layout.raw_mut().remove(id, None);
+                return Err(refusal);
+            }
             self.solve();
             // A formula that does not hold asks for a change, which a check would never make.
             let solver = self.layout.raw().solver();
@@ -240,13 +250,50 @@ impl Draft<'_> {
         let (template, gap) = self.spell(&source.statement, names, template)?;
 
         let relation = self.layout.raw_mut().acquire_template(&template)?;
-        let pushed = if self.templates.contains_key(&relation) {
-            Ok(())
-        } else {
-            self.templates.insert(relation, self.context.templates.len() as u32);
-            self.push(Op::Template(template.into()))
-        };
+        let stated = self.state_template(relation, template);
         self.layout.raw_mut().release_template(relation);
-        pushed.map(|()| (relation, gap))
+        stated.map(|_| (relation, gap))
+    }
+
+    /// The number of a template in this edit, to which it is added if need be.
+    pub(super) fn state_template(
+        &mut self,
+        relation: RelationId,
+        template: Template,
+    ) -> Result<u32, Refusal> {
+        if !self.templates.contains_key(&relation) {
+            self.templates.insert(relation, self.context.templates.len() as u32);
+            self.push(Op::Template(template.into()))?;
+        }
+        Ok(self.templates[&relation])
+    }
+
+    /// The refusal of a definition that could compute only what is held, where a freeze has a part in that.
+    fn bar(&mut self, definition: &Op) -> Option<Refusal> {
+        let Op::Define { name, template, shapes, .. } = definition else { return None };
+        if !self.layout.has_freezes() {
+            return None;
+        }
+        let (raw, edit) = (self.layout.raw(), self.context.edit);
+        let form = raw.form(self.context.templates[*template as usize]?);
+        let terms = form.terms.iter().take(form.relation.adjustable());
+        let attrs: SmallVec<[_; 4]> =
+            terms.map(|(at, field)| raw.attr_of(shapes[*at].resolve(edit), field)).collect::<Option<_>>()?;
+        if attrs.iter().any(|&attr| self.layout.raw_mut().hold_on(attr) == Hold::Free) {
+            return None;
+        }
+        self.solve();
+        let raw = self.layout.raw();
+        let (sign, mut with) = raw.bar_on(&attrs)?;
+        with.sort_unstable_by_key(|&con| raw.constraint_id(con));
+        let more = with.len().saturating_sub(MAX_NAMED);
+        let with = with[more..].iter().map(|&con| raw.constraint_name(con).into()).collect();
+        let message = format!("{name} has nothing left to compute: all it could adjust is held by {sign}");
+        Some(Refusal {
+            with,
+            more,
+            freeze: Some(sign.clone().into()),
+            ..Refusal::new(Reason::Conflict, message)
+        })
     }
 }

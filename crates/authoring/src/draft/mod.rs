@@ -6,6 +6,7 @@
 mod check;
 mod curtain;
 mod define;
+mod freeze;
 mod naming;
 mod origin;
 mod removals;
@@ -65,6 +66,7 @@ struct Draft<'a> {
     passed_over: Option<&'a mut Vec<Refusal>>,
     /// What the formula in hand computes, if its shape does not show that yet.
     new_output: Option<(u32, loft_layout::Field)>,
+    has_thaw: bool,
 }
 
 /// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](loft_layout::Trace).
@@ -173,12 +175,13 @@ fn draft(
         overflow,
         passed_over,
         new_output: None,
+        has_thaw: false,
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
-    let outcome = outcome.and_then(|()| draft.check_size());
+    let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_thaw_is_alone());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
     if let Some(look) = rehearsal.filter(|_| outcome.is_ok()) {
         draft.catch_up();
@@ -223,7 +226,7 @@ impl Draft<'_> {
             Request::Move { shapes, dx, dy } => self.shift(shapes, *dx, *dy),
             Request::Define { constraint, eq, adjust, computes } => {
                 let defined = self.define(constraint, eq, adjust.as_deref(), computes.as_deref());
-                defined.map_err(|refusal| Refusal { constraint: Some(constraint.clone()), ..refusal })
+                defined.map_err(|refusal| Refusal { constraint: Some(constraint.as_str().into()), ..refusal })
             }
             Request::Remove { constraint } => self.remove_named(constraint),
             Request::Check { check, rule } => self.check(check, rule),
@@ -231,6 +234,9 @@ impl Draft<'_> {
             Request::Delete { shape } => self.delete(shape),
             Request::Origin { shape, origin } => self.give_origin(shape, *origin),
             Request::Import(step) => self.import_step(step),
+            Request::Freeze { sign, shapes } => self.freeze(sign, shapes),
+            Request::Thaw { freeze } => self.thaw(freeze),
+            Request::Mend { freeze } => self.mend(freeze),
             Request::Incidental => self.push(Op::Incidental),
             Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),
             &Request::Close { key, closing } => self.push(Op::Close { key, closing }),

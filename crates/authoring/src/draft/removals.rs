@@ -83,7 +83,7 @@ impl Draft<'_> {
         self.remove(self.layout.raw().constraint_named(name).ok_or_else(unknown)?)
     }
 
-    fn remove(&mut self, con: Con) -> Result<(), Refusal> {
+    pub(super) fn remove(&mut self, con: Con) -> Result<(), Refusal> {
         self.expose_to_waiting();
         self.solve();
         let priority = self.next_priority();
@@ -105,6 +105,7 @@ impl Draft<'_> {
 
     /// Deletes the doomed shapes, in this order.
     fn delete_doomed(&mut self, shapes: &[u32]) -> Result<(), Refusal> {
+        shapes.iter().try_for_each(|&shape| self.refuse_if_frozen(shape))?;
         self.exposed.own.clear();
         self.solve();
         shapes.iter().for_each(|&shape| self.expose_shape(shape));

@@ -11,6 +11,7 @@ pub(super) enum Undo {
     DropFurther(Id, Box<Field>),
     DropUnheld(Id, Box<Field>),
     DropCheck(Id),
+    DropFreeze(Id),
     RestoreCheck(Box<CheckRecord>),
     RestoreAttr(Id, Box<AttrRecord>),
     /// The write that the op with this index replaced.
@@ -35,6 +36,7 @@ impl Draft<'_> {
         let restore_constraint = |con| Undo::RestoreConstraint(layout.raw().constraint_record(con).into());
         match op {
             Op::Check { .. } => self.undo.push(Undo::DropCheck(priority)),
+            Op::Freeze(_) | Op::Thaw(_) => self.undo.push(Undo::DropFreeze(priority)),
             Op::Uncheck { check } => {
                 self.undo.extend(layout.raw().find_check(check.resolve(edit)).map(restore_check))
             }
@@ -93,6 +95,7 @@ impl Draft<'_> {
                 Undo::DropShape(id) => layout.raw_mut().delete(id),
                 Undo::DropConstraint(id) => layout.raw_mut().remove(id, None),
                 Undo::DropCheck(id) => layout.raw_mut().remove_check(id),
+                Undo::DropFreeze(id) => layout.raw_mut().drop_freeze(id),
                 Undo::RestoreCheck(record) => drop(layout.raw_mut().add_check(*record)),
                 Undo::DropFurther(id, field) => {
                     let shape = layout.raw().find_shape(id).expect("restored");

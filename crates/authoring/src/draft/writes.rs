@@ -2,7 +2,7 @@
 
 use loft_layout::raw::{FETCHED_OPS, MAX_ATTRIBUTES, shorthand};
 use loft_layout::{Field, Op, Placed, Reason, Refusal, Value, attribute_name, split_attribute};
-use loft_solver::{Attr, MAX_TEXT_BYTES, in_range};
+use loft_solver::{Attr, Hold, MAX_TEXT_BYTES, in_range};
 use smallvec::SmallVec;
 
 use super::naming::Threat;
@@ -92,7 +92,7 @@ impl Draft<'_> {
                 writes.push(self.checked_write(self.shape(&shape)?, &field, value)?);
             }
         }
-        self.refuse_if_all_locked(writes.iter().map(|it| it.attr))?;
+        self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
         self.write_together(writes)
     }
 
@@ -107,7 +107,7 @@ impl Draft<'_> {
             }
             writes.push(Write { shape, attr: Some(attr), field: field.clone(), value });
         }
-        self.refuse_if_all_locked(writes.iter().map(|it| it.attr))?;
+        self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
         self.write_together(writes)
     }
 
@@ -123,6 +123,7 @@ impl Draft<'_> {
                 shapes[shapes.len() - names.len()..].iter().filter_map(|&it| Some(raw.attrs(it).next()?.1));
             raw.solver().fetch_wishes(&SmallVec::<[_; FETCHED_OPS]>::from_iter(firsts));
         }
+        let mut holds = self.layout.holds();
         for (name, shape) in names.iter().zip(shapes) {
             for (field, attr) in raw.attrs(shape).take(MOST_POSITIONS) {
                 let distance = match field {
@@ -130,8 +131,8 @@ impl Draft<'_> {
                     Field::Y | Field::Y1 | Field::Y2 if dy != 0 => dy,
                     _ => continue,
                 };
-                if raw.solver().is_locked(attr) {
-                    locked.push(Some(attr));
+                if holds.on(attr) != Hold::Free {
+                    locked.push((shape, Some(attr)));
                     continue;
                 }
                 let value = Value::Number(raw.solver().value(attr).saturating_add(distance));
@@ -140,7 +141,7 @@ impl Draft<'_> {
             }
         }
         if writes.is_empty() {
-            self.refuse_if_all_locked(locked.into_iter())?;
+            self.refuse_if_all_held(locked.into_iter())?;
         }
         self.write_together(writes)
     }
@@ -164,20 +165,32 @@ impl Draft<'_> {
         Ok(Write { shape, attr, field, value: value.clone() })
     }
 
-    /// An attribute that is to be added is given as `None`.
-    fn refuse_if_all_locked(
-        &self,
-        mut attrs: impl ExactSizeIterator<Item = Option<Attr>>,
+    /// Each attribute comes with its shape. One that is to be added is given as `None`.
+    fn refuse_if_all_held(
+        &mut self,
+        attrs: impl ExactSizeIterator<Item = (u32, Option<Attr>)>,
     ) -> Result<(), Refusal> {
-        let (raw, count) = (self.layout.raw(), attrs.len());
-        let is_locked = |attr: &Attr| raw.solver().is_locked(*attr);
-        match attrs.next().flatten().filter(is_locked) {
-            Some(first) if attrs.all(|it| it.as_ref().is_some_and(is_locked)) => {
-                let rest = if count > 1 { ", like all else that this edit sets" } else { "" };
-                let message = format!("{} is locked or computed one-way{rest}", raw.attr_name(first));
-                Err(Refusal::new(Reason::Locked, message))
+        if self.layout.has_freezes() {
+            self.solve();
+        }
+        let (mut holds, count, mut blamed) = (self.layout.holds(), attrs.len(), None);
+        for (shape, attr) in attrs {
+            let is_frozen =
+                self.layout.has_freezes() && self.layout.shape_at(shape).is_some_and(|it| it.is_frozen());
+            let hold = attr.map_or(Hold::Free, |attr| holds.on(attr));
+            if hold == Hold::Free && !is_frozen {
+                return Ok(());
             }
-            _ => Ok(()),
+            // A freeze says more than a lock does.
+            let weight = (is_frozen, hold != Hold::Locked);
+            if blamed.is_none_or(|(most, _)| weight > most) {
+                blamed = Some((weight, (shape, attr, hold)));
+            }
+        }
+        match blamed {
+            None => Ok(()),
+            Some((_, (shape, None, _))) => self.refuse_if_frozen(shape),
+            Some((_, (_, Some(attr), hold))) => Err(self.refusal_of(attr, hold, count > 1)),
         }
     }
 

@@ -150,6 +150,9 @@ impl Step {
                 | Request::Check { .. }
                 | Request::Origin { .. }
                 | Request::Gesture(_)
+                | Request::Freeze { .. }
+                | Request::Thaw { .. }
+                | Request::Mend { .. }
                 | Request::Close { .. } => {}
                 Request::Move { .. } | Request::Place { .. } | Request::Batch(_) | Request::Import(_) => {
                     unreachable!("the editor makes flat batches of sets")

@@ -143,6 +143,9 @@ impl<'a> Merger<'_, 'a> {
             Unpacked::new(columns).read(|columns| self.merge_further(ids, columns))?;
         }
         (0..constraints.1).try_for_each(|_| self.merge_constraint())?;
+        let (column, other) = (&mut self.columns[Col::Gaps as usize], &self.other);
+        self.layout.merge_freezes(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
+        self.layout.update_pins();
         self.merge_checks()
     }
 

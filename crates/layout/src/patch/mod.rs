@@ -65,6 +65,7 @@ enum Col {
     Slots,
     Templates,
     Shapes,
+    /// And then the freezes.
     Gaps,
 }
 
@@ -123,6 +124,16 @@ struct Maker<'a> {
 impl Layout {
     /// What to make a patch for this layout from. For servers: a copy forgets retired writers.
     pub fn base(&self) -> Base {
+        let mut base = self.writer_table();
+        // What a thaw writes has its edit's priority, and comes only with its verdict.
+        for thaw in self.pending_thaws() {
+            let own = base.0.iter_mut().filter(|(writer, _)| *writer == thaw.writer());
+            own.for_each(|(_, last)| last.time = last.time.min(thaw.time() - 1));
+        }
+        base
+    }
+
+    fn writer_table(&self) -> Base {
         let mut writers: Vec<_> = self.writers.iter().map(|(&writer, &last)| (writer, last)).collect();
         writers.sort_unstable();
         Base(writers)
@@ -164,9 +175,10 @@ impl Layout {
             self.shapes_of(con).for_each(|shape| maker.put_priority(Col::Shapes, self.shapes.id(shape)));
             maker.column(Col::Gaps).put(&gap);
         }
+        self.put_freezes(maker.column(Col::Gaps), |id| { news }.is_new(id));
         let header = Header {
             base,
-            writers: self.base(),
+            writers: self.writer_table(),
             latest_time: self.latest_time,
             unjudged: self.unjudged.clone(),
             rejections: self.rejections.values().cloned().collect(),

@@ -29,7 +29,7 @@ impl RawMut<'_> {
         fn look_behind(context: &mut Context, curtain: Id) = look_behind;
         /// Notes that an edit has been applied.
         fn count_edit(edit: &Edit) = count_edit;
-        /// Forgets that an edit's definitions await verdicts.
+        /// Forgets that an edit's definitions await verdicts, and drops its freezes.
         fn withdraw_unjudged(edit: &Edit) = withdraw_unjudged;
         /// Applies a ruling's verdicts alone. `is_due` picks from the rejections of definitions that await no verdict here.
         fn apply_verdicts(verdicts: &Verdicts, is_due: impl Fn(&Layout, Id) -> bool) -> Vec<Verdict> = apply_verdicts;
@@ -61,8 +61,10 @@ impl RawMut<'_> {
     forward! {
         /// Replaces an attribute's write, whatever its priority, which may be [`UNWRITTEN`](super::UNWRITTEN).
         fn set_write(attr: Attr, raw: i64, priority: Priority) = set_write;
-        /// The wish that holds an attribute, if one does.
-        fn taken_at(attr: Attr) -> Option<Priority> = solver.taken_at;
+        /// The write, definition or freeze that decides an attribute, unless it is locked.
+        fn taken_at(attr: Attr) -> Option<Priority> = taken_at;
+        /// The hold on an attribute, whether or not the layout is solved.
+        fn hold_on(attr: Attr) -> crate::Hold = solver.hold_on;
         /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
         fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
         /// The attribute that a carried keep is for, if it still exists.
@@ -93,6 +95,10 @@ impl RawMut<'_> {
         fn remove(id: Id, keep: Option<(Attr, Keep)>) = remove;
         /// Removes a further attribute that no constraint names.
         fn drop_further(shape: u32, field: &Field) = drop_further;
+        /// Adds a freeze, unless it is here already.
+        fn add_freeze(id: Id, freeze: std::sync::Arc<crate::Freeze>) = add_freeze;
+        /// Takes away a freeze or a pending thaw, as if it had never been made.
+        fn drop_freeze(id: Id) = drop_freeze;
         /// Removes a check if it is here.
         fn remove_check(id: Id) = remove_check;
         /// Deletes a shape if it is here, with its constraints and checks. That leaves no keep.

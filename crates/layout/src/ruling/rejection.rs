@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Reason};
+use crate::{Id, Reason, Sign, Subject};
 
 /// A rejection or refusal names at most this many of the constraints responsible, and counts the rest.
 pub const MAX_NAMED: usize = 64;
@@ -17,7 +17,9 @@ const NAMED_IN_MESSAGE: usize = 8;
 pub struct Rejection {
     /// Which definition.
     pub id: Id,
-    /// The id that its author gave it.
+    /// Of what kind that is.
+    pub subject: Subject,
+    /// The id that its author gave the constraint, or else the name of the freeze.
     pub constraint: String,
     /// `Cycle`, `Conflict` or `Missing`. It is `Unknown` only in one that is [forgotten](Self::forgotten).
     pub reason: Reason,
@@ -25,16 +27,39 @@ pub struct Rejection {
     pub with: Vec<String>,
     /// How many others are responsible too.
     pub more: usize,
+    /// The freeze that keeps a constraint out, if one does.
+    pub freeze: Option<Box<Sign>>,
 }
 
 impl Rejection {
     pub(crate) fn blameless(id: Id, constraint: String, reason: Reason) -> Self {
-        Self { id, constraint, reason, with: Vec::new(), more: 0 }
+        Self { id, subject: Subject::Constraint, constraint, reason, with: Vec::new(), more: 0, freeze: None }
     }
 
     /// What to tell the author of a definition that is [`Gone`](crate::Standing::Gone).
     pub fn forgotten(id: Id, constraint: String) -> Self {
         Self::blameless(id, constraint, Reason::Unknown)
+    }
+
+    fn message_on_freeze(&self) -> String {
+        let cause = match (self.subject, self.reason) {
+            (_, Reason::Unknown) => "its verdict is older than the servers' record",
+            (Subject::Thaw, Reason::Missing) => "it has been thawed already",
+            (Subject::Thaw, _) => "it was mended at the same time. Thaw it again",
+            (Subject::Mending, Reason::Duplicate) => "it has been mended already",
+            (Subject::Mending, _) => "it, or what is tied to it, was changed at the same time",
+            (_, Reason::Duplicate) => "another freeze took that name at the same time",
+            (_, Reason::Missing) => "one of its shapes was deleted at the same time. Freeze them again",
+            _ => {
+                "a constraint or a freeze that was made at the same time would move its shapes. Freeze them again"
+            }
+        };
+        let done = match self.subject {
+            Subject::Thaw => "thawed",
+            Subject::Mending => "mended",
+            _ => "frozen",
+        };
+        format!("{} was not {done}: {cause}", self.constraint)
     }
 
     /// The reason in words.
@@ -45,7 +70,11 @@ impl Rejection {
         if more > 0 {
             others += &format!(" and {more} more");
         }
+        if let Some(sign) = &self.freeze {
+            return format!("{name} has nothing left to compute: all it could adjust is held by {sign}");
+        }
         match self.reason {
+            _ if self.subject != Subject::Constraint => self.message_on_freeze(),
             Reason::Cycle if others.is_empty() => format!("{name} would make an attribute depend on itself"),
             Reason::Cycle => format!("{name} would close a cycle with {others}"),
             Reason::Conflict => {
@@ -69,11 +98,15 @@ enum Cause {
     Conflict,
     Missing,
     Counted { reason: Reason, more: usize },
+    Frozen { reason: Reason, more: usize, subject: Subject, freeze: Option<Box<Sign>> },
 }
 
 impl From<Rejection> for Stored {
-    fn from(Rejection { id, constraint, reason, with, more }: Rejection) -> Self {
+    fn from(Rejection { id, subject, constraint, reason, with, more, freeze }: Rejection) -> Self {
         let cause = match (reason, more) {
+            _ if subject != Subject::Constraint || freeze.is_some() => {
+                Cause::Frozen { reason, more, subject, freeze }
+            }
             (Reason::Cycle, 0) => Cause::Cycle,
             (Reason::Conflict, 0) => Cause::Conflict,
             (Reason::Missing, 0) => Cause::Missing,
@@ -89,9 +122,21 @@ impl From<Stored> for Rejection {
             Cause::Cycle => (Reason::Cycle, 0),
             Cause::Conflict => (Reason::Conflict, 0),
             Cause::Missing => (Reason::Missing, 0),
-            Cause::Counted { reason, more } => (reason, more),
+            Cause::Counted { reason, more } | Cause::Frozen { reason, more, .. } => (reason, more),
+        };
+        let (subject, freeze) = match cause {
+            Cause::Frozen { subject, freeze, .. } => (subject, freeze),
+            _ => (Subject::Constraint, None),
         };
         let dropped = with.len().saturating_sub(MAX_NAMED);
-        Self { id, constraint, reason, with: with.split_off(dropped), more: more.saturating_add(dropped) }
+        Self {
+            id,
+            subject,
+            freeze,
+            constraint,
+            reason,
+            with: with.split_off(dropped),
+            more: more.saturating_add(dropped),
+        }
     }
 }

@@ -171,7 +171,9 @@ impl Layout {
         }
         let priority =
             if priority == UNWRITTEN { unwritten_priority(self.shapes.id(shape), field) } else { priority };
-        self.solver.add_in_column(shape, column, (raw, priority), |column| self.shapes.field(column))
+        let attr =
+            self.solver.add_in_column(shape, column, (raw, priority), |column| self.shapes.field(column));
+        self.pin_if_frozen(shape, field, attr)
     }
 
     /// Puts a shape in the line that its origin's raw value names.

@@ -41,6 +41,9 @@ impl Layout {
         drop(plain);
         let mut layout = loader.finish();
         layout.activate_stored();
+        if layout.has_freezes() {
+            layout.solver.solve();
+        }
         layout.solve();
         Ok(layout)
     }
@@ -112,8 +115,12 @@ impl<'a> Sections<'a> {
 impl Loader {
     pub(super) fn load(&mut self, columns: &[Stored]) -> Result<(), DecodeError> {
         let (first, mut rest) = columns.split_at(FIRST_COLUMNS + CHECK_COLUMNS);
-        let counts: Counts;
-        (counts, self.layout.unjudged) = Unpacked::new(&[first[COUNTS]]).read(|columns| columns[0].take())?;
+        let counts = Unpacked::new(&[first[COUNTS]]).read(|columns| {
+            let counts: Counts;
+            (counts, self.layout.unjudged) = columns[0].take()?;
+            self.layout.merge_freezes(&mut columns[0], |_| false, |_, id| self.lasts.checked(id).is_ok())?;
+            Ok(counts)
+        })?;
         let shapes = Sections::take(&mut rest, SHAPE_COLUMNS, SECTION_SHAPES, counts.shapes)?;
         let constraints =
             Sections::take(&mut rest, CONSTRAINT_COLUMNS, SECTION_CONSTRAINTS, counts.constraints)?;

@@ -68,9 +68,9 @@ impl<'a> AttributeView<'a> {
         solver.is_text(self.attr).then(|| solver.texts.get(solver.value(self.attr)))?
     }
 
-    /// Whether no write can change it.
+    /// Whether no write can change it, for a lock or for a freeze.
     pub fn is_locked(&self) -> bool {
-        self.layout.solver.is_locked(self.attr)
+        self.layout.holds().on(self.attr) != crate::Hold::Free
     }
 
     /// Whether it shows its own write or keep.
@@ -81,7 +81,8 @@ impl<'a> AttributeView<'a> {
     /// Whether a constraint names it and nothing else.
     pub fn has_lock(&self) -> bool {
         let solver = &self.layout.solver;
-        self.is_locked() && solver.constraints_at(self.attr).any(|con| solver.terms(con).count() == 1)
+        solver.is_locked(self.attr)
+            && solver.constraints_at(self.attr).any(|con| solver.terms(con).count() == 1)
     }
 
     /// The priority of its latest write. One that only a formula has given its shape counts as made with the shape.

@@ -88,6 +88,14 @@ impl Layout {
                 }
                 Op::Delete { shape } => name_of(shape).map(|shape| Ok(Request::Delete { shape })),
                 Op::Uncheck { check } => name_of(check).map(|check| Ok(Request::Uncheck { check })),
+                Op::Freeze(freeze) if freeze.mends().is_some() => {
+                    return vec![Ok(Request::Mend { freeze: freeze.sign.name.clone() })];
+                }
+                Op::Freeze(freeze) => Some(Ok(Request::Freeze {
+                    sign: freeze.sign.clone().into(),
+                    shapes: freeze.frozen().iter().filter_map(name_of).collect(),
+                })),
+                Op::Thaw(thaw) => Some(Ok(Request::Thaw { freeze: thaw.name.clone() })),
                 Op::Heard { .. }
                 | Op::Saw { .. }
                 | Op::Start { .. }

@@ -7,7 +7,7 @@ use loft_layout::{Edit, Id, Layout, Op, Priority, Ruling, Value, Writer, Written
 use loft_settlement::lost::{Entry, Key, Row, Work};
 
 use crate::support::seeds;
-use crate::{Run, converge, play};
+use crate::{Mix, Run, converge, play};
 
 fn is_first_value(write: Priority, (shape, _): &Place) -> bool {
     write.with_part(0) == shape.with_part(0)
@@ -33,7 +33,7 @@ fn named(edit: &Edit) -> impl Iterator<Item = Priority> {
 /// The writes that are sources.
 pub fn sources(layout: &Layout) -> BTreeMap<Priority, Place> {
     let all = layout.shapes().flat_map(|shape| shape.attributes());
-    let all = all.filter(|it| it.is_source() && it.kept().is_none());
+    let all = all.filter(|it| it.is_source() && it.kept().is_none() && it.held_by().is_none());
     let all = all.map(|it| (it.written(), (it.shape().id(), it.field().clone())));
     all.filter(|(write, place)| !is_first_value(*write, place)).collect()
 }
@@ -76,7 +76,16 @@ fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64
             }
         }
     }
-    last.retain(|(_, place), (_, value)| picture.values.get(place) != Some(value));
+    // A deleted shape's value may show on the first that stands for it.
+    let shown = |place: &Place| {
+        picture.values.get(place).or_else(|| {
+            let origin = Value::Text(format!("{:?}", place.0));
+            let ((shape, _), _) =
+                picture.values.iter().find(|(it, value)| it.1.is_origin() && **value == origin)?;
+            picture.values.get(&(*shape, place.1.clone()))
+        })
+    };
+    last.retain(|(_, place), (_, value)| shown(place) != Some(&value.or_empty(&place.1).shown()));
     ties.retain(|id| !picture.computes.contains_key(id) && !picture.checks.contains_key(id));
     let gone = last.into_values().map(|(write, _)| write).chain(ties);
     gone.filter(|id| !given_up.contains(id)).map(Key::Work).collect()
@@ -124,17 +133,26 @@ fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> 
     open
 }
 
+/// The open entries, which must be those of the plain rule.
+pub fn check_record(run: &Run) -> BTreeMap<Key, Entry> {
+    let ((edits, rulings), settled) = (run.edits_and_rulings(), run.trailing.layout());
+    let open = open_entries(&run.rows, settled, Writer::get);
+    let mut expected = plainly_lost(&edits, &rulings, Writer::get);
+    expected.extend(renamed(settled));
+    assert_eq!(BTreeSet::from_iter(open.keys().copied()), expected);
+    open
+}
+
 #[test]
 fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arrive() {
     let (mut kinds, mut compared) = ([0; 4], 0);
     for seed in seeds(300) {
-        let (mut run, overdue) = converge(seed, false);
-        assert!(run.rows == play(seed, false, false).0.rows, "seed {seed}: a checkpoint changes the rows");
-        let ((edits, rulings), settled) = (run.edits_and_rulings(), run.trailing.layout());
-        let open = open_entries(&run.rows, settled, Writer::get);
-        let mut expected = plainly_lost(&edits, &rulings, Writer::get);
-        expected.extend(renamed(settled));
-        assert_eq!(BTreeSet::from_iter(open.keys().copied()), expected, "seed {seed}");
+        let (mut run, overdue) = converge(seed, Mix::Plain);
+        assert!(
+            run.rows == play(seed, Mix::Plain, false).0.rows,
+            "seed {seed}: a checkpoint changes the rows"
+        );
+        let open = check_record(&run);
         compared += usize::from(overdue > 0);
         check_two_writers_of_one_user(&run);
         for entry in open.values() {
@@ -152,7 +170,7 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
             while copy.provisional.is_due() {
                 copy.provisional.look(&mut copy.layout, 6);
             }
-            let own = expected.iter().copied().filter(|key| key.priority().writer().get() == writer);
+            let own = open.keys().copied().filter(|key| key.priority().writer().get() == writer);
             let found = copy.provisional.entries().map(Entry::key);
             assert_eq!(Vec::from_iter(found), Vec::from_iter(own), "seed {seed}, writer {writer}");
         }

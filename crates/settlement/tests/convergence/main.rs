@@ -1,5 +1,6 @@
 //! Seeded runs of several authors, an arbiter and a trailing copy, with edits delivered late and twice.
 
+mod freezes;
 mod lost;
 #[path = "../../../layout/tests/support/mod.rs"]
 mod support;
@@ -70,11 +71,21 @@ impl Copy {
         }
         self.layout.solve();
         self.layout.self_check().unwrap();
+        freezes::check(&self.layout);
         self.provisional.look(&mut self.layout, 6);
     }
 }
 
+/// What a run has besides ordinary edits.
+#[derive(Clone, Copy, PartialEq)]
+enum Mix {
+    Plain,
+    Forgeries,
+    Freezes,
+}
+
 struct Run {
+    mix: Mix,
     random: ChaCha8Rng,
     history: Vec<Event>,
     /// The first is the arbiter's.
@@ -108,7 +119,10 @@ impl Run {
 
     fn edit(&mut self, author: usize) {
         let copy = &mut self.copies[author];
-        let request = random_request(&copy.layout, &mut self.random, 0);
+        let request = match self.mix {
+            Mix::Freezes => freezes::request(&copy.layout, &mut self.random),
+            _ => random_request(&copy.layout, &mut self.random, 0),
+        };
         let before = copy.layout.checkpoint();
         let sources = lost::sources(&copy.layout);
         let now = self.clock + self.random.random_range(0..40);
@@ -247,11 +261,11 @@ impl Run {
 }
 
 /// Plays a run to its end, and checks that all copies agree. Also returns how many edits were overdue.
-fn converge(seed: u64, with_forgeries: bool) -> (Run, u64) {
-    play(seed, with_forgeries, true)
+fn converge(seed: u64, mix: Mix) -> (Run, u64) {
+    play(seed, mix, true)
 }
 
-fn play(seed: u64, with_forgeries: bool, reloads: bool) -> (Run, u64) {
+fn play(seed: u64, mix: Mix, reloads: bool) -> (Run, u64) {
     loft_layout::Tuning::draw(seed);
     let random = ChaCha8Rng::seed_from_u64(seed);
     let copies = vec![Copy::default(); 4];
@@ -259,6 +273,7 @@ fn play(seed: u64, with_forgeries: bool, reloads: bool) -> (Run, u64) {
     let (retention, library) = (Retention { total_bytes, volume_bytes: 200 }, BTreeMap::new());
     let trailing = Trailing::new();
     let mut run = Run {
+        mix,
         random,
         history: vec![],
         copies,
@@ -279,7 +294,7 @@ fn play(seed: u64, with_forgeries: bool, reloads: bool) -> (Run, u64) {
             run.copies[copy].layout = Layout::load(&run.copies[copy].layout.checkpoint()).unwrap();
         }
         match run.random.random_range(0..100) {
-            0..15 if copy > 0 && with_forgeries => run.forge(copy),
+            0..15 if copy > 0 && mix == Mix::Forgeries => run.forge(copy),
             0..60 if copy > 0 => run.edit(copy),
             60..72 if seed % 4 > 1 => overdue += run.settle(run.clock),
             0..85 => {
@@ -311,7 +326,7 @@ fn play(seed: u64, with_forgeries: bool, reloads: bool) -> (Run, u64) {
 fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
     let (mut with_belated, mut with_overdue, mut corrections, mut rejections) = (0, 0, 0, 0);
     for seed in seeds(600) {
-        let (run, overdue) = converge(seed, false);
+        let (run, overdue) = converge(seed, Mix::Plain);
         assert!(run.copies[0].layout.constraints().all(|it| it.computes().is_some()), "seed {seed}");
         let (edits, rulings) = run.edits_and_rulings();
         corrections += rulings.iter().map(|ruling| ruling.corrections.len()).sum::<usize>();
@@ -332,7 +347,7 @@ fn every_causal_order_gives_the_same_bytes_and_settles_to_the_serial_result() {
 fn copies_agree_when_definitions_and_keeps_name_attributes_that_their_author_had_not_seen() {
     let mut accepted_and_rejected = BTreeSet::new();
     for seed in seeds(400) {
-        let (run, _) = converge(seed, true);
+        let (run, _) = converge(seed, Mix::Forgeries);
         let (edits, rulings) = run.edits_and_rulings();
         assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings), "seed {seed}");
         let mut replayed = Copy::default();

@@ -1,0 +1,198 @@
+//! Requests that freeze, thaw and mend, and the refusals that freezes cause.
+
+use loft_layout::raw::{Missing, Original, OriginalTie};
+use loft_layout::{Field, FreezeView, MAX_NAME_BYTES, MAX_NOTE_BYTES, Op, Reason, Refusal, Sign, Value};
+use loft_solver::{Attr, Hold};
+
+use super::naming::Threat;
+use super::{Draft, check_name};
+use crate::free_id;
+
+impl Draft<'_> {
+    pub(super) fn freeze(&mut self, sign: &Sign, shapes: &[String]) -> Result<(), Refusal> {
+        check_name("a freeze's name", &sign.name)?;
+        if sign.note.len() > MAX_NOTE_BYTES || sign.owner.len() > MAX_NAME_BYTES {
+            return Err(Refusal::new(
+                Reason::Limit,
+                format!("a freeze's note holds {MAX_NOTE_BYTES} bytes at most"),
+            ));
+        }
+        if let Some(other) = self.layout.freeze(&sign.name) {
+            return Err(Refusal::new(Reason::Duplicate, format!("there is {} already", other.sign())));
+        }
+        if shapes.is_empty() {
+            return Err(Refusal::malformed("there are no shapes to freeze"));
+        }
+        let shapes: Vec<u32> = shapes.iter().map(|name| self.shape(name)).collect::<Result<_, _>>()?;
+        self.pin_shapes(&shapes, sign.clone(), None)
+    }
+
+    fn pin_shapes(
+        &mut self,
+        shapes: &[u32],
+        sign: Sign,
+        mends: Option<loft_layout::Id>,
+    ) -> Result<(), Refusal> {
+        self.solve();
+        let (freeze, pinned) = self.layout.raw().survey(shapes, self.context.edit, sign, mends)?;
+        self.expose(&pinned, Threat::Any);
+        self.push(Op::Freeze(freeze.into()))
+    }
+
+    fn accepted_freeze(&self, name: &str) -> Result<FreezeView<'_>, Refusal> {
+        match self.layout.freeze(name) {
+            None => Err(Refusal::new(Reason::Unknown, format!("there is no freeze {name:.80}"))),
+            Some(it) if it.is_pending() => {
+                Err(Refusal::new(Reason::Unknown, format!("{} has no verdict yet", it.sign())))
+            }
+            Some(freeze) => Ok(freeze),
+        }
+    }
+
+    pub(super) fn thaw(&mut self, name: &str) -> Result<(), Refusal> {
+        self.has_thaw = true;
+        self.push(Op::Thaw(self.accepted_freeze(name)?.thaw().into()))
+    }
+
+    pub(super) fn check_thaw_is_alone(&self) -> Result<(), Refusal> {
+        match self.has_thaw && !loft_layout::raw::does_one_thing(&self.ops) {
+            true => Err(Refusal::malformed(
+                "a thaw is an edit by itself, since it takes effect only with its verdict",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// Brings a freeze's missing shapes back, with those of their ties that still fit and hold, so that nothing else moves.
+    pub(super) fn mend(&mut self, name: &str) -> Result<(), Refusal> {
+        self.solve();
+        let freeze = self.accepted_freeze(name)?;
+        let (id, sign) = (freeze.id(), freeze.sign().clone());
+        if freeze.breaches().is_empty() {
+            return Err(Refusal::new(Reason::Unknown, format!("{sign} has no breach")));
+        }
+        let Missing { shapes, ties } = freeze.missing().map_err(|it| Refusal::malformed(it.to_string()))?;
+        let overruled =
+            Vec::from_iter(freeze.shapes().filter(|it| it.overruled().next().is_some()).map(|it| it.slot()));
+        overruled.into_iter().try_for_each(|shape| self.free_pins(shape))?;
+        if !shapes.is_empty() {
+            let slots: Vec<u32> = shapes
+                .iter()
+                .map(|(shape, values)| self.bring_back(shape, values))
+                .collect::<Result<_, _>>()?;
+            self.solve();
+            slots.iter().zip(&shapes).try_for_each(|(&slot, (_, values))| self.check_shows(slot, values))?;
+            self.pin_shapes(&slots, sign, Some(id))?;
+        }
+        ties.into_iter().try_for_each(|tie| self.tie_again(tie))
+    }
+
+    /// Removes the constraints that overrule a shape's pins.
+    fn free_pins(&mut self, shape: u32) -> Result<(), Refusal> {
+        loop {
+            self.solve();
+            let attr = self.layout.shape_at(shape).and_then(|it| it.overruled().next()).map(|it| it.attr());
+            let Some(con) = attr.and_then(|it| self.layout.raw().solver().flow().computing(it)) else {
+                return Ok(());
+            };
+            self.remove(con)?;
+        }
+    }
+
+    /// Makes a shape again, unless an undo has, and gives it its values.
+    fn bring_back(&mut self, original: &Original, values: &[(Field, Value)]) -> Result<u32, Refusal> {
+        let value_of = |field: &Field| values.iter().find(|it| it.0 == *field).map(|it| it.1.clone());
+        let Original { origin, name, kind } = original;
+        if self.layout.raw().shape_of_origin(*origin).is_none() {
+            let is_taken = |name: &str| self.layout.shape(name).is_some();
+            let name = if is_taken(name) { free_id(name, is_taken) } else { name.clone() };
+            let first =
+                Field::standard(kind).iter().map(|it| value_of(it).unwrap_or_else(|| Value::empty(it)));
+            self.push(Op::Create { name: (*name).into(), kind: (**kind).into(), values: first.collect() })?;
+            self.give_origin(&name, *origin)?;
+        }
+        self.solve();
+        let raw = self.layout.raw();
+        let shape = raw.shape_of_origin(*origin).expect("it is there");
+        let strays = raw.shown_attrs(shape).filter(|it| value_of(it.0).is_none());
+        let strays = strays.map(|(field, _)| (field.clone(), Value::Absent));
+        let mut writes = Vec::from_iter(values.iter().cloned().chain(strays));
+        if raw.constraints_on(shape).is_empty() {
+            writes.retain(|(field, value)| !self.shows(shape, field, value));
+        }
+        self.expose(&Vec::from_iter(writes.iter().filter_map(|it| raw.attr(shape, &it.0))), Threat::Any);
+        for (field, value) in writes {
+            self.push(Op::Write { shape: self.shape_ref(shape), field, value })?;
+        }
+        Ok(shape)
+    }
+
+    fn shows(&self, shape: u32, field: &Field, value: &Value) -> bool {
+        let raw = self.layout.raw();
+        raw.attr(shape, field).is_some_and(|attr| raw.typed(attr, raw.solver().value(attr)) == *value)
+    }
+
+    fn check_shows(&self, shape: u32, values: &[(Field, Value)]) -> Result<(), Refusal> {
+        let Some((field, _)) = values.iter().find(|(field, value)| !self.shows(shape, field, value)) else {
+            return Ok(());
+        };
+        let (name, field) = (self.layout.raw().shape_name(shape), field.name());
+        let message = format!(
+            "{name} has been made again, and a constraint holds its {field} at another value. Delete it, and mend again"
+        );
+        Err(Refusal::new(Reason::Locked, message))
+    }
+
+    fn tie_again(
+        &mut self,
+        OriginalTie { is_check, name, template, shapes, gap }: OriginalTie,
+    ) -> Result<(), Refusal> {
+        let raw = self.layout.raw();
+        let Some(slots) = shapes.iter().map(|&it| raw.shape_of_origin(it)).collect::<Option<Vec<u32>>>()
+        else {
+            return Ok(());
+        };
+        let shapes = slots.iter().map(|&it| self.shape_ref(it)).collect();
+        if is_check {
+            let is_there =
+                slots.iter().flat_map(|&it| raw.checks_on(it)).any(|it| raw.check_given_name(it) == name);
+            let is_taken = |name: &str| raw.check_named(name).is_some();
+            let name = if is_taken(&name) { free_id(&name, is_taken) } else { name }.into();
+            return if is_there {
+                Ok(())
+            } else {
+                self.push(Op::Check { name, rule: template.into(), shapes, gap })
+            };
+        }
+        let is_taken = |name: &str| raw.constraint_named(name).is_some();
+        let name = if is_taken(&name) { free_id(&name, is_taken) } else { name }.into();
+        self.solve();
+        let relation = self.layout.raw_mut().acquire_template(&template)?;
+        let (raw, form) = (self.layout.raw(), self.layout.raw().form(relation));
+        let attrs: Option<Vec<Attr>> =
+            form.terms.iter().map(|(at, field)| raw.attr(*slots.get(*at)?, field)).collect();
+        let adjustable = form.relation.adjustable();
+        let outcome = attrs.filter(|attrs| raw.may_tie_again(relation, attrs, gap)).map_or(Ok(()), |attrs| {
+            self.expose(&attrs[..adjustable], Threat::Any);
+            let template = self.state_template(relation, template)?;
+            self.push(Op::Define { name, template, shapes, gap })
+        });
+        self.layout.raw_mut().release_template(relation);
+        outcome
+    }
+
+    pub(super) fn refuse_if_frozen(&self, shape: u32) -> Result<(), Refusal> {
+        let Some(shape) = self.layout.shape_at(shape) else { return Ok(()) };
+        shape.freeze().map_or(Ok(()), |freeze| Err(freeze.refusal(&format!("{} is in", shape.name()))))
+    }
+
+    /// The refusal of a write to an attribute that is not free.
+    pub(super) fn refusal_of(&self, attr: Attr, hold: Hold, is_one_of_many: bool) -> Refusal {
+        let (name, shape) = (self.layout.raw().attr_name(attr), self.layout.raw().solver().owner(attr));
+        let rest = if is_one_of_many { ", like all else that this edit sets" } else { "" };
+        self.refuse_if_frozen(shape).err().unwrap_or_else(|| match self.layout.freeze_holding(hold) {
+            Some(freeze) => freeze.refusal(&format!("{name} is tied to")),
+            None => Refusal::new(Reason::Locked, format!("{name} is locked or computed one-way{rest}")),
+        })
+    }
+}

@@ -1,0 +1,121 @@
+//! A pending definition is **barred** if all that it could compute is held, by the accepted freezes and the active
+//! constraints before it. It then waits, as one that clashes does.
+//!
+//! One that has a free attribute takes no pin's place, and leaves every other pending one a free attribute too.
+//! The definitions in an edit that mends a freeze are never barred: they stand or fall with that.
+
+use loft_solver::{Attr, Con, Hold};
+use smallvec::SmallVec;
+
+use crate::constraints::Queue;
+use crate::{Id, Layout, Priority, Sign};
+
+impl Layout {
+    fn adjustable_in(&self, con: Con) -> SmallVec<[Attr; 4]> {
+        self.solver.terms(con).take(self.solver.adjustable(con)).collect()
+    }
+
+    /// The part that mends a freeze in the same edit as a definition.
+    pub(super) fn mending_with(&self, definition: Id) -> Option<Id> {
+        let mut beside =
+            self.freezes.all.range(definition.with_part(0)..=definition.with_part(Priority::MAX_PART));
+        beside.find(|(_, held)| held.freeze.mends().is_some()).map(|(&id, _)| id)
+    }
+
+    fn has_only_held(&mut self, con: Con) -> bool {
+        let Some(last) = self.freezes.last_accepted else { return false };
+        self.adjustable_in(con).into_iter().all(|attr| self.solver.hold_on(attr) <= Hold::Pinned(last))
+    }
+
+    fn pending_active(&self, from: Id) -> impl Iterator<Item = Con> {
+        let edits = self.unjudged.range(from.with_part(0)..);
+        let ids = edits.flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
+        ids.filter(move |&id| id >= from)
+            .filter_map(|id| self.find_constraint(id))
+            .filter(|&it| self.solver.is_active(it))
+    }
+
+    /// Whether two constraints could compute attributes of one group.
+    pub(crate) fn share_a_group(&self, active: Con, other: Con) -> bool {
+        let group = self.solver.group_of(self.solver.term(active, 0));
+        self.adjustable_in(other).into_iter().any(|attr| self.solver.group_of(attr) == group)
+    }
+
+    /// Whether an inactive constraint is barred. If later ones might make it seem so, they are queued to be tried after it.
+    #[inline]
+    pub(crate) fn is_barred(&mut self, con: Con, queue: &mut Queue) -> bool {
+        self.freezes.last_accepted.is_some() && self.has_only_held(con) && self.is_held_by_earlier(con, queue)
+    }
+
+    fn is_held_by_earlier(&mut self, con: Con, queue: &mut Queue) -> bool {
+        let (is_pending, id) = self.order(con);
+        let can_be_barred = is_pending && self.mending_with(id).is_none();
+        let is_pinned =
+            |attr| self.solver.pin(attr).is_some_and(|it| Some(it.tier) <= self.freezes.last_accepted);
+        if can_be_barred && self.adjustable_in(con).into_iter().all(is_pinned) {
+            return true;
+        }
+        let later = self.pending_active(if is_pending { id } else { Id::default() });
+        for later in Vec::from_iter(later.filter(|&it| self.share_a_group(it, con))) {
+            self.requeue(later, queue);
+        }
+        can_be_barred && self.has_only_held(con)
+    }
+
+    /// Tries again every definition that a change of pins may have barred, or let in.
+    pub(super) fn bar_afresh(&mut self) {
+        let mut queue = Queue::from_iter(self.waiting.barred().map(|con| (self.order(con), con)));
+        if self.freezes.last_accepted.is_some() {
+            let mut suspects = Vec::from_iter(self.pending_active(Id::default()));
+            suspects.retain(|&con| self.has_only_held(con));
+            suspects.into_iter().for_each(|con| self.requeue(con, &mut queue));
+        }
+        self.drain(queue);
+    }
+
+    /// If all of some attributes are held and a freeze has a part in that: its sign, and the constraints that have. Solve first.
+    pub(crate) fn bar_on(&self, attrs: &[Attr]) -> Option<(&Sign, Vec<Con>)> {
+        let (mut holds, mut flow, mut with) = (self.solver.hold_reader(), self.solver.flow(), Vec::new());
+        let sign = self.freeze_holding(attrs.iter().map(|&attr| holds.on(attr)).max()?)?.sign();
+        let (mut stack, mut seen) = (attrs.to_vec(), rustc_hash::FxHashSet::default());
+        while let Some(attr) = stack.pop() {
+            if self.solver.pin(attr).is_none()
+                && let Some(con) = flow.computing(attr).filter(|&con| seen.insert(con))
+            {
+                stack.extend(self.adjustable_in(con).into_iter().filter(|&it| it != attr));
+                with.push(con);
+            }
+        }
+        Some((sign, with))
+    }
+
+    /// Checks against the reference solver that no active definition should be barred, and that each barred one should.
+    pub(crate) fn check_barred(&self) -> Result<(), String> {
+        let mut order = self.constraints_in_order();
+        order.sort_by_key(|&con| self.order(con));
+        let is_pinned = |attr: &usize| {
+            let pin = self.solver.pin(Attr::of_cell(*attr as u32));
+            pin.is_some_and(|it| Some(it.tier) <= self.freezes.last_accepted)
+        };
+        let (pinned, mut before) =
+            (Vec::from_iter((0..self.solver.attribute_slots()).filter(is_pinned)), Vec::new());
+        for con in order {
+            let (stated, (is_pending, id)) = (self.solver.to_reference(con), self.order(con));
+            let is_due = is_pending
+                && self.freezes.last_accepted.is_some()
+                && self.mending_with(id).is_none()
+                && loft_solver::reference::has_only_held(
+                    self.solver.attribute_slots(),
+                    &before,
+                    &pinned,
+                    &stated,
+                );
+            let is_active = self.solver.is_active(con);
+            if if is_due { is_active } else { self.waiting.barred().any(|it| it == con) } {
+                return Err(format!("{} is wrongly barred, or wrongly let in", self.constraint_name(con)));
+            }
+            before.extend(is_active.then_some(stated));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! Breaches: frozen shapes that are missing or differ. They are worked out when they are read.
+
+use loft_solver::{ABSENT, Attr, Hold, RelationId};
+use rustc_hash::FxHashSet;
+
+use super::{FreezeView, Original, OriginalTie, Sign};
+use crate::registry::derived;
+use crate::{AttributeView, DecodeError, Field, Id, Layout, ShapeView, Value};
+
+/// One shape of an accepted freeze that is not as it was.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    /// The freeze's identity.
+    pub freeze: Id,
+    /// Its sign.
+    pub sign: Sign,
+    /// The shape's id.
+    pub shape: String,
+    /// The shape's origin.
+    pub origin: Id,
+    /// What is wrong.
+    pub damage: Damage,
+}
+
+/// What has become of a frozen shape.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// Somebody who had not heard of the freeze deleted it. One that was made again without mending counts too.
+    Deleted,
+    /// A constraint overrules the pin on the attribute of this name. Only a fork can bring that about.
+    Differs(String),
+}
+
+impl Breach {
+    /// It, in words.
+    pub fn message(&self) -> String {
+        match &self.damage {
+            Damage::Deleted => format!("{} was deleted from {}", self.shape, self.sign),
+            Damage::Differs(attribute) => format!("{attribute} differs from its value in {}", self.sign),
+        }
+    }
+}
+
+/// What it takes to bring a freeze's missing shapes back.
+pub struct Missing {
+    /// Each shape, with its values.
+    pub shapes: Vec<(Original, Vec<(Field, Value)>)>,
+    /// The ties that they had.
+    pub ties: Vec<OriginalTie>,
+}
+
+impl<'a> ShapeView<'a> {
+    /// Its attributes that do not show their pins.
+    pub fn overruled(&self) -> impl Iterator<Item = AttributeView<'a>> + use<'a> {
+        let layout @ Layout { solver, .. } = self.layout();
+        let differs = move |&attr: &Attr| {
+            solver.pin(attr).filter(|_| !solver.is_source(attr)).is_some_and(|pin| {
+                let (wished, shown) = (if pin.value == ABSENT { 0 } else { pin.value }, solver.value(attr));
+                if solver.is_text(attr) { !solver.texts.are_equal(wished, shown) } else { wished != shown }
+            })
+        };
+        layout.cells(self.slot()).filter(differs).map(|attr| layout.attribute_view(attr))
+    }
+}
+
+impl FreezeView<'_> {
+    /// Its breaches, in the same order on every copy. One that is pending has none.
+    pub fn breaches(&self) -> Vec<Breach> {
+        if self.is_pending() {
+            return Vec::new();
+        }
+        let breach = |shape, origin, damage| Breach {
+            freeze: self.id(),
+            sign: self.sign().clone(),
+            shape,
+            origin,
+            damage,
+        };
+        let missing = self.layout.missing_from(self.id(), |_| true).into_iter();
+        let differing = self.shapes().filter_map(|shape| {
+            let attribute = shape.overruled().min_by_key(AttributeView::field)?;
+            Some(breach(shape.name().into(), shape.origin(), Damage::Differs(attribute.name())))
+        });
+        missing.map(|(_, it)| breach(it.name, it.origin, Damage::Deleted)).chain(differing).collect()
+    }
+
+    /// Its missing shapes as they were.
+    pub fn missing(&self) -> Result<Missing, DecodeError> {
+        let (indices, originals): (Vec<_>, Vec<_>) =
+            self.layout.missing_from(self.id(), |_| true).into_iter().unzip();
+        self.freeze.blueprint.originals(&indices)?;
+        let mut values = vec![Vec::new(); indices.len()];
+        self.freeze.visit(|index, field, _, value| {
+            indices
+                .binary_search(&index)
+                .into_iter()
+                .for_each(|at| values[at].push((field.clone(), value.value())));
+        });
+        let ties = self.freeze.blueprint.ties(&originals.iter().map(|it| it.origin).collect())?;
+        Ok(Missing { shapes: originals.into_iter().zip(values).collect(), ties })
+    }
+}
+
+impl Layout {
+    /// The breaches of every freeze, oldest first.
+    pub fn breaches(&self) -> Vec<Breach> {
+        self.freezes().flat_map(|freeze| freeze.breaches()).collect()
+    }
+
+    /// The shapes that a freeze lacks, with their indices in it, but for those that some of its parts have brought back.
+    pub(super) fn missing_from(&self, id: Id, counts: impl Fn(Id) -> bool) -> Vec<(usize, Original)> {
+        let held = &self.freezes.all[&id];
+        let frozen =
+            |id: Id| self.freezes.all[&id].freeze.frozen().iter().map(move |it| it.resolve(id.with_part(0)));
+        let gone = frozen(id)
+            .enumerate()
+            .take_while(|_| !held.gone.is_empty())
+            .filter(|it| held.gone.contains(&it.1));
+        let (indices, ids): (Vec<usize>, Vec<Id>) = gone.unzip();
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        // A modified client's blueprint may be unreadable, and its breach must still be reported.
+        let unknown = |origin| Original {
+            origin,
+            name: derived("deleted", &format!("{origin:?}")),
+            kind: String::new(),
+        };
+        let originals = held
+            .freeze
+            .blueprint
+            .originals(&indices)
+            .unwrap_or_else(|_| ids.into_iter().map(unknown).collect());
+        let back = self.freezes.parts_of(id).filter(|&part| counts(part)).flat_map(frozen);
+        let back = FxHashSet::from_iter(back.filter_map(|id| Some(self.shape_with(id)?.origin())));
+        indices.into_iter().zip(originals).filter(|(_, it)| !back.contains(&it.origin)).collect()
+    }
+
+    /// Whether a constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
+    pub(crate) fn may_tie_again(&self, relation: RelationId, attrs: &[Attr], gap: i64) -> bool {
+        let (solver, relation) = (&self.solver, &self.forms.form(relation).relation);
+        let (adjustable, read) = attrs.split_at(relation.adjustable());
+        let holds = |output| solver.would_hold(relation, gap, attrs, output);
+        let naming = loft_solver::Naming { since: loft_solver::Rank::LOCKED.wish, newest: 1 };
+        if solver.clash(attrs, adjustable.len(), naming).is_some() {
+            return false;
+        }
+        let mut reader = solver.hold_reader();
+        let free = Vec::from_iter((0..adjustable.len()).filter(|&at| reader.on(attrs[at]) == Hold::Free));
+        if !free.is_empty() {
+            return free.into_iter().all(holds);
+        }
+        let way = solver.flow().way_to(adjustable.iter().copied());
+        let mut inputs = way
+            .iter()
+            .flat_map(|&con| solver.terms(con).skip(solver.adjustable(con)))
+            .chain(read.iter().copied());
+        (0..adjustable.len()).all(holds)
+            && way.iter().all(|&con| solver.is_reversible(con))
+            && inputs.all(|attr| solver.pin(attr).is_some())
+    }
+}

@@ -1,0 +1,171 @@
+//! Judging freezes and thaws. They come after all the definitions of their ruling, oldest first.
+//!
+//! | | is accepted if |
+//! |---|---|
+//! | a freeze | its name is free, its shapes are there, all its pins show, and it pins what is read on the way to them |
+//! | a part that mends one | its shapes stand for ones that were missing, and with its edit's definitions every freeze is as sound as it was |
+//! | a thaw | the freeze is there, with just the parts that it lists |
+//!
+//! Each verdict bears on the next, so they are tried out on a clone.
+
+use loft_solver::Attr;
+use rustc_hash::FxHashSet;
+
+use super::op::Pinned;
+use super::{Thaw, terms_to_pin};
+use crate::{Id, Layout, Reason, Rejection, Subject, Verdicts};
+
+impl Layout {
+    /// What a pending freeze or thaw is, and its name.
+    pub(crate) fn freeze_subject(&self, id: Id) -> Option<(Subject, &str)> {
+        let thaw = || self.freezes.thaws.get(&id).map(|thaw| (Subject::Thaw, &*thaw.name));
+        self.freezes.get(id).map(|freeze| (freeze.subject(), &*freeze.sign.name)).or_else(thaw)
+    }
+
+    /// The freezes and thaws that have no verdict, oldest first.
+    pub(crate) fn unjudged_freezes(&self) -> Vec<Id> {
+        let all = self.freezes.all.keys().chain(self.freezes.thaws.keys());
+        let mut unjudged = Vec::from_iter(all.copied().filter(|&id| self.is_unjudged(id)));
+        unjudged.sort_unstable();
+        unjudged
+    }
+
+    /// Verdicts on all that is unjudged and not in flight, where that may turn on a freeze.
+    pub(crate) fn judge_with_freezes(&self, in_flight: &[&Verdicts]) -> Verdicts {
+        let mut ids =
+            self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
+        if ids.all(|id| in_flight.iter().any(|it| it.judges(id))) {
+            return Verdicts::default();
+        }
+        let mut trial = self.clone();
+        in_flight.iter().for_each(|verdicts| drop(trial.apply_verdicts(verdicts, |_, _| true)));
+        trial.judge_in_turn()
+    }
+
+    fn judge_in_turn(&mut self) -> Verdicts {
+        // A mending's definitions wait for its turn, and bear on no other's verdict.
+        let ids = self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
+        let ties =
+            Vec::from_iter(ids.filter_map(|id| Some((self.mending_with(id)?, self.find_constraint(id)?))));
+        self.set_aside(&Vec::from_iter(ties.iter().map(|it| it.1)));
+        self.solve();
+        let mut verdicts = self.judge_definitions(&[]).expect("no verdict is in flight");
+        let turns = self.unjudged_freezes();
+        for rejection in &verdicts.rejected {
+            self.remove(rejection.id, None);
+        }
+        for (edit, all) in &mut self.unjudged {
+            all.retain(|it| turns.binary_search(&edit.with_part(it.part)).is_ok());
+        }
+        for id in turns {
+            let (subject, name) = self
+                .freeze_subject(id)
+                .map(|(subject, name)| (subject, name.to_owned()))
+                .expect("it is pending");
+            let ties = Vec::from_iter(ties.iter().filter(|it| it.0 == id).map(|it| it.1));
+            if let Err(reason) = self.try_out(id, &ties) {
+                for con in ties {
+                    let name = self.constraints.given_name(con.0).into();
+                    let freeze = self.freezes.get(id).map(|it| it.sign.clone().into());
+                    verdicts.rejected.push(Rejection {
+                        freeze,
+                        ..Rejection::blameless(self.solver.priority(con), name, Reason::Conflict)
+                    });
+                    self.drop_constraint(con, None);
+                }
+                verdicts.rejected.push(Rejection { subject, ..Rejection::blameless(id, name, reason) });
+                self.drop_freeze(id);
+            }
+        }
+        verdicts.rejected.sort_by_key(|it| it.id);
+        verdicts
+    }
+
+    /// Accepts a freeze or a thaw, with some definitions that were set aside, or says why they must all be dropped.
+    fn try_out(&mut self, id: Id, ties: &[loft_solver::Con]) -> Result<(), Reason> {
+        if let Some(thaw) = self.freezes.thaws.get(&id).cloned() {
+            // What it writes bears on no verdict.
+            return self.check_thaw(&thaw).map(|()| thaw.ended().for_each(|id| self.drop_freeze(id)));
+        }
+        self.solve();
+        let accepted = self.freezes.all.keys().copied().filter(|&other| !self.is_unjudged(other));
+        let at_risk = accepted.filter(|&other| other > id || !ties.is_empty());
+        let at_risk = Vec::from_iter(
+            at_risk.filter(|&other| self.is_sound(other, |attr| self.is_pinned_for_good(attr))),
+        );
+        self.retry_all(ties);
+        self.solve();
+        self.check_freeze(id)?;
+        self.unjudged.entry(id.with_part(0)).or_default().retain(|it| it.part != id.part());
+        self.conclude_freeze(id, true);
+        self.solve();
+        let is_sound = |&other: &Id| self.is_sound(other, |attr| self.is_pinned_for_good(attr));
+        let fits =
+            ties.iter().all(|&con| self.solver.is_active(con)) && at_risk.iter().chain([&id]).all(is_sound);
+        fits.then_some(()).ok_or(Reason::Conflict)
+    }
+
+    fn is_pinned_for_good(&self, attr: Attr) -> bool {
+        self.solver.pin(attr).is_some_and(|pin| Some(pin.tier) <= self.freezes.last_accepted)
+    }
+
+    fn check_thaw(&self, thaw: &Thaw) -> Result<(), Reason> {
+        self.freeze_with(thaw.freeze()).filter(|it| !it.is_pending()).ok_or(Reason::Missing)?;
+        let parts = self.freezes.parts_of(thaw.freeze()).filter(|&part| !self.is_unjudged(part));
+        parts.eq(thaw.ended().skip(1)).then_some(()).ok_or(Reason::Conflict)
+    }
+
+    /// Checks the first pending freeze, whose pins rank just below the accepted ones.
+    fn check_freeze(&self, id: Id) -> Result<(), Reason> {
+        let freeze = &self.freezes.all[&id].freeze;
+        let mut shapes = freeze.frozen().iter().map(|it| it.resolve(id.with_part(0)));
+        if shapes.clone().any(|shape| self.shapes.find(shape).is_none()) {
+            return Err(Reason::Missing);
+        }
+        if let Some(whole) = freeze.mends() {
+            self.freeze_with(whole).filter(|it| !it.is_pending()).ok_or(Reason::Missing)?;
+            let missing = self.missing_from(whole, |part| !self.is_unjudged(part));
+            let missing = FxHashSet::from_iter(missing.into_iter().map(|it| it.1.origin));
+            let is_needed = shapes.all(|shape| missing.contains(&self.shapes.lines.origin_of(shape)));
+            return (is_needed && freeze.frozen > 0).then_some(()).ok_or(Reason::Duplicate);
+        }
+        if self.freezes().any(|other| !other.is_pending() && other.sign().name == freeze.sign.name) {
+            return Err(Reason::Duplicate);
+        }
+        let mut own = fixedbitset::FixedBitSet::with_capacity(self.solver.attribute_slots());
+        self.visit_pinned(id, |attr, _| own.insert(attr.index()));
+        self.is_sound(id, |attr| own.contains(attr.index())).then_some(()).ok_or(Reason::Conflict)
+    }
+
+    /// Whether a freeze's pins show, and all that must be pinned on the way to them is.
+    fn is_sound(&self, id: Id, is_pinned: impl Fn(Attr) -> bool) -> bool {
+        let (mut computed, mut all_show) = (Vec::new(), true);
+        let has_all = self.visit_pinned(id, |attr, shows| {
+            all_show &= shows;
+            computed.extend((!self.solver.is_source(attr)).then_some(attr));
+        });
+        let way = self.solver.flow().way_to(computed);
+        has_all && all_show && way.into_iter().flat_map(|con| terms_to_pin(&self.solver, con)).all(is_pinned)
+    }
+
+    /// Visits the attributes that a freeze pins, saying of each whether it shows that value. Returns whether its
+    /// shapes that are here have all of them.
+    fn visit_pinned(&self, id: Id, mut visit: impl FnMut(Attr, bool)) -> bool {
+        let (freeze, mut has_all, mut listed) = (&self.freezes.all[&id].freeze, true, FxHashSet::default());
+        let slots =
+            Vec::from_iter(freeze.shapes.iter().map(|it| self.shapes.find(it.resolve(id.with_part(0)))));
+        freeze.visit(|index, field, _, value| match slots[index].map(|shape| self.attr(shape, field)) {
+            Some(Some(attr)) => {
+                listed.extend(self.solver.column(attr).map(|_| attr));
+                visit(attr, Pinned::of(self, attr) == value);
+            }
+            Some(None) => has_all = false,
+            None => {}
+        });
+        let further = slots[..freeze.frozen].iter().flatten().flat_map(|&shape| self.further_attrs(shape));
+        for (_, attr) in further.filter(|(field, attr)| !field.is_hidden() && !listed.contains(attr)) {
+            visit(attr, [Pinned::Number(0), Pinned::Text(Some(""))].contains(&Pinned::of(self, attr)));
+        }
+        has_all
+    }
+}

@@ -1,0 +1,146 @@
+//! Reading freezes.
+
+use loft_solver::{Hold, Holds, Tier};
+
+use super::{Freeze, Sign, Thaw};
+use crate::{AttributeView, Id, Layout, Reason, Refusal, ShapeView, Subject};
+
+/// One freeze, with the parts that have mended it.
+#[derive(Clone, Copy)]
+pub struct FreezeView<'a> {
+    pub(super) layout: &'a Layout,
+    id: Id,
+    pub(super) freeze: &'a Freeze,
+}
+
+impl Freeze {
+    /// What a verdict on it is about.
+    pub fn subject(&self) -> Subject {
+        if self.mends().is_some() { Subject::Mending } else { Subject::Freeze }
+    }
+}
+
+impl<'a> FreezeView<'a> {
+    /// Its identity, whose writer is its owner's.
+    pub fn id(&self) -> Id {
+        self.id
+    }
+
+    /// Its name, owner and note.
+    pub fn sign(&self) -> &'a Sign {
+        &self.freeze.sign
+    }
+
+    /// Whether it has no verdict yet.
+    pub fn is_pending(&self) -> bool {
+        self.layout.is_unjudged(self.id)
+    }
+
+    /// Whether a thaw of it has no verdict yet.
+    pub fn is_thawing(&self) -> bool {
+        self.layout.freezes.thaws.values().any(|thaw| thaw.freeze() == self.id)
+    }
+
+    /// How many shapes it was made of.
+    pub fn shape_count(&self) -> usize {
+        self.freeze.frozen
+    }
+
+    /// Those of its shapes that are here.
+    pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
+        let layout = self.layout;
+        let ids = [self.id].into_iter().chain(layout.freezes.parts_of(self.id)).flat_map(|part| {
+            layout.freezes.all[&part].freeze.frozen().iter().map(move |it| it.resolve(part.with_part(0)))
+        });
+        ids.filter_map(|id| layout.shape_with(id))
+    }
+
+    /// The op that would end it.
+    pub fn thaw(&self) -> Thaw {
+        let layout @ Layout { solver, .. } = self.layout;
+        let strays = self.shapes().flat_map(|shape| {
+            let is_hidden = |attr| solver.pin(attr).is_some_and(|pin| pin.value == loft_solver::ABSENT);
+            let hidden = layout.further_attrs(shape.slot()).filter(move |&(_, attr)| is_hidden(attr));
+            hidden.map(move |(field, _)| (shape.id(), field.clone()))
+        });
+        let ended = [self.id].into_iter().chain(layout.freezes.parts_of(self.id)).map(crate::Ref).collect();
+        Thaw { name: self.sign().name.clone(), ended, strays: strays.collect() }
+    }
+
+    /// The refusal of an edit that would change something, which is named with how it is held.
+    pub fn refusal(&self, what: &str) -> Refusal {
+        let refusal = Refusal::new(Reason::Frozen, format!("{what} {}", self.sign()));
+        Refusal { freeze: Some(self.sign().clone().into()), ..refusal }
+    }
+}
+
+impl Layout {
+    /// Every freeze, oldest first.
+    pub fn freezes(&self) -> impl Iterator<Item = FreezeView<'_>> {
+        self.freezes.all.keys().filter_map(|&id| self.freeze_with(id))
+    }
+
+    /// Whether anything is frozen.
+    #[inline]
+    pub fn has_freezes(&self) -> bool {
+        !self.freezes.all.is_empty()
+    }
+
+    /// The freeze with a name. An accepted one comes before any that is pending.
+    pub fn freeze(&self, name: &str) -> Option<FreezeView<'_>> {
+        self.freezes().filter(|it| it.sign().name == name).min_by_key(FreezeView::is_pending)
+    }
+
+    /// The freeze with an identity.
+    pub fn freeze_with(&self, id: Id) -> Option<FreezeView<'_>> {
+        let freeze = self.freezes.get(id).filter(|it| it.mends().is_none())?;
+        Some(FreezeView { layout: self, id, freeze })
+    }
+
+    /// A part stands by itself if its freeze was thawed first, until it is rejected for that.
+    fn freeze_of_tier(&self, tier: Tier) -> FreezeView<'_> {
+        let id = self.freezes.tiers[&tier];
+        let freeze = &self.freezes.all[&id].freeze;
+        freeze.mends().and_then(|id| self.freeze_with(id)).unwrap_or(FreezeView { layout: self, id, freeze })
+    }
+
+    /// A reader that says what holds each of many attributes, for less than asking each. Solve first.
+    pub fn holds(&self) -> Holds<'_> {
+        self.solver.hold_reader()
+    }
+
+    /// The freeze behind a hold.
+    pub fn freeze_holding(&self, hold: Hold) -> Option<FreezeView<'_>> {
+        if let Hold::Pinned(tier) = hold { Some(self.freeze_of_tier(tier)) } else { None }
+    }
+
+    /// The write, definition or freeze that decides an attribute, unless it is locked.
+    pub(crate) fn taken_at(&mut self, attr: crate::Attr) -> Option<Id> {
+        self.solver.taken_at(attr).or_else(|| {
+            let hold = self.solver.hold_on(attr);
+            self.freeze_holding(hold).map(|it| it.id)
+        })
+    }
+}
+
+impl<'a> ShapeView<'a> {
+    /// The first freeze that it is in.
+    #[inline]
+    pub fn freeze(&self) -> Option<FreezeView<'a>> {
+        self.layout().freezes.of_shape(self.slot()).map(|tier| self.layout().freeze_of_tier(tier))
+    }
+
+    /// Whether it is in any.
+    #[inline]
+    pub fn is_frozen(&self) -> bool {
+        self.layout().freezes.of_shape(self.slot()).is_some()
+    }
+}
+
+impl<'a> AttributeView<'a> {
+    /// The freeze that pins it, or holds it through constraints.
+    pub fn held_by(&self) -> Option<FreezeView<'a>> {
+        let layout = self.shape().layout();
+        layout.freeze_holding(layout.holds().on(self.attr()))
+    }
+}

@@ -1,0 +1,84 @@
+//! The same runs with freezes, thaws and mendings among the edits.
+
+use std::collections::BTreeSet;
+
+use loft_authoring::Authoring;
+use loft_layout::model::{Picture, check_freezes, observe, replay};
+use loft_layout::{Damage, Layout, Op, Request, Ruling, Sign, Writer};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::{random_request, seeds};
+use crate::{Mix, converge};
+
+pub fn request(layout: &Layout, random: &mut ChaCha8Rng) -> Request {
+    let freeze = format!("F{}", random.random_range(0..3));
+    match (layout.freeze(&freeze), random.random_range(0..12)) {
+        (Some(it), 0..6) if !it.breaches().is_empty() => Request::Mend { freeze },
+        (Some(_), 0..3) => Request::Thaw { freeze },
+        (None, 0..2) => {
+            let count = random.random_range(1..4);
+            let shapes = layout.shapes().map(|it| it.name().into()).choose_multiple(random, count);
+            Request::Freeze { sign: Sign { name: freeze, ..Sign::default() }.into(), shapes }
+        }
+        _ => random_request(layout, random, 0),
+    }
+}
+
+/// Nothing in an accepted freeze has changed, but for the deletions that are reported.
+pub fn check(layout: &Layout) {
+    check_freezes(layout).unwrap();
+    assert!(layout.breaches().iter().all(|it| it.damage == Damage::Deleted), "{:?}", layout.breaches());
+}
+
+fn assert_nothing_moved(before: &Picture, after: &Layout, request: &Request) {
+    let after = observe(after).values;
+    let moved = before.values.iter().find(|&(place, value)| after.get(place).is_some_and(|it| it != value));
+    assert_eq!(moved, None, "{request:?}");
+}
+
+#[test]
+fn freezes_hold_on_every_copy_at_every_stage_and_settle_to_the_serial_result() {
+    let (mut outcomes, mut breaches, mut barred) = (BTreeSet::new(), 0, 0);
+    for seed in seeds(300) {
+        let (run, _) = converge(seed, Mix::Freezes);
+        let ((edits, rulings), layout) = (run.edits_and_rulings(), &run.copies[0].layout);
+        assert_eq!(observe(layout), replay(&edits, &rulings), "seed {seed}");
+        let rejected = || rulings.iter().flat_map(|it| &it.verdicts.rejected);
+        for (id, op) in edits.iter().flat_map(|edit| edit.parts()) {
+            if let (Op::Freeze(_) | Op::Thaw(_), Some((subject, _))) = (op, op.subject()) {
+                outcomes.insert((subject.as_str(), rejected().any(|it| it.id == id)));
+            }
+        }
+        breaches += layout.breaches().len();
+        barred += rejected().filter(|it| it.freeze.is_some()).count();
+        crate::lost::check_record(&run);
+    }
+    println!("{breaches} breaches stand, and {barred} definitions were barred");
+    assert!(outcomes.len() == 6 && breaches > 0 && barred > 0, "{outcomes:?}");
+}
+
+/// The equations have midpoints, gears and divisions by zero, none of which gives its inputs back when it is turned round.
+#[test]
+fn with_one_author_every_freeze_is_accepted_and_neither_it_nor_its_thaw_moves_anything() {
+    let mut count = 0;
+    for seed in seeds(300) {
+        let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), Layout::new());
+        for now in 1..300 {
+            let (request, before) = (request(&layout, &mut random), observe(&layout));
+            if layout.author(Writer::from_random(1), now, &request).is_ok() {
+                let verdicts = layout.judge_after(&[]);
+                assert_eq!(verdicts.rejected, []);
+                layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+                layout.solve();
+                check(&layout);
+                if matches!(request, Request::Freeze { .. } | Request::Thaw { .. }) {
+                    assert_nothing_moved(&before, &layout, &request);
+                    count += 1;
+                }
+            }
+        }
+    }
+    println!("{count} freezes and thaws");
+    assert!(count > 0);
+}
