@@ -38,6 +38,12 @@ impl User {
         (*role >= needed).then_some(()).ok_or_else(problem)
     }
 
+    /// What the user may freeze and thaw in a cluster at some level.
+    pub fn permit(&self, level: loft_wire::Level) -> loft_wire::Permit {
+        let is_administrator = self.role == Role::Administrator;
+        loft_wire::Permit { author: self.author, name: self.name.clone(), is_administrator, level }
+    }
+
     /// The role that the user's copies have.
     pub fn copy_role(&self) -> Role {
         if self.is_archived { Role::Viewer } else { self.role }

@@ -32,6 +32,11 @@ pub async fn draft(
     let request = loft_formats::parse_edit(&text)?;
     catch_up(&live, &mut call).await?;
     let drafting = async {
+        let permit = live.permit(&call.user);
+        let request = match loft_authoring::needs_signing(&request) {
+            true => live.read(move |layout| crate::freezes::signed(layout, &request, &permit)).await??,
+            false => request,
+        };
         if text.len() <= SHORT_EDIT_BYTES {
             return live.draft(call.user.author, request).await;
         }
@@ -62,6 +67,13 @@ pub async fn save(
     let draft = seal.open(&draft_in(&call.text(body, MAX_DRAFT_BYTES + ENVELOPE_BYTES).await?)?)?;
     if Author::of_writer(draft.id.writer.get()) != Some(call.user.author) {
         return Err(Problem::new(StatusCode::FORBIDDEN, "forbidden", "the draft is another user's"));
+    }
+    // Its user may have ceased to be an administrator since.
+    for op in draft.decode().ops {
+        if let loft_layout::Op::Thaw(thaw) = op {
+            let allowed = live.permit(&call.user).check_thaw(&thaw.name, thaw.freeze().writer_number());
+            allowed.map_err(loft_access::Denied::Forbidden)?;
+        }
     }
     call.in_time("the edit to be saved. It may yet be: send the same draft again", live.save(&draft)).await?;
     let saved = event::plain("saved", None).field("edit", &draft.id.text());

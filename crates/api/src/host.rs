@@ -36,6 +36,9 @@ pub trait Host: Send + Sync {
     /// writer, and then that it has none, saved or not.
     fn is_nowhere(&self, writer: Writer) -> BoxFuture<'_, bool>;
 
+    /// The cluster's level, as far as this server has heard.
+    fn level(&self) -> loft_wire::Level;
+
     /// One record of the register, as far as this server has heard.
     fn record(&self, key: &str) -> Option<Bytes>;
 

@@ -55,6 +55,11 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
         reports.retain(|report| Some(place_of(report)) >= from);
         reports.sort_by_key(place_of);
         let (mut page, mut size_bytes, mut next) = (Vec::new(), 0, None);
+        let own = layout
+            .freezes()
+            .filter(|it| from.is_none() && Author::of_writer(it.id().writer_number()) == Some(user));
+        let breach = |it| loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), it);
+        let breaches = Vec::from_iter(own.filter_map(breach).map(ObjectWriter::finish));
         for report in reports {
             if page.len() == limit || size_bytes > PAGE_BYTES {
                 next = Some(format!("{}{}", report.keys[0], SIDES[report.side as usize].1));
@@ -66,7 +71,9 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
             );
             size_bytes += page[page.len() - 1].len();
         }
-        ObjectWriter::default().raw("entries", &format!("[{}]", page.join(","))).field("next", &next)
+        ObjectWriter::default()
+            .raw("entries", &format!("[{}]", [breaches, page].concat().join(",")))
+            .field("next", &next)
     });
     call.in_time(BUSY, page).await.map(Json)
 }

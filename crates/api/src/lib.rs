@@ -9,6 +9,7 @@ mod delivery;
 mod draft;
 mod edits;
 mod files;
+mod freezes;
 mod host;
 mod inbox;
 mod live;

@@ -138,6 +138,10 @@ impl Live {
         .await?
     }
 
+    pub(crate) fn permit(&self, user: &User) -> loft_wire::Permit {
+        user.permit(self.host.level())
+    }
+
     pub(crate) fn previews(&self) -> std::sync::MutexGuard<'_, Previews> {
         self.previews.lock().expect("a panic ends the process")
     }

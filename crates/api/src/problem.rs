@@ -73,6 +73,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let status = match refusal.reason {
             Reason::Malformed | Reason::Limit => StatusCode::BAD_REQUEST,
+            Reason::Forbidden => StatusCode::FORBIDDEN,
             _ => StatusCode::CONFLICT,
         };
         Self { status, event: event::refused(&refusal, None) }

@@ -20,7 +20,7 @@ pub(crate) const MAX_PAGE_ITEMS: u64 = 10_000;
 pub(crate) const PAGE_BYTES: usize = 4 << 20;
 const MAX_PROBLEMS: u64 = 1_000_000;
 
-type Named = Result<Path<(String, String)>, PathRejection>;
+pub(crate) type Named = Result<Path<(String, String)>, PathRejection>;
 
 /// Waits for what `after` and `sync` ask for. It takes the last of the query.
 pub async fn catch_up(live: &Live, call: &mut Call) -> Result<(), Problem> {
@@ -62,7 +62,7 @@ pub(crate) fn take_settling(call: &mut Call) -> Result<(bool, &'static str), Pro
     Ok((sync, awaited))
 }
 
-async fn answer(
+pub(crate) async fn answer(
     live: Live,
     mut call: Call,
     read: impl FnOnce(&Layout) -> Result<ObjectWriter, Problem> + Send + 'static,
@@ -87,11 +87,11 @@ async fn answer_query(
         .map(Json)
 }
 
-fn unknown(what: &str, name: &str) -> Problem {
+pub(crate) fn unknown(what: &str, name: &str) -> Problem {
     Problem::new(StatusCode::NOT_FOUND, Reason::Unknown.as_str(), format!("there is no {what} {name:.80}"))
 }
 
-fn name_in(path: Named) -> Result<String, Problem> {
+pub(crate) fn name_in(path: Named) -> Result<String, Problem> {
     path.map(|Path((_, name))| name).map_err(|rejection| Problem::malformed(rejection.body_text()))
 }
 

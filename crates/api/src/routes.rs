@@ -8,7 +8,7 @@ use loft_cluster::ClusterFile;
 
 use crate::draft::Seal;
 use crate::oversight::{Users, oversee};
-use crate::{Live, edits, files, inbox, reads};
+use crate::{Live, edits, files, freezes, inbox, reads};
 
 /// It names no address or layout, so it is the same for every cluster, and no secret.
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -33,6 +33,12 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
         .route("/layouts/{layout}/inbox", get(inbox::list))
         .route("/layouts/{layout}/inbox/dismiss", post(inbox::dismiss))
         .route("/layouts/{layout}/inbox/restore", post(inbox::restore))
+        .route("/layouts/{layout}/freezes", get(freezes::list))
+        .route(
+            "/layouts/{layout}/freezes/{name}",
+            get(freezes::one).put(freezes::freeze).delete(freezes::thaw),
+        )
+        .route("/layouts/{layout}/freezes/{name}/mend", post(freezes::mend))
         .route("/layouts/{layout}/export", get(files::export))
         .route("/layouts/{layout}/snapshot", get(files::snapshot))
         .route("/layouts/{layout}/import", post(files::import))

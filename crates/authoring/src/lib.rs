@@ -23,6 +23,7 @@ mod draft;
 mod import;
 mod obstacles;
 mod restore;
+mod signing;
 
 pub use blanks::rise_of;
 pub use draft::{Author, Authored, Authoring};
@@ -31,3 +32,4 @@ pub use import::{
 };
 pub use obstacles::obstacles;
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id};
+pub use signing::{needs_signing, signed};

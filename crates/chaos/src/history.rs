@@ -65,6 +65,8 @@ pub enum Event {
     /// Of the shapes that an import or a flood `made`, an export has `found`, and `right` of those have the right values.
     /// Unless it `is_owed`, the import was not acknowledged.
     Counted { source: String, made: usize, found: usize, right: usize, is_owed: bool },
+    /// A freeze that was accepted had `pinned` some attributes. A copy has `shown` them, and reports some shapes as `breached`.
+    Frozen { source: String, pinned: Value, shown: Value, breached: BTreeSet<String> },
     /// A server listed the history of a run's counter: its values, the newest first, and the users who are named.
     /// If it says that it has thinned or forgotten edits up to some date, `recent` counts those that it dates later.
     Traced { run: Run, server: String, numbers: Vec<usize>, users: BTreeSet<String>, recent: Option<usize> },

@@ -55,6 +55,7 @@ async fn open(connector: &Connector, address: &str) -> Result<Socket> {
         layout,
         writers: Vec::new(),
         makers: Vec::new(),
+        permit: None,
         have: None,
         needs: Default::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -194,6 +194,11 @@ impl Client {
         self.copy.inbox()
     }
 
+    /// The freezes of this client's user.
+    pub fn own_freezes(&self) -> impl Iterator<Item = loft_layout::FreezeView<'_>> {
+        self.copy.own_freezes()
+    }
+
     /// The edit that would bring a report's work back now.
     pub fn restoration(&mut self, report: &Report) -> Restoration {
         self.copy.restore(&report.pieces)

@@ -27,7 +27,9 @@ fn visit_ids(request: &Request, visit: &mut impl FnMut(Thing, &str)) {
             .iter()
             .flat_map(|(name, _)| split_attribute(name))
             .for_each(|it| visit(Thing::Shape, &it.0)),
-        Request::Move { shapes, .. } => shapes.iter().for_each(|shape| visit(Thing::Shape, shape)),
+        Request::Move { shapes, .. } | Request::Freeze { shapes, .. } => {
+            shapes.iter().for_each(|shape| visit(Thing::Shape, shape))
+        }
         Request::Define { eq: text, .. } | Request::Check { rule: text, .. } => {
             attributes_in(text).iter().flatten().for_each(|it| visit(Thing::Shape, &it.0))
         }
@@ -46,6 +48,9 @@ fn with_ids(request: &Request, rename: &impl Fn(Thing, &str) -> String) -> Reque
             Request::Move { shapes: shapes.iter().map(|it| shape_id(it)).collect(), dx: *dx, dy: *dy }
         }
         Request::Set { .. } | Request::Define { .. } | Request::Check { .. } => request.with_shapes(shape_id),
+        Request::Freeze { sign, shapes } => {
+            Request::Freeze { sign: sign.clone(), shapes: shapes.iter().map(|it| shape_id(it)).collect() }
+        }
         Request::Delete { shape } => Request::Delete { shape: shape_id(shape) },
         Request::Remove { constraint } => {
             Request::Remove { constraint: rename(Thing::Constraint, constraint) }

@@ -72,6 +72,11 @@ pub struct LocalCopy {
     pub(crate) cut_off: bool,
     /// The highest that a node has said the cluster is at.
     pub(crate) level: loft_wire::Level,
+    pub(crate) permit: Option<loft_wire::Permit>,
+    /// An edit that a node has [forbidden](crate::permit).
+    pub(crate) forbidden: Option<Priority>,
+    /// The [losses](loft_layout::FreezeView::losses) of its user's freezes, as it last looked.
+    pub(crate) freeze_losses: BTreeMap<Priority, usize>,
     /// From when the whole digest is to be checked.
     pub(crate) check_us: u64,
     pub(crate) keeper: Option<Keeper>,
@@ -126,6 +131,9 @@ impl LocalCopy {
             parting: Parting::No,
             trial: Trial::default(),
             too_early_us: None,
+            permit: None,
+            forbidden: None,
+            freeze_losses: BTreeMap::new(),
             unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
             connection: None,
@@ -173,6 +181,7 @@ impl LocalCopy {
     ) -> Result<Applied, Refusal> {
         self.clock.watch(now_us);
         self.check_room(request)?;
+        let request = &*self.signed(request)?;
         let stamp = (self.writer, self.server_time(now_us));
         let authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
         let edit = Bytes::from(authored.edit.encode());
@@ -290,6 +299,7 @@ impl LocalCopy {
         }
         self.tend_second(now_us);
         self.watch_holdup(now_us);
+        self.watch_breaches();
         self.tend_inbox(now_us);
         self.store(now_us, now_us >= self.tidy_us);
         if self.connection.is_some() {

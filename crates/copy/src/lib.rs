@@ -21,6 +21,7 @@
 //! ```
 
 mod aside;
+mod breaches;
 mod clock;
 mod config;
 mod connection;
@@ -35,6 +36,7 @@ mod outbox;
 mod output;
 mod own;
 pub mod pair;
+mod permit;
 mod receive;
 mod relocation;
 mod room;

@@ -82,6 +82,11 @@ pub struct Applied {
 /// Something that has happened. The layout already shows it, solved.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
+    /// A freeze of this copy's user has lost shapes, or had when the layout was opened.
+    Breach {
+        /// Its identity.
+        freeze: loft_layout::Id,
+    },
     /// The layout is open. Edits restored from the journal show in it.
     Ready,
     /// No node serves, so the layout opens from the stored copy alone. It comes before [`Ready`](Self::Ready).

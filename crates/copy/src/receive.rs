@@ -76,7 +76,11 @@ impl LocalCopy {
         if greeting != matches!(message, ToCopy::Welcome { .. })
             && !matches!(
                 message,
-                ToCopy::Heartbeat { .. } | ToCopy::Nodes(_) | ToCopy::Level(_) | ToCopy::KeepNothing
+                ToCopy::Heartbeat { .. }
+                    | ToCopy::Nodes(_)
+                    | ToCopy::Level(_)
+                    | ToCopy::Permit(_)
+                    | ToCopy::KeepNothing
             )
         {
             return Err("the server sent a message out of order".into());
@@ -89,6 +93,10 @@ impl LocalCopy {
         }
         match (message, reload.as_mut()) {
             (ToCopy::Level(level), _) => self.hear_level(level),
+            (ToCopy::Permit(permit), _) => self.hear_permit(permit),
+            (ToCopy::Forbidden { writer, time_us, cause }, _) => {
+                self.hear_forbidden(loft_layout::Priority::new(time_us, writer, 0), cause)?
+            }
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {

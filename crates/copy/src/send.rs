@@ -45,6 +45,7 @@ impl LocalCopy {
             layout: self.config.layout.clone(),
             writers: writers.iter().map(|writer| writer.get()).collect(),
             makers: makers.map(Writer::get).take(MAX_HELLO_WRITERS).collect(),
+            permit: None,
             have: if self.wants_snapshot { self.offered().cloned() } else { Some(self.vector.clone()) },
             needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
             purpose: match (is_second, self.ready) {

@@ -84,6 +84,7 @@ impl LocalCopy {
         }
         self.end_trial(now_us);
         self.give_up_early(now_us);
+        self.give_up_forbidden(now_us);
         self.report_finished(now_us);
         let has_lost = self.outbox.edits().iter().any(|it| it.is_open() && forked.contains(&it.writer));
         if forked.contains(&self.writer) {

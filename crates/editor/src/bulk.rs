@@ -36,7 +36,7 @@ impl Editor {
         self.trouble.remark = is_done.then(|| match selected - written {
             0 => format!("Set {field} on {}.", count(written, "shape")),
             left => format!(
-                "Set {field} on {}, and left out {} where it is locked, computed or does not apply.",
+                "Set {field} on {}, and left out {} where it is frozen, locked, computed or does not apply.",
                 count(written, "shape"),
                 count(left, "shape")
             ),
@@ -69,7 +69,7 @@ fn writes(shapes: &[ShapeView], field: &str, typed: &str) -> Result<Vec<(String,
         let is_text = match shape.attribute(field) {
             Some(attribute) if attribute.is_locked() => continue,
             Some(attribute) => attribute.field().is_text(),
-            None if is_standard(field) => continue,
+            None if is_standard(field) || shape.is_frozen() => continue,
             None => is_new_text,
         };
         let value = if is_text { Value::Text(typed.into()) } else { Value::Number(length.clone()?) };

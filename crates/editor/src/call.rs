@@ -52,6 +52,7 @@ enum Op {
         attribute: String,
     },
     DragReach,
+    Freezes,
     Tally,
     Problems,
     TakeRemark,
@@ -199,6 +200,17 @@ enum Op {
     MergeDouble {
         shape: String,
     },
+    Freeze {
+        name: String,
+        note: String,
+        query: Option<loft_query::Query>,
+    },
+    Thaw {
+        freeze: String,
+    },
+    Mend {
+        freeze: String,
+    },
     Undo,
     Redo,
 }
@@ -319,6 +331,12 @@ impl Editor {
             Op::Watch => json!(self.watch(host)),
             Op::Fix { index } => json!(self.fix(host, index)),
             Op::MergeDouble { shape } => json!(self.merge_doubles(host, &shape)),
+            Op::Freezes => json!(crate::freezes::Listed::all(layout)),
+            Op::Freeze { name, note, query } => {
+                json!(self.freeze(host, loft_layout::Sign { name, note, ..Default::default() }, query))
+            }
+            Op::Thaw { freeze } => json!(self.change_freeze(host, &Request::Thaw { freeze })),
+            Op::Mend { freeze } => json!(self.change_freeze(host, &Request::Mend { freeze })),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

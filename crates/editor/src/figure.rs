@@ -70,8 +70,10 @@ impl Symbol {
     }
 }
 
-/// How many colours there are: none, hull, the six usual systems, and four for any others.
-pub const COLOURS: usize = 12;
+/// How many colours there are: none, hull, the six usual systems, four for any others, and the last.
+pub const COLOURS: usize = 13;
+/// The colour of a frozen shape that is too small to draw as a symbol.
+pub const FROZEN: u8 = COLOURS as u8 - 1;
 
 fn colour(system: &str) -> u8 {
     match system {

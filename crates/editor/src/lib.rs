@@ -24,6 +24,7 @@ mod commands;
 mod explain;
 mod figure;
 mod filter;
+mod freezes;
 mod geometry;
 mod gesture;
 mod history;

@@ -3,7 +3,6 @@
 use loft_layout::{AttributeView, Layout, ShapeView, Value, format_mm};
 use serde::Serialize;
 
-use crate::Editor;
 use crate::bulk::MAX_HANDLED;
 use crate::explain::{Described, Problem, Watched, Wrong, describe};
 use crate::figure::{Figure, SYSTEM, Symbol, text};
@@ -11,6 +10,7 @@ use crate::geometry::{AXES, Rect};
 use crate::gesture::{Translation, offset_of};
 use crate::history::Way;
 use crate::recipes::Recipe;
+use crate::{Editor, freezes};
 
 const MOST_CONSTRAINTS: usize = 40;
 const MOST_NAMES: usize = 50;
@@ -23,6 +23,9 @@ pub struct Panel<'a> {
     /// Their system, if they agree on one.
     system: Option<String>,
     shape: Option<Shape<'a>>,
+    /// The freeze of the first of them that is frozen, and how many are.
+    frozen: Option<(freezes::Listed, usize)>,
+    breached: Vec<freezes::Listed>,
     recipes: Vec<Recipe>,
     undo: Option<&'a str>,
     redo: Option<&'a str>,
@@ -67,6 +70,8 @@ enum State {
     /// It is one-way, and writing it changes its offset.
     Rides,
     Locked,
+    /// A freeze pins or holds it.
+    Frozen,
 }
 
 /// A value as it is typed.
@@ -82,6 +87,7 @@ pub fn shown(value: &Value) -> String {
 impl Attribute {
     fn of(attribute: AttributeView) -> Self {
         let state = match attribute.is_locked() {
+            true if attribute.held_by().is_some() => State::Frozen,
             true if offset_of(attribute).is_some() => State::Rides,
             true => State::Locked,
             false if attribute.is_source() => State::Source,
@@ -164,6 +170,8 @@ impl Editor {
                 .filter(|&it| shapes.iter().all(|&shape| text(shape, SYSTEM) == it))
                 .map(Into::into),
             shape: self.selection.only(layout).map(|shape| Shape::of(self, layout, shape, &self.listed)),
+            frozen: freezes::Listed::among(&shapes),
+            breached: freezes::Listed::breached(layout),
             recipes: self.recipes(layout),
             undo: self.history.next(Way::Undo),
             redo: self.history.next(Way::Redo),

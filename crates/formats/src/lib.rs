@@ -12,6 +12,7 @@
 
 mod edit;
 pub mod event;
+mod freeze;
 mod layout_file;
 mod lines;
 mod object;
@@ -19,6 +20,7 @@ mod problem;
 mod writer;
 
 pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit, read_sign};
+pub use freeze::{freeze_json, freeze_where, with_breaches, with_freezes};
 pub use layout_file::{
     LayoutFile, OutOfRange, check_json, check_line, constraint_json, constraint_line, out_of_range_lines,
     read_layout, shape_json, shape_line, write_layout, write_part, write_shown,

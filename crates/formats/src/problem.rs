@@ -12,7 +12,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Waiting => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Overlap | ProblemKind::Through => "attr",
-        ProblemKind::Fitting | ProblemKind::Double => "shape",
+        ProblemKind::Fitting | ProblemKind::Double | ProblemKind::Breach => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);
     let object = match problem.by {
@@ -22,6 +22,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
     let object = match &problem.remedy {
         Some(Remedy::Declare(attr)) => object.field("declare", attr),
         Some(Remedy::Undeclare(attr)) => object.field("undeclare", attr),
+        Some(Remedy::Mend(freeze)) => object.field("freeze", freeze),
         None => object,
     };
     object

@@ -73,7 +73,7 @@ pub use equation::{
 };
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
-pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw};
+pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw, is_thawed};
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
 pub use load::{ImportStep, Load};

@@ -262,7 +262,7 @@ impl Model {
         }
         values.extend(thaw.strays.iter().map(|place| (place.clone(), Value::Absent)));
         for ((place, value), turn) in values.into_iter().rev().zip(1..) {
-            let rank = priority.with_part(priority.part() + turn * Priority::PARTS_PER_OP).into();
+            let rank = priority.with_part(priority.part() + turn * Priority::PARTS_PER_OP - 1).into();
             if self.shapes.contains(&place.0) && self.writes.get(&place).is_none_or(|held| held.0 < rank) {
                 self.writes.insert(place, (rank, value));
             }

@@ -230,8 +230,6 @@ impl<'a> Raw<'a> {
         fn thawed_values(thaw: &Thaw) -> Vec<(Id, Field, Value)> = thawed_values;
         /// If all of some attributes are held and a freeze has a part in that: its sign, and the constraints that have.
         fn bar_on(attrs: &[Attr]) -> Option<(&'a Sign, Vec<Con>)> = bar_on;
-        /// Whether a constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
-        fn may_tie_again(relation: RelationId, attrs: &[Attr], gap: i64) -> bool = may_tie_again;
     }
 
     // Writers and their edits.

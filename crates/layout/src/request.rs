@@ -75,6 +75,8 @@ pub enum Reason {
     ReadOnly,
     /// It would change only what a freeze holds, or delete a frozen shape.
     Frozen,
+    /// Its author may not make that freeze or thaw.
+    Forbidden,
 }
 
 impl Reason {
@@ -92,6 +94,7 @@ impl Reason {
             Self::ReadOnly => "read_only",
             Self::CutOff => "cut_off",
             Self::Frozen => "frozen",
+            Self::Forbidden => "forbidden",
         }
     }
 }

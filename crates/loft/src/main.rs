@@ -14,6 +14,7 @@ mod cluster;
 mod completions;
 mod directory;
 mod export;
+mod freeze;
 mod generate;
 mod history;
 mod import;
@@ -88,6 +89,12 @@ enum Command {
     Export(export::Args),
     Problems(problems::Args),
     Inbox(inbox::Args),
+    Freeze(freeze::FreezeArgs),
+    /// End a freeze, and wait for the verdict. For its owner or an administrator
+    Thaw(freeze::Named),
+    /// Bring back the shapes that a freeze has lost, with their ties
+    Mend(freeze::Named),
+    Freezes(freeze::ListArgs),
     Release(release::Args),
     History(history::Args),
     Activity(activity::Args),
@@ -127,6 +134,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(args) => export::run(args),
         Command::Problems(args) => problems::run(args),
         Command::Inbox(args) => inbox::run(args),
+        Command::Freeze(args) => freeze::freeze(args),
+        Command::Thaw(args) => freeze::thaw(args),
+        Command::Mend(args) => freeze::mend(args),
+        Command::Freezes(args) => freeze::list(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),
         Command::Activity(args) => activity::run(args),

@@ -98,6 +98,7 @@ async fn greet(
     node.gate.admit(&hello.secret, layout)?;
     let pass = node.gate.connect(caller, &hello.secret, &hello.layout)?;
     pass.user.check_writers(&hello.writers)?;
+    let hello = Hello { permit: Some(pass.user.permit(crate::level::known(node))), ..hello };
     node.outage().map_or(Ok((hello, pass)), |outage| Err(Refusal(ErrorKind::Unavailable, outage)))
 }
 

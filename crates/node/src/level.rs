@@ -40,6 +40,11 @@ pub async fn follow_first(node: Arc<Node>, mut first: watch::Receiver<Option<Lev
     }
 }
 
+/// The level that the cluster is known to have reached.
+pub fn known(node: &Node) -> Level {
+    node.register.level().unwrap_or(Level::own().lowest_spoken())
+}
+
 /// Waits until the cluster's level is known to be above `than`.
 pub async fn above(level: &mut watch::Receiver<Option<Level>>, than: Option<Level>) -> Level {
     let level = level.wait_for(|level| *level > than).await.expect("the node outlives its tasks");

@@ -49,6 +49,10 @@ fn moment(status: Status) -> Result<Moment, Problem> {
 }
 
 impl Host for Server {
+    fn level(&self) -> loft_wire::Level {
+        crate::level::known(&self.0)
+    }
+
     fn record(&self, key: &str) -> Option<Bytes> {
         Some(self.0.register.read().ok()?.get(key)?.value.clone())
     }
@@ -103,6 +107,7 @@ impl Host for Server {
                 layout: node.cluster.layout.clone(),
                 writers: writer.iter().map(|writer| writer.get()).collect(),
                 makers: Vec::new(),
+                permit: None,
                 have: Some(moment(status)?.visible),
                 needs,
                 purpose: loft_wire::Dialled::Opening,

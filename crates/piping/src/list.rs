@@ -16,11 +16,13 @@ pub fn problem_part_of(slot: u32) -> usize {
 impl Plant<'_> {
     pub(crate) fn problems_in(self, part: usize) -> Vec<Problem> {
         let slots = part as u32 * PART_SLOTS..self.layout.shape_slots().min((part as u32 + 1) * PART_SLOTS);
+        let deletions = self.layout.freezes().take_while(|_| part == 0).flat_map(|freeze| freeze.deletions());
+        let mut found = Vec::from_iter(deletions.map(Problem::from));
         if slots.is_empty() {
-            return Vec::new();
+            return found;
         }
         let checks = self.raw().checks_first_in(slots.clone());
-        let mut found: Vec<_> = checks.filter_map(|check| check.problem()).collect();
+        found.extend(checks.filter_map(|check| check.problem()));
         found.extend(self.raw().waiting().filter(|_| part == 0).map(|&con| self.waiting_problem(con)));
         found.retain(|problem| !self.layout.is_hidden(problem.id));
         slots
@@ -85,6 +87,9 @@ impl Plant<'_> {
 
     pub(crate) fn find_problems_of(self, shape: u32, found: &mut Vec<Problem>) {
         found.extend(self.double_problem(shape));
+        found.extend(
+            self.layout.shape_at(shape).and_then(|it| it.freeze()?.difference_of(it)).map(Problem::from),
+        );
         for (field, attr) in self.raw().attrs(shape) {
             let raw = self.solver().value(attr);
             let is_error = raw == ERROR || !(field.is_text() || in_range(raw));

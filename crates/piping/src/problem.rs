@@ -6,6 +6,8 @@ use loft_layout::{CheckView, Id, format_mm};
 /// What is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProblemKind {
+    /// A frozen shape is missing, or differs.
+    Breach,
     /// A check does not hold, or cannot be worked out.
     Check,
     /// A constraint has no verdict, and is not enforced because it does not fit.
@@ -34,6 +36,7 @@ impl ProblemKind {
     /// The word used for it in JSON and in names.
     pub fn as_str(self) -> &'static str {
         match self {
+            Self::Breach => "breach",
             Self::Check => "check",
             Self::Waiting => "waiting",
             Self::Error => "error",
@@ -49,13 +52,15 @@ impl ProblemKind {
     }
 }
 
-/// The [declaration](crate::DECLARATIONS) that would end a problem, by its full name.
+/// What would end a problem.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Remedy {
-    /// Give it a reason.
+    /// Give a reason in the [declaration](crate::DECLARATIONS) with this full name.
     Declare(String),
-    /// Empty it.
+    /// Empty that.
     Undeclare(String),
+    /// Mend the freeze with this name.
+    Mend(String),
 }
 
 /// One entry in the problem list.
@@ -65,7 +70,7 @@ pub struct Problem {
     pub kind: ProblemKind,
     /// With what: the id of a check, a constraint or a fitting, or else the name of an attribute.
     pub subject: String,
-    /// The identity of the check or constraint, or else of the first shape.
+    /// The identity of the check, constraint or freeze, or else of the first shape.
     pub id: Id,
     /// By how many micrometres, if that can be said.
     pub by: Option<i64>,
@@ -88,6 +93,21 @@ impl Problem {
     /// What the list is sorted by.
     pub fn order(&self) -> (ProblemKind, Id) {
         (self.kind, self.id)
+    }
+}
+
+impl From<loft_layout::Breach> for Problem {
+    fn from(breach: loft_layout::Breach) -> Self {
+        Self {
+            kind: ProblemKind::Breach,
+            message: breach.message(),
+            subject: breach.shape.clone(),
+            id: breach.freeze,
+            by: None,
+            shapes: vec![breach.shape],
+            gap: None,
+            remedy: Some(Remedy::Mend(breach.sign.name)),
+        }
     }
 }
 

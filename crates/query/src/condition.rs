@@ -22,6 +22,8 @@ pub enum Condition {
 pub enum Subject {
     Id,
     Kind,
+    /// The name of any freeze that the shape is in.
+    Freeze,
     Attribute(String),
     /// The id, the kind or any text.
     Words,

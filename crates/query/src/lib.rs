@@ -183,6 +183,11 @@ impl Query {
             Condition::Place(_, Region::Shape(id)) if layout.shape(id).is_none() => {
                 Some(format!("there is no shape {:.80}", quoted(id)))
             }
+            Condition::Is(Subject::Freeze, test @ Test::Among(_)) => {
+                let is_known =
+                    layout.freezes().any(|it| test.passes_text(&it.sign().name, &mut String::new()));
+                (!is_known).then(|| "there is no such freeze".into())
+            }
             Condition::Is(Subject::Attribute(name), _) => {
                 let stem = name.strip_suffix("~text").unwrap_or(name);
                 known().all(|it| it != stem).then(|| {

@@ -1,7 +1,8 @@
 //! Holding a query against the shapes of one layout.
 
-use loft_layout::{BLOCK_SLOTS, Cell, Column, Layout, Scan, places};
+use loft_layout::{BLOCK_SLOTS, Cell, Column, Id, Layout, Scan, places};
 use loft_piping::Problem;
+use rustc_hash::FxHashSet;
 
 use crate::condition::{Condition, Reach, Region, Subject, Test};
 use crate::text::may_contain;
@@ -15,6 +16,8 @@ pub struct Matcher<'a> {
     layout: &'a Layout,
     scan: Scan<'a>,
     root: Node<'a>,
+    /// The last freeze that a problem was about, and whether any of its shapes matches.
+    last_freeze: Option<(Id, bool)>,
     cells: [Cell; BLOCK_SLOTS],
 }
 
@@ -27,6 +30,12 @@ enum Node<'a> {
     Attribute(Column, Judge<'a>),
     Texts(Judge<'a>),
     Place(Reach, Area),
+    /// It holds for a shape whose first freeze is one of some, or whose slot is.
+    Freeze {
+        layout: &'a Layout,
+        firsts: FxHashSet<Option<Id>>,
+        shared: FxHashSet<u32>,
+    },
 }
 
 /// A test, with its latest answers by the keys of their texts.
@@ -84,6 +93,7 @@ impl<'a> Matcher<'a> {
         let mut scan = layout.scan();
         Self {
             root: Node::new(&query.condition, layout, &mut scan),
+            last_freeze: None,
             layout,
             scan,
             cells: [Cell::Missing; BLOCK_SLOTS],
@@ -113,19 +123,25 @@ impl<'a> Matcher<'a> {
         self.among(slot / u64::BITS, 1 << (slot % u64::BITS)) != 0
     }
 
-    /// Whether any shape of a problem matches.
+    /// Whether any shape of a problem matches. A breach concerns all that is left of its freeze.
     pub fn concerns(&mut self, problem: &Problem) -> bool {
+        if let Some(freeze) = self.layout.freeze_with(problem.id) {
+            let known = self.last_freeze.filter(|it| it.0 == problem.id).map(|it| it.1);
+            let concerns = known.unwrap_or_else(|| freeze.shapes().any(|shape| self.matches(shape.slot())));
+            return self.last_freeze.insert((problem.id, concerns)).1;
+        }
         problem.shapes.iter().any(|id| self.layout.shape(id).is_some_and(|shape| self.matches(shape.slot())))
     }
 }
 
 impl<'a> Node<'a> {
-    fn new(condition: &'a Condition, layout: &Layout, scan: &mut Scan) -> Self {
+    fn new(condition: &'a Condition, layout: &'a Layout, scan: &mut Scan) -> Self {
         let mut bind = |part| Self::new(part, layout, scan);
         match condition {
             Condition::All(parts) => Self::All(parts.iter().map(bind).collect()),
             Condition::Any(parts) => Self::Any(parts.iter().map(bind).collect()),
             Condition::Not(part) => Self::Not(Box::new(bind(part))),
+            Condition::Is(Subject::Freeze, test) => Self::of_freezes(test, layout),
             Condition::Is(Subject::Id, test) => Self::Id(Judge::new(test)),
             Condition::Is(Subject::Kind, test) => Self::Kind(Judge::new(test)),
             Condition::Is(Subject::Attribute(name), test) => {
@@ -145,6 +161,18 @@ impl<'a> Node<'a> {
         }
     }
 
+    /// A shape that is in no freeze has the empty text.
+    fn of_freezes(test: &Test, layout: &'a Layout) -> Self {
+        let passes = |name| test.passes_text(name, &mut String::new());
+        let passing = || layout.freezes().filter(|it| passes(&it.sign().name));
+        let firsts = passing().map(|it| Some(it.id())).chain(passes("").then_some(None)).collect();
+        Self::Freeze {
+            layout,
+            firsts,
+            shared: passing().flat_map(|it| it.shared_shapes()).map(|it| it.slot()).collect(),
+        }
+    }
+
     /// Those of some places at which it holds. `cells` is room to read into.
     fn holds(&mut self, scan: &mut Scan, among: u64, cells: &mut [Cell; BLOCK_SLOTS]) -> u64 {
         match self {
@@ -153,6 +181,11 @@ impl<'a> Node<'a> {
             Self::Any(parts) => {
                 parts.iter_mut().fold(0, |held, part| held | part.holds(scan, among & !held, cells))
             }
+            Self::Freeze { layout, firsts, shared } => those(among, |place| {
+                let slot = scan.block() * u64::BITS + place as u32;
+                firsts.contains(&layout.shape_at(slot).and_then(|it| it.freeze()).map(|it| it.id()))
+                    || shared.contains(&slot)
+            }),
             Self::Not(part) => among & !part.holds(scan, among, cells),
             Self::Id(judge) => {
                 let among = if scan.id_page().is_none_or(|page| judge.may_pass(page)) { among } else { 0 };

@@ -160,6 +160,7 @@ impl<'a> Parser<'a> {
         let subject = match name {
             "id" => Subject::Id,
             "kind" => Subject::Kind,
+            "freeze" if self.is(0, name) => Subject::Freeze,
             _ => Subject::Attribute(name.into()),
         };
         self.next += 1;

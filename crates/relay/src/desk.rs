@@ -61,6 +61,7 @@ impl Desk {
             layout,
             writers: Vec::new(),
             makers: Vec::new(),
+            permit: None,
             have,
             needs,
             purpose: if is_second { loft_wire::Dialled::Second } else { loft_wire::Dialled::Opening },

@@ -133,6 +133,7 @@ impl Bench {
                 layout,
                 writers: vec![copy],
                 makers: Vec::new(),
+                permit: None,
                 have,
                 needs,
                 purpose: loft_wire::Dialled::Opening,

@@ -88,6 +88,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             layout: "main".into(),
             writers,
             makers: Vec::new(),
+            permit: None,
             have,
             needs: Vector::default(),
             purpose: loft_wire::Dialled::Opening,

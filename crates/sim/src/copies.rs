@@ -278,6 +278,14 @@ impl World<'_> {
             }
         }
         self.check_nothing_shows_early(copy)?;
+        if let Some(running) = self.desks[copy].copy.as_ref().filter(|it| it.layout().has_freezes()) {
+            crate::freezes::hold(
+                &format!("c{copy}"),
+                running.layout(),
+                self.history.has_forked(),
+                &mut self.tally,
+            )?;
+        }
         events.into_iter().try_for_each(|event| self.copy_event(copy, event))?;
         if let Desk { copy: Some(running), shelf: Some(shelf), .. } = &mut self.desks[copy]
             && !running.has_own_to_keep()

@@ -97,6 +97,7 @@ impl World<'_> {
             layout: "main".into(),
             writers,
             makers: Vec::new(),
+            permit: None,
             have: None,
             needs,
             purpose: loft_wire::Dialled::Opening,

@@ -38,6 +38,10 @@ impl World<'_> {
     pub fn edit_at_random(&mut self, copy: usize) -> Checked {
         let request =
             workload::request(&mut self.dice, &self.scenario.habits, self.desks[copy].copy().layout());
+        let freezing = self
+            .has_freezes
+            .then(|| crate::freezes::request(&mut self.dice, self.desks[copy].copy().layout()));
+        let request = freezing.flatten().unwrap_or(request);
         if !self.is_twin(copy) {
             return self.edit(copy, &request);
         }

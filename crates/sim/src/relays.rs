@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use loft_relay::{Action, Config, CopyId, Link, Notice, Purpose, Relay, vet};
-use loft_wire::{Decoder, Hello};
+use loft_wire::Decoder;
 
 use crate::changes::FIRST_CHANGING_SEED;
 use crate::checks::Checked;
@@ -188,7 +188,7 @@ impl World<'_> {
             (None, _) => self.relay_process(relay).relay.handle_copy_closed(id as u64),
             (Some(frame), None) => {
                 self.connections[id].accepted_by = Some(run);
-                let hello = Hello::decode(&frame).expect("a copy's hello decodes");
+                let hello = self.hello_on(id, &frame);
                 note!(self, Messages, "r{relay} < {} {hello:?}", self.connections[id].caller);
                 self.relay_process(relay).relay.handle_hello(now_us, id as u64, hello);
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loft_relay::Purpose;
 use loft_server::{Action, Config, Job, Lane, Notice, Now, Server, Worker};
 use loft_store::{Identity, Store};
-use loft_wire::{Decoder, Hello};
+use loft_wire::Decoder;
 
 use crate::checks::{Check, Checked, Violation};
 use crate::connections::{Callee, Caller, Direction};
@@ -292,7 +292,7 @@ impl World<'_> {
             None => self.process(server).server.handle_copy_closed(id as u64),
             Some(frame) if accepted_by.is_none() => {
                 self.connections[id].accepted_by = Some(run);
-                let hello = Hello::decode(&frame).expect("a copy's hello decodes");
+                let hello = self.hello_on(id, &frame);
                 note!(self, Messages, "s{server} < {caller} {hello:?}");
                 let server = &mut self.process(server).server;
                 match caller {

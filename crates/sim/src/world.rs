@@ -113,6 +113,7 @@ pub struct World<'a> {
     pub has_forker: bool,
     pub forker: Forker,
     pub has_imports: bool,
+    pub has_freezes: bool,
     pub imports: Imports,
     /// Until then nobody acts.
     pub lull_until_us: u64,
@@ -171,6 +172,7 @@ impl<'a> World<'a> {
             has_forker: seed >= FIRST_FORKING_SEED,
             forker: Forker::default(),
             has_imports: has_imports(seed),
+            has_freezes: crate::freezes::has_freezes(seed),
             imports: Imports::default(),
             desks: Vec::new(),
             connections: Vec::new(),

@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use loft_sim::{
-    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_IMPORTING_SEED, FIRST_RELAYED_SEED,
-    FIRST_RING_SEED, Options, Section, fault_names, has_relays, run, run_many,
+    Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_FREEZING_SEED, FIRST_IMPORTING_SEED,
+    FIRST_RELAYED_SEED, FIRST_RING_SEED, Options, Section, fault_names, has_relays, run, run_many,
 };
 
 const SEEDS: u64 = 3_000;
@@ -111,6 +111,22 @@ fn a_site_is_rebuilt_or_closed_and_seats_are_used_again_with_nothing_saved_lost(
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
     assert!(summary.tally.times(Section::Check, "a site was rebuilt without most of its servers") > 50);
     for path in ["a missing server brought back saved edits", "a seat was used again"] {
+        assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+    }
+}
+
+#[test]
+fn nothing_in_an_accepted_freeze_changes_unless_a_breach_is_reported() {
+    let summary = run_many(FIRST_FREEZING_SEED..FIRST_FREEZING_SEED + 400, &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    for path in [
+        "a freeze was breached",
+        "a freeze kept a definition out",
+        "a freeze was rejected",
+        "a thaw was rejected",
+        "a mending was rejected",
+    ] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
 }

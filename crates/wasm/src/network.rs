@@ -127,7 +127,13 @@ impl Session {
             }
             Event::Verdict { verdict, own: true } => {
                 self.editor.hear(&verdict);
-                return None;
+                let rejection =
+                    verdict.rejection.filter(|it| it.subject != loft_layout::Subject::Constraint)?;
+                json!({"type": "freeze", "text": rejection.message() + "."})
+            }
+            Event::Breach { freeze } => {
+                let breaches = self.copy.copy.layout().freeze_with(freeze)?.deletions();
+                json!({"type": "freeze", "text": loft_layout::Breach::summary(&breaches)? + ". Your inbox can mend it."})
             }
             // A tab lists all that is open, so it need not remember what it has told.
             Event::Memo(memo @ (Memo::Writer(_) | Memo::Belated(_))) => {

@@ -32,6 +32,10 @@ pub struct Hello {
     /// They end the frame, if there are any.
     #[serde(skip)]
     pub makers: Vec<u64>,
+    /// What the node's driver has found that the user may do. It is never sent. A relay and the API have none: they have
+    /// checked what they pass on.
+    #[serde(skip)]
+    pub permit: Option<crate::Permit>,
     /// What the copy has applied (compact). `None` asks for a snapshot.
     pub have: Option<Vector>,
     /// What else the server must have first (compact): acknowledged edits that the feed has not
@@ -226,6 +230,17 @@ pub enum ToCopy {
     Level(Level),
     /// An administrator has forbidden stored copies. It may come at any time, even before the welcome.
     KeepNothing,
+    /// What the connection may do. It comes just before the welcome.
+    Permit(crate::Permit),
+    /// The user may not make an edit. The connection is about to close.
+    Forbidden {
+        /// The edit's writer.
+        writer: u64,
+        /// Its time.
+        time_us: u64,
+        /// Why not.
+        cause: String,
+    },
 }
 
 /// One step of the feed.

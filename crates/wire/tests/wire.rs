@@ -20,6 +20,7 @@ fn hello() -> Hello {
         layout: "main".into(),
         writers: vec![3, 4],
         makers: Vec::new(),
+        permit: None,
         have,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

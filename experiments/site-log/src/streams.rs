@@ -90,6 +90,7 @@ impl Design for Streams {
                 layout: "main".into(),
                 writers,
                 makers: Vec::new(),
+                permit: None,
                 have,
                 needs: Vector::default(),
                 purpose: loft_wire::Dialled::Opening,

@@ -77,7 +77,7 @@ export type Attribute = {
   value: string;
   text: boolean;
   error: boolean;
-  state: "source" | "follows" | "rides" | "locked";
+  state: "source" | "follows" | "rides" | "locked" | "frozen";
 };
 
 /** `broken` says by how much. */
@@ -91,6 +91,8 @@ export type Wrong = {
   shapes: string[];
   /** The shape that can be merged into the one that it is a double of. */
   double?: string | null;
+  /** The freeze that can be mended. */
+  mend?: string | null;
   /** For a pipe's end or a fitting: its declaration, and a shape that it could be tied to where it is. */
   end?: { attribute: string; isDeclared: boolean; touches: string | null } | null;
 };
@@ -120,11 +122,26 @@ export type Problem = {
   check: string | null;
 };
 
+export type Freeze = {
+  sign: { name: string; owner: string; note: string };
+  shapes: number;
+  timeMs: number;
+  isPending: boolean;
+  isThawing: boolean;
+  /** Its breaches, in words. */
+  breach: string | null;
+  /** The query for its shapes. */
+  query: string;
+};
+
 export type Panel = {
   selected: number;
   names: string[];
   system: string | null;
   shape: Shape | null;
+  /** The freeze of the first selected shape that is frozen, and how many are. */
+  frozen: [Freeze, number] | null;
+  breached: Freeze[];
   recipes: Recipe[];
   undo: string | null;
   redo: string | null;
@@ -144,7 +161,7 @@ export type Source = {
   attribute: string;
   shape: string;
   value: string;
-  how: "created" | "set" | "kept" | "locked";
+  how: "created" | "set" | "kept" | "locked" | "frozen" | "thawed";
   writer: string;
   own: boolean;
   timeMs: number;
@@ -265,6 +282,11 @@ export type Calls = {
   fix: [{ index: number }, boolean];
   /** Merges a double, and those that came back with it, into the shapes that stand for them. */
   mergeDouble: [{ shape: string }, boolean];
+  freezes: [None, Freeze[]];
+  /** These three answer why they were refused, if they were. With no query, the selection is frozen. */
+  freeze: [{ name: string; note: string; query: string | null }, string | null];
+  thaw: [{ freeze: string }, string | null];
+  mend: [{ freeze: string }, string | null];
   /** These two answer what there is to say, if anything. */
   undo: [None, string | null];
   redo: [None, string | null];

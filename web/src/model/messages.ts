@@ -13,6 +13,8 @@ export type Pointer = { at: Point; button: number; shift: boolean; alt: boolean;
 export type Node = { name: string; site: string; role: "server" | "relay"; address: string };
 
 export const THEME_COLOURS = [
+  "frozen",
+  "frozen-soft",
   "paper",
   "grid",
   "ink",

@@ -37,6 +37,7 @@ const PATHS = {
   "attach-label": `M3 3.5h6.5l7.5 7.5-6 6-8-8z${dot(6.8, 7, 0.7)}`,
   "label-matches-part": "M8 3.5l-1.5 13M13.5 3.5l-1.5 13M4 7.5h13M3 12.5h13",
   lock: "M5 9h10v7.5H5zM7 9V6.5a3 3 0 016 0V9",
+  freeze: "M10 2.5v15M3.5 6.25l13 7.5M16.5 6.25l-13 7.5M8 3.5l2 2 2-2M8 16.5l2-2 2 2",
   unlock: "M5 9h10v7.5H5zM7 9V6.5a3 3 0 015.8-1",
   gap: "M3 5v10M17 5v10M6 10h8M8 8l-2 2 2 2M12 8l2 2-2 2",
   square: "M4 3.5V16h12.5M4 11h5v5",

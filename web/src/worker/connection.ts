@@ -16,7 +16,7 @@ export type CopyEvent =
   | { type: "inbox"; inbox: Inbox }
   | { type: "arrival"; arrival: Arrival }
   | { type: "memo"; memo: string }
-  | { type: "survivor" | "belated" | "aside"; text: string }
+  | { type: "freeze" | "survivor" | "belated" | "aside"; text: string }
   | { type: "apart"; storedMs: number }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }

@@ -17,7 +17,12 @@ export function announce(event: CopyEvent): void {
     tell("arrival", event.arrival);
   } else if (event.type === "memo") {
     tell("memo", event.memo);
-  } else if (event.type === "survivor" || event.type === "belated" || event.type === "aside") {
+  } else if (
+    event.type === "freeze" ||
+    event.type === "survivor" ||
+    event.type === "belated" ||
+    event.type === "aside"
+  ) {
     tell("notice", { key: event.type, tone: "warning", text: event.text });
   } else if (event.type === "apart") {
     tell("kept", true);

@@ -84,7 +84,9 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
     },
     setTheme(theme) {
       stage.theme = theme;
-      const [paper, follow, ...inks] = [theme.paper, theme.follow, ...theme.systems].map(pixelOf);
+      const [paper, follow, ...inks] = [theme.paper, theme.follow, ...theme.systems, theme.frozen].map(
+        pixelOf,
+      );
       stage.session.setPalette(JSON.stringify({ paper, follow, inks }));
       minimap.hurry();
       stage.redraw();

@@ -107,6 +107,10 @@ pub async fn outcome(response: Response) -> String {
 }
 
 impl Host for Scripted {
+    fn level(&self) -> loft_wire::Level {
+        loft_wire::Level::NEWEST
+    }
+
     fn visit(&self, visit: Visit) {
         let Script { layout, time_us, .. } = &mut *self.script();
         layout.solve();

@@ -34,7 +34,10 @@ impl Draft<'_> {
         mends: Option<loft_layout::Id>,
     ) -> Result<(), Refusal> {
         self.solve();
-        let (freeze, pinned) = self.layout.raw().survey(shapes, self.context.edit, sign, mends)?;
+        let (freeze, mut pinned) = self.layout.raw().survey(shapes, self.context.edit, sign, mends)?;
+        let (raw, all) =
+            (self.layout.raw(), shapes.iter().flat_map(|&shape| self.layout.raw().further_attrs(shape)));
+        pinned.extend(all.map(|it| it.1).filter(|&attr| raw.solver().written(attr).0 == loft_solver::ABSENT));
         self.expose(&pinned, Threat::Any);
         self.push(Op::Freeze(freeze.into()))
     }
@@ -71,7 +74,8 @@ impl Draft<'_> {
         if freeze.breaches().is_empty() {
             return Err(Refusal::new(Reason::Unknown, format!("{sign} has no breach")));
         }
-        let Missing { shapes, ties } = freeze.missing().map_err(|it| Refusal::malformed(it.to_string()))?;
+        let Missing { shapes, mut ties } =
+            freeze.missing().map_err(|it| Refusal::malformed(it.to_string()))?;
         let overruled =
             Vec::from_iter(freeze.shapes().filter(|it| it.overruled().next().is_some()).map(|it| it.slot()));
         overruled.into_iter().try_for_each(|shape| self.free_pins(shape))?;
@@ -84,6 +88,9 @@ impl Draft<'_> {
             slots.iter().zip(&shapes).try_for_each(|(&slot, (_, values))| self.check_shows(slot, values))?;
             self.pin_shapes(&slots, sign, Some(id))?;
         }
+        // With those among frozen shapes first, the freeze bars any other that a colleague's definition would have pull on it.
+        let is_frozen = |&origin: &_| self.layout.shape_of_origin(origin).is_some_and(|it| it.is_frozen());
+        ties.sort_by_cached_key(|tie| !tie.shapes.iter().all(is_frozen));
         ties.into_iter().try_for_each(|tie| self.tie_again(tie))
     }
 
@@ -172,11 +179,13 @@ impl Draft<'_> {
         let attrs: Option<Vec<Attr>> =
             form.terms.iter().map(|(at, field)| raw.attr(*slots.get(*at)?, field)).collect();
         let adjustable = form.relation.adjustable();
-        let outcome = attrs.filter(|attrs| raw.may_tie_again(relation, attrs, gap)).map_or(Ok(()), |attrs| {
-            self.expose(&attrs[..adjustable], Threat::Any);
-            let template = self.state_template(relation, template)?;
-            self.push(Op::Define { name, template, shapes, gap })
-        });
+        let outcome = attrs
+            .filter(|attrs| self.layout.raw_mut().may_tie_again(self.context.edit, relation, attrs, gap))
+            .map_or(Ok(()), |attrs| {
+                self.expose(&attrs[..adjustable], Threat::Any);
+                let template = self.state_template(relation, template)?;
+                self.push(Op::Define { name, template, shapes, gap })
+            });
         self.layout.raw_mut().release_template(relation);
         outcome
     }

@@ -107,7 +107,7 @@ impl Errands<'_> {
                 }
                 (Some("saved"), _) => unsaved -= 1,
                 (Some("refused"), _) if line["reason"] == "limit" => {}
-                (Some("verdict"), _) => {}
+                (Some("verdict" | "breach"), _) => {}
                 (Some("synced"), _) if unsaved == 0 => return Ok(Heap { prefix, shapes, is_owed: true }),
                 _ => anyhow::bail!("with {unsaved} edits unsaved, the flooding client printed {line}"),
             }

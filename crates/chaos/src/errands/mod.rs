@@ -7,6 +7,7 @@
 mod api;
 mod backups;
 mod bulk;
+mod freezes;
 mod releases;
 mod users;
 
@@ -54,6 +55,8 @@ pub enum Errand {
     History,
     /// Make releases and delete them
     Deletions,
+    /// Freeze blocks behind an offline client's back, and mend and thaw them
+    Freezes,
     /// Import three large files, and flood a client with edits
     Bulk,
 }
@@ -112,6 +115,7 @@ impl<'a> Errands<'a> {
                             repeat(shift, 2_000, &mut rng, |rng| self.grant_or_revoke(rng).map(drop))
                         }
                         Errand::History => Ok(()),
+                        Errand::Freezes => repeat(shift, 2_000, &mut rng, |rng| self.freeze_and_thaw(rng)),
                         Errand::Deletions => {
                             repeat(shift, 3_000, &mut rng, |rng| self.release_and_delete(rng))
                         }
@@ -157,6 +161,7 @@ impl<'a> Errands<'a> {
                         .try_for_each(|run| self.trace(server, run))
                 }),
                 Errand::Deletions => at_each(roster.servers(), |server| self.fetch_deleted(server)),
+                Errand::Freezes => self.freeze_and_thaw(&mut rng),
                 Errand::Bulk => self.count_heaps_everywhere(&roster.sites()),
             });
         }

@@ -18,6 +18,10 @@ impl Judge {
         match line["event"].as_str() {
             None => self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line}")),
             Some("saved") => self.saved(run, id, line["elsewhere"] == true),
+            // The errand that freezes waits for its own.
+            Some("verdict")
+                if ["freeze", "thaw", "mend"].iter().any(|it| line[it].is_string())
+                    && line["constraint"].is_null() => {}
             Some("verdict") => self.verdict(run, line),
             Some("belated") => self.ledger.note_belated(run, line["edits"].as_u64().unwrap_or(0) as usize),
             Some("unconfirmed") => self.unconfirmed(run, line),

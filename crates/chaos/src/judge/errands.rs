@@ -88,6 +88,26 @@ impl Judge {
         self.report.flag(rule, format!("{source} has {found} of {made} shapes, and {right} are right"));
     }
 
+    pub(super) fn frozen(
+        &mut self,
+        source: &str,
+        pinned: &Value,
+        shown: &Value,
+        breached: &BTreeSet<String>,
+    ) {
+        self.report.count(if breached.is_empty() { "freezes" } else { "breaches" });
+        let changed = pinned.as_object().into_iter().flatten().filter(|(name, value)| shown[name] != **value);
+        let shapes = BTreeSet::from_iter(
+            changed.clone().filter_map(|(name, _)| Some(name.split_once('.')?.0.to_owned())),
+        );
+        if shapes != *breached || changed.clone().any(|(name, _)| !shown[name].is_null()) {
+            self.report.flag(
+                Rule::FrozenChanged,
+                format!("{source} pinned {pinned}, and shows {shown} with breaches of {breached:?}"),
+            );
+        }
+    }
+
     /// No client of the test forks. So a mended layout had diverged by a bug, which the mending would otherwise hide.
     pub(super) fn audited(&mut self, passed: usize, mended: usize, blamed: usize) {
         self.report.judged.insert("audits", passed + mended);

@@ -132,6 +132,9 @@ impl Judge {
             Event::Traced { run, server, numbers, users, recent } => {
                 self.traced(run, &server, &numbers, &users, recent)
             }
+            Event::Frozen { source, pinned, shown, breached } => {
+                self.frozen(&source, &pinned, &shown, &breached)
+            }
             Event::SignedIn { user } => self.user = Some(user),
             Event::Knocked { user, node, is_revoked, is_let_in } => {
                 self.knocked(&user, &node, is_revoked, is_let_in)

@@ -36,6 +36,8 @@ pub enum Rule {
     Unsettled,
     /// A release that was acknowledged is denied, comes as other bytes, is made a second time, or outlives its deletion.
     ReleaseChanged,
+    /// A frozen shape has changed with no breach reported, or is reported though it has not.
+    FrozenChanged,
     /// A shape's history lacks an edit, has one twice or out of order, or names the wrong user.
     WrongHistory,
     /// A node lets a revoked token in, turns a good one away, or blames an honest writer for a fork.

@@ -446,5 +446,6 @@ fn describe(event: Event) -> Option<String> {
         Event::CutOff(cut_off) => format!("cut off: {cut_off}"),
         Event::Nodes(list) => format!("nodes, version {}", list.version),
         Event::Outdated => "outdated".into(),
+        Event::Breach { .. } => "breach".into(),
     })
 }

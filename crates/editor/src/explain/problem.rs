@@ -15,6 +15,7 @@ use crate::named::Named;
 use crate::ties::{Tie, is_watched};
 use crate::{Editor, Host, count, items, rules};
 
+const WHO_THAWS: &str = "Only its owner or an administrator can thaw it.";
 const MOST_FIXES: usize = 3;
 /// The most constraints whose shapes are marked.
 const MOST_MARKED: usize = 300;
@@ -162,6 +163,12 @@ impl Problem {
     pub fn refused(layout: &Layout, request: &Request, refusal: &Refusal) -> Self {
         let item = refusal.item.and_then(|item| items(request).get(item)).unwrap_or(request);
         let explained = match (refusal.reason, item) {
+            (Reason::Conflict, Request::Define { eq, .. }) if let Some(sign) = &refusal.freeze => {
+                Some(Self::barred(eq, sign))
+            }
+            (Reason::Frozen, _) => {
+                Some(Self::new(Reason::Frozen, "That is frozen", format!("{refusal}. {WHO_THAWS}")))
+            }
             (Reason::Cycle | Reason::Conflict, Request::Define { eq, .. }) => {
                 let others = responsible(layout, Some(item), &refusal.with, refusal.more);
                 Some(Self::clash(layout, refusal.reason, Some((eq, request)), others))
@@ -188,9 +195,37 @@ impl Problem {
         Self { check, meant: Named::in_ties(layout, request), ..problem }
     }
 
+    /// A refusal that needs no card.
+    pub fn sentence_of(refusal: &Refusal) -> String {
+        sentence(&refusal.message)
+    }
+
+    /// A constraint that could move only what is frozen.
+    fn barred(eq: &str, sign: &loft_layout::Sign) -> Self {
+        let message = format!("Nothing is left for it to move: all that it could adjust is held by {sign}.");
+        Self { eq: Some(eq.into()), ..Self::new(Reason::Conflict, "That competes with a freeze", message) }
+    }
+
     /// An attribute that cannot be written.
     pub fn locked(layout: &Layout, name: &str) -> Option<Self> {
         let attribute = layout.attribute(name)?;
+        if let Some(freeze) = attribute.held_by() {
+            let (shape, sign) = (attribute.shape().name(), freeze.sign());
+            let (title, how) = match attribute.shape().is_frozen() {
+                true => (format!("{shape} is frozen"), "It is in".into()),
+                false => (
+                    format!("{shape} is held by a freeze"),
+                    format!("Its {} is tied to", noun(attribute.field().name())),
+                ),
+            };
+            let mut problem = Self::new(Reason::Frozen, &title, format!("{how} {sign}. {WHO_THAWS}"));
+            let path = attribute
+                .derivation()
+                .map(|step| step.0)
+                .take_while(|it| !it.shapes().all(|it| it.is_frozen()));
+            problem.involve(layout, &Vec::from_iter(path));
+            return Some(problem);
+        }
         let mut path = Vec::new();
         for (constraint, _) in attribute.derivation() {
             path.push(constraint);
@@ -330,9 +365,17 @@ impl Editor {
             }
             let eq = request.stated().map_or(String::new(), |(_, eq)| eq.into());
             let others = responsible(layout, Some(&request), &rejection.with, rejection.more);
-            let clash = Problem::clash(layout, rejection.reason, Some((&eq, &request)), others);
-            let cause =
-                if rejection.reason == Reason::Cycle { "closes a loop" } else { "competes with a lock" };
+            let clash = match &rejection.freeze {
+                Some(sign) => Problem::barred(&eq, sign),
+                None => Problem::clash(layout, rejection.reason, Some((&eq, &request)), others),
+            };
+            let cause = if rejection.reason == Reason::Cycle {
+                "closes a loop"
+            } else if rejection.freeze.is_some() {
+                "competes with a freeze"
+            } else {
+                "competes with a lock"
+            };
             Problem {
                 title: format!("Your constraint was rejected: it {cause}"),
                 message: format!("A colleague’s change came first. {}", clash.message),

@@ -44,6 +44,8 @@ enum How {
     /// It stayed where it was when a constraint was removed.
     Kept,
     Locked,
+    Frozen,
+    Thawed,
 }
 
 impl Source {
@@ -51,7 +53,9 @@ impl Source {
     fn of(source: AttributeView, lock: Option<Priority>, own: &[Writer]) -> Self {
         let (how, at) = match (lock, source.kept()) {
             (Some(lock), _) => (How::Locked, lock),
+            _ if let Some(freeze) = source.held_by() => (How::Frozen, freeze.id()),
             (_, Some(removal)) => (How::Kept, removal),
+            _ if loft_layout::is_thawed(source.written()) => (How::Thawed, source.written()),
             _ if source.written().with_part(0) == source.shape().id().with_part(0) => {
                 (How::Created, source.written())
             }

@@ -29,6 +29,8 @@ pub struct Wrong {
     /// The shape that can be merged into the one that it is a double of.
     double: Option<String>,
     end: Option<End>,
+    /// The freeze that can be mended.
+    mend: Option<String>,
 }
 
 /// What one click can do for a pipe's end or a fitting.
@@ -84,20 +86,21 @@ impl Wrong {
             None if problem.kind == ProblemKind::Waiting => (capitalised(&problem.message), None),
             None => (problem.message.clone(), None),
         };
+        let mend = if let Some(Remedy::Mend(freeze)) = &problem.remedy { Some(freeze.clone()) } else { None };
         let double = (problem.kind == ProblemKind::Double).then(|| problem.subject.clone());
-        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double, end: None }
+        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double, mend, end: None }
     }
 
     /// The same, with what would mend it.
     pub fn with_remedies(editor: &Editor, layout: &Layout, problem: &Problem) -> Self {
-        let end = problem.remedy.as_ref().map(|remedy| {
-            let (Remedy::Declare(attribute) | Remedy::Undeclare(attribute)) = remedy;
+        let end = problem.remedy.as_ref().and_then(|remedy| {
+            let (Remedy::Declare(attribute) | Remedy::Undeclare(attribute)) = remedy else { return None };
             let free = layout.end_declared_by(attribute).filter(EndView::is_free);
-            End {
+            Some(End {
                 attribute: attribute.clone(),
                 is_declared: matches!(remedy, Remedy::Undeclare(_)),
                 touches: free.and_then(|end| editor.tying(layout, end)).map(|(shape, _)| shape),
-            }
+            })
         });
         Self { end, ..Self::of(layout, problem) }
     }

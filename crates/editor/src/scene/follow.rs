@@ -11,7 +11,7 @@ use loft_layout::{Changes, Layout, Mover};
 use super::Scene;
 use super::cells::{CHUNK_SLOTS, Chunk, places};
 use super::tracks::{Duty, Tracks};
-use crate::figure::{Figure, SYSTEM, Symbol, figures};
+use crate::figure::{FROZEN, Figure, SYSTEM, Symbol, figures};
 
 impl Scene {
     /// Takes in all that has changed since the last call, in this layout or by its being another.
@@ -33,6 +33,9 @@ impl Scene {
             unread.fill(u64::MAX);
         }
         let (figure, movers) = (figures(layout), layout.outline_movers(SYSTEM));
+        let is_frozen = |slot| layout.has_freezes() && layout.shape_at(slot).is_some_and(|it| it.is_frozen());
+        let figure =
+            |slot| figure(slot).map(|it| if is_frozen(slot) { Figure { colour: FROZEN, ..it } } else { it });
         for (index, places) in (0..).zip(unread).filter(|&(_, places)| places != 0) {
             self.read(layout, (index, places), &figure, &movers);
         }

@@ -145,7 +145,7 @@ fn in_a_crowded_view_every_match_shows_however_small() {
     let mut desk = crowd(3_000);
     desk.editor.look(Camera { x: 0.0, y: 0.0, scale: 0.002, width: 400.0, height: 64.0 });
     desk.editor.set_palette(
-        &serde_json::from_value(json!({"paper": 0, "follow": 1, "inks": vec![u32::MAX; 12]})).unwrap(),
+        &serde_json::from_value(json!({"paper": 0, "follow": 1, "inks": vec![u32::MAX; 13]})).unwrap(),
     );
     let mut inked = |query| {
         filter(&mut desk, query, "dim");

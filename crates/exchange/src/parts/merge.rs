@@ -90,6 +90,7 @@ impl Claim<'_> {
     /// Why it cannot be written, whoever asks.
     fn trouble(&self) -> Option<&'static str> {
         Some(match (&self.old, &self.cell.value) {
+            _ if self.shape.is_frozen() => "left as they are, since their shapes are frozen",
             _ if self.shape.attribute(self.cell.field).is_some_and(|it| it.is_locked()) => {
                 "left as they are, since a constraint computes them"
             }

@@ -98,6 +98,7 @@ fn hello() {
         layout,
         writers: vec![1, 1 << 40],
         makers: Vec::new(),
+        permit: None,
         have: Some(vector()),
         needs: vector(),
         purpose: loft_wire::Dialled::Opening,

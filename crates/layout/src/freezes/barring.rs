@@ -2,7 +2,7 @@
 //! constraints before it. It then waits, as one that clashes does.
 //!
 //! One that has a free attribute takes no pin's place, and leaves every other pending one a free attribute too.
-//! The definitions in an edit that mends a freeze are never barred: they stand or fall with that.
+//! In an edit that mends a freeze, one whose terms are all pinned is **exempt**: its author has seen that it holds for those values.
 
 use loft_solver::{Attr, Con, Hold};
 use smallvec::SmallVec;
@@ -22,9 +22,20 @@ impl Layout {
         beside.find(|(_, held)| held.freeze.mends().is_some()).map(|(&id, _)| id)
     }
 
+    pub(super) fn is_exempt(&self, definition: Id, mut terms: impl Iterator<Item = Attr>) -> bool {
+        self.mending_with(definition).is_some_and(|part| {
+            let is_firm = |tier| tier <= self.freezes.last_accepted || tier == self.freezes.all[&part].tier;
+            terms.all(|attr| self.solver.pin(attr).is_some_and(|pin| is_firm(Some(pin.tier))))
+        })
+    }
+
     fn has_only_held(&mut self, con: Con) -> bool {
+        self.are_all_held(&self.adjustable_in(con))
+    }
+
+    pub(super) fn are_all_held(&mut self, attrs: &[Attr]) -> bool {
         let Some(last) = self.freezes.last_accepted else { return false };
-        self.adjustable_in(con).into_iter().all(|attr| self.solver.hold_on(attr) <= Hold::Pinned(last))
+        attrs.iter().all(|&attr| self.solver.hold_on(attr) <= Hold::Pinned(last))
     }
 
     fn pending_active(&self, from: Id) -> impl Iterator<Item = Con> {
@@ -49,7 +60,7 @@ impl Layout {
 
     fn is_held_by_earlier(&mut self, con: Con, queue: &mut Queue) -> bool {
         let (is_pending, id) = self.order(con);
-        let can_be_barred = is_pending && self.mending_with(id).is_none();
+        let can_be_barred = is_pending && !self.is_exempt(id, self.solver.terms(con));
         let is_pinned =
             |attr| self.solver.pin(attr).is_some_and(|it| Some(it.tier) <= self.freezes.last_accepted);
         if can_be_barred && self.adjustable_in(con).into_iter().all(is_pinned) {
@@ -103,7 +114,7 @@ impl Layout {
             let (stated, (is_pending, id)) = (self.solver.to_reference(con), self.order(con));
             let is_due = is_pending
                 && self.freezes.last_accepted.is_some()
-                && self.mending_with(id).is_none()
+                && !self.is_exempt(id, self.solver.terms(con))
                 && loft_solver::reference::has_only_held(
                     self.solver.attribute_slots(),
                     &before,

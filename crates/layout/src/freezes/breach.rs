@@ -32,6 +32,16 @@ pub enum Damage {
 }
 
 impl Breach {
+    /// Some breaches of one freeze, in words.
+    pub fn summary(breaches: &[Self]) -> Option<String> {
+        let (first, rest) = breaches.split_first()?;
+        Some(if rest.is_empty() {
+            first.message()
+        } else {
+            format!("{}, and {} more are in breach", first.message(), rest.len())
+        })
+    }
+
     /// It, in words.
     pub fn message(&self) -> String {
         match &self.damage {
@@ -66,22 +76,39 @@ impl<'a> ShapeView<'a> {
 impl FreezeView<'_> {
     /// Its breaches, in the same order on every copy. One that is pending has none.
     pub fn breaches(&self) -> Vec<Breach> {
-        if self.is_pending() {
-            return Vec::new();
-        }
-        let breach = |shape, origin, damage| Breach {
+        self.deletions()
+            .into_iter()
+            .chain(self.shapes().filter_map(|shape| self.difference_of(shape)))
+            .collect()
+    }
+
+    /// Those that are deletions. It is quick if there are no [losses](Self::losses).
+    pub fn deletions(&self) -> Vec<Breach> {
+        let missing = self.layout.missing_from(self.id(), |_| true).into_iter();
+        missing.filter_map(|(_, it)| self.breach(it.name, it.origin, Damage::Deleted)).collect()
+    }
+
+    /// The breach of one of its shapes that is here, if that has one.
+    pub fn difference_of(&self, shape: ShapeView) -> Option<Breach> {
+        let attribute = shape.overruled().min_by_key(AttributeView::field)?;
+        self.breach(shape.name().into(), shape.origin(), Damage::Differs(attribute.name()))
+    }
+
+    fn breach(&self, shape: String, origin: Id, damage: Damage) -> Option<Breach> {
+        (!self.is_pending()).then(|| Breach {
             freeze: self.id(),
             sign: self.sign().clone(),
             shape,
             origin,
             damage,
-        };
-        let missing = self.layout.missing_from(self.id(), |_| true).into_iter();
-        let differing = self.shapes().filter_map(|shape| {
-            let attribute = shape.overruled().min_by_key(AttributeView::field)?;
-            Some(breach(shape.name().into(), shape.origin(), Damage::Differs(attribute.name())))
-        });
-        missing.map(|(_, it)| breach(it.name, it.origin, Damage::Deleted)).chain(differing).collect()
+        })
+    }
+
+    /// Once it is accepted, how many of the shapes that it pins have been deleted, mended or not.
+    pub fn losses(&self) -> usize {
+        Some(self.layout.freezes.all[&self.id()].gone.len())
+            .filter(|&gone| gone > 0 && !self.is_pending())
+            .unwrap_or(0)
     }
 
     /// Its missing shapes as they were.
@@ -110,12 +137,16 @@ impl Layout {
     /// The shapes that a freeze lacks, with their indices in it, but for those that some of its parts have brought back.
     pub(super) fn missing_from(&self, id: Id, counts: impl Fn(Id) -> bool) -> Vec<(usize, Original)> {
         let held = &self.freezes.all[&id];
+        if held.gone.is_empty() {
+            return Vec::new();
+        }
         let frozen =
             |id: Id| self.freezes.all[&id].freeze.frozen().iter().map(move |it| it.resolve(id.with_part(0)));
-        let gone = frozen(id)
-            .enumerate()
-            .take_while(|_| !held.gone.is_empty())
-            .filter(|it| held.gone.contains(&it.1));
+        let back = self.freezes.parts_of(id).filter(|&part| counts(part)).flat_map(frozen);
+        let back = FxHashSet::from_iter(back.filter_map(|id| Some(self.shape_with(id)?.origin())));
+        let index =
+            |shape| held.freeze.frozen().binary_search_by_key(shape, |it| it.resolve(id.with_part(0))).ok();
+        let gone = held.gone.iter().filter(|it| !back.contains(it)).filter_map(|it| Some((index(it)?, *it)));
         let (indices, ids): (Vec<usize>, Vec<Id>) = gone.unzip();
         if ids.is_empty() {
             return Vec::new();
@@ -131,13 +162,17 @@ impl Layout {
             .blueprint
             .originals(&indices)
             .unwrap_or_else(|_| ids.into_iter().map(unknown).collect());
-        let back = self.freezes.parts_of(id).filter(|&part| counts(part)).flat_map(frozen);
-        let back = FxHashSet::from_iter(back.filter_map(|id| Some(self.shape_with(id)?.origin())));
         indices.into_iter().zip(originals).filter(|(_, it)| !back.contains(&it.origin)).collect()
     }
 
     /// Whether a constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
-    pub(crate) fn may_tie_again(&self, relation: RelationId, attrs: &[Attr], gap: i64) -> bool {
+    pub(crate) fn may_tie_again(&mut self, edit: Id, relation: RelationId, attrs: &[Attr], gap: i64) -> bool {
+        let adjustable = &attrs[..self.forms.form(relation).relation.adjustable()];
+        (self.is_exempt(edit, attrs.iter().copied()) || !self.are_all_held(adjustable))
+            && self.would_move_nothing(relation, attrs, gap)
+    }
+
+    fn would_move_nothing(&self, relation: RelationId, attrs: &[Attr], gap: i64) -> bool {
         let (solver, relation) = (&self.solver, &self.forms.form(relation).relation);
         let (adjustable, read) = attrs.split_at(relation.adjustable());
         let holds = |output| solver.would_hold(relation, gap, attrs, output);

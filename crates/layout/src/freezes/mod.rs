@@ -40,6 +40,13 @@ use crate::{Field, Id, Layout, Priority, Value};
 
 /// Set in the place of a pin that no freeze lists, which puts it after those that are listed.
 const UNLISTED: u32 = 1 << 26;
+/// Each of a thaw's writes has this part of an op, which no other write has.
+const THAWED: u32 = PARTS_PER_OP - 1;
+
+/// Whether a write is a thaw's, and so nobody's choice of a value.
+pub fn is_thawed(write: Priority) -> bool {
+    write.part() % PARTS_PER_OP == THAWED
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Held {
@@ -52,6 +59,8 @@ struct Held {
     under: BTreeSet<Tier>,
     /// At least those of its shapes that are not here.
     gone: BTreeSet<Id>,
+    /// Those that an earlier freeze has too.
+    shared: Vec<Id>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -116,7 +125,14 @@ impl Layout {
     }
 
     fn insert_freeze(&mut self, id: Id, freeze: Arc<Freeze>) {
-        let held = Held { freeze, tier: None, is_stale: true, under: BTreeSet::new(), gone: BTreeSet::new() };
+        let held = Held {
+            freeze,
+            tier: None,
+            is_stale: true,
+            under: BTreeSet::new(),
+            gone: BTreeSet::new(),
+            shared: Vec::new(),
+        };
         self.freezes.all.entry(id).or_insert(held);
         self.freezes.is_stale = true;
     }
@@ -147,7 +163,7 @@ impl Layout {
     }
 
     fn thaw(&mut self, id: Id, thaw: &Thaw) {
-        let parts = (id.part()..=Priority::MAX_PART).step_by(PARTS_PER_OP as usize).skip(1);
+        let parts = (id.part() + THAWED..=Priority::MAX_PART).step_by(PARTS_PER_OP as usize);
         for ((shape, field, value), part) in self.thawed_values(thaw).into_iter().zip(parts) {
             if let Some(shape) = self.shapes.find(shape) {
                 self.merge_write(shape, &field, &value, id.with_part(part));
@@ -226,15 +242,19 @@ impl Layout {
                 self.drop_unheld(&[attr]);
             }
         }
+        let mut shared = Vec::new();
         self.freezes.of_shapes.resize(self.shape_slots() as usize, None);
         for &shape in slots[..freeze.frozen].iter().flatten() {
             match &mut self.freezes.of_shapes[shape as usize] {
-                Some(first) if *first < tier => drop(under.insert(*first)),
+                Some(first) if *first < tier => {
+                    under.insert(*first);
+                    shared.push(self.shapes.id(shape));
+                }
                 first => *first = Some(tier),
             }
         }
         let gone = ids.zip(slots).filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        self.freezes.all.insert(id, Held { freeze, tier: Some(tier), is_stale: false, under, gone });
+        self.freezes.all.insert(id, Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared });
     }
 
     fn clear_pins(&mut self, id: Id) {

@@ -95,6 +95,7 @@ impl Freeze {
             && note.len() <= MAX_NOTE_BYTES
             && self.pins.count <= MAX_PINS.min(self.pins.places.len())
             && self.frozen <= self.shapes.len()
+            && self.frozen().is_sorted_by_key(|it| (it.0.time() == 0, it.0))
             && self.shapes.iter().chain(&self.whole).all(|it| it.0.time() < time);
         is_within_limits && {
             let mut places = FixedBitSet::with_capacity(self.pins.count);

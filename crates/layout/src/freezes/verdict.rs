@@ -93,6 +93,7 @@ impl Layout {
         let at_risk = Vec::from_iter(
             at_risk.filter(|&other| self.is_sound(other, |attr| self.is_pinned_for_good(attr))),
         );
+        let waiting = self.waiting.keys().count();
         self.retry_all(ties);
         self.solve();
         self.check_freeze(id)?;
@@ -100,8 +101,9 @@ impl Layout {
         self.conclude_freeze(id, true);
         self.solve();
         let is_sound = |&other: &Id| self.is_sound(other, |attr| self.is_pinned_for_good(attr));
-        let fits =
-            ties.iter().all(|&con| self.solver.is_active(con)) && at_risk.iter().chain([&id]).all(is_sound);
+        let fits = ties.iter().all(|&con| self.solver.is_active(con))
+            && self.waiting.keys().count() == waiting
+            && at_risk.iter().chain([&id]).all(is_sound);
         fits.then_some(()).ok_or(Reason::Conflict)
     }
 

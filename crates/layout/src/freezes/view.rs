@@ -55,6 +55,13 @@ impl<'a> FreezeView<'a> {
         ids.filter_map(|id| layout.shape_with(id))
     }
 
+    /// Those of them whose [first freeze](ShapeView::freeze) is another.
+    pub fn shared_shapes(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
+        let layout = self.layout;
+        let parts = [self.id].into_iter().chain(layout.freezes.parts_of(self.id));
+        parts.flat_map(|part| &layout.freezes.all[&part].shared).filter_map(|&id| layout.shape_with(id))
+    }
+
     /// The op that would end it.
     pub fn thaw(&self) -> Thaw {
         let layout @ Layout { solver, .. } = self.layout;

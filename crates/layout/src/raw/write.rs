@@ -65,6 +65,8 @@ impl RawMut<'_> {
         fn taken_at(attr: Attr) -> Option<Priority> = taken_at;
         /// The hold on an attribute, whether or not the layout is solved.
         fn hold_on(attr: Attr) -> crate::Hold = solver.hold_on;
+        /// Whether a mending's constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
+        fn may_tie_again(edit: Id, relation: RelationId, attrs: &[Attr], gap: i64) -> bool = may_tie_again;
         /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
         fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
         /// The attribute that a carried keep is for, if it still exists.

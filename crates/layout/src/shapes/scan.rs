@@ -84,6 +84,11 @@ impl Layout {
 
 /// Only places that [`go_to`](Self::go_to) has returned may be read.
 impl<'a> Scan<'a> {
+    /// The block that it has gone to.
+    pub fn block(&self) -> u32 {
+        self.first_slot / u64::BITS
+    }
+
     /// The column of an attribute, or of a shorthand such as `right`.
     pub fn column(&mut self, name: &str) -> Column {
         let column = self.readings.iter().position(|known| known.name == name).unwrap_or_else(|| {

@@ -23,6 +23,8 @@ const REMEMBERED_IDS: u64 = 4096;
 
 enum Command {
     Edit(Request),
+    FreezeWhere(Box<loft_layout::Sign>, Query),
+    Freezes,
     Get(Vec<String>),
     Digest,
     Find(Query),
@@ -49,6 +51,14 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
     let command = match object.op().as_deref() {
         Some("get") => Command::Get(object.require("attrs", Object::take_strs)?),
         Some("digest") => Command::Digest,
+        Some("freezes") => Command::Freezes,
+        Some("freeze") if object.has("where") => {
+            let sign = loft_formats::read_sign(&mut object)?;
+            object
+                .require("where", Object::take_str)?
+                .parse()
+                .map_or_else(Command::BadQuery, |it| Command::FreezeWhere(sign, it))
+        }
         Some("find") => {
             object.require("where", Object::take_str)?.parse().map_or_else(Command::BadQuery, Command::Find)
         }
@@ -189,6 +199,14 @@ impl Session {
                 let made = self.client.edit(&request);
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
             }
+            Ok(Command::FreezeWhere(sign, query)) => {
+                let request = loft_formats::freeze_where(self.client.layout(), sign, &query);
+                let made = request.and_then(|request| self.client.edit_as_shown(&request));
+                return self.answer_edit(made.map(|it| (it, Vec::new())), id);
+            }
+            Ok(Command::Freezes) => {
+                loft_formats::with_freezes(event::plain("freezes", id), self.client.layout())
+            }
             Ok(Command::Dismiss(entries)) => {
                 let made = self.client.dismiss(&entries);
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
@@ -201,6 +219,11 @@ impl Session {
                 let entries = Vec::from_iter(self.client.inbox().iter().map(|report| {
                     self.describe(report, ObjectWriter::default().field("kind", report.kind())).finish()
                 }));
+                let breach =
+                    |it| loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), it);
+                let entries = Vec::from_iter(
+                    self.client.own_freezes().filter_map(breach).map(ObjectWriter::finish).chain(entries),
+                );
                 event::plain("inbox", id).raw("entries", &format!("[{}]", entries.join(",")))
             }
             Ok(Command::Get(attributes)) => event::values(self.client.layout(), &attributes, id),
@@ -297,6 +320,14 @@ impl Session {
             Event::Notice { report, ticket } => {
                 let event = self.describe(&report, event::plain(report.kind(), ticket.and_then(id)));
                 self.answers.print(event)?
+            }
+            Event::Breach { freeze } => {
+                let freeze = self.client.layout().freeze_with(freeze);
+                if let Some(event) =
+                    freeze.and_then(|it| loft_formats::with_breaches(event::plain("breach", None), it))
+                {
+                    self.answers.print(event)?
+                }
             }
             Event::Withdrawn { entries } => {
                 let entries = Vec::from_iter(entries.iter().map(Key::to_string));

@@ -49,6 +49,7 @@ pub fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::S
         layout,
         writers: vec![writer],
         makers: Vec::new(),
+        permit: None,
         have: None,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -77,6 +77,7 @@ pub fn hello(secret: &str, layout: &str) -> Vec<u8> {
         layout,
         writers: vec![1],
         makers: Vec::new(),
+        permit: None,
         have: None,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -28,6 +28,7 @@ impl Side {
             layout,
             writers,
             makers: Vec::new(),
+            permit: None,
             have: None,
             needs: Vector::default(),
             purpose: loft_wire::Dialled::Opening,

@@ -5,10 +5,12 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, TryRecvError};
 
+use loft_layout::Layout;
 use loft_wire::Level;
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::freezes::{forge, freezing_as};
 use crate::harness::{Api, Cluster, Copy, PATIENCE, Process, assert_converged, eventually, failure_of, loft};
 
 const NEW: u32 = Level::NEWEST.0;
@@ -101,10 +103,26 @@ fn a_cluster_is_upgraded_while_people_edit_with_a_crash_and_a_cut_half_way() {
     cluster.cut(&[]);
     cluster.wait_until_healthy();
     wait_for_level(&cluster, OLD);
+
+    // Some nodes have the new program by now, and so has this copy.
+    let (mut lead, freeze) =
+        (cluster.copy("a"), json!({"op": "freeze", "freeze": "F", "shapes": ["apart_a"]}));
+    assert!(lead.ask(freeze.clone(), "refused")["message"].to_string().contains("finish its upgrade"));
+    for node in &cluster.file.nodes {
+        let said = forge(&node.address, &cluster.file.secret, &Layout::new(), &freezing_as("admin"));
+        assert!(said.contains("finish its upgrade"), "{}: {said}", node.name);
+    }
+    let mut unaware = cluster.copy("b");
+    unaware.sync().ask(json!({"op": "offline"}), "offline");
+
     assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
     wait_for_level(&cluster, NEW);
-
-    let mut copies = vec![cluster.copy("a")];
+    lead.sync().save(freeze);
+    assert!(lead.sync().has_heard(|it| it["freeze"] == "F" && it["accepted"] == true));
+    unaware.edit(json!({"op": "set", "values": {"apart_a.x": 9}}));
+    unaware.ask(json!({"op": "online"}), "online");
+    unaware.sync();
+    let mut copies = vec![lead, unaware];
     for (machine, working, person) in people {
         drop(working);
         let (made, copy) = person.join().unwrap();

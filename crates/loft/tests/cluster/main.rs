@@ -14,6 +14,7 @@ mod elsewhere;
 mod files;
 mod floods;
 mod forks;
+mod freezes;
 mod harness;
 mod inbox;
 mod levels;

@@ -171,6 +171,7 @@ fn a_copy_that_stops_reading_is_dropped_by_its_relay_while_others_go_on() {
         layout,
         writers: Vec::new(),
         makers: Vec::new(),
+        permit: None,
         have: None,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -3,18 +3,19 @@
 use std::path::Path;
 
 use anyhow::Result;
+
 use loft_cluster::ClusterFile;
 use loft_history::{History, Limits};
-use loft_layout::Layout;
+use loft_layout::{Edit, Layout, Op, Ruling, Writer};
 use loft_record::Record;
 use loft_server::Seed;
 use loft_store::{Folder, Store};
 
 use crate::members::identity;
 
-/// The folder of one server. It has the release's state, and no history, releases or inboxes.
+/// The folder of one server. It has the release's state, and no freezes, history, releases or inboxes.
 pub fn create_folder_from(snapshot: &[u8], cluster: &ClusterFile, name: &str, dir: &Path) -> Result<()> {
-    let layout = Layout::load(snapshot)?;
+    let layout = thawed(Layout::load(snapshot)?);
     let id = u64::from_le_bytes(*layout.digest().first_chunk().expect("a digest is longer")).max(1);
     let records = [crate::open_ends::done()].into_iter();
     let seed = Seed::new(id, 1, &layout, Record::default(), records).map_err(anyhow::Error::msg)?;
@@ -22,4 +23,17 @@ pub fn create_folder_from(snapshot: &[u8], cluster: &ClusterFile, name: &str, di
         seed.plant(store)?;
         Ok(History::open(dir, Limits::within(u64::MAX))?.begin_at(&layout, seed.vector())?)
     })
+}
+
+/// None of a sister's blocks has gone to fabrication. Every server comes to the same state.
+fn thawed(mut layout: Layout) -> Layout {
+    let writer = Writer::from_random(1);
+    for thaw in Vec::from_iter(layout.freezes().map(|it| it.thaw())) {
+        let (seq, time) = (layout.last_seq(writer) + 1, layout.latest_time() + 1);
+        layout.apply(&Edit { writer, seq, time, ops: vec![Op::Thaw(thaw.into())] });
+    }
+    let verdicts = layout.judge_after(&[]);
+    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+    layout.solve();
+    layout
 }

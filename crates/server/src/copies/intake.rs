@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Writer};
+use loft_layout::{Edit, Op, Writer};
 use loft_wire::Vector;
 
 use super::pace::Pace;
@@ -27,6 +27,8 @@ pub struct Vetted {
     pub time_us: u64,
     /// See [`Edit::named_edits`].
     pub(super) named: Vec<(Writer, u64)>,
+    /// Its freezes and thaws, which need a permit.
+    pub(super) freezing: Vec<Op>,
     settles: bool,
 }
 
@@ -36,7 +38,15 @@ pub fn vet(edits: Vec<Bytes>) -> Result<Vec<Vetted>, String> {
         let edit = Edit::decode_new(&bytes)
             .map_err(|error| format!("edit {} of a message is malformed: {error}", index + 1))?;
         let entry = Entry { writer: edit.writer.get(), seq: edit.seq, bytes };
-        Ok(Vetted { entry, time_us: edit.time, named: edit.named_edits(), settles: edit.needs_settling() })
+        let freezing =
+            edit.ops.iter().filter(|op| matches!(op, Op::Freeze(_) | Op::Thaw(_))).cloned().collect();
+        Ok(Vetted {
+            entry,
+            freezing,
+            time_us: edit.time,
+            named: edit.named_edits(),
+            settles: edit.needs_settling(),
+        })
     };
     edits.into_iter().enumerate().map(vet).collect()
 }

@@ -14,9 +14,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use loft_layout::Op;
 use loft_wire::{
-    Author, Dialled, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, Position,
-    ToCopy, ToServer, Vector, Whose,
+    Author, Dialled, Forked, HEARTBEAT_US, Hello, InboxRequest, Last, MAX_AHEAD_US, MAX_LIST_ITEMS, Permit,
+    Position, ToCopy, ToServer, Vector, Whose,
 };
 
 use super::host::{Host, News};
@@ -50,6 +51,7 @@ pub(super) struct Session {
     id: CopyId,
     /// Whom its secret stands for. The driver has checked that.
     pub user: Author,
+    permit: Option<Permit>,
     pub is_relay: bool,
     pub is_second: bool,
     /// Whether its copy shows a layout.
@@ -110,6 +112,7 @@ impl Session {
             relayed: BTreeSet::new(),
             writers: hello.writers,
             makers: hello.makers,
+            permit: hello.permit,
             previous: BTreeMap::new(),
             owed: Vec::new(),
             queue: VecDeque::new(),
@@ -182,6 +185,9 @@ impl Session {
     pub fn welcome(&mut self, host: &mut impl Host) -> Option<Vector> {
         let last_seqs = self.writers.iter().map(|&writer| host.last_seq(writer)).collect();
         let time_us = host.time_us();
+        if let Some(permit) = self.permit.clone() {
+            self.send(host, &ToCopy::Permit(permit));
+        }
         self.send(host, &ToCopy::Welcome { time_us, last_seqs });
         match std::mem::replace(&mut self.stage, Stage::Loading) {
             Stage::Waiting { have, .. } => have.map(|have| host.expand(&have)),
@@ -311,10 +317,28 @@ impl Session {
                 "edit {seq} of writer {writer} names something that its author cannot have seen"
             ));
         } else if self.is_first_sight(&edit.entry, taken) {
+            edit.freezing.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
             self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: 0 });
             host.save(edit);
         }
         Ok(())
+    }
+
+    /// The level may have been raised since the permit was made, so for that the copy only has to connect again.
+    fn check_permit(&mut self, host: &mut impl Host, edit: &Vetted, op: &Op) -> Result<(), String> {
+        let Some(permit) = &self.permit else { return Ok(()) };
+        permit.check_level()?;
+        let outcome = match op {
+            Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
+            Op::Freeze(it) if it.mends().is_none() && it.sign.owner != permit.name => {
+                Err(format!("{} cannot freeze in another user's name", permit.name))
+            }
+            _ => Ok(()),
+        };
+        let (writer, time_us) = (edit.entry.writer, edit.time_us);
+        outcome.inspect_err(|cause| {
+            self.send(host, &ToCopy::Forbidden { writer, time_us, cause: cause.clone() })
+        })
     }
 
     fn is_first_sight(&mut self, edit: &Entry, taken: u64) -> bool {

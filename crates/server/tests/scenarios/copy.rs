@@ -115,6 +115,7 @@ impl Copy {
             layout: "main".into(),
             writers,
             makers: Vec::new(),
+            permit: None,
             have,
             needs: Vector::default(),
             purpose: if self.is_open { loft_wire::Dialled::Returning } else { loft_wire::Dialled::Opening },
@@ -179,7 +180,9 @@ impl Copy {
             | ToCopy::Nodes(_)
             | ToCopy::Level(_)
             | ToCopy::Has(_)
-            | ToCopy::KeepNothing) => {
+            | ToCopy::KeepNothing
+            | ToCopy::Permit(_)
+            | ToCopy::Forbidden { .. }) => {
                 panic!("a copy was sent {message:?}")
             }
             ToCopy::Mark { slice, .. } => {

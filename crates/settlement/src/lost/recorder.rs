@@ -285,7 +285,10 @@ impl Recorder {
             if latest.is_some() {
                 self.contest(*shape, field.clone(), priority);
             }
-            let later = write.later.into_iter().chain(latest.filter(|&it| it > priority));
+            let later = write
+                .later
+                .into_iter()
+                .chain(latest.filter(|&it| it > priority && !loft_layout::is_thawed(it)));
             later.for_each(|later| cut.note_write(write.place.clone(), later));
         }
         entries.extend(cut.namesakes.into_iter().filter_map(|(id, it)| reading::renaming(layout, it, id)));

@@ -32,7 +32,10 @@ fn named(edit: &Edit) -> impl Iterator<Item = Priority> {
 
 /// The writes that are sources.
 pub fn sources(layout: &Layout) -> BTreeMap<Priority, Place> {
-    let all = layout.shapes().flat_map(|shape| shape.attributes());
+    let all = layout
+        .shapes()
+        .flat_map(|shape| layout.raw().attrs(shape.slot()))
+        .map(|(_, attr)| layout.raw().attribute_view(attr));
     let all = all.filter(|it| it.is_source() && it.kept().is_none() && it.held_by().is_none());
     let all = all.map(|it| (it.written(), (it.shape().id(), it.field().clone())));
     all.filter(|(write, place)| !is_first_value(*write, place)).collect()

@@ -263,8 +263,10 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
 }
 
 fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
-    let mut attributes = layout.shape_with(shape).into_iter().flat_map(|shape| shape.attributes());
-    attributes.any(|it| it.field() == field && it.value() == *value)
+    layout.shape_of_origin(shape).is_some_and(|shape| {
+        let shown = shape.attributes().find(|it| it.field() == field).map(|it| it.value());
+        shown.unwrap_or(Value::empty(field)) == value.or_empty(field).shown()
+    })
 }
 
 /// All that shows another id than its author gave it.

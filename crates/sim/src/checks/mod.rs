@@ -38,6 +38,8 @@ pub enum Check {
     Inbox,
     /// An import shows whole or not at all, and leaves nothing if it stops.
     Imports,
+    /// Nothing in an accepted freeze changes unless a breach is reported.
+    Freezes,
     /// Once faults end, the cluster comes to rest with everything saved and settled.
     Liveness,
     /// What a server keeps does not grow with history.

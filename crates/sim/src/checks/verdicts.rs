@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Verdict, model};
+use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Subject, Verdict, model};
 use loft_server::Decision;
 
 use super::claims::Placed;
@@ -60,7 +60,15 @@ pub fn final_and_complete<'a>(
             Some(_) => "definitions rejected for a missing shape",
         });
         if let Some(rejection) = rejection {
-            let explained = rejection.with.is_empty() == (rejection.reason == Reason::Missing);
+            let path = match rejection.subject {
+                Subject::Constraint => rejection.freeze.as_ref().map(|_| "a freeze kept a definition out"),
+                Subject::Freeze => Some("a freeze was rejected"),
+                Subject::Thaw => Some("a thaw was rejected"),
+                Subject::Mending => Some("a mending was rejected"),
+            };
+            path.into_iter().for_each(|path| tally.path(path));
+            let explained =
+                path.is_some() || rejection.with.is_empty() == (rejection.reason == Reason::Missing);
             ensure!(explained, Check::Verdicts, "{rejection:?} names the wrong number of constraints");
             ensure!(!active.contains_key(id), Check::Verdicts, "{rejection:?} is enforced");
         }
@@ -157,7 +165,7 @@ pub fn reported(
         let mut owed = history.edits[index]
             .edit
             .parts()
-            .filter(|(_, op)| matches!(op, Op::Define { name, .. } if !loft_layout::is_reserved(name)));
+            .filter(|(_, op)| op.subject().is_some_and(|(_, name)| !loft_layout::is_reserved(name)));
         let is_told = owed.all(|(id, _)| desk.verdicts.iter().any(|told| told.id == id));
         ensure!(is_told, Check::Verdicts, "c{copy} reported no verdict on its own edit {index}");
     }

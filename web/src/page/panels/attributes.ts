@@ -28,6 +28,7 @@ const MARKS: Record<Attribute["state"], [Icon, string]> = {
   follows: ["link", "Follows a constraint. Why?"],
   rides: ["attach-label", "Rides on a shape. Why?"],
   locked: ["lock", "Locked or computed. Why?"],
+  frozen: ["freeze", "Held by a freeze. Why?"],
 };
 
 /** `shape` gives its shape's present id. */

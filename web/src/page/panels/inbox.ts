@@ -1,14 +1,16 @@
 /** The user's inbox: a count in the top bar, and the list behind it. */
 
+import type { Freeze } from "../../model/calls";
 import type { Inbox, Loss, Report } from "../../model/inbox";
 import { count, shown, when } from "../../model/words";
-import { canEdit } from "../access/session";
-import { type Child, fill, h } from "../dom";
+import { canEdit, me } from "../access/session";
+import { type Child, fill, h, whenChanged } from "../dom";
 import { icon } from "../icons";
 import { findName } from "../people";
 import { StoredLosses, type StoredReport } from "../stored-losses";
 import { ask, on, send } from "../worker";
 import { button } from "./dialog";
+import { mendButton } from "./freezes";
 import { toast } from "./toasts";
 
 const LISTED = 50;
@@ -67,7 +69,18 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
     canEdit() && button("Dismiss all", dismissAll, { testid: "losses-dismiss" }),
     button("Close", () => show(false), { testid: "losses-close" }),
   );
-  card.append(header, rows, rest);
+  const breaches = h("ol");
+  const showBreaches = whenChanged(breaches, (own: Freeze[]) =>
+    own.map(({ breach, sign }) =>
+      h(
+        "li",
+        { testid: "loss", "data-kind": "breach" },
+        h("p", {}, `${breach}.`),
+        h("footer", {}, mendButton(sign.name)),
+      ),
+    ),
+  );
+  card.append(header, breaches, rows, rest);
   /** A row stays in the page while its report does, so that no click or focus is lost when others come and go. */
   let made = new Map<string, HTMLElement>();
 
@@ -157,7 +170,7 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
 
   function render(): void {
     const earlier = stored.reports();
-    const total = open.count + earlier.length;
+    const total = open.count + earlier.length + breaches.childElementCount;
     opener.hidden = total === 0;
     card.hidden ||= total === 0;
     opener.ariaExpanded = String(!card.hidden);
@@ -178,6 +191,11 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
   on("inbox", (now) => {
     open = now;
     render();
+  });
+  on("panel", ({ breached }) => {
+    const before = breaches.childElementCount;
+    showBreaches(breached.filter(({ sign }) => sign.owner === me.name));
+    if (breaches.childElementCount !== before) render();
   });
   on("arrival", ({ report, others }) => {
     const text =

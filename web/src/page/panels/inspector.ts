@@ -14,6 +14,7 @@ import { attributesSection } from "./attributes";
 import { checksSection, wrongsSection } from "./checks";
 import { constraintsSection } from "./constraints";
 import { equationBox } from "./equation";
+import { freezeSection, showFreezes } from "./freezes";
 import { historySection } from "./history";
 import { reachSection } from "./reach";
 import { recipesSection } from "./recipes";
@@ -37,6 +38,7 @@ function heading([shape, selected, first]: Heading) {
       iconButton("link", "Copy a link to it", () => copyLink(shapeLink(shape.name)), {
         testid: "link-shape",
       }),
+    canEdit() && iconButton("freeze", "Freeze…", showFreezes, { testid: "freeze-open" }),
     canEdit() && iconButton("duplicate", "Duplicate", () => call("duplicate", {}), { testid: "duplicate" }),
     canEdit() && iconButton("delete", "Delete", () => deleteSelection(), { testid: "delete" }),
   ];
@@ -51,6 +53,7 @@ export function inspector(): HTMLElement {
   const system = h("section", { class: "row" }, h("h3", {}, "System", systemName), systems.element);
   const whoMoved = { type: "button", class: "link", testid: "who-moved", on: { click: showWhoMoved } };
   const sections = [
+    freezeSection(),
     attributesSection(),
     canEdit() && setAllSection(),
     wrongsSection(),

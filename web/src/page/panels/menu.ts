@@ -7,6 +7,7 @@ import { commands } from "../commands";
 import { fill, h, keycaps } from "../dom";
 import { type Icon, icon } from "../icons";
 import { showExport } from "./export";
+import { showFreezes } from "./freezes";
 import { showHelp } from "./help";
 import { showImport } from "./import";
 import { showLayouts } from "./layouts";
@@ -33,7 +34,10 @@ function groups(): (MenuItem | false)[][] {
     ],
 
     // Releases and history
-    [{ label: "Releases…", icon: "release", testid: "menu-releases", run: showReleases }],
+    [
+      { label: "Releases…", icon: "release", testid: "menu-releases", run: showReleases },
+      { label: "Freezes…", icon: "freeze", testid: "menu-freezes", run: showFreezes },
+    ],
 
     // Help
     [{ label: "Shortcuts", icon: "help", testid: "menu-help", keys: "?", run: () => showHelp(commands()) }],

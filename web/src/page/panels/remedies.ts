@@ -1,12 +1,14 @@
-/** The buttons that mend a pipe's end or a fitting that is listed as a problem. */
+/** The buttons that mend a freeze, a pipe's end or a fitting that is listed as a problem. */
 
 import type { Wrong } from "../../model/calls";
 import { canEdit } from "../access/session";
 import { type Child, h } from "../dom";
 import { call } from "../worker";
 import { button } from "./dialog";
+import { mendButton } from "./freezes";
 
-export function remedies({ name, end }: Wrong): Child {
+export function remedies({ name, end, mend }: Wrong): Child {
+  if (mend) return h("div", { class: "remedies" }, mendButton(mend));
   if (!end || !canEdit()) return false;
   const { attribute, isDeclared, touches } = end;
   const offer = (testid: string, text: string, act: () => unknown) =>

@@ -15,6 +15,8 @@ function origin({ how, timeMs }: Source, who: string): string {
     created: `Created by ${who}`,
     set: `Set by ${who}`,
     locked: `Locked by ${who}`,
+    frozen: `Frozen by ${who}`,
+    thawed: `Left here when ${who} thawed it`,
     kept: `Left here when ${who} removed a constraint`,
   };
   return `${act[how]} ${when(timeMs)}`;

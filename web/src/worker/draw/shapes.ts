@@ -8,7 +8,7 @@ import { type Look, pipeWidth, prepare, Span, SYMBOLS } from "./symbols";
 
 const SHAPE_STRIDE = 8;
 const LABEL_STRIDE = 4;
-const [SELECTED, HOVERED, FOLLOWS, TROUBLED, DIMMED] = [1, 2, 4, 8, 16];
+const [SELECTED, HOVERED, FOLLOWS, TROUBLED, DIMMED, FROZEN] = [1, 2, 4, 8, 16, 32];
 const DIMMED_ALPHA = 0.16;
 const [PIPE, FRAME] = [KINDS.indexOf("pipe"), KINDS.indexOf("frame")];
 const LINES = [PIPE, FRAME];
@@ -50,6 +50,7 @@ export class Picture {
 export function drawPicture(context: Context, stage: Stage, picture: Picture): void {
   const { theme } = stage;
   const shapes = picture.shapes();
+  halos(context, shapes, FROZEN, theme["frozen-soft"], 7);
   halos(context, shapes, FOLLOWS, theme.follow, 5);
   halos(context, shapes, TROUBLED, `${theme.danger}40`, 6);
 

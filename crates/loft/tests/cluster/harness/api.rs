@@ -27,6 +27,13 @@ impl Api {
         (answer.status().as_u16(), answer.text().await.unwrap())
     }
 
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn bytes(&self, path: &str) -> Vec<u8> {
+        let answer =
+            Connector::new(&self.file).unwrap().at(&self.address).get(path).timeout(PATIENCE).send().await;
+        answer.unwrap().bytes().await.unwrap().into()
+    }
+
     #[track_caller]
     pub fn expect(&self, status: u16, path: &str, body: Option<&Value>) -> Value {
         let (found, text) = self.text(path, body.map(Value::to_string));

@@ -1,0 +1,79 @@
+//! Freezing, thawing and mending, and what the panels say of freezes. None of the three is a step that undo takes back.
+
+use loft_layout::{Breach, FreezeView, Layout, Request, ShapeView, Sign};
+use loft_query::Query;
+use serde::Serialize;
+
+use crate::explain::Problem;
+use crate::{Editor, Host};
+
+/// A row of the list of freezes.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Listed {
+    sign: Sign,
+    shapes: usize,
+    time_ms: u64,
+    is_pending: bool,
+    is_thawing: bool,
+    /// Its breaches, in words.
+    breach: Option<String>,
+    /// The query for its shapes.
+    query: String,
+}
+
+impl Listed {
+    fn of(freeze: FreezeView, breaches: &[Breach]) -> Self {
+        Self {
+            sign: freeze.sign().clone(),
+            shapes: freeze.shape_count(),
+            time_ms: freeze.id().time() / 1_000,
+            is_pending: freeze.is_pending(),
+            is_thawing: freeze.is_thawing(),
+            breach: Breach::summary(breaches),
+            query: format!("freeze = {}", loft_query::quoted(&freeze.sign().name)),
+        }
+    }
+
+    pub fn all(layout: &Layout) -> Vec<Self> {
+        layout.freezes().map(|it| Self::of(it, &it.breaches())).collect()
+    }
+
+    /// Those that have lost shapes.
+    pub fn breached(layout: &Layout) -> Vec<Self> {
+        let all =
+            layout.freezes().map(|it| (it, it.deletions())).filter(|(_, deletions)| !deletions.is_empty());
+        all.map(|(it, deletions)| Self::of(it, &deletions)).collect()
+    }
+
+    /// The freeze of the first of some shapes that is frozen, and how many are.
+    pub fn among(shapes: &[ShapeView]) -> Option<(Self, usize)> {
+        let first = shapes.iter().find_map(ShapeView::freeze)?;
+        Some((Self::of(first, &[]), shapes.iter().filter(|it| it.is_frozen()).count()))
+    }
+}
+
+impl Editor {
+    /// Freezes what a query picks, or else the selection.
+    pub(crate) fn freeze(
+        &mut self,
+        host: &mut impl Host,
+        sign: Sign,
+        query: Option<Query>,
+    ) -> Option<String> {
+        let layout = host.layout();
+        let shapes = query.map_or_else(|| self.selection.shapes(layout), |it| it.shapes(layout).collect());
+        let shapes = shapes.iter().map(|shape| shape.name().into()).collect();
+        self.change_freeze(host, &Request::Freeze { sign: sign.into(), shapes })
+    }
+
+    /// Says why it was refused, if it was.
+    pub(crate) fn change_freeze(&mut self, host: &mut impl Host, request: &Request) -> Option<String> {
+        self.end_drag();
+        let outcome = host.edit(request).map(|writer| self.note_writer(writer));
+        self.trouble.problem = None;
+        self.focus.invalidate();
+        self.layout_changed(host.layout());
+        outcome.err().map(|refusal| Problem::sentence_of(&refusal))
+    }
+}

@@ -1,0 +1,37 @@
+//! What a node allows one connection, beyond editing.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Author, Level};
+
+/// The node checks each freeze and thaw against it, and tells the copy, which then makes none that would fail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    /// The user's number.
+    pub author: Author,
+    /// The user's name, which a freeze must give as its owner's.
+    pub name: String,
+    /// Whether the user may thaw anybody's freeze.
+    pub is_administrator: bool,
+    /// The cluster's level when the connection began.
+    pub level: Level,
+}
+
+impl Permit {
+    /// Checks that the cluster has freezes.
+    pub fn check_level(&self) -> Result<(), String> {
+        let (level, needed) = (self.level, Level::FREEZES);
+        (level >= needed).then_some(()).ok_or_else(|| {
+            format!(
+                "freezes need protocol level {needed}, and the cluster is at level {level}: \
+                 an administrator must finish its upgrade first"
+            )
+        })
+    }
+
+    /// Checks that the user may thaw the freeze with a name, which a writer made.
+    pub fn check_thaw(&self, name: &str, writer: u64) -> Result<(), String> {
+        let is_allowed = self.is_administrator || Author::of_writer(writer) == Some(self.author);
+        is_allowed.then_some(()).ok_or_else(|| format!("only its owner or an administrator may thaw {name}"))
+    }
+}
