@@ -51,7 +51,7 @@ pub fn hold(who: &str, layout: &Layout, has_forked: bool, tally: &mut Tally) -> 
         tally.check("an accepted freeze held");
         model::check_freezes(layout)
             .map_err(|it| Violation::new(Check::Freezes, format!("at {who}, {it}")))?;
-        for breach in layout.breaches() {
+        for breach in layout.freezes().filter(|it| !it.is_mending()).flat_map(|it| it.breaches()) {
             tally.path("a freeze was breached");
             ensure!(
                 has_forked || breach.damage == Damage::Deleted,

@@ -27,7 +27,7 @@ pub struct Breach {
 pub enum Damage {
     /// Somebody who had not heard of the freeze deleted it. One that was made again without mending counts too.
     Deleted,
-    /// A constraint overrules the pin on the attribute of this name. Only a fork can bring that about.
+    /// A constraint overrules the pin on the attribute of this name. That takes a fork, or a mending that will be rejected.
     Differs(String),
 }
 
@@ -129,11 +129,6 @@ impl FreezeView<'_> {
 }
 
 impl Layout {
-    /// The breaches of every freeze, oldest first.
-    pub fn breaches(&self) -> Vec<Breach> {
-        self.freezes().flat_map(|freeze| freeze.breaches()).collect()
-    }
-
     /// The shapes that a freeze lacks, with their indices in it, but for those that some of its parts have brought back.
     pub(super) fn missing_from(&self, id: Id, counts: impl Fn(Id) -> bool) -> Vec<(usize, Original)> {
         let held = &self.freezes.all[&id];

@@ -41,6 +41,11 @@ impl<'a> FreezeView<'a> {
         self.layout.freezes.thaws.values().any(|thaw| thaw.freeze() == self.id)
     }
 
+    /// Whether a mending of it has no verdict yet.
+    pub fn is_mending(&self) -> bool {
+        self.layout.freezes.parts_of(self.id).any(|part| self.layout.is_unjudged(part))
+    }
+
     /// How many shapes it was made of.
     pub fn shape_count(&self) -> usize {
         self.freeze.frozen

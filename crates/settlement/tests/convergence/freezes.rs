@@ -28,7 +28,9 @@ pub fn request(layout: &Layout, random: &mut ChaCha8Rng) -> Request {
 /// Nothing in an accepted freeze has changed, but for the deletions that are reported.
 pub fn check(layout: &Layout) {
     check_freezes(layout).unwrap();
-    assert!(layout.breaches().iter().all(|it| it.damage == Damage::Deleted), "{:?}", layout.breaches());
+    let breaches =
+        Vec::from_iter(layout.freezes().filter(|it| !it.is_mending()).flat_map(|it| it.breaches()));
+    assert!(breaches.iter().all(|it| it.damage == Damage::Deleted), "{breaches:?}");
 }
 
 fn assert_nothing_moved(before: &Picture, after: &Layout, request: &Request) {
@@ -50,7 +52,7 @@ fn freezes_hold_on_every_copy_at_every_stage_and_settle_to_the_serial_result() {
                 outcomes.insert((subject.as_str(), rejected().any(|it| it.id == id)));
             }
         }
-        breaches += layout.breaches().len();
+        breaches += layout.freezes().flat_map(|it| it.breaches()).count();
         barred += rejected().filter(|it| it.freeze.is_some()).count();
         crate::lost::check_record(&run);
     }
