@@ -187,11 +187,13 @@ impl<'a> Rewind<'a> {
         }
     }
 
-    /// Asks for those that bear on a shape. Whatever moves it moves all that hangs on it, so that will be needed too.
+    /// Asks for those that bear on a shape. All else that its movers reach is likely to be needed too.
     pub(crate) fn need_shape(&mut self, slot: u32) {
         if let Self { layout, focus: Some(focus), .. } = self {
             focus.needed.add_shape(layout, slot);
-            focus.needed.add(layout, downstream(layout.raw().solver(), layout.raw().cells(slot)));
+            let solver = layout.raw().solver();
+            let movers = focus.needed.attrs(layout).filter(|&attr| !solver.is_locked(attr));
+            focus.needed.add(layout, downstream(solver, movers));
         }
     }
 

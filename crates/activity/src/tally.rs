@@ -25,6 +25,7 @@ struct Sweep {
     followed: Vec<usize>,
 }
 
+#[derive(Clone, Default)]
 struct Track {
     before: i64,
     after: i64,
@@ -49,17 +50,15 @@ impl Tally {
         ripple: Option<Shared>,
         cross: impl FnOnce(&mut Layout) -> Effect,
     ) {
-        match (&mut self.sweep, ripple) {
-            (Some(sweep), Some(ripple)) if Rc::ptr_eq(&sweep.ripple, &ripple) => {
-                sweep.resume(layout, |shape| self.exact_only.as_ref().is_none_or(|it| it.contains(&shape)))
-            }
-            (_, ripple) => {
-                self.end_sweep();
-                self.sweep = ripple.map(|ripple| Sweep::begin(layout, ripple));
-            }
+        if self.sweep.as_ref().map(|it| Rc::as_ptr(&it.ripple)) != ripple.as_ref().map(Rc::as_ptr) {
+            self.end_sweep();
+            self.sweep = ripple.map(Sweep::of);
         }
+        let after = self.sweep.as_ref().map(|sweep| sweep.read(layout));
         self.effect.precede(cross(layout));
-        self.sweep.iter_mut().for_each(|sweep| sweep.end_step(layout));
+        if let Some((sweep, after)) = self.sweep.as_mut().zip(after) {
+            sweep.add(layout, after, |shape| self.exact_only.as_ref().is_none_or(|it| it.contains(&shape)));
+        }
     }
 
     pub fn finish(mut self) -> Effect {
@@ -75,34 +74,32 @@ impl Tally {
 }
 
 impl Sweep {
-    fn begin(layout: &Layout, ripple: Shared) -> Self {
-        let track = |length: &Option<Length>| {
-            let after = length.map_or(0, |length| length.read(layout));
-            Track { before: after, after, distance: 0, is_interrupted: false }
-        };
-        let tracks = Vec::from_iter(ripple.borrow().lengths.iter().map(track));
-        Self { ripple, followed: (0..tracks.len()).collect(), tracks }
+    fn of(ripple: Shared) -> Self {
+        let count = ripple.borrow().lengths.len();
+        Self { ripple, tracks: vec![Track::default(); count], followed: (0..count).collect() }
     }
 
-    /// Notes what others did since the last step. A length that they changed has shifted, whatever comes before.
-    fn resume(&mut self, layout: &Layout, is_exact: impl Fn(Id) -> bool) {
-        let ripple = self.ripple.borrow();
+    fn read(&self, layout: &Layout) -> Vec<i64> {
+        let lengths = &self.ripple.borrow().lengths;
+        self.followed.iter().map(|&index| lengths[index].map_or(0, |it| it.read(layout))).collect()
+    }
+
+    /// Takes in a step that has just been taken back, given what was read before that.
+    fn add(&mut self, layout: &Layout, after: Vec<i64>, is_exact: impl Fn(Id) -> bool) {
+        let (mut values, places) = (self.read(layout).into_iter().zip(after), &self.ripple.borrow().places);
         self.followed.retain(|&index| {
-            let Some(length) = ripple.lengths[index] else { return false };
-            let (track, value) = (&mut self.tracks[index], length.read(layout));
-            track.is_interrupted |= std::mem::replace(&mut track.before, value) != value;
-            !track.is_interrupted || is_exact(ripple.places[index].0)
+            let track = &mut self.tracks[index];
+            if let Some((before, after)) = values.next().filter(|(before, after)| before != after) {
+                match track.is_interrupted || track.before != track.after {
+                    true => track.is_interrupted |= track.before != after,
+                    false => track.after = after,
+                }
+                track.before = before;
+                track.distance += if in_range(before) && in_range(after) { after - before } else { 0 };
+            }
+            // Then it has shifted, whatever came before.
+            !track.is_interrupted || is_exact(places[index].0)
         });
-    }
-
-    fn end_step(&mut self, layout: &Layout) {
-        let ripple = self.ripple.borrow();
-        for &index in &self.followed {
-            let Some(length) = ripple.lengths[index] else { continue };
-            let (track, before) = (&mut self.tracks[index], length.read(layout));
-            let after = std::mem::replace(&mut track.before, before);
-            track.distance += if in_range(before) && in_range(after) { after - before } else { 0 };
-        }
     }
 
     fn into_shifts(self) -> Vec<Shift> {

@@ -324,6 +324,21 @@ fn a_drag_is_one_change_and_a_cancelled_one_is_none() {
 }
 
 #[test]
+fn a_drag_is_not_blamed_for_what_a_colleague_moved_meanwhile_within_its_reach() {
+    let mut yard = two_boxes();
+    for name in ["C", "D"] {
+        yard.play(1, &format!(r#"{{"op":"create","shape":"{name}","kind":"box"}}"#));
+        yard.play(1, &format!(r#"{{"op":"define","constraint":"{name}","eq":"{name}.x := max(B.x, A.h)"}}"#));
+    }
+    let frame = |x| format!(r#"{{"op":"batch","edits":[{{"op":"set","values":{{"A.x":{x}}}}},{{"op":"gesture","gesture":1}}]}}"#);
+    yard.play(3, r#"{"op":"set","values":{"A.h":900}}"#);
+    let drag = yard.play(2, &frame(1));
+    yard.play(3, r#"{"op":"set","values":{"A.h":950}}"#);
+    yard.play(2, &frame(2));
+    assert_eq!(yard.ask(|past| past.effect_of(drag)).unwrap().summary().moved, 2);
+}
+
+#[test]
 fn a_question_about_one_shape_reads_no_volume_of_work_elsewhere() {
     let mut yard = two_boxes();
     yard.play(2, r#"{"op":"create","shape":"C","kind":"box"}"#);
