@@ -24,6 +24,11 @@ impl Subject {
         Self(FxBuildHasher.hash_one(thing))
     }
 
+    /// That of the step in which an edit made something, and of every step of the change that it began.
+    pub fn edit(edit: loft_layout::Priority) -> Self {
+        Self::of((edit, "edit"))
+    }
+
     /// That of the one step that took a shape, a constraint or a check away.
     pub fn end_of(id: loft_layout::Id) -> Self {
         Self(!Self::of(id).0)
@@ -37,8 +42,8 @@ impl Subject {
         let gone = row.shapes.iter().map(|it| it.id).chain(row.constraints.iter().map(|it| it.id));
         let ends = gone.chain(row.checks().map(|it| it.0)).map(Self::end_of);
         let names = row.shapes.iter().map(|it| &*it.name).chain(moves_curtain(row).then_some(RAISED));
-        let ids = placed.chain(tied).chain(row.shapes.iter().map(|it| &it.id)).chain(edits);
-        ids.map(Self::of).chain(ends).chain(names.map(Self::of))
+        let ids = placed.chain(tied).chain(row.shapes.iter().map(|it| &it.id));
+        ids.map(Self::of).chain(edits.copied().map(Self::edit)).chain(ends).chain(names.map(Self::of))
     }
 }
 

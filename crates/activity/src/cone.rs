@@ -15,8 +15,9 @@ use crate::measure::adjustable;
 pub(crate) struct Cone {
     /// The attributes that it has gone upstream from. Their handles would not last.
     places: FxHashSet<(Id, Field)>,
-    shapes: FxHashSet<Id>,
-    /// Those shapes, and the edits that made their constraints.
+    /// The shapes of which it holds every attribute, also one that they do not have yet.
+    whole: FxHashSet<Id>,
+    /// The shapes of all those, and the edits that made their constraints.
     pub subjects: Subjects,
 }
 
@@ -27,6 +28,7 @@ impl Cone {
         let constraints = raw.constraints_on(slot).into_iter().map(|con| raw.constraint_id(con));
         let checks = raw.checks_on(slot).into_iter().map(|check| raw.check_id(check));
         constraints.chain(checks).chain([shape]).for_each(|made| self.add_maker(made));
+        self.whole.insert(shape);
         self.subjects.insert(Subject::of(RAISED));
         self.add(layout, raw.cells(slot).collect());
     }
@@ -40,9 +42,7 @@ impl Cone {
             if !self.places.insert((shape, field.clone())) {
                 continue;
             }
-            if self.shapes.insert(shape) {
-                self.subjects.insert(Subject::of(shape));
-            }
+            self.subjects.insert(Subject::of(shape));
             let may_compute = |&con: &Con| adjustable(solver, con).any(|term| term == attr);
             for con in solver.constraints_at(attr).chain(raw.waiting_on(slot)).filter(may_compute) {
                 self.add_maker(solver.priority(con));
@@ -54,29 +54,19 @@ impl Cone {
     /// Takes in what a step had taken away from it, once the layout has been taken back past that.
     pub fn widen(&mut self, layout: &Layout, row: &Replaced) {
         let (raw, solver) = (layout.raw(), layout.raw().solver());
-        let mut ties =
-            Vec::from_iter(row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks()));
-        // A tie does not come back while a step that deleted one of its shapes is left out.
-        let absent = ties.iter().flat_map(|it| it.1).filter(|&&shape| raw.find_shape(shape).is_none());
-        self.subjects.extend(absent.copied().map(Subject::end_of));
-        let returned = FxHashSet::from_iter(row.shapes.iter().map(|it| it.id));
-        // One tie may lead to another's shape.
-        while let near @ [_, ..] =
-            &Vec::from_iter(ties.extract_if(.., |it| it.1.iter().any(|it| self.shapes.contains(it))))[..]
-        {
-            for &(tie, shapes) in near {
-                // No step about a shape that has just come back has been left out yet, so wanting them now saves an attempt.
-                for &shape in shapes.iter().filter(|shape| returned.contains(shape)) {
-                    self.subjects.insert(Subject::of(shape));
-                    self.add_maker(shape);
-                }
+        for (tie, shapes) in row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks()) {
+            // A tie does not come back while a step that deleted one of its shapes is left out.
+            let absent = shapes.iter().copied().filter(|&shape| raw.find_shape(shape).is_none());
+            self.subjects.extend(absent.map(Subject::end_of));
+            if shapes.iter().any(|shape| self.subjects.contains(&Subject::of(shape))) {
                 self.add_maker(tie);
-                let is_held = |attr| self.shapes.contains(&raw.shape_id(solver.owner(attr)));
-                if let Some(con) =
-                    raw.find_constraint(tie).filter(|&con| adjustable(solver, con).any(is_held))
-                {
-                    self.add(layout, solver.terms(con).collect());
-                }
+            }
+            let is_held = |attr| {
+                let (slot, field) = raw.place(attr);
+                self.has(raw.shape_id(slot), field)
+            };
+            if let Some(con) = raw.find_constraint(tie).filter(|&con| adjustable(solver, con).any(is_held)) {
+                self.add(layout, solver.terms(con).collect());
             }
         }
     }
@@ -86,7 +76,7 @@ impl Cone {
     }
 
     pub fn has(&self, shape: Id, field: &Field) -> bool {
-        self.places.contains(&(shape, field.clone()))
+        self.whole.contains(&shape) || self.places.contains(&(shape, field.clone()))
     }
 
     pub fn meets(&self, row: &Replaced) -> bool {
@@ -94,6 +84,6 @@ impl Cone {
     }
 
     fn add_maker(&mut self, made: Id) {
-        self.subjects.insert(Subject::of(made.with_part(0)));
+        self.subjects.insert(Subject::edit(made.with_part(0)));
     }
 }

@@ -118,16 +118,17 @@ pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
 /// Every attribute that a step can have changed.
 pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let (raw, solver) = (layout.raw(), layout.raw().solver());
-    let mut constraints = Vec::from_iter(row.made().filter_map(|id| raw.find_constraint(id)));
-    if !(constraints.is_empty() && row.constraints.is_empty()) {
-        constraints.extend(raw.waiting());
-    }
+    let constraints = row.made().filter_map(|id| raw.find_constraint(id));
     let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field));
-    downstream(solver, own.chain(constraints.into_iter().flat_map(|con| adjustable(solver, con))))
+    downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
 }
 
-/// Some attributes, and all that may be computed from them.
-pub(crate) fn downstream(solver: &Solver, from: impl Iterator<Item = Attr>) -> Vec<Attr> {
+/// Some attributes, and all that may be computed from them, also by a waiting constraint that a change to them lets in.
+pub(crate) fn downstream(layout: &Layout, from: impl Iterator<Item = Attr>) -> Vec<Attr> {
+    let solver = layout.raw().solver();
+    let mut waiting =
+        Vec::from_iter(layout.raw().waiting().flat_map(|&con| solver.terms(con).map(move |it| (it, con))));
+    waiting.sort_by_key(|it| it.0);
     let mut cells = FixedBitSet::new();
     let mut is_new = |attr: &Attr| {
         !attr.is_cell() || {
@@ -137,7 +138,9 @@ pub(crate) fn downstream(solver: &Solver, from: impl Iterator<Item = Attr>) -> V
     };
     let (mut reached, mut next) = (Vec::from_iter(from.filter(&mut is_new)), 0);
     while let Some(&attr) = reached.get(next) {
-        for con in solver.constraints_at(attr) {
+        let waiting =
+            waiting[waiting.partition_point(|it| it.0 < attr)..].iter().take_while(|it| it.0 == attr);
+        for con in solver.constraints_at(attr).chain(waiting.map(|it| it.1)) {
             reached.extend(adjustable(solver, con).filter(&mut is_new));
         }
         next += 1;

@@ -142,7 +142,7 @@ impl<'a> Rewind<'a> {
         &mut self,
         mut changes: BTreeSet<ChangeId>,
     ) -> Result<BTreeMap<ChangeId, Effect>, Error> {
-        self.need(changes.iter().map(|change| Subject::of(change.0)));
+        self.need(changes.iter().map(|change| Subject::edit(change.0)));
         let mut tallies = BTreeMap::new();
         while let Some(oldest) = changes.first()
             && let Some(step) = self.next_step()?
@@ -193,7 +193,7 @@ impl<'a> Rewind<'a> {
             focus.needed.add_shape(layout, slot);
             let solver = layout.raw().solver();
             let movers = focus.needed.attrs(layout).filter(|&attr| !solver.is_locked(attr));
-            focus.needed.add(layout, downstream(solver, movers));
+            focus.needed.add(layout, downstream(layout, movers));
         }
     }
 

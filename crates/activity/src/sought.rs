@@ -67,11 +67,7 @@ impl<'a> Sought<'a> {
             _ => return Some(step),
         };
         let is_upstream = match only_writes(&step.row) {
-            true => step
-                .row
-                .writes
-                .iter()
-                .any(|(shape, field, _)| shapes.contains(shape) || self.cone.has(*shape, field)),
+            true => step.row.writes.iter().any(|(shape, field, _)| self.cone.has(*shape, field)),
             false => self.cone.meets(&step.row),
         };
         if is_upstream && shapes.len() > FEW_SHAPES

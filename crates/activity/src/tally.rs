@@ -6,7 +6,7 @@ use loft_layout::{Id, Layout, Value};
 use loft_settlement::lost::Replaced;
 use loft_solver::in_range;
 
-use crate::ripple::{Length, Shared};
+use crate::ripple::Shared;
 use crate::{Effect, Shift};
 
 /// Give it the steps from the newest back.

@@ -330,7 +330,11 @@ fn a_drag_is_not_blamed_for_what_a_colleague_moved_meanwhile_within_its_reach() 
         yard.play(1, &format!(r#"{{"op":"create","shape":"{name}","kind":"box"}}"#));
         yard.play(1, &format!(r#"{{"op":"define","constraint":"{name}","eq":"{name}.x := max(B.x, A.h)"}}"#));
     }
-    let frame = |x| format!(r#"{{"op":"batch","edits":[{{"op":"set","values":{{"A.x":{x}}}}},{{"op":"gesture","gesture":1}}]}}"#);
+    let frame = |x| {
+        format!(
+            r#"{{"op":"batch","edits":[{{"op":"set","values":{{"A.x":{x}}}}},{{"op":"gesture","gesture":1}}]}}"#
+        )
+    };
     yard.play(3, r#"{"op":"set","values":{"A.h":900}}"#);
     let drag = yard.play(2, &frame(1));
     yard.play(3, r#"{"op":"set","values":{"A.h":950}}"#);
