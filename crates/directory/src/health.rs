@@ -30,6 +30,7 @@ pub struct Usage {
 
 /// What a machine tells the planner. Its size depends only on what is placed on that machine.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     /// What it has.
     pub capacity: Usage,
@@ -47,16 +48,48 @@ pub struct Report {
     pub rosters: BTreeMap<String, Roster>,
     /// The suspects that it has just called in vain.
     pub unreachable: BTreeSet<String>,
+    /// From its last receipt, unless that is [stale](Receipt::lasts_ms).
+    pub memo: Memo,
+}
+
+/// The planner's answer to a report.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Those to call before the next report.
+    pub suspects: BTreeSet<String>,
+    /// To send back with it.
+    pub memo: Memo,
+}
+
+impl Receipt {
+    /// After this long it is stale, and so is what the calls found.
+    pub fn lasts_ms(interval_ms: u64) -> u64 {
+        MISSED_REPORTS * interval_ms
+    }
+}
+
+/// How far a planner has come with its waits. Machines keep that, so that the next planner need not start them afresh.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Memo {
+    /// For how long each trouble has been in every report, with no break in the reports.
+    lasted_ms: Vec<(Trouble, u64)>,
+    /// For how long most of the site's machines have been reporting.
+    in_touch_ms: u64,
+}
+
+impl Memo {
+    fn lasted_ms(&self, trouble: &Trouble) -> Option<u64> {
+        self.lasted_ms.iter().find(|(it, _)| it == trouble).map(|&(_, lasted_ms)| lasted_ms)
+    }
 }
 
 struct Heard {
     at_ms: u64,
+    /// With its memo brought up to that time.
     report: Report,
-    /// Since when each has been in every report, with no break in its reports.
-    since_ms: BTreeMap<Trouble, u64>,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Trouble {
     Misses(String),
     Fails(String),
@@ -87,7 +120,7 @@ impl Report {
 #[derive(Default)]
 pub(crate) struct Health {
     heard: BTreeMap<String, Heard>,
-    /// Since when most of a site's machines have been reporting.
+    /// For how long most of a site's machines have been reporting.
     in_touch_ms: BTreeMap<String, u64>,
     /// When a machine last had a failure, if that was lately.
     failed_ms: BTreeMap<String, u64>,
@@ -95,19 +128,28 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    pub fn take(&mut self, now_ms: u64, machine: &str, report: Report) {
-        let before = self.heard.remove(machine).map(|it| it.since_ms).unwrap_or_default();
-        let since_ms = report.troubles().map(|it| (*before.get(&it).unwrap_or(&now_ms), it));
-        let since_ms = since_ms.map(|(since_ms, trouble)| (trouble, since_ms)).collect();
+    /// Only a planner that `is_new` goes by the report's own memo.
+    pub fn take(&mut self, now_ms: u64, machine: &str, mut report: Report, is_new: bool) -> Memo {
+        let (before, passed_ms) = match self.heard.remove(machine) {
+            Some(heard) => (heard.report.memo, now_ms - heard.at_ms),
+            None if is_new => (report.memo.clone(), 0),
+            None => (Memo::default(), 0),
+        };
+        let lasted_ms =
+            |trouble: &Trouble| before.lasted_ms(trouble).map_or(0, |it| it.saturating_add(passed_ms));
+        let memo =
+            Memo { lasted_ms: report.troubles().map(|it| (it.clone(), lasted_ms(&it))).collect(), ..before };
+        report.memo = memo.clone();
         if report.has_disk_failed || !report.failing.is_empty() {
             self.failed_ms.insert(machine.into(), now_ms);
         }
-        self.heard.insert(machine.into(), Heard { at_ms: now_ms, report, since_ms });
+        self.heard.insert(machine.into(), Heard { at_ms: now_ms, report });
+        memo
     }
 
-    pub fn advance(&mut self, now_ms: u64, directory: &Directory) {
+    pub fn advance(&mut self, now_ms: u64, directory: &Directory, is_new: bool) {
         let interval_ms = directory.report_interval_ms();
-        self.now_ms = now_ms;
+        let passed_ms = now_ms - std::mem::replace(&mut self.now_ms, now_ms);
         self.heard.retain(|_, heard| now_ms < heard.at_ms + MISSED_REPORTS * interval_ms);
         self.failed_ms.retain(|_, at_ms| now_ms < *at_ms + SHUNNED_REPORTS * interval_ms);
         // A silent machine that no layout counts on has probably been dead for long.
@@ -120,9 +162,22 @@ impl Health {
             *leads.entry(&machine.site).or_default() +=
                 isize::from(self.report(name).is_some()) - isize::from(silent.contains(name.as_str()));
         }
-        let since = |site: &String| (site.clone(), *self.in_touch_ms.get(site).unwrap_or(&now_ms));
+        let lasted = |site: &String| {
+            let remembered_ms = || {
+                let machines = directory.machines.iter().filter(|(_, it)| is_new && it.site == *site);
+                machines.filter_map(|(name, _)| Some(self.report(name)?.memo.in_touch_ms)).max().unwrap_or(0)
+            };
+            (
+                site.clone(),
+                self.in_touch_ms.get(site).map_or_else(remembered_ms, |it| it.saturating_add(passed_ms)),
+            )
+        };
         self.in_touch_ms =
-            leads.into_iter().filter(|&(_, lead)| lead > 0).map(|(site, _)| since(site)).collect();
+            leads.into_iter().filter(|&(_, lead)| lead > 0).map(|(site, _)| lasted(site)).collect();
+        for (name, heard) in self.heard.iter_mut().filter(|_| !is_new) {
+            let lasted_ms = directory.machines.get(name).and_then(|it| self.in_touch_ms.get(&it.site));
+            heard.report.memo.in_touch_ms = *lasted_ms.unwrap_or(&0);
+        }
     }
 
     /// `None` for a suspect.
@@ -155,7 +210,9 @@ impl Health {
 
     /// A server is leaving the machine, so it remains to be seen whether that is still overloaded.
     pub fn relieve(&mut self, machine: &str) {
-        self.heard.get_mut(machine).map(|heard| heard.since_ms.remove(&Trouble::Overload));
+        if let Some(heard) = self.heard.get_mut(machine) {
+            heard.report.memo.lasted_ms.retain(|(trouble, _)| *trouble != Trouble::Overload);
+        }
     }
 
     /// Whether a suspect has been missed for so long by most of a layout's servers at its site.
@@ -169,7 +226,7 @@ impl Health {
         let for_ms = directory.replace_after_ms;
         let in_touch_ms = directory.machines.get(suspect).and_then(|it| self.in_touch_ms.get(&it.site));
         self.report(suspect).is_none()
-            && in_touch_ms.is_some_and(|since_ms| self.now_ms >= since_ms + for_ms)
+            && in_touch_ms.is_some_and(|&lasted_ms| lasted_ms >= for_ms)
             && self
                 .neighbours(directory, suspect)
                 .all(|it| self.has_had(it, &Trouble::Misses(suspect.into()), for_ms))
@@ -185,7 +242,7 @@ impl Health {
     }
 
     fn has_had(&self, machine: &str, trouble: &Trouble, for_ms: u64) -> bool {
-        let lasted_ms = |heard: &Heard| Some(heard.at_ms - heard.since_ms.get(trouble)?);
+        let lasted_ms = |heard: &Heard| heard.report.memo.lasted_ms(trouble);
         self.heard.get(machine).and_then(lasted_ms).is_some_and(|lasted_ms| lasted_ms >= for_ms)
     }
 }

@@ -17,7 +17,7 @@ mod records;
 mod relays;
 
 pub use change::{Change, Refusal};
-pub use health::{Report, Usage};
+pub use health::{Memo, Receipt, Report, Usage};
 pub use mirror::{Mirror, Taken, Update};
 pub use moves::{MOVES_PER_SITE, Step};
 pub use planner::Planner;

@@ -10,7 +10,7 @@ use crate::health::{Health, is_majority};
 use crate::moves::{self, Case, Step};
 use crate::placing::Loads;
 use crate::relays::Relays;
-use crate::{Directory, Layout, Life, Placement, Report, Wanted};
+use crate::{Directory, Layout, Life, Placement, Receipt, Report, Wanted};
 
 /// How long a layout that most founders are ready for waits for the rest, which must otherwise copy it from those.
 const FOUNDING_GRACE_MS: u64 = 3_000;
@@ -20,6 +20,8 @@ const STEP_PATIENCE_MS: u64 = 15_000;
 /// Decides what runs where. Times are from any steady clock.
 pub struct Planner {
     started_ms: u64,
+    /// Until every machine has had time to report. The first to do so would otherwise get everything.
+    is_new: bool,
     health: Health,
     relays: Relays,
     /// By layout.
@@ -49,18 +51,19 @@ impl Planner {
     /// One that has heard from nobody.
     pub fn new(now_ms: u64) -> Self {
         let (health, relays, asked, calls, seen, ready_since_ms) = Default::default();
-        Self { started_ms: now_ms, health, relays, asked, calls, seen, ready_since_ms }
+        Self { started_ms: now_ms, is_new: true, health, relays, asked, calls, seen, ready_since_ms }
     }
 
-    /// Takes a machine's report, and gives the suspects that it is to call before its next.
-    pub fn handle_report(&mut self, now_ms: u64, machine: &str, mut report: Report) -> BTreeSet<String> {
+    /// Takes a machine's report.
+    pub fn handle_report(&mut self, now_ms: u64, machine: &str, mut report: Report) -> Receipt {
         std::mem::take(&mut report.rosters)
             .into_iter()
             .for_each(|(id, roster)| self.handle_roster(&id, roster));
         let gives_up = |request: &Request| request.give_up.iter().any(|server| machine_of(server) == machine);
         self.asked.retain(|_, asked| !asked.request().is_some_and(gives_up));
-        self.health.take(now_ms, machine, report);
-        self.calls.get(machine).cloned().unwrap_or_default()
+        let mut suspects = self.calls.get(machine).cloned().unwrap_or_default();
+        suspects.extend(report.unreachable.iter().filter(|_| self.is_new).cloned());
+        Receipt { suspects, memo: self.health.take(now_ms, machine, report, self.is_new) }
     }
 
     /// Takes a roster that a layout's server has shown, which may be old.
@@ -85,7 +88,7 @@ impl Planner {
 
     /// The directory as it should be next. Call it a few times in each interval between reports.
     pub fn poll(&mut self, now_ms: u64, directory: &Directory) -> Directory {
-        self.health.advance(now_ms, directory);
+        self.health.advance(now_ms, directory, self.is_new);
         self.seen.retain(|id, roster| directory.is_behind(id, roster));
         self.asked.retain(|id, asked| {
             now_ms < asked.at_ms + STEP_PATIENCE_MS
@@ -93,9 +96,8 @@ impl Planner {
         });
         self.calls = self.calls_for(directory);
         self.ready_since_ms = self.ready_to_open(now_ms, directory);
-        // Otherwise the first machines to report would get everything.
-        let is_informed = now_ms >= self.started_ms + directory.report_interval_ms() * 3 / 2
-            || directory.machines.keys().all(|machine| self.is_heard(machine));
+        self.is_new &= now_ms < self.started_ms + directory.report_interval_ms() * 3 / 2;
+        let is_informed = !self.is_new || directory.machines.keys().all(|machine| self.is_heard(machine));
         let (mut next, mut loads) = (directory.clone(), Loads::new(directory, &self.health));
         let requests = self.asked.iter().filter_map(|(id, asked)| Some((id, asked.request()?)));
         let mut receiving = BTreeSet::new();

@@ -177,6 +177,17 @@ fn all_three_are_replaced_but_not_while_half_of_their_site_is_silent() {
 }
 
 #[test]
+fn a_new_planner_goes_on_with_the_waits_of_the_last() {
+    let mut world = yard(13, 3, 36, 6);
+    ["s0-0", "s0-1", "s1-0"].into_iter().for_each(|name| world.machine(name).down_until_ms = u64::MAX);
+    for _ in 0..8 {
+        world.run(45_000);
+        world.replace_planner();
+    }
+    assert!(world.is_whole());
+}
+
+#[test]
 fn servers_leave_a_failed_disk_and_one_that_keeps_failing_leaves_alone() {
     let mut world = yard(11, 3, 18, 6);
     let count = |world: &World, machine| world.directory.layouts_on(machine).count();

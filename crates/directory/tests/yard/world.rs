@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_directory::{Change, Crowd, Directory, Duty, Life, MOVES_PER_SITE, Planner, Report, Step, Usage};
+use loft_directory::{
+    Change, Crowd, Directory, Duty, Life, MOVES_PER_SITE, Planner, Receipt, Report, Step, Usage,
+};
 use loft_roster::{Node, Request, Roster, Stage, machine_of};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -27,7 +29,7 @@ pub struct Machine {
     /// Whether it was up at each step so far.
     was_up: Vec<bool>,
     next_report_ms: u64,
-    suspects: BTreeSet<String>,
+    receipt: Receipt,
     pub reports: u64,
     pub calls: u64,
     /// The changes that it was told of at once.
@@ -208,13 +210,14 @@ impl World {
             if machine.next_report_ms <= self.now_ms {
                 machine.next_report_ms = self.now_ms + self.directory.report_interval_ms();
                 (machine.reports, machine.calls) =
-                    (machine.reports + 1, machine.calls + machine.suspects.len() as u64);
-                let unreachable = std::mem::take(&mut machine.suspects);
+                    (machine.reports + 1, machine.calls + machine.receipt.suspects.len() as u64);
+                let Receipt { suspects: unreachable, memo } = std::mem::take(&mut machine.receipt);
                 reports.insert(
                     name.clone(),
                     Report {
                         capacity: CAPACITY,
                         unreachable,
+                        memo,
                         has_disk_failed: machine.has_disk_failed,
                         failing: machine.failing.clone(),
                         ..Report::default()
@@ -243,7 +246,7 @@ impl World {
         for (name, mut report) in reports {
             report.unreachable.retain(|suspect| !self.is_up(suspect));
             if self.is_reached(&name) && self.machines[&name].unheard_until_ms <= self.now_ms {
-                self.machine(&name).suspects = self.planner.handle_report(self.now_ms, &name, report);
+                self.machine(&name).receipt = self.planner.handle_report(self.now_ms, &name, report);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The planner's task, which runs at the arbiter from the first report that reaches it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ use crate::process::Node;
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 /// Otherwise. Copies that need relays wait for the next look.
 const CALM_INTERVAL: Duration = Duration::from_secs(1);
-/// It goes on taking reports through an election this long. A new planner starts every wait for a death afresh.
+/// It goes on taking reports through an election this long.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(20);
 const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -31,8 +31,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(15);
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Receipt {
-    /// With the suspects to call.
-    Taken(BTreeSet<String>),
+    Taken(loft_directory::Receipt),
     /// This other server is the arbiter.
     Elsewhere(loft_roster::Node),
 }

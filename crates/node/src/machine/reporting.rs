@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use loft_directory::{Life, Report};
+use loft_directory::{Life, Memo, Report};
 use loft_link::reqwest::Method;
 use loft_roster::{Node, Roster};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Machine;
@@ -21,29 +22,37 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 pub async fn keep_reporting(machine: Arc<Machine>) {
     machine.until_needed().await;
     let (mut meter, mut planner, mut views) = (Meter::default(), None, machine.view.subscribe());
-    let mut unreachable = BTreeSet::new();
+    let (mut unreachable, mut memo, mut delivered) = (BTreeSet::new(), Memo::default(), Instant::now());
+    let mut calls = JoinSet::new();
     let own_crowd = machine.resident.as_ref().map(|it| crate::crowd::watch(it.node.clone()));
     let mut disk = super::troubles::DiskProbe::default();
     loop {
         let view = machine.view();
-        let mut report = Report { unreachable: unreachable.clone(), ..draw_up(&machine, &view, &mut meter) };
+        let interval_ms = view.directory.report_interval_ms();
+        unreachable = calls.try_join_next().map_or(unreachable, |it| it.expect("a panic ends the process"));
+        if delivered.elapsed() > Duration::from_millis(loft_directory::Receipt::lasts_ms(interval_ms)) {
+            (unreachable, memo) = Default::default();
+        }
+        let mut report = Report {
+            unreachable: unreachable.clone(),
+            memo: memo.clone(),
+            ..draw_up(&machine, &view, &mut meter)
+        };
         report.crowds.extend(own_crowd.as_ref().map(|it| (view.directory.first.clone(), *it.borrow())));
         report.has_disk_failed = disk.has_failed(machine.options.dir.clone()).await;
         report.crowds.retain(|_, crowd| crowd.copies > 0);
-        let interval_ms = view.directory.report_interval_ms();
-        let Some(suspects) = deliver(&machine, &report, &mut planner).await else {
-            unreachable.clear();
+        let Some(receipt) = deliver(&machine, &report, &mut planner).await else {
             sleep(RETRY_DELAY.max(Duration::from_millis(interval_ms / 10))).await;
             continue;
         };
+        (memo, delivered) = (receipt.memo, Instant::now());
         let interval = Duration::from_millis(interval_ms);
-        let call = async |name: String| (!answers(&machine, &view, &name, interval).await).then_some(name);
-        let call_and_wait = async {
-            let (missed, ()) = tokio::join!(join_all(suspects.into_iter().map(call)), sleep(interval));
-            missed.into_iter().flatten().collect()
-        };
+        // They go on through early reports, of which a busy machine makes many.
+        if calls.is_empty() {
+            calls.spawn(missed(machine.clone(), receipt.suspects, interval * 3 / 4));
+        }
         tokio::select! {
-            missed = call_and_wait => unreachable = missed,
+            () = sleep(interval) => {}
             () = machine.report_now.notified() => {}
             _ = views.wait_for(|view| view.directory.report_interval_ms() != interval_ms) => {}
         }
@@ -69,8 +78,12 @@ fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
     }
 }
 
-/// Gives the suspects to call, unless no planner took the report. `planner` is where the last one was.
-async fn deliver(machine: &Machine, report: &Report, planner: &mut Option<Node>) -> Option<BTreeSet<String>> {
+/// Gives the receipt, unless no planner took the report. `planner` is where the last one was.
+async fn deliver(
+    machine: &Machine,
+    report: &Report,
+    planner: &mut Option<Node>,
+) -> Option<loft_directory::Receipt> {
     let path = format!("/machines/{}/report", machine.name());
     let mut server = planner
         .take()
@@ -83,13 +96,19 @@ async fn deliver(machine: &Machine, report: &Report, planner: &mut Option<Node>)
             machine.connector.bare_request(Method::POST, &server.address, &path).timeout(CALL_TIMEOUT);
         match ask(&machine.options.cluster, request.json(report)).await.ok()? {
             Receipt::Elsewhere(arbiter) => server = arbiter,
-            Receipt::Taken(suspects) => {
+            Receipt::Taken(receipt) => {
                 *planner = Some(server);
-                return Some(suspects);
+                return Some(receipt);
             }
         }
     }
     None
+}
+
+async fn missed(machine: Arc<Machine>, suspects: BTreeSet<String>, patience: Duration) -> BTreeSet<String> {
+    let (machine, view) = (&machine, &machine.view());
+    let call = |name: String| async move { (!answers(machine, view, &name, patience).await).then_some(name) };
+    join_all(suspects.into_iter().map(call)).await.into_iter().flatten().collect()
 }
 
 async fn answers(machine: &Machine, view: &View, name: &str, patience: Duration) -> bool {
