@@ -4,10 +4,10 @@ use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Claims, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Account, Ended, Issued};
 use crate::gate::SECRET_NAME;
 use crate::scope::Roles;
-use crate::{Directory, Grant, NewInvitation, Provider, Scope};
+use crate::users::{Account, Ended, Issued};
+use crate::{Grant, NewInvitation, Provider, Scope, Users};
 
 const MAX_NAME_CHARS: usize = 100;
 const MAX_TOKENS_PER_USER: usize = 100;
@@ -87,7 +87,7 @@ pub enum Made<Token> {
     Nothing,
 }
 
-impl Directory {
+impl Users {
     /// Makes a change on the first layout.
     pub fn apply(&mut self, change: &Change, now_s: u64, random: u128) -> Result<Made<Claims>> {
         self.apply_on(&Scope::First, change, now_s, random)
@@ -269,8 +269,8 @@ fn check_name(name: &str) -> Result<()> {
 mod tests {
     use super::*;
 
-    fn with_ann() -> Directory {
-        let mut directory = Directory::default();
+    fn with_ann() -> Users {
+        let mut directory = Users::default();
         directory.apply(&Change::AddUser { user: "Ann".into(), role: Role::Editor }, 0, 0).unwrap();
         directory
     }

@@ -9,9 +9,9 @@ use loft_link::Caller;
 use loft_wire::{Author, Claims, Role};
 use tokio::sync::watch;
 
-use crate::directory::{Ended, id_text};
 use crate::quota::Quota;
-use crate::{Denied, Directory, Guarded, NewToken, Pass, Scope, User};
+use crate::users::{Ended, id_text};
+use crate::{Denied, Guarded, NewToken, Pass, Scope, User, Users};
 
 /// The name of whoever holds the cluster's secret.
 pub(crate) const SECRET_NAME: &str = "admin";
@@ -31,7 +31,7 @@ struct Inner {
     signing_key: [u8; 32],
     has_certificates: bool,
     /// With the version of the register that it is from.
-    directory: watch::Sender<(u64, Arc<Directory>)>,
+    directory: watch::Sender<(u64, Arc<Users>)>,
     /// Likewise.
     guarded: watch::Sender<(u64, Arc<Guarded>)>,
     /// Why the node cannot learn of changes to the directory, if it cannot.
@@ -101,12 +101,12 @@ impl Gate {
     }
 
     /// The users and tokens as they are now.
-    pub fn directory(&self) -> Arc<Directory> {
+    pub fn directory(&self) -> Arc<Users> {
         self.0.directory.borrow().1.clone()
     }
 
     /// Takes the directory in a version of the register, if that is newer. Connections that it does not allow end.
-    pub fn learn(&self, version: u64, directory: Directory) {
+    pub fn learn(&self, version: u64, directory: Users) {
         self.0.directory.send_if_modified(|known| take_newer(known, version, directory));
     }
 
@@ -333,8 +333,7 @@ mod tests {
     #[test]
     fn a_token_that_may_have_expired_is_left_for_another_node_to_judge() {
         let cluster = r#"{"cluster":"test","layout":"main","secret":"secret","nodes":[]}"#;
-        let (gate, mut directory) =
-            (Gate::new(&serde_json::from_str(cluster).unwrap()), Directory::default());
+        let (gate, mut directory) = (Gate::new(&serde_json::from_str(cluster).unwrap()), Users::default());
         directory.add("ann", Role::Viewer).unwrap();
         let token = gate.issue(&directory.claims("ann", None, 0, 100_000, 1).unwrap()).token;
         gate.learn(1, directory);

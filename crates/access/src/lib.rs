@@ -1,12 +1,11 @@
 //! Who is asking, and whether they may.
 //!
 //! A caller shows the cluster's secret, which makes it an administrator, or a token signed with that secret.
-//! A node judges a token by its own clock and its own [`Directory`], so it needs no other node to do so.
+//! A node judges a token by its own clock and its own [`Users`], so it needs no other node to do so.
 
 mod bucket;
 mod change;
 mod denied;
-mod directory;
 mod gate;
 mod grant;
 mod link;
@@ -14,10 +13,10 @@ mod provider;
 mod quota;
 mod scope;
 mod user;
+mod users;
 
 pub use change::{Change, Made, NewToken};
 pub use denied::Denied;
-pub use directory::{Directory, ListedToken, ListedUser, Listing};
 pub use gate::Gate;
 pub use grant::{Grant, Renewal};
 pub use link::{Identity, NewInvitation};
@@ -26,3 +25,4 @@ pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;
 pub use scope::{Guarded, Scope};
 pub use user::{AnyLayout, Diagnosis, User, bearer};
+pub use users::{ListedToken, ListedUser, Listing, Users};

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use loft_wire::{Author, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::Directory;
-use crate::directory::Account;
+use crate::Users;
+use crate::users::Account;
 
 /// The most that OpenID Connect allows.
 const MAX_SUBJECT_BYTES: usize = 255;
@@ -53,7 +53,7 @@ fn hash_of(code: &str) -> String {
     blake3::hash(code.as_bytes()).to_string()
 }
 
-impl Directory {
+impl Users {
     /// The name of the user who is linked to somebody, unless they bring an invitation that still works.
     pub fn linked(&self, identity: &Identity, now_s: u64) -> Option<String> {
         let author = self.linked_to(&identity.subject).filter(|_| self.invited(identity, now_s).is_none())?;
@@ -146,9 +146,9 @@ mod tests {
     const KARI: &str = "kari@yard.example";
 
     /// As version 0.1.0 stored it.
-    fn with_kari() -> Directory {
+    fn with_kari() -> Users {
         let account = format!(r#"{{"name":"{KARI}","role":"editor","generation":0}}"#);
-        let mut directory = Directory::read([("access/users/1", account.as_bytes())].into_iter()).unwrap();
+        let mut directory = Users::read([("access/users/1", account.as_bytes())].into_iter()).unwrap();
         let (issuer, client_id) = ("https://id".into(), "loft".into());
         directory.provider = Some(Provider {
             issuer,
@@ -166,11 +166,11 @@ mod tests {
         Identity { subject, name: Some(name.into()), invitation: invitation.map(Into::into) }
     }
 
-    fn invite(directory: &mut Directory, name: &str, random: u128) -> String {
+    fn invite(directory: &mut Users, name: &str, random: u128) -> String {
         directory.invite(name, 0, random).unwrap().invitation
     }
 
-    fn with_kari_linked() -> Directory {
+    fn with_kari_linked() -> Users {
         let mut directory = with_kari();
         let code = invite(&mut directory, KARI, 1);
         assert_eq!(directory.enrol(&person("1", "any", Some(&code)), None, 0).unwrap(), KARI);
@@ -222,7 +222,7 @@ mod tests {
         let mut directory = with_kari_linked();
         let code = invite(&mut directory, KARI, 2);
         let entries = Vec::from_iter(directory.into_backup(&crate::Scope::First));
-        let mut restored = Directory::read(entries.iter().map(|(key, value)| (&**key, &**value))).unwrap();
+        let mut restored = Users::read(entries.iter().map(|(key, value)| (&**key, &**value))).unwrap();
         assert!(restored.enrol(&person("2", KARI, Some(&code)), None, 0).is_err());
         assert_eq!(restored.linked(&person("1", KARI, None), 0).unwrap(), KARI);
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use loft_wire::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::Account;
+use crate::users::Account;
 
 /// The layout that a role is on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,12 +90,12 @@ mod tests {
     use loft_wire::Author;
 
     use super::*;
-    use crate::{Change, Directory};
+    use crate::{Change, Users};
 
     #[test]
     fn a_role_on_one_layout_changes_none_on_another() {
         let stored = br#"{"name":"ann","role":"viewer","generation":0}"#;
-        let mut users = Directory::read([("access/users/1", &stored[..])].into_iter()).unwrap();
+        let mut users = Users::read([("access/users/1", &stored[..])].into_iter()).unwrap();
         let scopes = [Scope::First, Scope::Later("b".into()), Scope::Later("c".into())];
         let (user, [viewer, editor, administrator]) =
             (|| "ann".to_owned(), [Role::Viewer, Role::Editor, Role::Administrator].map(Some));
@@ -115,7 +115,7 @@ mod tests {
         }
         for (scope, role) in scopes.iter().zip([None, None, viewer]) {
             let backup = Vec::from_iter(users.clone().into_backup(scope));
-            let restored = Directory::read(backup.iter().map(|(key, value)| (&key[..], &value[..]))).unwrap();
+            let restored = Users::read(backup.iter().map(|(key, value)| (&key[..], &value[..]))).unwrap();
             assert_eq!(
                 scopes.each_ref().map(|it| restored.accounts[&Author(1)].role_on(it)),
                 [role, None, None]

@@ -17,6 +17,7 @@
 //! ```
 
 mod client;
+mod finding;
 mod given;
 mod image;
 mod import;
@@ -31,6 +32,7 @@ mod upgrade;
 use std::sync::LazyLock;
 
 pub use client::{Client, Options};
+pub use finding::{ask_any, find_layout};
 pub use import::{Import, Imported, Progress};
 pub use loft_authoring::{Authoring, Restoration, Restoring};
 pub use loft_cluster::ClusterFile;

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use loft_durable::Replacement;
 pub use loft_roster::machine_of;
-pub use machines::{Machine, Shortcut};
+pub use machines::{Located, Machine, Shortcut};
 pub use ports::Ports;
 use serde::{Deserialize, Serialize};
 

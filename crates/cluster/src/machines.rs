@@ -36,6 +36,15 @@ impl Machine {
     }
 }
 
+/// What `GET /layouts/NAME/placement` answers.
+#[derive(Serialize, Deserialize)]
+pub struct Located {
+    /// The layout's nodes, at their machines' present addresses.
+    pub roster: Roster,
+    /// The way past their doors.
+    pub shortcut: Option<Shortcut>,
+}
+
 impl ClusterFile {
     /// The machines that the file lists, and those of its servers.
     pub fn known_machines(&self) -> Vec<Machine> {

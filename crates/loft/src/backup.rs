@@ -145,7 +145,7 @@ pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Resul
 pub fn describe(manifest: &Manifest) -> String {
     let Manifest { layout, server, time, state, shapes, constraints, .. } = manifest;
     let users =
-        manifest.register.iter().filter(|(key, _)| key.starts_with(loft_access::Directory::USERS)).count();
+        manifest.register.iter().filter(|(key, _)| key.starts_with(loft_access::Users::USERS)).count();
     let releases = manifest.releases().count();
     let lines = [
         format!("backup    of {layout}, from {server} at {} UTC", to_the_second(time)),

@@ -1,12 +1,11 @@
 //! What the commands for layouts and machines share: calling the directory, through whichever machine can reach it.
 
 use anyhow::Result;
+use loft_client::ask_any;
 use loft_cluster::{ClusterFile, Machine, Node, Role};
 use loft_directory::Change;
 use loft_link::reqwest::{RequestBuilder, Response};
 use loft_link::{Connector, Endpoint};
-
-use crate::chosen::ask_any;
 
 /// A long request cannot tell a frozen machine from a busy one, so a short one finds whom to ask first.
 pub async fn call(cluster: &ClusterFile, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {

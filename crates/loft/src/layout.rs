@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_directory::{Change, Source};
 use loft_node::ListedLayouts;
 
-use crate::chosen::ask_any;
 use crate::directory::change;
 use crate::init::parse_name;
 use crate::terminal::print_table;

@@ -18,12 +18,13 @@ use crate::process::Node;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Gives a cluster that has no level this server's own.
-pub async fn note_first(node: Arc<Node>) {
+/// Gives a layout that has no level that of the cluster's first layout, or else this server's own.
+pub async fn note_first(node: Arc<Node>, first: Option<Level>) {
+    let level = first.filter(|&it| Level::own().speaks(it)).unwrap_or(Level::own());
     let mut register = node.register.watch();
     while let Ok(Some(register)) = register.wait_for(Option::is_some).await.map(|it| it.clone())
         && register.level().is_none()
-        && node.register.write(vec![register.setting_level(Level::own())]).await.is_err()
+        && node.register.write(vec![register.setting_level(level)]).await.is_err()
     {
         tokio::time::sleep(RETRY_DELAY).await;
     }

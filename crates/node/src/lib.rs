@@ -58,13 +58,12 @@ mod watchdog;
 
 pub use access::NamedFork;
 pub use digest::SettledDigest;
-pub use directory::{ListedMachine, ListedMachines, Restoring, first_answer};
+pub use directory::{ListedMachine, ListedMachines, Restoring};
 pub use in_use::once_released;
 pub use loft_server::Bookmark;
 pub use loft_server::Checkup;
 pub use machine::{
-    Joining, ListedLayout, ListedLayouts, Located, MachineOptions, MachineRun, create_first_folder,
-    run_machine,
+    Joining, ListedLayout, ListedLayouts, MachineOptions, MachineRun, create_first_folder, run_machine,
 };
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
 pub use past::Restore;

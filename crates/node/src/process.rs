@@ -284,7 +284,7 @@ async fn serve(options: Options) -> Result<Ending> {
             .spawn(move || watch_temporary_folder(&ailment))?;
         let presence = crate::presence::start(&node)?;
         presence.watch_servers();
-        tokio::spawn(crate::level::note_first(node.clone()));
+        tokio::spawn(crate::level::note_first(node.clone(), *first_level.borrow()));
         tokio::spawn(crate::level::follow_first(node.clone(), first_level));
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));

@@ -87,7 +87,8 @@ async function open(): Promise<void> {
   // This node is reached the way that the page was, which may be through a proxy or a tunnel.
   const here = nodes.find(({ name }) => name === node) as Node;
   const scheme = location.protocol.replace("http", "ws");
-  const dialled = (it: Node) => ({ ...it, origin: `${scheme}//${it === here ? location.host : it.address}` });
+  const host = (it: Node) => (it === here && !welcome.is_detour ? location.host : it.address);
+  const dialled = (it: Node) => ({ ...it, origin: `${scheme}//${host(it)}` });
   const neighbours = nodes
     .filter(({ site }) => site === here.site)
     .sort((one, other) => Number(other.role === "relay") - Number(one.role === "relay"))

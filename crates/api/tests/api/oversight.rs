@@ -8,7 +8,7 @@ use axum::extract::Path;
 use axum::routing::get;
 use bytes::Bytes;
 use futures_util::{FutureExt, stream};
-use loft_access::{Change, Directory, Role};
+use loft_access::{Change, Role, Users};
 use loft_api::{Call, MAX_REQUESTS_PER_USER, Place};
 
 use crate::server::{Routes, SECRET, Scripted, outcome};
@@ -68,7 +68,7 @@ async fn any_route_ends_at_its_timeout_and_refuses_in_json() {
 
 #[tokio::test]
 async fn removing_a_user_ends_an_upload_and_a_download() {
-    let ((routes, _), mut directory) = (routes(), Directory::default());
+    let ((routes, _), mut directory) = (routes(), Users::default());
     let (user, now_s) = (|| "mal".to_owned(), routes.gate.now_s());
     directory.apply(&Change::AddUser { user: user(), role: Role::Editor }, now_s, 0).unwrap();
     let token = routes.gate.issue(&directory.claims("mal", None, now_s, 86_400, 1).unwrap()).token;

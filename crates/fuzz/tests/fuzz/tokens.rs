@@ -1,6 +1,6 @@
 //! Tokens, as a node's gate judges them.
 
-use loft_access::{Author, Directory, Gate, Role};
+use loft_access::{Author, Gate, Role, Users};
 use loft_fuzz::{Input, Target};
 use loft_wire::Claims;
 
@@ -9,8 +9,8 @@ fn only_a_token_that_was_issued_is_admitted() {
     let cluster = r#"{"cluster": "c", "layout": "main", "secret": "0123456789abcdef", "nodes": []}"#;
     let gate = Gate::new(&serde_json::from_str(cluster).unwrap());
     let account = br#"{"name": "ann", "role": "administrator", "generation": 1}"#;
-    let accounts = ["1", "2"].map(|number| format!("{}{number}", Directory::USERS));
-    gate.learn(1, Directory::read(accounts.iter().map(|key| (key.as_str(), &account[..]))).unwrap());
+    let accounts = ["1", "2"].map(|number| format!("{}{number}", Users::USERS));
+    gate.learn(1, Users::read(accounts.iter().map(|key| (key.as_str(), &account[..]))).unwrap());
     let claims =
         Claims { author: Author(1), role: Role::Viewer, generation: 1, expires_s: 1 << 40, id: 0xbeef };
     let issued = [gate.issue(&claims).token, "0123456789abcdef".into()];

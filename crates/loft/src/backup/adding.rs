@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
+use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_link::reqwest::Method;
 use loft_link::{Connector, message_in};
@@ -13,7 +14,6 @@ use loft_node::{ListedLayouts, Restoring};
 use loft_release::backup::{Backup, Manifest};
 use loft_roster::Node;
 
-use crate::chosen::ask_any;
 use crate::directory::call;
 
 const OPENING_PATIENCE: Duration = Duration::from_secs(600);
@@ -40,7 +40,7 @@ pub async fn add(
     let listed: ListedLayouts = ask_any(cluster, "/layouts").await??;
     if !listed.layouts.iter().any(|it| it.id == name && it.state != "creating") {
         let entries = backup.manifest.register.iter().map(|(key, value)| (&key[..], &value[..]));
-        let users = loft_access::Directory::read(entries)?.list(&loft_access::Scope::First, 0).users;
+        let users = loft_access::Users::read(entries)?.list(&loft_access::Scope::First, 0).users;
         let wanted = Restoring { name: name.into(), sites, checksum: backup.checksum.to_string(), users };
         let founders: Vec<Node> = call(cluster, |it| it.post("restores").json(&wanted)).await?.json().await?;
         let sites = BTreeSet::from_iter(founders.iter().map(|it| it.site.clone()));

@@ -7,13 +7,13 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
+use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_directory::Change;
 use loft_durable::Replacement;
 use loft_node::{ListedLayout, ListedLayouts};
 
 use super::{adding, stamp, warnings};
-use crate::chosen::ask_any;
 use crate::directory::change;
 use crate::remote::Target;
 use crate::terminal::{exit_status, print};

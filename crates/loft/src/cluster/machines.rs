@@ -4,15 +4,16 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use loft_client::ask_any;
+use loft_cluster::Located;
 use loft_cluster::{ClusterFile, Role};
 use loft_link::reqwest::StatusCode;
 use loft_link::{Connector, message_in};
-use loft_node::{ListedLayouts, ListedMachine, Located, MachineRun, NodeStatus, StatusClient};
+use loft_node::{ListedLayouts, ListedMachine, MachineRun, NodeStatus, StatusClient};
 use loft_wire::Level;
 
 use super::restart::{RETRY_SPREAD, START_TIMEOUT, one_at_a_time, raise};
 use super::session::{CALL_TIMEOUT, Progress, Session};
-use crate::chosen::ask_any;
 
 /// Whether there is more to restart than the nodes of the session's layout.
 pub async fn are_needed(session: &Session) -> bool {

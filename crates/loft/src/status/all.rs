@@ -5,13 +5,14 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_node::ListedLayouts;
 use serde_json::json;
 
 use super::health::Health;
 use super::{Args, examine, show};
-use crate::chosen::{Chosen, ask_any};
+use crate::chosen::Chosen;
 
 const SURVEYS_AT_ONCE: usize = 12;
 

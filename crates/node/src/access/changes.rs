@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use loft_access::{Change, Denied, Directory, Listing, Made, NewToken, Role, Scope, User};
+use loft_access::{Change, Denied, Listing, Made, NewToken, Role, Scope, User, Users};
 use loft_server::{Register, RegisterError, Write};
 
 use super::directory_in;
@@ -77,8 +77,7 @@ pub async fn change(
         let (made, writes) =
             writes_for(register, |it| it.apply_on(&scope, &change, node.gate.now_s(), rand::random()))?;
         // A token is not made for a user who is being removed.
-        let keys =
-            if let Made::Token(claims) = &made { Directory::keys_of(claims).to_vec() } else { Vec::new() };
+        let keys = if let Made::Token(claims) = &made { Users::keys_of(claims).to_vec() } else { Vec::new() };
         let guards = keys.into_iter().map(|key| keeping(register, key));
         outcome = made;
         Ok::<_, Failure>(guards.chain(writes).collect())
@@ -95,7 +94,7 @@ pub async fn change(
 
 pub(super) fn writes_for<T>(
     register: &Register,
-    change: impl FnOnce(&mut Directory) -> anyhow::Result<T>,
+    change: impl FnOnce(&mut Users) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Vec<Write>)> {
     let old = directory_in(register)?;
     let mut new = old.clone();
@@ -107,7 +106,7 @@ pub(super) fn writes_for<T>(
 /// Changes the latest directory in a way that needs no role. When it returns, this node's gate has the change.
 pub async fn update<T>(
     node: &Node,
-    mut change: impl FnMut(&mut Directory) -> anyhow::Result<T>,
+    mut change: impl FnMut(&mut Users) -> anyhow::Result<T>,
 ) -> Result<T, Failure> {
     let mut outcome = None;
     let update = node.register.update(|register| {

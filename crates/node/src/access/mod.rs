@@ -15,7 +15,7 @@ use axum::extract::State;
 use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use loft_access::{AnyLayout, Directory, Scope, User};
+use loft_access::{AnyLayout, Scope, User, Users};
 use loft_server::{Register, Server};
 use loft_wire::Claims;
 use serde_json::{Value, json};
@@ -26,6 +26,9 @@ pub use self::grants::renew_all;
 pub use self::origin::only_for_own_pages;
 pub use self::pacing::pass_on;
 use crate::process::Node;
+
+/// On a request that a machine has passed on, if its caller reaches machines at their own addresses.
+pub const DETOUR: &str = "loft-detour";
 
 pub fn routes() -> Router<Arc<Node>> {
     Router::new()
@@ -43,8 +46,8 @@ pub fn guard(node: &Arc<Node>, router: Router) -> Router {
     router.layer(Extension(node.gate.clone()))
 }
 
-pub(crate) fn directory_in(register: &Register) -> anyhow::Result<Directory> {
-    Directory::read(register.under(Directory::PREFIX).map(|(key, stored)| (key, &stored.value[..])))
+pub(crate) fn directory_in(register: &Register) -> anyhow::Result<Users> {
+    Users::read(register.under(Users::PREFIX).map(|(key, stored)| (key, &stored.value[..])))
 }
 
 /// Only the first layout's register has users. Any other layout's gate hears of them from its machine.
@@ -58,7 +61,7 @@ pub(crate) fn teach(node: &Node, register: &Register) {
     }
     let directory = directory_in(register).unwrap_or_else(|error| {
         tracing::error!("the users in the register are unreadable, so no token works: {error}");
-        Directory::default()
+        Users::default()
     });
     gate.learn(register.version(), directory);
 }
@@ -83,9 +86,9 @@ pub fn heed(node: &Node, server: &Server) {
 }
 
 /// What the editor needs to start: where it can connect, and as whom.
-pub async fn nodes(State(node): State<Arc<Node>>, user: User) -> Json<Value> {
+pub async fn nodes(State(node): State<Arc<Node>>, user: User, headers: axum::http::HeaderMap) -> Json<Value> {
     let describe = |node: &loft_cluster::Node| json!({"name": node.name, "site": node.site, "role": node.role, "address": node.address});
-    let nodes: Vec<_> = node.listing().file.nodes.iter().map(describe).collect();
+    let nodes: Vec<_> = node.listing().file.without_missing().nodes.iter().map(describe).collect();
     // The same token, but with the role that it has now. A copy reads its role from its token.
     let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.copy_role(), ..claims }).token);
     let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
@@ -93,6 +96,9 @@ pub async fn nodes(State(node): State<Arc<Node>>, user: User) -> Json<Value> {
     let mut welcome = json!({"cluster": cluster, "layout": node.cluster.layout, "node": node.name(), "nodes": nodes, "user": user, "may_keep": may_keep});
     if let Some(name) = node.gate.guarded().names.last().filter(|name| **name != node.cluster.layout) {
         welcome["renamed_to"] = json!(name);
+    }
+    if headers.contains_key(DETOUR) {
+        welcome["is_detour"] = json!(true);
     }
     Json(welcome)
 }

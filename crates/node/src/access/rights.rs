@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use loft_access::{Denied, Directory, Role, User};
+use loft_access::{Denied, Role, User, Users};
 use loft_server::{Register, RegisterError, Write};
 
 use crate::process::Node;
@@ -42,7 +42,7 @@ impl Node {
             let Ok(register) = self.register.read() else { return Ok(Err(RegisterError::Unavailable)) };
             super::teach(self, &register);
             self.gate.confirm(user)?.require(role)?;
-            let keys = user.claims.iter().flat_map(Directory::keys_of);
+            let keys = user.claims.iter().flat_map(Users::keys_of);
             let guards: Vec<Write> = keys.map(|key| keeping(&register, key)).collect();
             match self.register.write([&guards[..], &writes].concat()).await {
                 Err(RegisterError::Conflict) if self.has_changed(&guards) && !self.has_changed(&writes) => {}

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use loft_access::{Begin, Begun, Denied, Directory, Finish, Grant, NewToken, Provider, User};
+use loft_access::{Begin, Begun, Denied, Finish, Grant, NewToken, Provider, User, Users};
 use loft_link::{Caller, Place, Places};
 use serde_json::{Value, json};
 
@@ -53,9 +53,9 @@ pub async fn finish(
         Some(name) => name,
         None => {
             // A refusal needs no arbiter.
-            let tried = Directory::clone(&node.gate.directory()).enrol(&identity, provider.new_users, now_s);
+            let tried = Users::clone(&node.gate.directory()).enrol(&identity, provider.new_users, now_s);
             tried.map_err(|error| Denied::Forbidden(error.to_string()))?;
-            let enrol = |directory: &mut Directory| {
+            let enrol = |directory: &mut Users| {
                 anyhow::ensure!(
                     directory.provider.as_ref() == Some(&provider),
                     "the provider has been changed"

@@ -1,7 +1,7 @@
 //! The route by which machines follow the directory and the users.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Query, State};
@@ -31,7 +31,7 @@ pub struct Wanted {
 }
 
 fn entries(register: &Register) -> impl Iterator<Item = (&str, u64, &[u8])> {
-    let areas = Directory::AREAS.into_iter().chain([loft_access::Directory::PREFIX]);
+    let areas = Directory::AREAS.into_iter().chain([loft_access::Users::PREFIX]);
     areas.flat_map(|area| register.under(area)).map(|(key, it)| (key, it.version, &it.value[..]))
 }
 
@@ -72,7 +72,13 @@ pub(super) async fn next(
         || current().ok_or_else(|| Problem::unavailable("this server does not follow the directory now"));
     current()?;
     if latest {
-        node.latest_register().await?;
+        let came = Instant::now();
+        let mut confirmed = node.office.confirmed.lock().await;
+        if *confirmed <= Some(came) {
+            let asked = Instant::now();
+            node.latest_register().await?;
+            *confirmed = Some(asked);
+        }
     } else {
         let mut registers = node.register.watch();
         let news =

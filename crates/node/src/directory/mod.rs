@@ -19,7 +19,6 @@ use loft_directory::{Directory, Planner};
 use loft_roster::machine_of;
 use loft_server::{Register, Write};
 
-pub use self::calls::first_answer;
 pub(crate) use self::calls::{ask, release_path};
 pub(crate) use self::changes::check_request;
 pub(crate) use self::feed::{FIRST_LEVEL, FIRST_ROSTER, LONGEST_WAIT, Wanted, update_from};
@@ -35,6 +34,8 @@ pub(crate) struct Office {
     read: Mutex<Option<(u64, Arc<Directory>)>>,
     /// There is one while this server is the arbiter and machines report to it.
     planner: Mutex<Option<Planner>>,
+    /// When it asked for the last ruling that confirmed its register. That serves all who had come by then.
+    confirmed: tokio::sync::Mutex<Option<std::time::Instant>>,
     /// Any two changes conflict, so this server makes one at a time.
     turn: tokio::sync::Mutex<()>,
 }

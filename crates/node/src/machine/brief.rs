@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use loft_access::{Directory, Gate, Guarded, Scope};
+use loft_access::{Gate, Guarded, Scope, Users};
 use loft_wire::Level;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -54,10 +54,7 @@ pub fn follow(gate: Gate, first_level: watch::Sender<Option<Level>>) -> Result<w
         first_level.send_replace(level);
         // The first layout's servers have all this at first hand.
         if layout.scope != Scope::First {
-            gate.learn(
-                edition,
-                Directory::read(users.iter().map(|(key, value)| (&key[..], value.as_bytes())))?,
-            );
+            gate.learn(edition, Users::read(users.iter().map(|(key, value)| (&key[..], value.as_bytes())))?);
             gate.guard(edition, layout);
         }
         anyhow::Ok(edition)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use loft_directory::{Mirror, Taken, Update};
+use loft_link::first_answer;
 use loft_link::reqwest::Method;
 use loft_server::Register;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::view::View;
 use super::{Machine, MachineOptions, keeper};
-use crate::directory::{LONGEST_WAIT, Wanted, ask, first_answer, update_from};
+use crate::directory::{LONGEST_WAIT, Wanted, ask, update_from};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Nobody waits longer than this for a directory that may be out of reach.

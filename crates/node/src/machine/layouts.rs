@@ -7,8 +7,8 @@ use axum::extract::{Path, State};
 use axum::http::request::Parts;
 use loft_access::{Role, bearer};
 use loft_api::Problem;
+use loft_cluster::Located;
 use loft_directory::Life;
-use loft_roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
@@ -40,15 +40,6 @@ pub struct ListedLayout {
     pub state: String,
     /// The caller's.
     pub role: Role,
-}
-
-/// What `GET /layouts/NAME/placement` answers.
-#[derive(Serialize, Deserialize)]
-pub struct Located {
-    /// The layout's nodes, at their machines' present addresses.
-    pub roster: Roster,
-    /// The way past their doors.
-    pub shortcut: Option<loft_cluster::Shortcut>,
 }
 
 pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Json<ListedLayouts>, Problem> {

@@ -42,7 +42,7 @@ use loft_link::{Child, Connector, Shortcuts};
 use tokio::sync::{Notify, watch};
 
 pub use self::keeper::create_first_folder;
-pub use self::layouts::{ListedLayout, ListedLayouts, Located};
+pub use self::layouts::{ListedLayout, ListedLayouts};
 pub use self::restart::MachineRun;
 pub use self::service::{Joining, run_machine};
 use self::view::View;

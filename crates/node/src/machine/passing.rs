@@ -6,12 +6,13 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::extract::ws::{Message, WebSocket};
 use axum::http::StatusCode;
-use axum::http::header::EXPECT;
+use axum::http::header::{EXPECT, HOST};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, future, stream};
 use loft_access::Denied;
 use loft_api::{Problem, stream_until};
+use loft_link::first_answer;
 use loft_link::reqwest::{self, Method};
 use loft_link::{Caller, Inward};
 use loft_wire::{ErrorKind, MAX_FRAME_BYTES};
@@ -22,7 +23,7 @@ use tower::ServiceExt;
 
 use super::Machine;
 use super::door::caller_of;
-use crate::directory::{ask, first_answer};
+use crate::directory::ask;
 use crate::relay::end_to_end;
 use crate::rest::{is_use, route_of};
 use crate::socket::{self, HELLO_TIMEOUT, Refusal};
@@ -114,6 +115,9 @@ impl Machine {
                 inward.send(Request::from_parts(head, body)).await.map_err(|_| no_answer())?
             }
             Way::Machine(address) => {
+                if head.headers.get(HOST).is_some_and(|host| *host == self.options.own.address) {
+                    head.headers.insert(crate::access::DETOUR, 1.into());
+                }
                 let connector = self.connector.for_layout(id);
                 let path = format!("{PASSED_ON}{}", path_of(&head));
                 let request = self.connector.bare_request(head.method, &address, &path).headers(head.headers);

@@ -36,14 +36,14 @@ impl View {
         let roster = mirror.entries.get(FIRST_ROSTER).map(|it| serde_json::from_str(it)).transpose()?;
         let roster = roster.map_or_else(|| cluster.roster(), |it| cluster.following(&it).roster());
         let directory = Directory::read(&cluster.layout, roster, mirror.iter())?;
-        let users = mirror.entries.iter().filter(|(key, _)| key.starts_with(loft_access::Directory::PREFIX));
+        let users = mirror.entries.iter().filter(|(key, _)| key.starts_with(loft_access::Users::PREFIX));
         let terms = Terms {
             level: mirror.entries.get(FIRST_LEVEL).and_then(|it| it.parse().ok()).map(loft_wire::Level),
             users: users.map(|(key, value)| (key.clone(), value.clone())).collect(),
             layouts: directory.layouts.keys().map(|id| (id.clone(), guarded(&directory, id))).collect(),
         };
         let edition = before.map_or(1, |it| it.edition + u64::from(*it.terms != terms));
-        gate.learn(edition, loft_access::Directory::read(mirror.iter())?);
+        gate.learn(edition, loft_access::Users::read(mirror.iter())?);
         let has_records =
             mirror.entries.keys().any(|key| Directory::AREAS.iter().any(|it| key.starts_with(it)));
         Ok(Self { directory, has_records, terms: Arc::new(terms), edition })

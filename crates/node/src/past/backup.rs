@@ -92,7 +92,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     crate::access::directory_in(&register)
         .map_err(|error| Problem::unavailable(format!("the server cannot read the users: {error}")))?;
     crate::access::teach(&node, &register);
-    let users = loft_access::Directory::clone(&node.gate.directory());
+    let users = loft_access::Users::clone(&node.gate.directory());
     let register = users
         .into_backup(&node.gate.guarded().scope)
         .map(|(key, value)| (key, value.into()))
@@ -191,7 +191,7 @@ impl Restore {
         let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
         let record = backup.record().next().map(|it| anyhow::Ok(Record::decode(&it?)?)).transpose()?;
         let records =
-            register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Directory::PREFIX));
+            register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Users::PREFIX));
         let seed = Seed::new(backup.id(), batches, &layout, record.unwrap_or_default(), records.cloned())
             .map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed, is_first })

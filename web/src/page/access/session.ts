@@ -29,6 +29,8 @@ export type Welcome = {
   /** The name that the layout was created with. */
   layout: string;
   renamed_to?: string;
+  /** The page's machine has no node of this layout, and the others can be dialled directly. */
+  is_detour?: true;
   cluster: string;
   node: string;
   nodes: Node[];

@@ -68,6 +68,8 @@ fn with_the_directory_gone_a_restarted_machine_still_admits_users_and_saves() {
 
     let elsewhere = api(&cluster, "a-3", ann, "hull");
     eventually("a machine with no server passes requests on", || elsewhere.text("shapes", None).0 == 200);
+    let is_detour = |machine| api(&cluster, machine, ann, "hull").get("nodes")["is_detour"] == true;
+    assert_eq!(["a-2", "a-3"].map(is_detour), [false, true]);
     copy(file, "hull", "a").save_box("A", 1);
     let mut roundabout = ClusterFile { machines: Vec::new(), ..elsewhere.file };
     roundabout.nodes[0].address = elsewhere.address;

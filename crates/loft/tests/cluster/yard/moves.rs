@@ -1,6 +1,6 @@
 //! Moves beyond replacing one server: a site that has lost its majority, seats that are used again, and other sites.
 
-use loft_node::Located;
+use loft_cluster::Located;
 use loft_roster::{Roster, Stage};
 
 use super::rest::wait_until_it_rests;

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use loft_client::{Client, ClusterFile};
-use loft_cluster::machine_of;
-use loft_node::{Located, NodeStatus};
+use loft_cluster::{Located, machine_of};
+use loft_node::NodeStatus;
 
 use super::{api, copy, run};
 use crate::harness::{Cluster, assert_converged, eventually};
@@ -23,10 +23,10 @@ fn relays(cluster: &Cluster) -> Vec<(String, usize)> {
 }
 
 /// They stay open until the result is dropped.
-fn open_copies(cluster: &Cluster, file: &Path, count: usize) -> tokio::runtime::Runtime {
+fn open_copies(file: &Path, count: usize) -> tokio::runtime::Runtime {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-    let Located { roster, shortcut } = located(cluster);
-    let file = ClusterFile { shortcut, ..ClusterFile::read(file).unwrap().of_layout("hull", &roster) };
+    let file =
+        runtime.block_on(loft_client::find_layout(ClusterFile::read(file).unwrap(), "hull".into())).unwrap();
     for _ in 0..count {
         let mut client = runtime.block_on(Client::open(&file, "a", Default::default())).unwrap();
         runtime.spawn(async move {
@@ -46,7 +46,7 @@ fn open_copies_spread_over_new_relays_a_dead_one_is_replaced_and_all_go_with_the
     run(file, "user add ann --role editor --layout hull --out ann.json");
     run(file, "machine replace-after 6s");
     let mut editor = copy(ann, "hull", "a");
-    let (crowd, mut count) = (open_copies(&cluster, file, 104), 0);
+    let (crowd, mut count) = (open_copies(file, 104), 0);
     let mut edit_until = |what: &str, is_done: &dyn Fn() -> bool| {
         eventually(what, || {
             count += 1;

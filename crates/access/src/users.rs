@@ -61,7 +61,7 @@ pub(crate) struct Issued {
 
 /// All that the register says about access.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Directory {
+pub struct Users {
     /// Numbered from 1 without a gap, so two new users compete for one key, and one hears of the other.
     pub(crate) accounts: BTreeMap<Author, Account>,
     pub(crate) tokens: BTreeMap<u64, Issued>,
@@ -122,7 +122,7 @@ pub struct Listing {
     pub forbids_stored_copies: bool,
 }
 
-impl Directory {
+impl Users {
     /// Where the directory is in the register.
     pub const PREFIX: &str = "access/";
     /// The start of each user's key.
