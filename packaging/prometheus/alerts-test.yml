@@ -29,6 +29,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "No server is the arbiter, so verdicts, releases and changes to users wait." }
+  - name: a line is too thin one way
+    interval: 1m
+    input_series:
+      - { series: 'loft_line_full{instance="a1",from="a",to="b"}', values: 0x4 1x20 0 1x20 }
+      - { series: 'loft_line_full{instance="b1",from="b",to="a"}', values: 0x20 1 0x24 }
+      - { series: 'loft_site_behind_seconds{instance="a1",from="a",to="b"}', values: 0x4 90x41 }
+      - { series: 'loft_site_behind_seconds{instance="b1",from="b",to="a"}', values: 0.2x46 }
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: LoftLineFull
+        exp_alerts:
+          - exp_labels: { severity: ticket, from: a, to: b }
+            exp_annotations: { summary: "The line from site a to b is full, so edits take longer to cross." }
+      - eval_time: 45m
+        alertname: LoftSiteBehind
+        exp_alerts:
+          - exp_labels: { severity: page, from: a, to: b }
+            exp_annotations: { summary: "Site b is 1m 30s behind a. `loft status` says whether a line is full or cut." }
   - name: a quiet site is cut off, a server lacks a release, and two have long been silent
     interval: 1m
     input_series:

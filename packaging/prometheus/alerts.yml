@@ -35,6 +35,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks releases, history or past edits. Touch no other server's disk."
 
+      - alert: LoftLineFull
+        expr: max by (from, to) (avg_over_time(loft_line_full[5m])) > 0.5
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The line from site {{ $labels.from }} to {{ $labels.to }} is full, so edits take longer to cross."
+
+      - alert: LoftSiteBehind
+        expr: max by (from, to) (loft_site_behind_seconds) > 10
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Site {{ $labels.to }} is {{ $value | humanizeDuration }} behind {{ $labels.from }}. `loft status` says whether a line is full or cut."
+
       - alert: LoftNoArbiter
         expr: max by (layout) (loft_arbiter) == 0
         for: 1m

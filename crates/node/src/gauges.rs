@@ -3,9 +3,10 @@
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use loft_cluster::{Node, Role};
+use loft_server::LineStatus;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use prometheus::{Counter, Gauge, Opts, TEXT_FORMAT, TextEncoder};
+use prometheus::{Counter, CounterVec, Gauge, GaugeVec, Opts, TEXT_FORMAT, TextEncoder};
 
 use crate::NodeStatus;
 
@@ -44,6 +45,7 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
         ]);
     }
     families.extend(status.server.iter().flat_map(of_server));
+    families.extend(status.server.iter().flat_map(|server| of_lines(&node.site, &server.lines)));
     families.extend(prometheus::gather());
     text(&families)
 }
@@ -91,6 +93,33 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
         gauge("loft_disk_bytes", "The size of the log and the checkpoints.", server.disk_bytes as f64),
         overdue.collect().remove(0),
     ]
+}
+
+fn of_lines(from: &str, lines: &[LineStatus]) -> impl Iterator<Item = MetricFamily> + use<> {
+    let options = |name, help| Opts::new(name, help).const_label("from", from);
+    let gauges = |name, help, value: fn(&LineStatus) -> f64| {
+        let gauges = GaugeVec::new(options(name, help), &["to"]).expect("the names are valid");
+        lines.iter().for_each(|line| gauges.with_label_values(&[&line.to]).set(value(line)));
+        gauges.collect()
+    };
+    let sent =
+        CounterVec::new(options("loft_line_sent_bytes_total", "Live traffic, without headers."), &["to"]);
+    let sent = sent.expect("the names are valid");
+    lines.iter().for_each(|line| sent.with_label_values(&[&line.to]).inc_by(line.sent_bytes as f64));
+    let families = [
+        gauges("loft_line_full", "Whether the line makes this server send less.", |it| it.full.into()),
+        gauges("loft_line_paths", "How many servers send each edit.", |it| it.paths as f64),
+        gauges("loft_line_round_trip_seconds", "With empty queues.", |it| it.round_trip_us as f64 / 1e6),
+        gauges("loft_line_queue_seconds", "The wait on the way out.", |it| it.queue_us as f64 / 1e6),
+        gauges("loft_line_loss_ratio", "The share of packets lost for good.", |it| {
+            it.loss_percent as f64 / 1e2
+        }),
+        gauges("loft_site_behind_seconds", "How far that site is behind this server.", |it| {
+            it.behind_us as f64 / 1e6
+        }),
+        sent.collect(),
+    ];
+    families.into_iter().flatten().filter(|family| !family.get_metric().is_empty())
 }
 
 fn gauge(name: &str, help: &str, value: impl Into<f64>) -> MetricFamily {

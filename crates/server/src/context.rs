@@ -6,6 +6,7 @@ use loft_wire::{StreamId, Vector};
 use crate::crossing::Handouts;
 use crate::fetch::{Passing, Requests, Transfers};
 use crate::item::{BySource, Source};
+use crate::line::Lines;
 use crate::members::Members;
 use crate::message::{Message, Standing};
 use crate::peers::Peer;
@@ -43,6 +44,7 @@ pub(crate) struct Context {
     pub requests: Requests,
     pub transfers: Transfers,
     pub passing: Passing,
+    pub lines: Lines,
     /// By server index. This server's own entry is unused.
     pub peers: Vec<Peer>,
     /// The size of what workers have been given and have not finished.
@@ -76,6 +78,7 @@ impl Context {
     }
 
     pub fn send_directly(&mut self, to: usize, message: Message) {
+        let Some(message) = self.bundle(to, message) else { return };
         self.actions.push(Action::ToPeer { to, message: PeerMessage(message, self.origin()) });
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Every server sends all that its site saves, whichever server it came from, to its *opposite* at each other site. That
 //! one hands it round its own site. So three paths that share no server carry each item, for the bytes that it would
-//! take its origin to send it to all three. All of this is only a short cut: [`gaps`](crate::gaps) asks for what is lost.
+//! take its origin to send it to all three. A crowded [line](crate::line) has fewer.
+//! All of this is only a short cut: [`gaps`](crate::gaps) asks for what is lost.
 
 use std::sync::Arc;
 
@@ -12,20 +13,26 @@ use crate::item::{Item, Source};
 use crate::message::Message;
 
 /// Between sites with fewer servers than this at work, every server sends to every other.
-const PATHS: usize = 3;
-/// Items from another site are handed round this one at most this often, but with any other message.
-const HANDOUT_INTERVAL_US: u64 = 2_000;
+pub(crate) const PATHS: usize = 3;
+/// Items from another site are handed round this one with any other message, and wait no longer than this for one.
+const HANDOUT_WAIT_US: u64 = 2_000;
+/// They do not wait if none have been handed round for this long, or for that long if the neighbours await them.
+const HANDOUT_INTERVAL_US: u64 = 20_000;
+const AWAITED_INTERVAL_US: u64 = 1_000;
 
-/// Items to be handed round the site. Its other servers nearly always have them, so under load they get no packet of their own.
+/// Items to be handed round the site. Its other servers mostly have them, so they seldom get a packet of their own.
 #[derive(Default)]
 pub(crate) struct Handouts {
     items: Vec<Arc<Item>>,
-    next_us: u64,
+    pub are_awaited: bool,
+    came_us: u64,
+    handed_us: u64,
 }
 
 impl Handouts {
     pub fn deadline_us(&self) -> Option<u64> {
-        (!self.items.is_empty()).then_some(self.next_us)
+        let interval_us = if self.are_awaited { AWAITED_INTERVAL_US } else { HANDOUT_INTERVAL_US };
+        (!self.items.is_empty()).then(|| (self.came_us + HANDOUT_WAIT_US).min(self.handed_us + interval_us))
     }
 }
 
@@ -43,24 +50,35 @@ impl Context {
                 self.push_large(item);
             }
         }
-        if small.is_empty() {
+        // A server that is catching up shows a great deal at once, and the others have sent it long ago.
+        if small.is_empty() || !self.is_member() {
             return;
         }
-        for peer in self.opposites() {
-            let mut lacking = small.clone();
-            lacking.retain(|item| !item.is_in(&self.peers[peer].accepted));
-            // A server that is catching up shows a great deal at once, and the others have sent it long ago.
-            let push = Some(lacking).filter(|it| !it.is_empty()).map(Message::Push);
-            if let Some(push) =
-                push.filter(|it| self.is_member() && it.size_bytes() <= self.config.bulk_bytes)
-            {
-                self.send(peer, push);
+        let (own, senders) = (self.config.site(), self.at_work(self.config.site()));
+        let place = |server: usize| senders.iter().position(|&it| it == server);
+        // Which of an item's paths this server is. All stand in for an origin that is not at work.
+        let path = |item: &Arc<Item>| {
+            let first =
+                if let Source::Stream(stream) = item.source() { place(stream.server.into())? } else { 0 };
+            Some((place(self.config.me)? + senders.len() - first) % senders.len())
+        };
+        let paths = Vec::from_iter(small.iter().map(|item| path(item).unwrap_or(0)));
+        for site in (0..self.config.roster.sites.len()).filter(|&site| site != own) {
+            for peer in self.opposites_at(site) {
+                for (item, &path) in small.iter().zip(&paths) {
+                    if path < self.degree(peer).paths && !item.is_in(&self.peers[peer].accepted) {
+                        self.bundle_item(peer, item);
+                    }
+                }
             }
         }
     }
 
     /// Hands items that have come from another site to the rest of this one, unless they have come before.
     pub fn hand_round(&mut self, items: &[Arc<Item>]) {
+        if self.handouts.items.is_empty() {
+            self.handouts.came_us = self.now_us();
+        }
         self.handouts.items.extend(items.iter().filter(|item| !self.replica.has(item)).cloned());
     }
 
@@ -73,7 +91,7 @@ impl Context {
             return;
         }
         let items = std::mem::take(&mut self.handouts.items);
-        self.handouts.next_us = self.now_us() + HANDOUT_INTERVAL_US;
+        (self.handouts.handed_us, self.handouts.are_awaited) = (self.now_us(), false);
         for peer in Vec::from_iter(self.config.peers().filter(|&peer| self.config.is_near(peer))) {
             let lacking =
                 Vec::from_iter(items.iter().filter(|it| !it.is_in(&self.peers[peer].accepted)).cloned());
@@ -83,25 +101,25 @@ impl Context {
         }
     }
 
-    /// The servers at other sites that this one sends to.
-    fn opposites(&self) -> Vec<usize> {
-        // One that is catching up sends nothing, but is sent to: it may have no neighbour that is further on.
+    /// One that is catching up sends nothing, but is sent to: it may have no neighbour that is further on.
+    fn at_work(&self, site: usize) -> Vec<usize> {
         let is_at_work = |&server: &usize| {
             server == self.config.me
                 || self.is_linked(server) && (self.config.is_far(server) || self.peers[server].is_member())
         };
         let roster = &self.config.roster;
-        let at = |site| roster.present().filter(move |&it| roster.seats[it].site == site).filter(is_at_work);
-        let own = self.config.site();
-        let (place, near) = (at(own).take_while(|&it| it != self.config.me).count(), at(own).count());
-        let mut opposites = Vec::new();
-        for site in (0..roster.sites.len()).filter(|&site| site != own) {
-            let far = at(site).count();
-            opposites.extend(
-                at(site).enumerate().filter(|&(other, _)| pairs(place, near, other, far)).map(|it| it.1),
-            );
-        }
-        opposites
+        roster.present().filter(|&it| roster.seats[it].site == site).filter(is_at_work).collect()
+    }
+
+    /// The servers of another site that this one sends to.
+    pub fn opposites_at(&self, site: usize) -> Vec<usize> {
+        let (near, far) = (self.at_work(self.config.site()), self.at_work(site));
+        let place = near.iter().take_while(|&&it| it != self.config.me).count();
+        let is_opposite = |&(other, &peer): &(usize, &usize)| match self.degree(peer).paths {
+            PATHS => pairs(place, near.len(), other, far.len()),
+            _ => other == place % far.len(),
+        };
+        far.iter().enumerate().filter(is_opposite).map(|(_, &peer)| peer).collect()
     }
 }
 

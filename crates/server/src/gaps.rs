@@ -68,7 +68,7 @@ impl Gaps {
     /// Whether something that a peer offers should have arrived by now.
     pub fn has_old_debt(&self, cx: &Context) -> bool {
         let debt = |peer: usize| self.debts.get(peer)?.as_ref();
-        cx.linked().filter_map(debt).any(|debt| cx.since(debt.since_us) >= cx.config.gap_us)
+        cx.linked().filter_map(debt).map(|debt| cx.since(debt.since_us)).max() >= Some(cx.far_gap_us())
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -117,7 +117,7 @@ impl Gaps {
     /// The peers whose debts are old enough not to be on their way, and who have spoken since.
     fn overdue(&mut self, cx: &Context) -> Vec<usize> {
         self.debts.resize(cx.peers.len(), None);
-        let accepted = cx.replica.accepted();
+        let (accepted, far_gap_us) = (cx.replica.accepted(), cx.far_gap_us());
         let is_overdue = |&index: &usize| {
             let (peer, debt) = (&cx.peers[index], &mut self.debts[index]);
             debt.take_if(|debt| debt.run != peer.run || accepted.covers(&debt.offer));
@@ -126,7 +126,7 @@ impl Gaps {
                     Some(Debt { run: peer.run, offer: cx.offer_of(index).clone(), since_us: cx.now_us() });
             }
             // A lost packet holds up one link between sites for a round trip, and the rest of this site is not held up.
-            let gap_us = if cx.config.is_near(index) { cx.config.gap_us / 4 } else { cx.config.gap_us };
+            let gap_us = if cx.config.is_near(index) { cx.config.gap_us / 4 } else { far_gap_us };
             debt.as_ref()
                 .is_some_and(|debt| cx.since(debt.since_us) >= gap_us && peer.heard_us > debt.since_us)
         };

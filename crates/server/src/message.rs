@@ -9,6 +9,7 @@ use crate::fetch::{Goods, Piece, Purpose, Receipt, Ticket, Want};
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::item::Item;
+use crate::line::{Bundle, Company};
 use crate::members::{Edition, Membership};
 use crate::register::Change;
 use crate::routes::Parcel;
@@ -30,7 +31,9 @@ impl PeerMessage {
     pub fn channel(&self) -> Channel {
         match &self.0 {
             _ if self.size_bytes() > Channel::MAX_SMALL_BYTES => Channel::Large,
-            Message::Push(_) => Channel::Datagram,
+            Message::Bundle(bundle) if bundle.company == Company::Little => Channel::Stream,
+            Message::Bundle(_) => Channel::Datagram,
+            Message::Push(_) => Channel::Stream,
             Message::Piece(_) => Channel::Large,
             _ => Channel::Small,
         }
@@ -71,6 +74,7 @@ impl Message {
                 Message::Piece(piece) => piece.size_bytes(),
                 Message::Consensus { message, .. } => message.size_bytes(),
                 Message::Parcel(parcel) => parcel.contents.len(),
+                Message::Bundle(bundle) => bundle.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
                 Message::Change(change) => change.size_bytes(),
                 _ => 0,
@@ -96,6 +100,7 @@ pub(crate) enum Message {
         message: loft_consensus::Message,
     },
     Parcel(Parcel),
+    Bundle(Box<Bundle>),
     Ask(Want, Ticket),
     Answer(Goods, Ticket),
     Stock(Stock),
@@ -126,6 +131,8 @@ pub(crate) struct Report {
     /// The peers that it is not [linked](crate::routes) to, and whether the receiver's reports come to it directly.
     pub unlinked: Vec<usize>,
     pub hears_directly: bool,
+    /// How long after this the items that it shows may still be on their way.
+    pub lateness_us: u32,
     pub has_arbiter: bool,
     /// It would like a report in answer.
     pub is_alert: bool,

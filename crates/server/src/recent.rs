@@ -33,6 +33,11 @@ impl Recent {
         self.items.push_back(item);
     }
 
+    pub fn find(&self, source: Source, seq: u64) -> Option<&Arc<Item>> {
+        let places = self.places.get(&source)?;
+        self.items.get(places[places.binary_search_by_key(&seq, |it| it.0).ok()?].1 - self.dropped)
+    }
+
     /// Notes that the items up to `vector` may never have passed through.
     pub fn skip(&mut self, vector: &Vector) {
         self.base.join(vector);

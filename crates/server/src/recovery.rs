@@ -108,6 +108,7 @@ pub fn start(
         requests: Default::default(),
         transfers: Default::default(),
         passing: Default::default(),
+        lines: crate::line::Lines::of(&config.roster),
         stream: StreamId { server: config.me as u16, run: config.seed },
         standing: match condition {
             Condition::Fresh | Condition::Intact => Standing::Sound,

@@ -166,6 +166,11 @@ impl Replica {
         Holes::of(self.early.values().flat_map(BTreeMap::values))
     }
 
+    /// An item that has come lately.
+    pub fn find(&self, source: Source, seq: u64) -> Option<&Arc<Item>> {
+        self.recent.find(source, seq).or_else(|| self.early.get(&source)?.get(&seq))
+    }
+
     /// Takes items in any order, and returns how many of them were accepted at once.
     pub fn offer(&mut self, config: &Config, items: impl IntoIterator<Item = Arc<Item>>) -> usize {
         let mut count = 0;

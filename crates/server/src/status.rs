@@ -3,7 +3,7 @@
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-use crate::Forks;
+use crate::{Forks, LineStatus};
 
 /// Where a server is in its life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ pub struct Status {
     /// Those that it is in touch with only through other servers.
     #[serde(default)]
     pub routed: Vec<usize>,
+    /// Its lines to the other sites.
+    #[serde(default)]
+    pub lines: Vec<LineStatus>,
     /// The copies that are connected.
     pub copies: usize,
     /// Those that it feeds, by itself or through relays.

@@ -3,8 +3,19 @@
 use loft_sim::delays::{Setting, Trouble, measure};
 
 const MS: u64 = 1_000;
-const DIRECT: Setting =
-    Setting { copies: 45, relays: 0, rate: 500, seconds: 4, single: false, feed_interval_per_copy_us: None };
+const DIRECT: Setting = Setting {
+    sites: 3,
+    far_flung: false,
+    mbit: None,
+    loss_percent: 0,
+    tcp: false,
+    copies: 45,
+    relays: 0,
+    rate: 500,
+    seconds: 4,
+    single: false,
+    feed_interval_per_copy_us: None,
+};
 
 #[test]
 fn in_calm_nothing_is_saved_twice_and_no_copy_moves() {
@@ -44,5 +55,27 @@ fn copies_save_at_another_site_while_theirs_cannot_and_then_come_back() {
         let delays = measure(Setting { relays, ..DIRECT }, Trouble::SiteDown);
         assert!(delays.within_us(1_000) < 2_000 * MS, "with {relays} relays: {}", delays.within_us(1_000));
         assert_eq!(delays.away, 0);
+    }
+}
+
+const PEAK: Setting = Setting { copies: 18, rate: 3_000, ..DIRECT };
+
+#[test]
+fn a_good_line_carries_the_peak_in_little_and_keeps_three_paths_against_loss() {
+    for (sites, loss_percent) in [(3, 1), (6, 0)] {
+        let delays = measure(Setting { sites, loss_percent, seconds: 2, ..PEAK }, Trouble::Calm);
+        assert!(delays.line_mbit < 1.5, "{sites} sites: {}", delays.line_mbit);
+        assert!(delays.within_us(990) < 55 * MS, "{sites} sites: {}", delays.within_us(990));
+        assert!(delays.lines.iter().all(|line| !line.full && line.paths == 3), "{:?}", delays.lines);
+    }
+}
+
+#[test]
+fn a_line_of_one_megabit_keeps_up_with_the_peak() {
+    for (tcp, loss_percent) in [(false, 1), (true, 0)] {
+        let delays =
+            measure(Setting { mbit: Some(1.0), tcp, loss_percent, seconds: 12, ..PEAK }, Trouble::Calm);
+        assert!(delays.later_within_us(990) < 200 * MS, "TCP {tcp}: {}", delays.later_within_us(990));
+        assert!(delays.within_us(1_000) < 500 * MS, "TCP {tcp}: {}", delays.within_us(1_000));
     }
 }

@@ -14,6 +14,7 @@
 
 mod author;
 mod bundle;
+mod difference;
 mod frame;
 mod inbox;
 mod level;
@@ -28,6 +29,7 @@ mod writers;
 
 pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
+pub use difference::{put_runs, take_runs};
 pub use frame::{Decoder, WireError, encode};
 pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
 pub use level::Level;

@@ -9,22 +9,19 @@
 //! item    = 0 FeedItem                          anything that does not fit what follows
 //!         | 1+(stream*2+many) [Position] [count] edit*    a Position if the stream is new; a count unless it is 1
 //! edit    = slot length:u8 run*
-//! run     = same:5,changed:3 byte*              or 0, and then all the remaining bytes
 //! ```
 
 use bytes::{Bytes, BytesMut};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{FeedItem, MAX_LIST_ITEMS, Position, StreamId, Vector, WireError};
+use crate::{FeedItem, MAX_LIST_ITEMS, Position, StreamId, Vector, WireError, put_runs, take_runs};
 
 /// Edits are alike if this many of their first bytes are.
 const KEY_BYTES: usize = 7;
 const MAX_EDIT_SLOTS: usize = 8_192;
 const MAX_STREAM_SLOTS: usize = 256;
 const ROOM_BYTES: usize = 2 << 10;
-const MAX_SAME: usize = 31;
-const MAX_CHANGED: usize = 7;
 
 /// Packs the feed for one connection, or for many that are all sent the same.
 #[derive(Debug, Default)]
@@ -92,22 +89,7 @@ impl Packer {
         let (key, new_slot) = (*edit.first_chunk().expect("its length was checked"), self.edits.len());
         let (slot, last) = self.edits.entry(key).or_insert((new_slot, Vec::new()));
         put(out, &(*slot, edit.len() as u8));
-        let mut at = 0;
-        while at < edit.len().min(last.len()) {
-            let same =
-                edit[at..].iter().zip(&last[at..]).take(MAX_SAME).take_while(|(new, old)| new == old).count();
-            let from = at + same;
-            let kept =
-                edit[from..].iter().zip(&last[from..]).take(MAX_CHANGED).position(|(new, old)| new == old);
-            let changed = kept.unwrap_or(MAX_CHANGED.min(edit.len() - from));
-            out.push((same << 3 | changed) as u8);
-            out.extend_from_slice(&edit[from..from + changed]);
-            at = from + changed;
-        }
-        if at < edit.len() {
-            out.push(0);
-            out.extend_from_slice(&edit[at..]);
-        }
+        put_runs(out, last, edit);
         edit.clone_into(last);
     }
 }
@@ -194,13 +176,7 @@ impl Unpacker {
         }
         let edit = self.edits.get_mut(slot)?;
         edit.resize(length.into(), 0);
-        let mut at = 0;
-        while at < edit.len() {
-            let run = usize::from(take::<u8>(input)?);
-            let (same, changed) = if run == 0 { (0, edit.len() - at) } else { (run >> 3, run & MAX_CHANGED) };
-            at += same + changed;
-            edit.get_mut(at - changed..at)?.copy_from_slice(input.split_off(..changed)?);
-        }
+        take_runs(input, edit)?;
         Some(slot)
     }
 

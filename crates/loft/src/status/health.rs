@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use loft_cluster::{ClusterFile, Node, Role};
 use loft_node::{Checkup, NamedFork, NodeStatus};
-use loft_server::Status;
+use loft_server::{LineStatus, Status};
+
+/// A site that a full line keeps further behind than this is not well.
+const BEHIND_US: u64 = 5_000_000;
 
 /// Each value is the command's exit status. 1 and 2 are for a command that could not run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,6 +180,17 @@ impl Survey<'_> {
         compare(taken.map(|taken| (taken.ruling, taken.digest.as_str())))
     }
 
+    /// The full lines by the sites that they are from and to, each as the server sees it that is furthest ahead.
+    pub fn full_lines(&self) -> BTreeMap<[&str; 2], &LineStatus> {
+        let servers =
+            self.nodes().filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?.server.as_ref()?)));
+        let lines =
+            servers.flat_map(|(node, server)| server.lines.iter().map(|it| ([&*node.site, &it.to], it)));
+        let mut full = Vec::from_iter(lines.filter(|(_, line)| line.full));
+        full.sort_by_key(|(_, line)| line.behind_us);
+        full.into_iter().collect()
+    }
+
     /// The forks of the last hour, from the server that knows of most.
     pub fn forks(&self) -> &[NamedFork] {
         self.answers
@@ -201,6 +215,7 @@ impl Survey<'_> {
         if self.digests() == Digests::Different || !self.sites_not_saving().is_empty() {
             Health::Failing
         } else if self.nodes().any(|(node, answer)| self.problem(node, answer).is_some())
+            || self.full_lines().values().any(|line| line.behind_us > BEHIND_US)
             || !self.forks().is_empty()
             || !self.lost_releases().is_empty()
             || self.lost_history() > 0

@@ -25,6 +25,9 @@ pub fn json(survey: &Survey) -> Value {
             Digests::Staggered => Some("staggered"),
             Digests::Different => Some("different"),
         },
+        "full_lines": Vec::from_iter(survey.full_lines().iter().map(|([from, to], line)| {
+            json!({"from": from, "to": to, "paths": line.paths, "behind_us": line.behind_us})
+        })),
         "forks": survey.forks(),
         "lost_releases": survey.lost_releases(),
         "lost_history": survey.lost_history(),
@@ -55,6 +58,18 @@ pub fn summary(survey: &Survey) -> Vec<String> {
             it.name
         )
     }));
+    for ([from, to], line) in survey.full_lines() {
+        let way = match line.paths {
+            0 => "are fetched as it has room",
+            1 => "take one path",
+            2 => "take two paths",
+            _ => "are sent less often",
+        };
+        let behind_s = line.behind_us as f64 / 1e6;
+        sentences.push(format!(
+            "The line from {from} to {to} is full: edits {way}, and {to} is {behind_s:.1} s behind."
+        ));
+    }
     sentences.extend(match survey.digests() {
         Digests::NotTaken => None,
         Digests::Equal => Some("The digests are equal.".into()),

@@ -48,6 +48,7 @@ impl Server {
         cx.config.roster = next.roster.clone();
         cx.members =
             Members::new(next.clone(), if is_new_roster { cx.now_us() } else { cx.members.since_us });
+        cx.lines.follow(&next.roster);
         cx.peers.resize(next.roster.seats.len(), Peer::default());
         // It goes ahead of anything that a peer could not take without it, and to whoever it retires.
         for server in

@@ -99,6 +99,7 @@ impl Server {
             roster: cx.config.roster.version,
             awaited: self.office.as_ref().and(self.steward.awaited().cloned()),
             reachable: cx.linked().collect(),
+            lines: cx.line_statuses(),
             routed: cx.reachable().filter(|&peer| !self.go_betweens(peer).is_empty()).collect(),
             copies: self.copies.len(),
             fed_copies: self.copies.fed(),

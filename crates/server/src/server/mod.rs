@@ -261,7 +261,11 @@ impl Server {
             // Its heartbeats would keep in office a leader that has no majority without it.
             Message::Consensus { .. } if cx.cannot_log() => {}
             Message::Consensus { panel, message } => self.chain.handle(cx, from, panel, message),
-            Message::Parcel(_) if !is_direct => {}
+            Message::Parcel(_) | Message::Bundle(_) if !is_direct => {}
+            Message::Bundle(bundle) => cx
+                .open_bundle(from, &bundle, message.1)
+                .into_iter()
+                .for_each(|it| self.take_message(from, it, true)),
             Message::Parcel(parcel) => {
                 if let Some((sender, message)) = cx.open_or_pass_on(parcel) {
                     self.take_message(sender, message, false);

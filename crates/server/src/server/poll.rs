@@ -48,6 +48,7 @@ impl Server {
                 .into_iter()
                 .flatten()
                 .chain(self.cx.transfers.deadline_us())
+                .chain(self.cx.lines.deadline_us())
                 .fold(self.next_tick_us, u64::min),
         }
     }
@@ -59,6 +60,11 @@ impl Server {
             self.chain.with(|consensus| consensus.tick(now_us));
             self.cx.tick_requests();
             self.cx.tick_transfers();
+        }
+        for from in 0..self.cx.peers.len() {
+            if let Some(push) = self.cx.read_items(from) {
+                self.take_message(from, push, true);
+            }
         }
         if self
             .join
@@ -94,6 +100,7 @@ impl Server {
         self.answer_reports();
         self.cx.poll_handouts();
         self.cx.poll_transfers();
+        self.cx.poll_bundles();
         self.write_log();
         if is_tick {
             self.tick_rest();
@@ -201,15 +208,11 @@ impl Server {
                     if let Some(trailing) = self.office.as_mut().and_then(|it| it.take_rebased(item.seq())) {
                         self.settlement.install(&mut self.cx, None, trailing);
                     }
-                    // Batches here will depend on it at once, so it must not reach anyone after they do.
-                    let is_large = self.cx.is_large(&item);
-                    self.cx.send_each(
-                        |config, peer| !is_large || config.is_near(peer),
-                        &Message::Push(vec![item.clone()]),
-                    );
-                    if is_large {
-                        self.cx.push_large(item);
-                    }
+                    // Batches here will depend on it at once, so it must not reach the site after they do.
+                    self.cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item.clone()]));
+if self.cx.is_large(&item) {
+self.cx.push_large(item);
+}
                 }
                 Event::Committed { item, .. } => {
                     self.leave_office();
@@ -324,6 +327,7 @@ impl Server {
             self.log.first_kept = Some(first_kept);
         }
         self.chain.compact(cx);
+        self.cx.tick_lines();
         self.choose_tempo();
         self.next_tick_us = self.cx.now_us() + self.tempo.tick_us(&self.cx.config);
         self.report_if_due();

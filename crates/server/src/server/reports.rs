@@ -38,6 +38,10 @@ impl Server {
     }
 
     fn report(&mut self, receivers: impl IntoIterator<Item = usize>) {
+        let receivers = Vec::from_iter(receivers.into_iter().filter(|&to| self.cx.may_report(to)));
+        if receivers.is_empty() {
+            return;
+        }
         let (whole, has_arbiter) = (self.whole().ok(), self.known_arbiter().is_some());
         let is_drowsy = self.is_drowsy();
         let cx = &mut self.cx;
@@ -54,6 +58,7 @@ impl Server {
             is_alert: self.tempo == Tempo::Alert,
             unlinked,
             hears_directly: false,
+            lateness_us: 0,
             edition: cx.edition(),
             sent_us: cx.now_us(),
             echo: None,
@@ -79,7 +84,12 @@ impl Server {
             cx.inform(to);
             let (peer, hears_directly) = (&cx.peers[to], cx.hears_directly(to));
             let echo = peer.run.map(|run| (run, peer.sent_us));
-            let mut report = Box::new(Report { echo, hears_directly, ..common.clone() });
+            let mut report = Box::new(Report {
+                echo,
+                hears_directly,
+                lateness_us: cx.lateness_us(to).min(cx.config.silence_us) as u32,
+                ..common.clone()
+            });
             if !peer.is_member() {
                 report.seen = peer.seen_run.map(|run| (run, cx.replica.ledger().compact(&peer.seen)));
                 report.met.extend(cx.config.is_near(to).then_some(&self.runs.met).into_iter().flatten());

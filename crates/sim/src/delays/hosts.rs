@@ -7,15 +7,18 @@ use bytes::Bytes;
 use loft_copy::{Event as CopyEvent, LocalCopy};
 use loft_layout::{Request, Value};
 use loft_relay::{Purpose, Relay};
-use loft_server::{Action, Config, Item, Job, Lane, Notice, Now, Server, Worker};
+use loft_server::{Action, Config, Item, Job, Lane, LineStatus, Notice, Now, Server, Worker};
 use loft_store::{Identity, Store};
 use loft_wire::{Decoder, Hello, ToServer};
 
 use super::paths::Event;
-use super::{Run, SERVERS, SITES, START_US};
+use super::{Run, SITE_SIZE, START_US};
 use crate::dice::Dice;
 use crate::disk::SimDisk;
 use crate::servers::EPOCH_US;
+
+/// About as many as in generated traffic.
+const EDITS_PER_CONSTRAINT: usize = 150;
 
 pub struct Host {
     role: Role,
@@ -56,7 +59,11 @@ impl Run {
         let identity = Identity { cluster: "sim".into(), layout: "main".into(), server: me.to_string() };
         let store =
             Store::create(Arc::new(SimDisk::new(Dice::new(0))), &identity).expect("the disk is sound");
-        let mut config = Config::new(me, (0..SERVERS).map(|it| (it % SITES) as _).collect(), me as u64);
+        let mut config = Config::new(
+            me,
+            (0..self.setting.servers()).map(|it| (it % self.setting.sites) as _).collect(),
+            me as u64,
+        );
         config.observe = true;
         config.feed_interval_per_copy_us =
             self.setting.feed_interval_per_copy_us.unwrap_or(config.feed_interval_per_copy_us);
@@ -65,34 +72,59 @@ impl Run {
     }
 
     pub fn start_relay(&mut self) {
-        let mut config = loft_relay::Config::new("main", "secret", SERVERS / SITES, self.hosts.len() as u64);
+        let mut config = loft_relay::Config::new("main", "secret", SITE_SIZE, self.hosts.len() as u64);
         config.has_second = !self.setting.single;
         self.add(Role::Relay(Box::new(Relay::new(config, 0))).into());
     }
 
     pub fn start_copy(&mut self) {
         let (me, relays) = (self.hosts.len(), self.setting.relays);
-        let (near, far): (Vec<_>, Vec<_>) = (0..SERVERS).partition(|server| server % SITES == me % SITES);
-        let nodes = [(0..relays).map(|it| SERVERS + it * SITES + me % SITES).collect(), near, far].concat();
+        let (near, far): (Vec<_>, Vec<_>) = (0..self.setting.servers())
+            .partition(|server| server % self.setting.sites == me % self.setting.sites);
+        let nodes = [
+            (0..relays)
+                .map(|it| self.setting.servers() + it * self.setting.sites + me % self.setting.sites)
+                .collect(),
+            near,
+            far,
+        ]
+        .concat();
         let mut config = loft_copy::Config::new("main", "secret", nodes.len(), me as u64);
-        (config.relays, config.far) = (relays, SERVERS - SERVERS / SITES);
+        (config.relays, config.far) = (relays, self.setting.servers() - SITE_SIZE);
         (config.has_second, config.report_applied) = (!self.setting.single, true);
         let copy = LocalCopy::new(config, Vec::new(), self.paths.now_us()).expect("there is no journal");
         self.add(Role::Copy(Box::new(copy), nodes, me).into());
     }
 
     pub fn away(&self) -> usize {
-        let is_away =
-            |(me, host): &(usize, &Host)| matches!(host.role, Role::Copy(.., at) if at % SITES != me % SITES);
+        let is_away = |(me, host): &(usize, &Host)| matches!(host.role, Role::Copy(.., at) if at % self.setting.sites != me % self.setting.sites);
         self.hosts.iter().enumerate().filter(is_away).count()
     }
 
-    /// A copy makes its shape, or moves it.
+    pub fn lines(&self) -> Vec<LineStatus> {
+        let Role::Server(it, _) = &self.hosts[0].role else { unreachable!("servers come first") };
+        it.0.status().lines
+    }
+
+    /// A copy makes its shape, moves it, or now and then locks or frees its width.
     pub fn edit(&mut self, me: usize, is_counted: bool) {
         let (now_us, shape) = (self.paths.now_us(), format!("S{me}"));
         let Role::Copy(copy, ..) = &mut self.hosts[me].role else { return };
+        let lock = format!("c{me}");
         let request = match copy.layout().shape(&shape) {
-            Some(_) => Request::Set { values: vec![(format!("{shape}.x"), Value::Number(now_us as i64))] },
+            Some(_) if self.dice.index(EDITS_PER_CONSTRAINT) > 0 => {
+                let mut to = |axis| {
+                    (format!("{shape}.{axis}"), Value::Number(1_000 * (200_000 + self.dice.signed(50))))
+                };
+                Request::Set { values: vec![to("x"), to("y")] }
+            }
+            Some(_) if copy.layout().constraint(&lock).is_some() => Request::Remove { constraint: lock },
+            Some(_) => Request::Define {
+                constraint: lock,
+                eq: format!("{shape}.w := 9"),
+                adjust: None,
+                computes: None,
+            },
             None => Request::Create { shape, kind: "box".into(), values: Vec::new() },
         };
         let made = copy.edit(now_us, &request).expect("the layout is open");
@@ -160,7 +192,11 @@ impl Run {
         let due_us = match &mut self.hosts[me].role {
             Role::Server(it, waiting) => {
                 let ((server, workers), mut has_worked) = (&mut **it, false);
+                let mut told = BTreeSet::new();
                 for action in server.poll(now(now_us)) {
+                    if let Action::ToPeer { to, .. } = action {
+                        paths.peer_packets += u64::from(told.insert(to) && now_us >= START_US);
+                    }
                     match (action, &mut *waiting) {
                         (Action::ToPeer { to, message }, _) => paths.tell_peer(me, to, message),
                         (Action::ToCopy { copy, frame }, _) => write(copy as usize, frame),
@@ -176,7 +212,7 @@ impl Run {
                             has_worked = true;
                         }
                         (Action::Notice(Notice::Visible(item)), _)
-                            if me == SERVERS - 1 && now_us >= START_US =>
+                            if me == self.setting.servers() - 1 && now_us >= START_US =>
                         {
                             if let Item::Batch(batch) = &*item {
                                 self.delays.saves += batch.edits.len() as u64;
@@ -194,7 +230,12 @@ impl Run {
                         ToCopy { copy, frame } => write(copy as usize, frame),
                         Close(copy) => closes.push(copy as usize),
                         Connect { link, server, purpose, hello } => {
-                            paths.connect(me, link, server * SITES + me % SITES, hello);
+                            paths.connect(
+                                me,
+                                link,
+                                server * self.setting.sites + me % self.setting.sites,
+                                hello,
+                            );
                             self.uplinks
                                 .extend((purpose == Purpose::Feed).then(|| paths.connection(me, link)));
                         }

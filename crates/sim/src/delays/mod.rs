@@ -1,11 +1,13 @@
 //! How long edits take to reach the last copy while something is slow, in virtual time.
 //!
-//! Three sites of three real servers, with their default settings, serve real copies. Processors take no time, so
+//! Sites of three real servers, with their default settings, serve real copies. Processors take no time, so
 //! the figures are what the protocol costs, and are the same on any machine.
 
 mod hosts;
 mod paths;
 
+use clap::builder::RangedU64ValueParser;
+use loft_server::{LineStatus, MAX_SITES};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::hosts::Host;
@@ -13,8 +15,7 @@ use self::paths::{Event, Paths};
 use crate::dice::Dice;
 use crate::queue::{MS, SECOND};
 
-const SITES: usize = 3;
-const SERVERS: usize = 9;
+const SITE_SIZE: usize = 3;
 /// Servers start, copies open and make a shape each, and the traffic gets going.
 const OPEN_US: u64 = 2 * SECOND;
 const SHAPES_US: u64 = 3 * SECOND;
@@ -48,6 +49,21 @@ pub enum Trouble {
 /// One run.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Setting {
+    /// How many sites.
+    #[arg(long, default_value_t = 3, value_parser = RangedU64ValueParser::<usize>::from(2..=MAX_SITES as u64))]
+    pub sites: usize,
+    /// Give each pair of sites its own round trip, from 20 to 300 ms, in place of 80.
+    #[arg(long)]
+    pub far_flung: bool,
+    /// The speed of each line between sites, once the traffic has got going.
+    #[arg(long)]
+    pub mbit: Option<f64>,
+    /// The share of their packets that those then lose.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=50))]
+    pub loss_percent: u8,
+    /// Use no QUIC between them.
+    #[arg(long)]
+    pub tcp: bool,
     /// How many copies.
     #[arg(long, default_value_t = 400)]
     pub copies: usize,
@@ -68,11 +84,26 @@ pub struct Setting {
     pub feed_interval_per_copy_us: Option<u64>,
 }
 
+impl Setting {
+    /// In all.
+    pub fn servers(&self) -> usize {
+        self.sites * SITE_SIZE
+    }
+}
+
 /// What a run measured.
 #[derive(Clone, Debug, Default)]
 pub struct Delays {
     /// Each edit's time to the last copy, in order. One that never got there has `u64::MAX`.
     pub visible_us: Vec<u64>,
+    /// The same for the edits of the second half.
+    pub later_us: Vec<u64>,
+    /// What the busiest line between sites carried in that half, one way and with headers.
+    pub line_mbit: f64,
+    /// What the first server then said of its lines.
+    pub lines: Vec<LineStatus>,
+    /// The packets that servers sent each other.
+    pub peer_packets: u64,
     /// The writes to copies' connections, and by copies.
     pub packets: u64,
     /// What those held.
@@ -90,6 +121,11 @@ impl Delays {
     pub fn within_us(&self, per_thousand: usize) -> u64 {
         self.visible_us[(self.visible_us.len() - 1) * per_thousand / 1_000]
     }
+
+    /// The same in the second half.
+    pub fn later_within_us(&self, per_thousand: usize) -> u64 {
+        self.later_us[(self.later_us.len() - 1) * per_thousand / 1_000]
+    }
 }
 
 struct Run {
@@ -97,6 +133,8 @@ struct Run {
     /// Servers, then relays, then copies. Each kind is dealt round the sites.
     hosts: Vec<Host>,
     paths: Paths,
+    /// For what the edits do.
+    dice: Dice,
     /// The connections that bring a relay's feed.
     uplinks: FxHashSet<usize>,
     /// By writer and number: when each edit was made, and how many copies lack it.
@@ -109,13 +147,14 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
     let mut run = Run {
         setting,
         hosts: Vec::new(),
-        paths: Paths::new(trouble, SERVERS + SITES * setting.relays),
+        paths: Paths::new(setting, trouble),
+        dice: Dice::new(3),
         uplinks: FxHashSet::default(),
         travelling: FxHashMap::default(),
         delays: Delays::default(),
     };
-    (0..SERVERS).for_each(|_| run.start_server());
-    (0..SITES * setting.relays).for_each(|_| run.start_relay());
+    (0..setting.servers()).for_each(|_| run.start_server());
+    (0..setting.sites * setting.relays).for_each(|_| run.start_relay());
     run.until(OPEN_US);
     let first = run.hosts.len();
     (0..setting.copies).for_each(|_| run.start_copy());
@@ -124,16 +163,23 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
     run.until(TRAFFIC_US);
 
     let (mut dice, stop_us) = (Dice::new(1), START_US + setting.seconds * SECOND);
-    while run.paths.now_us() < stop_us {
-        run.edit(first + dice.index(setting.copies), run.paths.now_us() >= START_US);
-        run.until(run.paths.now_us() + dice.within(0..=2 * SECOND / setting.rate));
-    }
+    let [before, after] = [stop_us.midpoint(START_US), stop_us].map(|end_us| {
+        while run.paths.now_us() < end_us {
+            run.edit(first + dice.index(setting.copies), run.paths.now_us() >= START_US);
+            run.until(run.paths.now_us() + dice.within(0..=2 * SECOND / setting.rate));
+        }
+        run.paths.carried_bytes()
+    });
+    let most_bytes = after.iter().zip(before).map(|(after, before)| after - before).max().unwrap_or(0);
+    run.delays.line_mbit = (8 * most_bytes) as f64 / (setting.seconds * SECOND / 2) as f64;
+    (run.delays.lines, run.delays.peer_packets) = (run.lines(), run.paths.peer_packets);
     (run.delays.packets, run.delays.bytes) = (run.paths.packets, run.paths.bytes);
     while run.paths.now_us() < stop_us + END_US && (!run.travelling.is_empty() || run.away() > 0) {
         run.until(run.paths.now_us() + 100 * MS);
     }
     run.delays.away = run.away();
-    run.delays.visible_us.extend(run.travelling.values().map(|_| u64::MAX));
+    std::mem::take(&mut run.travelling).into_values().for_each(|(made_us, _)| run.count(made_us, u64::MAX));
+    run.delays.later_us.sort_unstable();
     run.delays.visible_us.sort_unstable();
     run.delays
 }
@@ -149,9 +195,17 @@ impl Run {
         let Some((made_us, lacking)) = self.travelling.get_mut(&edit) else { return };
         *lacking -= 1;
         if *lacking == 0 {
-            self.delays.visible_us.push(self.paths.now_us() - *made_us);
+            let made_us = *made_us;
+            self.count(made_us, self.paths.now_us() - made_us);
             self.travelling.remove(&edit);
         }
+    }
+
+    fn count(&mut self, made_us: u64, took_us: u64) {
+        self.delays.visible_us.push(took_us);
+        self.delays
+            .later_us
+            .extend((made_us >= START_US + self.setting.seconds * SECOND / 2).then_some(took_us));
     }
 
     fn add(&mut self, host: Host) {

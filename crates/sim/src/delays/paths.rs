@@ -1,17 +1,17 @@
-//! When things arrive. A host's site is its index modulo three, and the first three servers are the troubled ones.
+//! When things arrive. A host's site is its index modulo the number of sites, and the first server of each is the troubled one.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use loft_copy::Link;
 use loft_server::{Done, PeerMessage};
+use loft_wan::{Passage, Quality, Wan, spread};
 
-use super::{SERVERS, SITES, START_US, Trouble};
+use super::{START_US, Setting, Trouble};
 use crate::dice::Dice;
 use crate::queue::{MS, Queue, SECOND};
 
 const HOP_US: std::ops::RangeInclusive<u64> = 800..=1_200;
-const FAR_US: u64 = 40 * MS;
 const SYNC_US: u64 = 700;
 const SLOW_US: u64 = 40 * MS;
 /// TCP, TLS and WebSocket each take a round trip.
@@ -26,6 +26,10 @@ pub enum Event {
     Timer,
     Peer(usize, PeerMessage),
     Synced(Vec<Done>),
+    /// The lines between sites get their limits.
+    Limit,
+    /// A message reaches one of those, or one has room again.
+    Line(Option<Passage>),
     /// One write to a connection, which is its end if it has no frames.
     Packet(usize, Vec<Bytes>),
     /// The host sends again what a lost packet has held up, from this loss on.
@@ -48,6 +52,7 @@ struct Way {
 }
 
 pub struct Paths {
+    setting: Setting,
     trouble: Trouble,
     first_copy: usize,
     queue: Queue<(usize, Event)>,
@@ -55,16 +60,51 @@ pub struct Paths {
     pub connections: Vec<Connection>,
     by_link: BTreeMap<(usize, Link), usize>,
     /// Nothing more arrives from one server at another before this.
-    peers_busy_us: [[u64; SERVERS]; SERVERS],
+    peers_busy_us: BTreeMap<[usize; 2], u64>,
+    round_trips_us: BTreeMap<[usize; 2], u64>,
+    wan: Wan,
+    pub peer_packets: u64,
     pub packets: u64,
     pub bytes: u64,
 }
 
 impl Paths {
-    pub fn new(trouble: Trouble, first_copy: usize) -> Self {
-        let (connections, by_link, peers_busy_us, packets, bytes) = Default::default();
-        let (queue, dice) = (Queue::new(), Dice::new(2));
-        Self { trouble, first_copy, queue, dice, connections, by_link, peers_busy_us, packets, bytes }
+    pub fn new(setting: Setting, trouble: Trouble) -> Self {
+        let (connections, by_link, peers_busy_us, packets, bytes, wan) = Default::default();
+        let (queue, dice, first_copy) =
+            (Queue::new(), Dice::new(2), setting.servers() + setting.sites * setting.relays);
+        let (least_us, most_us) = if setting.far_flung { (20 * MS, 300 * MS) } else { (80 * MS, 80 * MS) };
+        let round_trips_us = spread(setting.sites, least_us, most_us).collect();
+        let mut paths = Self {
+            setting,
+            trouble,
+            first_copy,
+            queue,
+            dice,
+            connections,
+            by_link,
+            peers_busy_us,
+            round_trips_us,
+            wan,
+            peer_packets: 0,
+            packets,
+            bytes,
+        };
+        paths.wan.lacks_quic = setting.tcp;
+        paths.set_lines(None, 0.0);
+        paths.queue.at(START_US, (0, Event::Limit));
+        paths
+    }
+
+    fn set_lines(&mut self, mbit: Option<f64>, loss_percent: f64) {
+        for (&sites, &round_trip_us) in &self.round_trips_us {
+            self.wan.set(sites, Quality { round_trip_us, mbit, loss_percent });
+        }
+    }
+
+    pub fn carried_bytes(&self) -> Vec<u64> {
+        let ways = self.round_trips_us.keys().flat_map(|&[one, other]| [[one, other], [other, one]]);
+        ways.map(|sites| self.wan.carried_bytes(sites)).collect()
     }
 
     pub fn now_us(&self) -> u64 {
@@ -75,6 +115,8 @@ impl Paths {
         loop {
             match self.queue.pop_until(end_us)? {
                 (host, Event::Resend(connection, loss)) => self.resend(host, connection, loss),
+                (_, Event::Limit) => self.set_lines(self.setting.mbit, self.setting.loss_percent.into()),
+                (_, Event::Line(new)) => self.advance_lines(new),
                 (host, event) => match self.still_until_us(host) {
                     Some(until_us) => self.queue.at(until_us, (host, event)),
                     None => return Some((host, event)),
@@ -93,10 +135,35 @@ impl Paths {
     }
 
     pub fn tell_peer(&mut self, from: usize, to: usize, message: PeerMessage) {
-        let due_us = (self.now_us() + self.hop_us(from, to)).max(self.peers_busy_us[from][to]);
-        self.peers_busy_us[from][to] = due_us;
-        let is_cut =
-            |server, at_us| self.trouble == Trouble::CutOff && server < SITES && OUTAGE_US.contains(&at_us);
+        let (sites, late_us) =
+            ([from, to].map(|it| it % self.setting.sites), self.slowness_us(Trouble::SlowNetwork, from));
+        if sites[0] != sites[1] {
+            return self
+                .queue
+                .after(late_us, (from, Event::Line(Some(Passage { from, to, sites, message }))));
+        }
+        let due_us = self.now_us() + self.hop_us(from, to);
+        let due_us =
+            *self.peers_busy_us.entry([from, to]).and_modify(|it| *it = due_us.max(*it)).or_insert(due_us);
+        self.deliver(due_us, Passage { from, to, sites, message });
+    }
+
+    fn advance_lines(&mut self, new: Option<Passage>) {
+        let awaited_us = self.wan.deadline_us();
+        new.into_iter().for_each(|passage| self.wan.send(passage));
+        self.wan
+            .advance(self.now_us())
+            .into_iter()
+            .for_each(|(due_us, passage)| self.deliver(due_us, passage));
+        if let Some(due_us) = self.wan.deadline_us().filter(|&it| Some(it) != awaited_us) {
+            self.queue.at(due_us, (0, Event::Line(None)));
+        }
+    }
+
+    fn deliver(&mut self, due_us: u64, Passage { from, to, message, .. }: Passage) {
+        let is_cut = |server, at_us| {
+            self.trouble == Trouble::CutOff && server < self.setting.sites && OUTAGE_US.contains(&at_us)
+        };
         if !is_cut(from, self.now_us()) && !is_cut(to, due_us) {
             self.queue.at(due_us, (to, Event::Peer(from, message)));
         }
@@ -153,22 +220,29 @@ impl Paths {
 
     fn hop_us(&mut self, from: usize, to: usize) -> u64 {
         let near_us = self.dice.within(HOP_US);
-        self.slowness_us(Trouble::SlowNetwork, from)
-            + if from % SITES == to % SITES { near_us } else { FAR_US }
+        let [one, other] = [from, to].map(|host| host % self.setting.sites);
+        let round_trip_us = self.round_trips_us.get(&[one.min(other), one.max(other)]);
+        self.slowness_us(Trouble::SlowNetwork, from) + round_trip_us.map_or(near_us, |it| it / 2)
     }
 
     fn slowness_us(&self, trouble: Trouble, host: usize) -> u64 {
-        if self.trouble == trouble && host < SITES && self.now_us() >= START_US { SLOW_US } else { 0 }
+        if self.trouble == trouble && host < self.setting.sites && self.now_us() >= START_US {
+            SLOW_US
+        } else {
+            0
+        }
     }
 
     fn still_until_us(&self, host: usize) -> Option<u64> {
         let (now_us, second) = (self.now_us(), self.now_us() / SECOND);
         let still_us = match self.trouble {
-            Trouble::Stalls if now_us >= START_US && host == second as usize * 4 % SERVERS => {
+            Trouble::Stalls if now_us >= START_US && host == second as usize * 4 % self.setting.servers() => {
                 second * SECOND..second * SECOND + STALL_US
             }
-            Trouble::Hang if host < SITES => OUTAGE_US,
-            Trouble::SiteDown if host == 0 || host == SITES => OUTAGE_US.start..OUTAGE_US.end + 2 * SECOND,
+            Trouble::Hang if host < self.setting.sites => OUTAGE_US,
+            Trouble::SiteDown if host == 0 || host == self.setting.sites => {
+                OUTAGE_US.start..OUTAGE_US.end + 2 * SECOND
+            }
             _ => return None,
         };
         still_us.contains(&now_us).then_some(still_us.end)

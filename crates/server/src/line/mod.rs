@@ -1,0 +1,223 @@
+//! Live traffic on the lines between sites: new items, reports and the consensus log's messages.
+//!
+//! What a server has for a peer at another site goes in a [bundle](bundle) every few milliseconds. Items are written as
+//! [differences](series), and the rest is [compressed](primer). Receipts [show](gauge) when the line is crowded, and the
+//! server then [sends less](thrift), by degrees. The rest of the server sees only messages, which may be lost as ever.
+
+mod bundle;
+mod gauge;
+mod pack;
+mod primer;
+mod series;
+mod status;
+mod thrift;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use loft_roster::Roster;
+
+pub(crate) use self::bundle::{Bundle, Company};
+use self::bundle::{Ends, tag_of};
+pub use self::status::LineStatus;
+use self::status::Moments;
+use self::thrift::{Degree, Thrift};
+use crate::context::Context;
+use crate::crossing::PATHS;
+use crate::item::{Item, Source};
+use crate::message::Message;
+use crate::{Action, PeerMessage};
+
+/// A larger message goes by itself. A bundle that has reached this size does not wait.
+const BUNDLE_BYTES: usize = 8 << 10;
+/// So many bundles may follow each other closely, so a light load waits for nothing.
+const BURST_BUNDLES: u64 = 4;
+
+#[derive(Default)]
+pub(crate) struct Lines {
+    /// By server.
+    ends: Vec<Ends>,
+    /// The servers for which something waits.
+    waiting: BTreeSet<usize>,
+    /// By site.
+    thrifts: Vec<Thrift>,
+    sent_bytes: Vec<u64>,
+    moments: Moments,
+}
+
+impl Lines {
+    pub fn of(roster: &Roster) -> Self {
+        let mut lines = Self::default();
+        lines.follow(roster);
+        lines
+    }
+
+    /// Nothing is dropped, since a link's numbers must not be used twice in a run.
+    pub fn follow(&mut self, roster: &Roster) {
+        self.ends.resize_with(roster.seats.len().max(self.ends.len()), Ends::default);
+        self.thrifts.resize_with(roster.sites.len().max(self.thrifts.len()), Thrift::default);
+        self.sent_bytes.resize(self.thrifts.len(), 0);
+    }
+
+    pub fn deadline_us(&self) -> Option<u64> {
+        self.waiting.iter().map(|&peer| self.ends[peer].outgoing.next_us).min()
+    }
+}
+
+impl Message {
+    fn is_bundled(&self) -> bool {
+        matches!(
+            self,
+            Message::Report(_) | Message::Held { .. } | Message::Consensus { .. } | Message::AskCut { .. }
+        )
+    }
+}
+
+impl Context {
+    fn site_of(&self, server: usize) -> usize {
+        self.config.roster.seats[server].site
+    }
+
+    /// How sparing this server is towards a peer's site.
+    pub fn degree(&self, peer: usize) -> &'static Degree {
+        self.lines.thrifts[self.site_of(peer)].degree()
+    }
+
+    /// How much later than a report the items that it shows may reach a peer.
+    pub fn lateness_us(&self, peer: usize) -> u64 {
+        self.lines.thrifts[self.site_of(peer)].lateness_us()
+    }
+
+    /// How long an item that another site offers may still be on its way here, over any line.
+    pub fn far_gap_us(&self) -> u64 {
+        self.config.gap_us + self.linked().map(|peer| self.peers[peer].lateness_us).max().unwrap_or(0)
+    }
+
+    /// Puts a message in a peer's next bundle. Returns it if it must go by itself.
+    pub fn bundle(&mut self, to: usize, message: Message) -> Option<Message> {
+        if !self.config.is_far(to) || !message.is_bundled() {
+            return Some(message);
+        }
+        let (now_us, origin, out) = (self.now_us(), self.origin(), &mut self.lines.ends[to].outgoing);
+        if matches!(message, Message::Consensus { .. }) {
+            // An entry that overtakes another is refused, which costs a round trip.
+            if message.size_bytes() > BUNDLE_BYTES {
+                out.unbundled_until_us = now_us + self.config.request_timeout_us;
+                let earlier = out.messages.take_back().into_iter();
+                self.actions
+                    .extend(earlier.map(|it| Action::ToPeer { to, message: PeerMessage(it, origin) }));
+            }
+            if now_us < out.unbundled_until_us {
+                return Some(message);
+            }
+        }
+        out.has_report |= matches!(message, Message::Report(_));
+        out.messages.add(&message);
+        self.await_bundle(to);
+        None
+    }
+
+    /// Puts an item in a peer's next bundle, if the link has room. Other servers' items give way first.
+    pub fn bundle_item(&mut self, to: usize, item: &Item) {
+        let share = if item.source() == Source::Stream(self.stream) { 2 } else { 1 };
+        let (now_us, window_bytes) = (self.now_us(), self.lines.thrifts[self.site_of(to)].window_bytes);
+        let out = &mut self.lines.ends[to].outgoing;
+        if out.gauge.unanswered_bytes < share * window_bytes {
+            out.items.add(now_us, item);
+            self.await_bundle(to);
+        }
+    }
+
+    fn await_bundle(&mut self, to: usize) {
+        let out = &self.lines.ends[to].outgoing;
+        self.lines.waiting.insert(to);
+        if out.items.unsent_bytes() + out.messages.unsent_bytes() >= BUNDLE_BYTES {
+            self.send_bundle(to);
+        }
+    }
+
+    /// Sends the bundles that are due.
+    pub fn poll_bundles(&mut self) {
+        let is_due = |to: &usize| self.lines.ends[*to].outgoing.next_us <= self.now_us();
+        Vec::from_iter(self.lines.waiting.iter().copied().filter(is_due))
+            .into_iter()
+            .for_each(|to| self.send_bundle(to));
+    }
+
+    fn send_bundle(&mut self, to: usize) {
+        let (now_us, site, &Degree { paths, interval_us, .. }) =
+            (self.now_us(), self.site_of(to), self.degree(to));
+        // A site's servers take turns by their wall clocks, so an item waits for the next of three bundles.
+        let place =
+            self.config.peers().filter(|&peer| peer < self.config.me && self.config.is_near(peer)).count();
+        let turn_us = self.now.wall_us.wrapping_add(place as u64 * interval_us / PATHS as u64) % interval_us;
+        let ends = &mut self.lines.ends[to];
+        let (out, burst_us) = (&mut ends.outgoing, BURST_BUNDLES * interval_us);
+        out.spent_until_us = (now_us.max(out.spent_until_us) + interval_us).min(now_us + 2 * burst_us);
+        let takes_turns = out.spent_until_us > now_us + burst_us;
+        out.next_us = if takes_turns { now_us + interval_us - turn_us } else { now_us };
+        let company = match paths {
+            ..PATHS => Company::Little,
+            _ if takes_turns => Company::Later,
+            _ => Company::Abreast,
+        };
+        let bundle = ends.close(now_us, tag_of(self.stream.run), company);
+        self.lines.waiting.remove(&to);
+        self.lines.sent_bytes[site] += bundle.size_bytes() as u64;
+        self.actions.push(Action::ToPeer {
+            to,
+            message: PeerMessage(Message::Bundle(Box::new(bundle)), self.origin()),
+        });
+    }
+
+    /// What a bundle brings, with its items first.
+    pub fn open_bundle(&mut self, from: usize, bundle: &Bundle, origin: Option<u64>) -> Vec<PeerMessage> {
+        let (now_us, site) = (self.now_us(), self.site_of(from));
+        self.handouts.are_awaited |= bundle.company != Company::Abreast;
+        let (messages, sample) = self.lines.ends[from].open(now_us, tag_of(self.stream.run), bundle, origin);
+        // One slow server makes only its own opposite sparing.
+        if let Some(sample) = sample.filter(|_| self.opposites_at(site).first().is_none_or(|&it| it == from))
+        {
+            self.lines.thrifts[site].take(now_us, sample);
+        }
+        self.read_items(from)
+            .into_iter()
+            .chain(messages.into_iter().map(|it| PeerMessage(it, origin)))
+            .collect()
+    }
+
+    /// The items in a peer's bundles that can now be read.
+    pub fn read_items(&mut self, from: usize) -> Option<PeerMessage> {
+        let (items, origin) =
+            self.lines.ends[from].read(|source, seq| self.replica.find(source, seq).map(Arc::as_ref))?;
+        Some(PeerMessage(Message::Push(items), origin))
+    }
+
+    /// Whether a report may go to a peer now. It is then counted.
+    pub fn may_report(&mut self, to: usize) -> bool {
+        let (now_us, degree) = (self.now_us(), self.degree(to));
+        let (cost_us, until_us) =
+            (self.config.silence_us / degree.reports, &mut self.lines.ends[to].outgoing.reported_until_us);
+        let has_room = *until_us <= now_us + degree.burst * cost_us;
+        if has_room {
+            *until_us = now_us.max(*until_us) + cost_us;
+        }
+        has_room || self.config.is_near(to)
+    }
+
+    pub fn tick_lines(&mut self) {
+        for peer in 0..self.peers.len() {
+            let (now_us, is_heard, ends) =
+                (self.now_us(), self.hears_directly(peer), &mut self.lines.ends[peer]);
+            ends.expire(now_us);
+            if !is_heard {
+                // It may have started again.
+                ends.outgoing.messages.confirm(None);
+            }
+            if !self.is_linked(peer) {
+                self.lines.ends[peer].outgoing.gauge.note_outage();
+            }
+        }
+        self.note_moment();
+    }
+}
