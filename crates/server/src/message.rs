@@ -133,6 +133,8 @@ pub(crate) struct Report {
     pub hears_directly: bool,
     /// How long after this the items that it shows may still be on their way.
     pub lateness_us: u32,
+    /// For a receiver at its site: how [sparing](crate::line) it is towards each site. Empty if it is towards none.
+    pub degrees: Vec<usize>,
     pub has_arbiter: bool,
     /// It would like a report in answer.
     pub is_alert: bool,

@@ -28,6 +28,7 @@ pub(crate) struct Peer {
     pub is_drowsy: bool,
     pub link: Link,
     pub lateness_us: u64,
+    pub degrees: Vec<usize>,
     pub has_arbiter: bool,
     /// The membership that it has, and when it was last sent a newer one.
     pub edition: Edition,
@@ -108,6 +109,7 @@ impl Peer {
             (self.stuck, self.copies, self.least_relayed) =
                 (report.stuck, report.copies, report.least_relayed);
             (self.lacks_past, self.is_hung) = (report.lacks_past, report.is_hung);
+            self.degrees.clone_from(&report.degrees);
             self.lateness_us = report.lateness_us.into();
             self.has_arbiter = report.has_arbiter;
             self.is_drowsy = report.is_drowsy;

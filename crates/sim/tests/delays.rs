@@ -79,3 +79,13 @@ fn a_line_of_one_megabit_keeps_up_with_the_peak() {
         assert!(delays.within_us(1_000) < 500 * MS, "TCP {tcp}: {}", delays.within_us(1_000));
     }
 }
+
+#[test]
+fn a_line_that_cannot_keep_up_stays_at_work_and_is_named() {
+    for tcp in [false, true] {
+        let delays = measure(Setting { mbit: Some(0.3), tcp, seconds: 8, ..PEAK }, Trouble::Calm);
+        assert!(delays.within_us(1_000) < 25_000 * MS, "TCP {tcp}: {}", delays.within_us(1_000));
+        assert!(delays.lines.iter().all(|line| line.full && line.behind_us > 0), "{:?}", delays.lines);
+        assert_eq!(delays.disconnects, 0);
+    }
+}

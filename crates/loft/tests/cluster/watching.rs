@@ -67,6 +67,21 @@ fn a_server_that_is_up_and_cannot_be_heard_is_named() {
 }
 
 #[test]
+fn a_full_line_is_named_until_it_has_room_and_nothing_is_lost() {
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--wan-mbit", "0.2", "--wan-loss", "1"]);
+    let (mut copies, mut turns) = ([cluster.copy("a"), cluster.copy("b")], 0..);
+    eventually("the line is named", || {
+        let label = String::from_iter((0..1_000).map(|_| format!("{:x}", rand::random::<u64>())));
+        let shape = format!("S{}", turns.next().unwrap());
+        copies[0].save(json!({"op": "create", "shape": shape, "kind": "text", "label": label}));
+        cluster.status()["full_lines"][0]["to"] == "b"
+    });
+    std::fs::remove_file(cluster.dir().join("lines.json")).unwrap();
+    assert_converged(&mut copies);
+    eventually("no line is named", || cluster.status()["full_lines"] == json!([]));
+}
+
+#[test]
 fn a_dead_node_is_not_taken_for_the_one_that_answers_at_its_address() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "2"]);
     cluster.kill("a-r2");
@@ -105,6 +120,8 @@ fn metrics_pass_promtool_count_edits_and_have_all_that_the_alerts_read() {
     for line in ["loft_serving 1", "loft_arbiter 1", "loft_edits_received_total 1"] {
         assert!(page.lines().any(|found| found == line), "no {line} in {page}");
     }
+    let with_a_line = Cluster::start(&["--sites", "2", "--servers", "1"]);
+    let (_, page) = Api::at(&with_a_line, "a-1").text("../../metrics", None);
     let alerts = include_str!("../../../../packaging/prometheus/alerts.yml");
     for name in
         alerts.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|it| it.starts_with("loft_"))

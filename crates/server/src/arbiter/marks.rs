@@ -39,6 +39,8 @@ pub(crate) struct Marks {
     tallies: Vec<Tally>,
     /// The sites that serve, by number.
     sites: BTreeMap<usize, Site>,
+    /// The same limit by the peers' marks, since a server that has just caught up cannot tell from its own past.
+    least_bound_us: u64,
 }
 
 impl Marks {
@@ -52,7 +54,8 @@ impl Marks {
 
     /// The time that a cut of all that is visible may go up to. `None` while a site must be waited for.
     pub fn bound_us(&self) -> Option<u64> {
-        self.sites.values().map(|site| (!site.is_behind).then_some(site.mark_us)).min().flatten()
+        let marks_us = self.sites.values().map(|site| (!site.is_behind).then_some(site.mark_us));
+        marks_us.min()?.filter(|&bound_us| bound_us >= self.least_bound_us)
     }
 
     /// The sites that cuts wait for.
@@ -73,6 +76,10 @@ impl Marks {
                 tally.update(cx, cx.peers[server].mark_us, &cx.peers[server].accepted);
             }
         }
+        let newest_us = cx.reachable().map(|peer| cx.peers[peer].mark_us).max().unwrap_or(0);
+        self.least_bound_us = newest_us
+            .min(cx.replica.ledger().latest_us)
+            .saturating_sub(BEHIND_GRACE_PERIODS * cx.config.grace_us);
         for (&index, site) in &mut self.sites {
             site.mark_us = cx.majority_at(index, |server| self.tallies[server].mark_us);
             // Only a peer's wrong number can be later than every visible edit.

@@ -97,6 +97,8 @@ pub(crate) struct Office {
     /// The last doubt after which constraints that do not fit have been looked for, and in which of the judge's layouts.
     reviewed: Option<(Span, (u64, bool))>,
     last_cut_us: u64,
+    /// The ruling that has its last cut.
+    cut_number: u64,
     /// The least and the greatest time up to which a `Sync` would have the next cut go.
     asked_us: Option<[u64; 2]>,
     ageing: Ageing,
@@ -125,6 +127,7 @@ impl Office {
             has_handed_over: false,
             reviewed: None,
             last_cut_us: 0,
+            cut_number: 0,
             asked_us: None,
             ageing: Ageing::new(cx, rulings),
         })
@@ -154,7 +157,9 @@ impl Office {
     pub fn ask_cut(&mut self, cx: &Context, vector: &Vector, time_us: u64) {
         let ledger = cx.replica.ledger();
         let edits = Reach { batches: vector.iter().collect(), time_us: time_us.min(ledger.latest_us) };
-        if ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
+        let has_crossed =
+            vector.rulings < self.cut_number && edits.time_us <= self.rulings.last_cut().time_us;
+        if !has_crossed && ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
             let [least_us, most_us] = self.asked_us.unwrap_or([edits.time_us; 2]);
             self.asked_us = Some([least_us.min(edits.time_us), most_us.max(edits.time_us)]);
         }
@@ -268,6 +273,7 @@ impl Office {
             {
                 cx.notice(Notice::Hurried(cut.bound_us));
             }
+            self.cut_number = decision.cut.map_or(self.cut_number, |_| decision.number);
             self.asked_us = None;
             decision.sealed = self.ended_streams(cx);
             // An understudy does not know who has been retired.

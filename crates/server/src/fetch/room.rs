@@ -3,6 +3,8 @@
 //! Each receipt shows how long its piece waited in a queue. The window grows while pieces do not wait, and shrinks when they
 //! do. So transfers fill what edits and reports leave, and hold those up by little more than [`QUEUE_US`].
 
+use crate::context::Context;
+
 /// The longest that pieces should wait.
 const QUEUE_US: u64 = 25_000;
 /// A piece takes about this long to send.
@@ -40,8 +42,15 @@ struct Path {
 
 impl Room {
     /// A link within a site is never measured.
-    pub fn new(is_near: bool) -> Self {
-        let window_bytes = if is_near { MAX_WINDOW_BYTES } else { FIRST_WINDOW_BYTES };
+    pub fn towards(cx: &Context, peer: usize) -> Self {
+        Self::new(match cx.config.is_far(peer) {
+            false => MAX_WINDOW_BYTES,
+            true if cx.is_line_full(peer) => MIN_WINDOW_BYTES,
+            true => FIRST_WINDOW_BYTES,
+        })
+    }
+
+    fn new(window_bytes: u64) -> Self {
         Self { window_bytes, next_us: 0, path: None, filled_us: 0, queued_us: None, shrunk_us: None }
     }
 
@@ -76,8 +85,9 @@ impl Room {
         self.next_us = self.next_us.max(now_us.saturating_sub(PIECE_US)) + takes_us;
     }
 
-    /// Takes the receipt for a piece, which came at `came_us` by the receiver's clock.
-    pub fn received(&mut self, now_us: u64, sent_us: u64, came_us: u64, size_bytes: usize) {
+    /// Takes the receipt for a piece, which came at `came_us` by the receiver's clock. The queue is at least `known_us`: it
+    /// may have stood since before the first piece.
+    pub fn received(&mut self, now_us: u64, sent_us: u64, came_us: u64, size_bytes: usize, known_us: u64) {
         let (trip_us, way_us) = (now_us.saturating_sub(sent_us), i128::from(came_us) - i128::from(sent_us));
         let mut path = Path { trip_us, way_us, measured_us: now_us };
         if let Some(known) = self.path {
@@ -87,6 +97,7 @@ impl Room {
         self.path = Some(path);
         // The round trip has the queue on the way back too, and the way there has any jump of a clock.
         let queue_us = (way_us - path.way_us).min((trip_us - path.trip_us).into()) as u64;
+        let queue_us = queue_us.max(known_us);
         if queue_us <= QUEUE_US {
             self.queued_us = None;
             let careful_us = CAREFUL_TRIPS * (path.trip_us + QUEUE_US);
@@ -112,13 +123,13 @@ mod tests {
 
     /// Sends for 20 s. Returns the percentage of the line that was used, and the wait in its queue of nine pieces in ten.
     fn fill(kbit_s: u64, trip_us: u64) -> (u64, u64) {
-        let (mut room, mut flying) = (Room::new(false), VecDeque::<(u64, u64, usize)>::new());
+        let (mut room, mut flying) = (Room::new(FIRST_WINDOW_BYTES), VecDeque::<(u64, u64, usize)>::new());
         let (mut free_us, mut busy_us, mut waits) = (0, 0, Vec::new());
         flying.push_back((0, trip_us / 2, 0));
         for now_us in (0..20_000_000).step_by(1_000) {
             while let Some((sent_us, came_us, bytes)) = flying.pop_front_if(|it| it.1 + trip_us / 2 <= now_us)
             {
-                room.received(now_us, sent_us, came_us + 777_000_000, bytes);
+                room.received(now_us, sent_us, came_us + 777_000_000, bytes, 0);
             }
             while room.due_us(now_us, flying.iter().map(|it| it.2).sum()).is_some_and(|it| it <= now_us) {
                 let (bytes, start_us) = (room.piece_bytes(), now_us.max(free_us));

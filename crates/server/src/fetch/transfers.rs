@@ -150,7 +150,7 @@ impl Context {
     pub fn send_in_pieces(&mut self, to: usize, message: Message) -> Option<Message> {
         let room_bytes = || match self.transfers.rooms.get(&to) {
             Some(room) => room.whole_bytes(),
-            None => Room::new(self.config.is_near(to)).whole_bytes(),
+            None => Room::towards(self, to).whole_bytes(),
         };
         let whole_bytes = match &message {
             Message::Push(items) if !items.iter().any(|item| self.is_large(item)) => self.config.bulk_bytes,
@@ -205,11 +205,15 @@ impl Context {
 
     /// Sends the pieces that there is room for.
     pub fn poll_transfers(&mut self) {
+        for &to in self.transfers.outgoing.keys() {
+            let room = Room::towards(self, to);
+            self.transfers.rooms.entry(to).or_insert(room);
+        }
         let (now_us, config, mut pieces) = (self.now_us(), &self.config, Vec::new());
         let Transfers { outgoing, rooms, due_us, .. } = &mut self.transfers;
         *due_us = None;
         for (&to, queue) in outgoing {
-            let room = rooms.entry(to).or_insert_with(|| Room::new(config.is_near(to)));
+            let room = rooms.get_mut(&to).expect("each has just been given one");
             let flying = queue.iter().flat_map(|it| &it.flying);
             let mut flying_bytes = flying.map(|(offset, (end, _))| end - offset).sum();
             for it in queue {
@@ -251,8 +255,9 @@ impl Context {
         it.heard_us = now_us;
         let has_more = it.packed.is_empty() || it.unsent.len() + it.lost.len() + it.flying.len() > 0;
         queue.retain(|it| wants_more && has_more || it.id != transfer);
+        let known_us = self.excess_queue_us(from);
         if let Some(room) = self.transfers.rooms.get_mut(&from).filter(|_| self.config.is_far(from)) {
-            room.received(now_us, sent_us, came_us, size_bytes);
+            room.received(now_us, sent_us, came_us, size_bytes, known_us);
         }
     }
 

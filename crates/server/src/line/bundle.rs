@@ -36,7 +36,7 @@ pub(crate) enum Company {
     Abreast,
     /// By two more paths, in their turns. So the receiver's neighbours wait for them.
     Later,
-    /// By one more path at most. So it is also sent again if it is lost.
+    /// Perhaps by no other path. So it is also sent again if it is lost.
     Little,
 }
 

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// The least delay of one or two such spans is taken to be that of an empty queue.
-const MEMORY_US: u64 = 60_000_000;
+/// The least delay of one or two such spans is taken to be that of an empty queue. Servers drain a queue of their own far
+/// sooner, so a delay that lasts is a longer route, or the doing of others.
+const MEMORY_US: u64 = 10_000_000;
 /// Loss is counted over at least this many bundles.
 const LOSS_SAMPLE: u64 = 100;
 const MAX_UNANSWERED: usize = 2_048;

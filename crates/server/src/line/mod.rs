@@ -21,7 +21,7 @@ pub(crate) use self::bundle::{Bundle, Company};
 use self::bundle::{Ends, tag_of};
 pub use self::status::LineStatus;
 use self::status::Moments;
-use self::thrift::{Degree, Thrift};
+use self::thrift::{Degree, Neighbours, Thrift};
 use crate::context::Context;
 use crate::crossing::PATHS;
 use crate::item::{Item, Source};
@@ -32,6 +32,12 @@ use crate::{Action, PeerMessage};
 const BUNDLE_BYTES: usize = 8 << 10;
 /// So many bundles may follow each other closely, so a light load waits for nothing.
 const BURST_BUNDLES: u64 = 4;
+
+pub(crate) enum Way {
+    Any,
+    /// Only to see whether a link that is down works again.
+    Direct,
+}
 
 #[derive(Default)]
 pub(crate) struct Lines {
@@ -78,14 +84,40 @@ impl Context {
         self.config.roster.seats[server].site
     }
 
+    fn place(&self) -> u64 {
+        self.config.peers().filter(|&peer| peer < self.config.me && self.config.is_near(peer)).count() as u64
+    }
+
     /// How sparing this server is towards a peer's site.
     pub fn degree(&self, peer: usize) -> &'static Degree {
         self.lines.thrifts[self.site_of(peer)].degree()
     }
 
+    /// For [`Report::degrees`](crate::message::Report::degrees).
+    pub fn degrees(&self) -> Vec<usize> {
+        let mut degrees = Vec::new();
+        for site in
+            self.linked().map(|peer| self.site_of(peer)).filter(|&site| self.lines.thrifts[site].is_sparing())
+        {
+            degrees.resize(self.lines.thrifts.len(), 0);
+            degrees[site] = self.lines.thrifts[site].degree;
+        }
+        degrees
+    }
+
+    /// How much longer the queue to a peer's site is than live traffic bears.
+    pub fn excess_queue_us(&self, peer: usize) -> u64 {
+        self.lines.thrifts[self.site_of(peer)].excess_queue_us()
+    }
+
+    /// Whether live traffic is giving way, or lately has, on the line to a peer's site.
+    pub fn is_line_full(&self, peer: usize) -> bool {
+        self.lines.thrifts[self.site_of(peer)].is_wary(self.now_us())
+    }
+
     /// How much later than a report the items that it shows may reach a peer.
     pub fn lateness_us(&self, peer: usize) -> u64 {
-        self.lines.thrifts[self.site_of(peer)].lateness_us()
+        self.lines.thrifts[self.site_of(peer)].lateness_us(self.now_us())
     }
 
     /// How long an item that another site offers may still be on its way here, over any line.
@@ -145,21 +177,18 @@ impl Context {
     }
 
     fn send_bundle(&mut self, to: usize) {
-        let (now_us, site, &Degree { paths, interval_us, .. }) =
-            (self.now_us(), self.site_of(to), self.degree(to));
+        let (now_us, site, &Degree { interval_us, .. }) = (self.now_us(), self.site_of(to), self.degree(to));
         // A site's servers take turns by their wall clocks, so an item waits for the next of three bundles.
-        let place =
-            self.config.peers().filter(|&peer| peer < self.config.me && self.config.is_near(peer)).count();
-        let turn_us = self.now.wall_us.wrapping_add(place as u64 * interval_us / PATHS as u64) % interval_us;
+        let turn_us = self.now.wall_us.wrapping_add(self.place() * interval_us / PATHS as u64) % interval_us;
         let ends = &mut self.lines.ends[to];
         let (out, burst_us) = (&mut ends.outgoing, BURST_BUNDLES * interval_us);
         out.spent_until_us = (now_us.max(out.spent_until_us) + interval_us).min(now_us + 2 * burst_us);
         let takes_turns = out.spent_until_us > now_us + burst_us;
         out.next_us = if takes_turns { now_us + interval_us - turn_us } else { now_us };
-        let company = match paths {
-            ..PATHS => Company::Little,
-            _ if takes_turns => Company::Later,
-            _ => Company::Abreast,
+        let company = match self.lines.thrifts[site].is_wary(now_us) {
+            true => Company::Little,
+            false if takes_turns => Company::Later,
+            false => Company::Abreast,
         };
         let bundle = ends.close(now_us, tag_of(self.stream.run), company);
         self.lines.waiting.remove(&to);
@@ -178,7 +207,9 @@ impl Context {
         // One slow server makes only its own opposite sparing.
         if let Some(sample) = sample.filter(|_| self.opposites_at(site).first().is_none_or(|&it| it == from))
         {
-            self.lines.thrifts[site].take(now_us, sample);
+            let degrees = self.linked().filter_map(|peer| self.peers[peer].degrees.get(site).copied());
+            let neighbours = Neighbours { before: self.place(), highest_degree: degrees.max().unwrap_or(0) };
+            self.lines.thrifts[site].take(now_us, sample, neighbours);
         }
         self.read_items(from)
             .into_iter()
@@ -193,16 +224,21 @@ impl Context {
         Some(PeerMessage(Message::Push(items), origin))
     }
 
-    /// Whether a report may go to a peer now. It is then counted.
-    pub fn may_report(&mut self, to: usize) -> bool {
+    /// How a report may go to a peer now, if at all. It is then counted.
+    pub fn allow_report(&mut self, to: usize) -> Option<Way> {
         let (now_us, degree) = (self.now_us(), self.degree(to));
         let (cost_us, until_us) =
             (self.config.silence_us / degree.reports, &mut self.lines.ends[to].outgoing.reported_until_us);
-        let has_room = *until_us <= now_us + degree.burst * cost_us;
-        if has_room {
+        // What a freer degree has spent must not bring a silence.
+        *until_us = (*until_us).min(now_us + (degree.burst + 1) * cost_us);
+        if self.config.is_near(to) {
+            Some(Way::Any)
+        } else if *until_us <= now_us + degree.burst * cost_us {
             *until_us = now_us.max(*until_us) + cost_us;
+            Some(Way::Any)
+        } else {
+            (!self.is_linked(to) && !self.is_line_full(to)).then_some(Way::Direct)
         }
-        has_room || self.config.is_near(to)
     }
 
     pub fn tick_lines(&mut self) {

@@ -271,8 +271,11 @@ mod tests {
         for (at, byte) in (0..bundles[1].len()).flat_map(|at| [0, 1, 0x7f, 0xff].map(|byte| (at, byte))) {
             let (mut reading, mut garbled) = (Reading::default(), bundles[1].clone());
             garbled[at] = byte;
-            reading.take(0, &bundles[0]).and_then(|()| reading.take(0, &garbled));
-            assert!(!reading.advance(|_, _| None).is_empty());
+            let counts = [&bundles[0], &garbled].map(|bundle| {
+                reading.take(0, bundle);
+                reading.advance(|_, _| None).len()
+            });
+            assert!(counts[0] == 6 && counts[1] < garbled.len(), "{counts:?}");
         }
     }
 }

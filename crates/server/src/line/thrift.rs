@@ -4,7 +4,6 @@
 //! been clear for a while, and waits longer each time that fails. Bulk gives way at a shorter queue, so it goes first.
 
 use super::gauge::Sample;
-use crate::crossing::PATHS;
 
 const MS: u64 = 1_000;
 const SECOND: u64 = 1_000_000;
@@ -31,20 +30,34 @@ const LAST: usize = DEGREES.len() - 1;
 /// A line is crowded past the first of each. Only the second ends pushes altogether.
 const QUEUE_US: [u64; 2] = [50 * MS, 200 * MS];
 const LOSS_PERCENT: [u64; 2] = [12, 30];
+const CLEAR_US: u64 = 20 * MS;
 const LEAST_PATIENCE_US: u64 = SECOND;
+/// What was sent before one path was chosen may take this long to leave.
+const DRAIN_US: u64 = 2 * SECOND;
+const TURN_US: u64 = 1_500 * MS;
 /// The most, while it pushes and while it does not.
-const MOST_PATIENCE_US: [u64; 2] = [64 * SECOND, 16 * SECOND];
+const MOST_PATIENCE_US: [u64; 2] = [64 * SECOND, 8 * SECOND];
 /// A degree that has held this long was no mistake.
 const PROOF_US: u64 = 20 * SECOND;
-const LEAST_WINDOW_BYTES: usize = 64 << 10;
+const FIRST_WINDOW_BYTES: usize = 64 << 10;
 const MOST_WINDOW_BYTES: usize = 2 << 20;
 
+/// A site's servers try a lower degree one by one, so that the line is overfilled only a little. The most sparing go first.
+#[derive(Default)]
+pub(super) struct Neighbours {
+    /// How many come before this server.
+    pub before: u64,
+    pub highest_degree: usize,
+}
+
 pub(super) struct Thrift {
-    degree: usize,
+    pub degree: usize,
     changed_us: u64,
     /// When it last tried a lower degree, unless that has failed.
     eased_us: Option<u64>,
-    crowded_us: u64,
+    /// When the line was last not clear.
+    busy_us: u64,
+    queue_us: u64,
     /// How long each degree must be clear before the one below is tried.
     patience_us: [u64; DEGREES.len()],
     /// What a link may have on its way. It bounds the harm that a sudden load does before a receipt tells of it.
@@ -55,9 +68,19 @@ pub(super) struct Thrift {
 
 impl Default for Thrift {
     fn default() -> Self {
-        let (degree, changed_us, eased_us, crowded_us, last, loss_percent) = Default::default();
-        let (patience_us, window_bytes) = ([LEAST_PATIENCE_US; _], LEAST_WINDOW_BYTES);
-        Self { degree, changed_us, eased_us, crowded_us, patience_us, window_bytes, last, loss_percent }
+        let (degree, changed_us, eased_us, busy_us, queue_us, last, loss_percent) = Default::default();
+        let (patience_us, window_bytes) = ([LEAST_PATIENCE_US; _], FIRST_WINDOW_BYTES);
+        Self {
+            degree,
+            changed_us,
+            eased_us,
+            busy_us,
+            queue_us,
+            patience_us,
+            window_bytes,
+            last,
+            loss_percent,
+        }
     }
 }
 
@@ -70,18 +93,31 @@ impl Thrift {
         self.degree > 0
     }
 
-    /// The longest that an item may be held up. With few paths, that includes being sent again.
-    pub fn lateness_us(&self) -> u64 {
+    pub fn excess_queue_us(&self) -> u64 {
+        self.queue_us.saturating_sub(QUEUE_US[0])
+    }
+
+    /// The longest that an item may be held up. On a line that is or lately was full, a queue can grow before any receipt
+    /// tells of it, and a lost bundle may be sent again.
+    pub fn lateness_us(&self, now_us: u64) -> u64 {
         let (&Degree { paths, interval_us, .. }, Sample { round_trip_us, queue_us, .. }) =
             (self.degree(), self.last);
         match paths {
             0 => 0,
-            PATHS => interval_us + 2 * queue_us,
-            _ => 2 * interval_us + 2 * queue_us + round_trip_us,
+            _ if self.is_wary(now_us) => interval_us + 2 * queue_us + QUEUE_US[1] + round_trip_us,
+            _ => interval_us + 2 * queue_us,
         }
     }
 
-    pub fn take(&mut self, now_us: u64, sample: Sample) {
+    pub fn is_wary(&self, now_us: u64) -> bool {
+        self.is_sparing() || self.is_on_trial(now_us)
+    }
+
+    fn is_on_trial(&self, now_us: u64) -> bool {
+        self.eased_us.is_some_and(|at_us| now_us < at_us + PROOF_US)
+    }
+
+    pub fn take(&mut self, now_us: u64, sample: Sample, neighbours: Neighbours) {
         let before = std::mem::replace(&mut self.last, sample);
         self.loss_percent = sample.loss_percent.unwrap_or(self.loss_percent);
         // One late bundle may be a server's stall.
@@ -91,27 +127,38 @@ impl Thrift {
         let is_past = |mark: usize| {
             is_standing && queue_us > QUEUE_US[mark] || sample.loss_percent > Some(LOSS_PERCENT[mark])
         };
-        if is_past(1) && self.degree == LAST - 1 {
+        let is_patient = now_us
+            < self.busy_us.max(self.changed_us) + self.patience_us[self.degree] + neighbours.before * TURN_US
+            || self.degree < neighbours.highest_degree;
+        self.queue_us = queue_us;
+        if is_past(1)
+            && self.degree == LAST - 1
+            && (self.is_on_trial(now_us) || now_us >= self.changed_us + DRAIN_US)
+        {
             self.tighten(now_us, LAST);
         } else if is_past(0) && self.degree < LAST - 1 {
-            self.tighten(now_us, (self.degree + 1 + usize::from(is_past(1))).min(LAST - 1));
-        } else if queue_us > QUEUE_US[0] || is_past(0) {
-            self.crowded_us = now_us;
-        } else if self.degree > 0
-            && now_us >= self.crowded_us.max(self.changed_us) + self.patience_us[self.degree]
-        {
+            // A queue grows by the share that the line cannot carry, and a degree saves about a quarter.
+            let quarters = 4 * sample.queue_us.saturating_sub(before.queue_us)
+                / sample.sent_us.abs_diff(before.sent_us).max(1);
+            let steps = 1 + quarters.min(2) as usize + usize::from(is_past(1));
+            self.tighten(now_us, (self.degree + steps).min(LAST - 1));
+        } else if queue_us > CLEAR_US || is_past(0) {
+            self.busy_us = now_us;
+        } else if self.degree > 0 && !is_patient {
             (self.degree, self.changed_us, self.eased_us) = (self.degree - 1, now_us, Some(now_us));
-        } else if sample.queue_us <= QUEUE_US[0] && sample.unanswered_bytes > self.window_bytes / 2 {
+        }
+        if sample.queue_us <= QUEUE_US[0] && sample.unanswered_bytes > self.window_bytes / 2 {
             self.window_bytes = MOST_WINDOW_BYTES.min(2 * self.window_bytes);
         }
     }
 
     fn tighten(&mut self, now_us: u64, degree: usize) {
-        let was_mistake = self.eased_us.take().is_some_and(|at_us| now_us < at_us + PROOF_US);
+        let was_mistake = self.is_on_trial(now_us);
+        self.eased_us = None;
         let (patience_us, most_us) =
             (&mut self.patience_us[self.degree + 1], MOST_PATIENCE_US[usize::from(degree == LAST)]);
         *patience_us = if was_mistake { most_us.min(4 * *patience_us) } else { LEAST_PATIENCE_US };
-        (self.degree, self.changed_us, self.window_bytes) = (degree, now_us, LEAST_WINDOW_BYTES);
+        (self.degree, self.changed_us, self.window_bytes) = (degree, now_us, FIRST_WINDOW_BYTES >> degree);
     }
 }
 
@@ -125,7 +172,11 @@ mod tests {
         let step = |now_us| {
             queue_us = (queue_us + 100 * MS * [130, 100, 70, 45, 20][thrift.degree] / room(now_us))
                 .saturating_sub(100 * MS);
-            thrift.take(now_us, Sample { sent_us: now_us - 80 * MS, queue_us, ..Sample::default() });
+            thrift.take(
+                now_us,
+                Sample { sent_us: now_us - 80 * MS, queue_us, ..Sample::default() },
+                Neighbours::default(),
+            );
             (thrift.degree, queue_us)
         };
         (1..6_000).map(|turn| turn * 100 * MS).map(step).collect()

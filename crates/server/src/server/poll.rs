@@ -209,10 +209,11 @@ impl Server {
                         self.settlement.install(&mut self.cx, None, trailing);
                     }
                     // Batches here will depend on it at once, so it must not reach the site after they do.
-                    self.cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item.clone()]));
-if self.cx.is_large(&item) {
-self.cx.push_large(item);
-}
+                    self.cx
+                        .send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item.clone()]));
+                    if self.cx.is_large(&item) {
+                        self.cx.push_large(item);
+                    }
                 }
                 Event::Committed { item, .. } => {
                     self.leave_office();

@@ -4,6 +4,7 @@ use loft_wire::StreamId;
 
 use super::Server;
 use super::tempo::Tempo;
+use crate::line::Way;
 use crate::message::{Message, Report};
 use crate::workers::Condition;
 
@@ -38,7 +39,8 @@ impl Server {
     }
 
     fn report(&mut self, receivers: impl IntoIterator<Item = usize>) {
-        let receivers = Vec::from_iter(receivers.into_iter().filter(|&to| self.cx.may_report(to)));
+        let receivers =
+            Vec::from_iter(receivers.into_iter().filter_map(|to| Some((to, self.cx.allow_report(to)?))));
         if receivers.is_empty() {
             return;
         }
@@ -59,6 +61,7 @@ impl Server {
             unlinked,
             hears_directly: false,
             lateness_us: 0,
+            degrees: Vec::new(),
             edition: cx.edition(),
             sent_us: cx.now_us(),
             echo: None,
@@ -80,7 +83,7 @@ impl Server {
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),
         };
-        for to in receivers {
+        for (to, way) in receivers {
             cx.inform(to);
             let (peer, hears_directly) = (&cx.peers[to], cx.hears_directly(to));
             let echo = peer.run.map(|run| (run, peer.sent_us));
@@ -90,9 +93,16 @@ impl Server {
                 lateness_us: cx.lateness_us(to).min(cx.config.silence_us) as u32,
                 ..common.clone()
             });
+            if cx.config.is_near(to) {
+                report.degrees = cx.degrees();
+            }
             if !peer.is_member() {
                 report.seen = peer.seen_run.map(|run| (run, cx.replica.ledger().compact(&peer.seen)));
                 report.met.extend(cx.config.is_near(to).then_some(&self.runs.met).into_iter().flatten());
+            }
+            if let Way::Direct = way {
+                cx.send_directly(to, Message::Report(report));
+                continue;
             }
             let wants_stock = (peer.stuck || peer.lacks_past) && cx.reaches(to);
             cx.send(to, Message::Report(report));

@@ -1,5 +1,8 @@
 //! Edits reach other sites without waiting for any one link or server.
 
+use loft_wan::{Quality, Wan};
+use loft_wire::ToServer;
+
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, set};
 
@@ -28,4 +31,48 @@ fn losing_all_that_any_two_servers_send_across_costs_one_hop_inside_the_far_site
         let most_us = calm_us + hop_us * if silent.contains(&0) { 1 } else { 2 };
         assert!(crossing_us(&lost) <= most_us, "{silent:?}: {} against {calm_us}", crossing_us(&lost));
     }
+}
+
+/// A `sync` at each moment keeps every server reporting as often as it may.
+#[test]
+fn no_link_is_lost_when_a_line_becomes_thin_or_long_and_all_paths_come_back_with_room() {
+    let good = Quality { round_trip_us: 40_000, ..Quality::default() };
+    for poor in [Quality { mbit: Some(0.3), ..good }, Quality { round_trip_us: 300_000, ..good }] {
+        let mut cluster = Cluster::new(2, 3);
+        cluster.wan.insert(Wan::default()).usual = good;
+        let copies = [0, 4].map(|server| cluster.open(server));
+        cluster.save(copies[0], create("A", 1));
+        let mut was_full = false;
+        for turn in 0..400 {
+            if turn == 200 {
+                cluster.wan.as_mut().unwrap().usual = poor;
+            }
+            cluster.edit(copies[0], set("A.x", turn));
+            cluster.send(copies[1], ToServer::Sync { id: turn as u64 + 1 });
+            cluster.run(SECOND / 40);
+            assert!(cluster.servers().all(|at| cluster.status(at).reachable.len() == 5), "{poor:?}, {turn}");
+            was_full |= cluster.servers().any(|at| cluster.status(at).lines[0].full);
+        }
+        assert!(was_full, "{poor:?}");
+        cluster.wan.as_mut().unwrap().usual.mbit = None;
+        cluster.until("no line is full", |it| it.servers().all(|at| !it.status(at).lines[0].full));
+        cluster.assert_agreed(&copies);
+    }
+}
+
+#[test]
+fn a_site_is_behind_from_the_first_edit_that_it_misses() {
+    let mut cluster = Cluster::new(3, 1);
+    let copy = cluster.open(0);
+    let behind_s =
+        |it: &Cluster| Vec::from_iter(it.status(0).lines.iter().map(|line| line.behind_us / SECOND));
+    cluster.run(3 * SECOND);
+    cluster.isolate(&[2]);
+    for turn in 0..10 {
+        cluster.save(copy, create(&format!("S{turn}"), 1));
+        cluster.run(2 * SECOND + SECOND / 20);
+    }
+    assert_eq!(behind_s(&cluster), [0, 20]);
+    cluster.cut.clear();
+    cluster.until("it has caught up", |it| behind_s(it) == [0, 0]);
 }

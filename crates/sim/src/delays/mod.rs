@@ -23,7 +23,7 @@ const TRAFFIC_US: u64 = 4 * SECOND;
 /// The trouble, and the counting, begin.
 const START_US: u64 = 5 * SECOND;
 /// How long the last edit has to arrive.
-const END_US: u64 = 5 * SECOND;
+const END_US: u64 = 30 * SECOND;
 
 /// What goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
