@@ -9,14 +9,14 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use loft_server::{Action, Config, Fork, Lane, Notice, Now, Server};
 use loft_store::Store;
-use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::copy_links::CopyLinks;
 use crate::dial::Links;
 use crate::inbox::{Arrival, Input, Inputs};
 use crate::lanes::{Queue, Visit, Work, spawn};
 use crate::metrics::{ACTIVITY, incident};
-use crate::past::Findings;
+use crate::past::Files;
 use crate::process::{Ending, Node};
 use crate::register::Changes;
 use crate::watchdog::Watchdog;
@@ -38,7 +38,6 @@ pub struct Engine {
     /// Messages from other sites that a [modelled line](crate::wan) holds back. They wait here because the engine's timer is exact.
     delayed: VecDeque<Arrival>,
     changes: Changes,
-    findings: watch::Receiver<Findings>,
     failure: Option<String>,
 }
 
@@ -51,8 +50,9 @@ impl Engine {
         watchdog: Watchdog,
         ends: OwnedMutexGuard<Ends>,
     ) -> Result<String> {
-        let (server, mut workers) = loft_server::start(config, store, now(node))?;
+        let (mut server, mut workers) = loft_server::start(config, store, now(node))?;
         node.past.recall_at_start(&mut workers[Lane::Live as usize]);
+        server.keep_files(&mut workers, Files::new(node));
         node.past.points.watch(&mut workers[Lane::Trailing as usize]);
         thread::scope(|scope| {
             let lanes = Lane::ALL.into_iter().zip(workers);
@@ -65,7 +65,6 @@ impl Engine {
                 copies: CopyLinks::default(),
                 delayed: VecDeque::new(),
                 changes: Changes::default(),
-                findings: node.past.findings(),
                 failure: None,
             };
             node.outage.send_replace(None);
@@ -146,9 +145,6 @@ impl Engine {
 
     fn poll(&mut self, peers: &mut Links) {
         let mut shown = Vec::new();
-        if self.findings.has_changed().is_ok_and(|has_changed| has_changed) {
-            self.server.set_files(self.findings.borrow_and_update().files());
-        }
         self.watchdog.forget_old_slowness(Instant::now());
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         crate::rest::heed(&self.node, &mut self.server);
@@ -165,8 +161,15 @@ impl Engine {
                 Action::ToPeer { to, message } => peers.send(to, message),
                 Action::ToCopy { copy, frame } => self.copies.send(copy, frame),
                 Action::Close(copy) => self.copies.close(copy),
+                Action::Work(Lane::Files, job) => {
+                    self.node.past.shown.add(std::mem::take(&mut shown));
+                    self.lanes[Lane::Files as usize].send(Work::Job(job));
+                }
                 Action::Work(lane, job) => self.lanes[lane as usize].send(Work::Job(job)),
                 Action::Notice(Notice::Visible(item)) => shown.push(item),
+                Action::Notice(Notice::Sought { name, file }) => {
+                    self.node.past.inventory().sought(&name, file)
+                }
                 Action::Notice(Notice::Dismissed) => self.node.end(Ending::Removed),
                 Action::Notice(Notice::Rested(bookmark)) => {
                     _ = self.node.rest.bookmark.send_replace(Some(bookmark))

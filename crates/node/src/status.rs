@@ -168,6 +168,7 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
         (None, Ok(server)) => (server.problem.clone(), Some(server)),
         (None, Err(outage)) => (Some(outage), None),
     };
+    let inventory = node.past.inventory();
     NodeStatus {
         answered_by: Some(node.name().into()),
         version: env!("CARGO_PKG_VERSION").into(),
@@ -189,9 +190,9 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
         forks: server.iter().flat_map(|server| recent_forks(node, server)).collect(),
         fullness: crate::size::fullness(),
         layout_bytes: server.as_ref().map(|_| crate::size::layout_bytes()),
-        lost_releases: node.past.lost_releases(),
-        lost_history: node.past.lost_history(),
-        forgotten_us: node.past.forgotten_us(),
+        lost_releases: inventory.lost_releases.clone(),
+        lost_history: inventory.lost_history,
+        forgotten_us: inventory.forgotten_us,
         server,
         relay,
         settled_digest: None,

@@ -141,6 +141,8 @@ pub enum Planted {
     DropRecord,
     /// A `Sync` is answered without waiting for the record.
     SyncBeforeRecord,
+    /// A server is whole before it has the releases and the history.
+    WholeWithoutFiles,
 }
 
 /// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.

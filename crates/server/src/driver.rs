@@ -7,7 +7,7 @@ use bytes::Bytes;
 use loft_store::Condition;
 use loft_wire::Position;
 
-use crate::{Fork, Item, Job, Lane, PeerMessage, RegisterError, Roster};
+use crate::{FileKind, Fork, Item, Job, Lane, PeerMessage, RegisterError, Roster};
 
 /// Both of the driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,6 +76,15 @@ pub enum Notice {
     ReadForTrailing(usize),
     /// A volume of past edits was copied from a peer.
     CopiedVolume,
+    /// A file was copied from this peer.
+    CopiedFile(FileKind, usize),
+    /// What came of a [`Server::seek_file`](crate::Server::seek_file).
+    Sought {
+        /// What was asked for.
+        name: String,
+        /// A sound file, unless no peer in reach gave one. The cabinet may have failed to store it.
+        file: Option<Bytes>,
+    },
     /// A checkpoint of the live layout is on disk.
     Checkpointed,
     /// The last checkpoint or the log could not be read, for this reason, so the next is written without a scrub.
@@ -150,6 +159,7 @@ impl Notice {
             Notice::GapFilled(_)
                 | Notice::ReadForTrailing(_)
                 | Notice::CopiedVolume
+                | Notice::Sought { .. }
                 | Notice::Hurried(_)
                 | Notice::Visible(_)
         )
@@ -175,6 +185,11 @@ impl fmt::Display for Notice {
             Notice::FetchedTrailing(peer) => write!(f, "took over the trailing copy of server {peer}"),
             Notice::ReadForTrailing(count) => write!(f, "read {count} batches from a peer for settlement"),
             Notice::CopiedVolume => write!(f, "copied a volume of past edits from a peer"),
+            Notice::CopiedFile(FileKind::Release, peer) => write!(f, "copied a release from server {peer}"),
+            Notice::CopiedFile(FileKind::History, peer) => {
+                write!(f, "copied the history of some batches from server {peer}")
+            }
+            Notice::Sought { name, file } => write!(f, "asked peers for {name}; found: {}", file.is_some()),
             Notice::Unscrubbed(cause) => {
                 write!(f, "cannot check the layout against the data folder: {cause}")
             }

@@ -35,6 +35,7 @@ mod copies;
 mod crossing;
 mod driver;
 mod fetch;
+mod files;
 mod forks;
 mod gaps;
 mod holes;
@@ -67,6 +68,7 @@ pub use config::Config;
 #[cfg(feature = "planted")]
 pub use config::Planted;
 pub use driver::{Action, CopyId, Notice, Now};
+pub use files::{Agreement, Cabinet, FileKind, Finding, Lacks, Look, short_sites};
 pub use forks::{Checkup, FORKS_ALLOWED, Fork, Forks};
 pub use item::{Batch, Cut, Decision, Entry, Item, Source};
 pub use line::LineStatus;
@@ -75,7 +77,7 @@ pub use message::{Channel, PeerMessage};
 pub use recovery::{StartError, start};
 pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;
-pub use server::{Bookmark, Files, MAX_REPLAYED_US, Server};
+pub use server::{Bookmark, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
 pub use workers::{Done, Job, Lane, Stacks, Worker, is_volume};
 

@@ -6,6 +6,7 @@ use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::fetch::{Goods, Piece, Purpose, Receipt, Ticket, Want};
+use crate::files::Finding;
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::item::Item;
@@ -109,6 +110,11 @@ pub(crate) enum Message {
     /// A part of a large message.
     Piece(Piece),
     Receipt(Receipt),
+    /// Asks what has been found at the points after so many rulings.
+    AskFindings {
+        rulings: u64,
+    },
+    Findings(Vec<Finding>),
     /// Asks the arbiter to cut these edits (compact) without waiting for the marks.
     AskCut {
         vector: Vector,

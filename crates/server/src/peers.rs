@@ -6,6 +6,7 @@
 use loft_wire::{StreamId, Vector};
 
 use crate::fetch::Purpose;
+use crate::files::Findings;
 use crate::forks::Auditing;
 use crate::holes::Holes;
 use crate::ledger::Ledger;
@@ -80,6 +81,7 @@ pub(crate) struct Peer {
     /// What it last said that it cannot give to a trailing copy.
     pub missing: Holes,
     pub trailing: Option<Extent>,
+    pub findings: Findings,
 }
 
 impl Peer {

@@ -147,6 +147,7 @@ pub fn start(
         Machine::Inbox(Pager { folder: folder.clone(), page_bytes: cx.config.window_bytes / 16 }),
         Machine::Scrub(Scrubber { folder }),
         Machine::Pack,
+        Machine::Files(None),
     ];
     let mut server = Server::new(cx, shelf, replay.feed, progress, replay.consensus, runs, disk);
     server.damage = was_damaged.then(Default::default);

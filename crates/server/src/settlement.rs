@@ -6,12 +6,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use loft_wire::Vector;
 
 use crate::Notice;
 use crate::context::Context;
-use crate::fetch::{Choice, Purpose, Search, Supply, Want};
+use crate::fetch::{Choice, Goods, Purpose, Search, Supply, Want};
 use crate::forks::Span;
 use crate::item::{BySource, Source};
 use crate::ledger::Reach;
@@ -132,9 +131,11 @@ impl Settlement {
         }
     }
 
-    pub fn volume_came(&mut self, cx: &mut Context, peer: usize, contents: Option<Bytes>) {
-        self.volumes.answered(peer, contents.is_some());
-        contents.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
+    pub fn volume_came(&mut self, cx: &mut Context, peer: usize, goods: Goods) {
+        self.volumes.answered(peer, &goods);
+        if let Goods::File(contents) = goods {
+            self.work(cx, TrailingTask::Shelve(contents));
+        }
     }
 
     pub fn install(&mut self, cx: &mut Context, lender: Option<usize>, loan: Arc<Loan>) {

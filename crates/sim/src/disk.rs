@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use loft_store::{Disk, DiskFile, Stamp};
 
 use self::file::{Change, File};
+use crate::cabinet::Files;
 use crate::dice::Dice;
 
 /// A handle on one simulated folder.
@@ -47,6 +48,7 @@ struct Folder {
     stopped: bool,
     failed: bool,
     largest_write_bytes: usize,
+    beside_log: Files,
 }
 
 impl Folder {
@@ -122,11 +124,21 @@ impl SimDisk {
             stopped: false,
             failed: false,
             largest_write_bytes: 0,
+            beside_log: Files::default(),
         })))
     }
 
     fn folder(&self) -> MutexGuard<'_, Folder> {
         self.0.lock().expect("a run has one thread")
+    }
+
+    pub(crate) fn with_files<T>(&self, act: impl FnOnce(&mut Files) -> T) -> T {
+        act(&mut self.folder().beside_log)
+    }
+
+    /// Those can be neither read nor written during any trouble.
+    pub(crate) fn require_sound(&self) -> io::Result<()> {
+        self.folder().trouble.map_or(Ok(()), |trouble| Err(io::Error::other(format!("{trouble:?}"))))
     }
 
     /// Starts or ends trouble.
@@ -172,8 +184,8 @@ impl SimDisk {
         Self(Arc::new(Mutex::new(folder)))
     }
 
-    /// Writes the cache out, then flips a bit in one file, cuts it short or removes it. Returns its name. No file
-    /// may be open.
+    /// Writes the cache out, then flips a bit in one file, cuts it short or removes it. Returns its name. A release or some
+    /// history may go too. No file may be open.
     pub fn damage(&self) -> Option<String> {
         let folder = &mut *self.folder();
         folder.sync_names();
@@ -187,6 +199,11 @@ impl SimDisk {
             0 => _ = folder.synced_names.remove(&name),
             1 => folder.file(inode).synced.truncate(offset),
             _ => folder.file(inode).synced[offset] ^= 1 << bit,
+        }
+        match bit {
+            0 => _ = folder.beside_log.releases.pop_first(),
+            1 => _ = folder.beside_log.history.pop_first(),
+            _ => {}
         }
         folder.lose_power();
         Some(name)

@@ -6,7 +6,7 @@ use loft_layout::Request;
 use loft_server::{Lane, Status};
 
 use crate::checks::{
-    Check, Checked, bounded, claims, clocks, convergence, durability, ensure, forks, oracle, verdicts,
+    Check, Checked, bounded, claims, clocks, convergence, durability, ensure, files, forks, oracle, verdicts,
 };
 use crate::connections::Callee;
 use crate::copies::Desk;
@@ -51,6 +51,7 @@ impl World<'_> {
             self.check_progress_under_lasting_faults()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         }
+        self.wait_until(Check::Liveness, Self::why_not_whole)?;
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
         self.wait_until(Check::Bounded, Self::why_relays_not_at_rest)?;
         self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
@@ -183,6 +184,11 @@ impl World<'_> {
         behind.map(|copy| format!("c{copy} is not level with the servers")).or_else(|| self.why_not_synced())
     }
 
+    fn why_not_whole(&self) -> Option<String> {
+        let unfinished = |server| Some(format!("s{server} has yet to {}", self.status(server)?.unfinished?));
+        self.present().into_iter().find_map(unfinished)
+    }
+
     fn trails_fully(&self, status: &Status) -> bool {
         self.history
             .rulings
@@ -264,6 +270,11 @@ impl World<'_> {
             oracle::follows_trailing(server, trailing, &expected)?;
         }
         forks::syncs_were_final(history, &expected, &mut self.tally)?;
+        let kept = self.present().into_iter().filter_map(|server| {
+            let machine = &self.machines[server];
+            Some((server, &machine.process.as_ref()?.server, machine.disk.with_files(|it| it.clone())))
+        });
+        files::all_kept(&Vec::from_iter(kept), self.has_lost_disks, &mut self.tally)?;
         self.check_imports(&expected)?;
         self.check_inboxes(&placed, &expected)
     }

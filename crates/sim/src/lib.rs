@@ -11,6 +11,7 @@
 //! assert!(outcome.transcript.iter().any(|line| line.contains("makes edit 0")));
 //! ```
 
+mod cabinet;
 mod changes;
 mod checks;
 mod connections;
@@ -34,6 +35,7 @@ mod notices;
 mod people;
 mod queue;
 mod relays;
+mod releases;
 mod rest;
 mod rings;
 mod scenario;

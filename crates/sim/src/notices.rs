@@ -1,6 +1,6 @@
 //! What the simulator makes of a server's notices: history, counts of rare paths, and checks.
 
-use loft_server::{Item, Notice};
+use loft_server::{FileKind, Item, Notice};
 use loft_store::Condition;
 
 use crate::checks::{Check, Checked, ensure, recovery, verdicts};
@@ -102,6 +102,7 @@ impl World<'_> {
     }
 
     fn observe_item(&mut self, server: usize, item: &Item) -> Checked {
+        self.machines[server].disk.with_files(|files| files.record(item));
         match item {
             Item::Batch(batch) => {
                 if let Some(edits) = self.history.saw_batch(server, batch, &mut self.tally)? {
@@ -135,6 +136,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         | Notice::Serving
         | Notice::Arbiter(false)
         | Notice::Rebased
+        | Notice::Sought { .. }
         | Notice::Visible(_) => {
             return None;
         }
@@ -151,6 +153,8 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::FetchedTrailing(_) => "took over a peer's trailing copy",
         Notice::ReadForTrailing(_) => "read a peer's log for settlement",
         Notice::CopiedVolume => "copied past edits from a peer",
+        Notice::CopiedFile(FileKind::Release, _) => "copied a release from a peer",
+        Notice::CopiedFile(FileKind::History, _) => "copied history from a peer",
         Notice::Unscrubbed(_) => "could not read its disk for a scrub",
         Notice::Checkpointed => "wrote a checkpoint",
         Notice::Trimmed { forced: false } => "trimmed the log",

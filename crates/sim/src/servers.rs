@@ -17,6 +17,7 @@ use crate::dice::Dice;
 use crate::disk::{Backup, SimDisk};
 use crate::history::Edits;
 use crate::queue::{MS, SECOND};
+use crate::releases::{Points, watch_points};
 use crate::world::{Event, World, note};
 
 /// The true time at the start of every run: January 2027.
@@ -49,6 +50,7 @@ pub struct Machine {
 pub struct Process {
     pub server: Server,
     pub workers: [Worker; Lane::ALL.len()],
+    pub points: Points,
     /// While it is paused, what has arrived for it.
     pub paused: Option<Vec<Event>>,
     /// What its site had saved when it started.
@@ -145,12 +147,14 @@ impl World<'_> {
             self.stop_in_mid_write(server);
             return Ok(());
         }
-        let (started, workers) = started
+        let (mut started, mut workers) = started
             .map_err(|error| Violation::new(Check::Liveness, format!("s{server} cannot start: {error}")))?;
+        started.keep_files(&mut workers, machine.disk.clone());
         let roster = started.roster().clone();
         machine.runs += 1;
         machine.process = Some(Process {
             server: started,
+            points: watch_points(&mut workers),
             workers,
             paused: None,
             owes,
@@ -241,7 +245,9 @@ impl World<'_> {
         process.server.set_disk_wait(machine.hung.as_ref().map_or(0, |(since_us, _)| true_us - since_us));
         if let (
             Some((_, waiting)),
-            Event::Work { lane: Lane::Log | Lane::Archive | Lane::Trailing | Lane::Scrub, .. },
+            Event::Work {
+                lane: Lane::Log | Lane::Archive | Lane::Trailing | Lane::Scrub | Lane::Files, ..
+            },
         ) = (&mut machine.hung, &event)
         {
             waiting.push(event);

@@ -19,6 +19,7 @@ use crate::lines::is_thin;
 use crate::network::Network;
 use crate::queue::{Queue, SECOND};
 use crate::relays::{Post, RelayEvent, has_relays};
+use crate::releases::Releases;
 use crate::rings::is_ring;
 use crate::scenario::Scenario;
 use crate::servers::Machine;
@@ -80,6 +81,8 @@ pub enum Event {
     Act,
     /// Imports and their sweeper take a step, and the next one is scheduled.
     Import,
+    /// The making of releases takes a step, and the next one is scheduled.
+    Release,
     /// The administrator takes a step, and the next one is scheduled.
     Administer,
     /// Everybody leaves for a while, and the next lull is scheduled.
@@ -115,6 +118,8 @@ pub struct World<'a> {
     pub has_imports: bool,
     pub has_freezes: bool,
     pub imports: Imports,
+    pub releases: Releases,
+    pub has_lost_disks: bool,
     /// Until then nobody acts.
     pub lull_until_us: u64,
     /// Whether all copies stay offline, for the check that the servers rest.
@@ -174,6 +179,8 @@ impl<'a> World<'a> {
             has_imports: has_imports(seed),
             has_freezes: crate::freezes::has_freezes(seed),
             imports: Imports::default(),
+            releases: Releases::default(),
+            has_lost_disks: false,
             desks: Vec::new(),
             connections: Vec::new(),
             ambush: None,
@@ -223,6 +230,9 @@ impl<'a> World<'a> {
         if self.has_imports {
             self.queue.after(0, Event::Import);
         }
+        if self.dice.percent(40) {
+            self.queue.after(0, Event::Release);
+        }
         self.run_for(self.scenario.storm_us)?;
         self.finish()
     }
@@ -261,6 +271,7 @@ impl<'a> World<'a> {
             Event::Online { copy } => self.set_online(copy, true),
             Event::Act
             | Event::Import
+            | Event::Release
             | Event::Fork
             | Event::Lull
             | Event::AnyFault
@@ -277,6 +288,7 @@ impl<'a> World<'a> {
             }
             Event::Act => self.act(),
             Event::Import => self.tend_imports(),
+            Event::Release => self.tend_releases(),
             Event::Fork => self.fork(),
             Event::Administer => {
                 self.administer();

@@ -1,7 +1,7 @@
 //! The checkers can fail: each deliberate fault in the servers is caught, by the checker meant for it.
 
 use loft_server::Planted;
-use loft_sim::{Check, FIRST_FORKING_SEED, Options, run};
+use loft_sim::{Check, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, Options, run};
 use rayon::prelude::*;
 
 /// The search stops at the first catch, which is far earlier than this.
@@ -52,6 +52,11 @@ fn dropping_corrections_differs_from_the_replay() {
 #[test]
 fn taking_over_a_trailing_copy_without_its_record_loses_entries() {
     assert_caught(Planted::DropRecord, Check::Inbox);
+}
+
+#[test]
+fn retiring_servers_before_the_new_ones_have_their_files_loses_those() {
+    assert_caught_from(FIRST_CHANGING_SEED, Planted::WholeWithoutFiles, Check::Files);
 }
 
 #[test]

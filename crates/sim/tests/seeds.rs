@@ -29,6 +29,8 @@ const PATHS: &[&str] = &[
     "a folder with unsaved edits was cloned",
     "a peer showed a disk to be old",
     "an edit was saved again after a retry",
+    "copied a release from a peer",
+    "copied history from a peer",
     "copied past edits from a peer",
     "corrected a keep",
     "filled a gap",

@@ -213,7 +213,7 @@ fn new_nodes_are_given_certificates_and_a_restart_drops_new() {
     let address = old.nodes.iter().find(|node| node.name == "a-r1").unwrap().address.clone();
     let through_relay = Api { address, file: old.clone() };
     eventually("the relay does not lend its certificate", || {
-        through_relay.text("peer/points/1", None).0 == 403
+        through_relay.text("peer/writers/1", None).0 == 403
     });
     assert!(administrator.run("cluster remove-relay a-r1").contains("a-r1 is removed"));
     assert_removed(administrator.started.get_mut("a-r1").unwrap());

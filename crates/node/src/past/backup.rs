@@ -30,7 +30,7 @@ use loft_wire::Vector;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{aside, catch_up, disk_problem, inspect, inspect_until, mending, releases, upgrade};
+use super::{aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, upgrade};
 use crate::inbox::Input;
 use crate::members::identity;
 use crate::process::Node;
@@ -80,10 +80,13 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
 
     let mut files = Vec::new();
     for state in BTreeSet::from_iter(releases::all(&register).iter().map(|it| it.contents.state)) {
-        match mending::release_file(&node, &stores, state).await {
-            Ok((file, true)) => files.push((state, file.len() as u64)),
-            Ok(_) => return Err(Problem::unavailable("the server cannot store a release that it lacks")),
-            Err(_) => tracing::warn!("a backup goes without a release: {}", mending::not_found(state)),
+        let Some(file) = cabinet::release_file(&node, state).await? else {
+            tracing::warn!("a backup goes without a release: {}", cabinet::not_found(state));
+            continue;
+        };
+        files.push((state, file.len() as u64));
+        if node.past.with_vault(&stores, move |vault| vault.read(state)).await.is_err() {
+            return Err(Problem::unavailable("the server cannot store a release that it lacks"));
         }
     }
     let areas = [AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];

@@ -14,8 +14,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use loft_access::{Role, User};
 use loft_api::Problem;
 use loft_formats::with_problems;
@@ -24,13 +22,11 @@ use loft_piping::ProblemKind;
 use loft_query::Query;
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
-use loft_server::{Register, RegisterError, Server, Write};
+use loft_server::{Agreement, Register, RegisterError, Roster, Server, Write, short_sites};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::peers::{self, Peer};
 use super::releases::with_stored;
-use super::witness::{Finding, point_write};
-use super::{POLL_INTERVAL, inspect, inspect_until};
+use super::{POLL_INTERVAL, inspect, inspect_mut, inspect_until};
 use crate::process::Node;
 
 const SETTLING_PATIENCE: Duration = Duration::from_secs(20);
@@ -66,9 +62,9 @@ pub(super) async fn make(
     for attempt in 1..=ATTEMPTS {
         lull(node, part.as_ref(), accept, deadline).await?;
         let listing = listings.borrow_and_update().clone();
-        let (servers, version) = (peers::present(&listing), listing.roster.version);
+        let (roster, version) = (&listing.roster, listing.roster.version);
         let (time, contents) = tokio::select! {
-            found = find(node, &servers) => found?,
+            found = find(node, roster) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
         let (contents, problems) = match part.clone() {
@@ -88,7 +84,8 @@ pub(super) async fn make(
             Err(_) if attempt < ATTEMPTS && Instant::now() < deadline => continue,
             outcome => outcome.map_err(unaccepted)?,
         };
-        let sites = by_site(&servers).into_keys().map(String::from).collect();
+        let sites = roster.servers(Stage::is_old).map(|server| roster.node(server).site);
+        let sites = BTreeSet::from_iter(sites).into_iter().collect();
         let release = Release {
             name: name.clone(),
             note: note.clone(),
@@ -179,21 +176,20 @@ fn require_free(register: &Register, name: &str) -> Result<(), Problem> {
 }
 
 /// Makes a point. Returns its time, and what enough servers have stored there.
-async fn find(node: &Node, servers: &[Peer]) -> Result<(String, Contents), Problem> {
+async fn find(node: &Node, roster: &Roster) -> Result<(String, Contents), Problem> {
     let status = inspect(node, Server::status).await?;
-    let is_up = |peer: &Peer| peer.stage.is_old() || peer.name == node.name() || status.reaches(peer.index);
-    if let Some(site) = lacking(servers, is_up).first() {
+    let is_up = |it: usize| roster.seats[it].stage.is_old() || it == node.seat() || status.reaches(it);
+    if let Some(site) = short_sites(roster, is_up).first() {
         return Err(late(format!(
             "site {site} is getting new servers, and too few of them are up to store it"
         )));
     }
-    let point = rand::random();
-    node.register.write(vec![point_write(point)]).await.map_err(|error| match error {
+    node.register.write(vec![Server::point()]).await.map_err(|error| match error {
         RegisterError::NoArbiter => late("no arbiter answered: that takes a majority of all servers".into()),
         error => register_problem(error),
     })?;
     let time = utc(inspect(node, Server::date_us).await?);
-    Ok((time, agreement(node, servers, point).await?))
+    Ok((time, agreement(node, roster, status.visible.rulings).await?))
 }
 
 async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
@@ -207,98 +203,43 @@ async fn settle(node: &Arc<Node>) -> Result<(), Problem> {
         return outcome;
     }
     let status = inspect(node, Server::status).await?;
-    let is_heard = |peer: &Peer| peer.name == node.name() || status.reaches(peer.index);
-    Err(late(match &lacking(&peers::present(&node.listing()), is_heard)[..] {
+    let is_heard = |server| server == node.seat() || status.reaches(server);
+    Err(late(match &short_sites(&node.listing().roster, is_heard)[..] {
         [] => format!("the edits saved so far did not settle within {SETTLING_PATIENCE:?}"),
         sites => format!("a release needs every site, and site {} is out of reach", sites.join(" and site ")),
     }))
 }
 
-async fn agreement(node: &Node, servers: &[Peer], point: u64) -> Result<Contents, Problem> {
-    let ask = async |peer: Peer, pause| {
-        sleep(pause).await;
-        (peer.findings(node, point).await.unwrap_or_default(), peer)
+/// What has been found at a point after so many rulings. Under another roster nothing is, and the caller starts again.
+async fn agreement(node: &Node, roster: &Roster, rulings: u64) -> Result<Contents, Problem> {
+    let (deadline, version) = (Instant::now() + FINDING_PATIENCE, roster.version);
+    let mismatch = |who: String| {
+        let message = format!("nothing was released: {who} computed different digests");
+        tracing::error!("{message}");
+        Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "mismatch", message)
     };
-    let mut asked = FuturesUnordered::new();
-    for peer in servers {
-        asked.push(ask(peer.clone(), Duration::ZERO));
-    }
-    let (deadline, mut findings) = (Instant::now() + FINDING_PATIENCE, Vec::new());
-    while let Ok(Some((found, peer))) = timeout_at(deadline, asked.next()).await {
-        for finding in found.into_iter().map(|finding| (peer.clone(), finding)) {
-            if !findings.contains(&finding) {
-                findings.push(finding);
+    let name = |server: usize| &roster.seats[server].name;
+    loop {
+        match inspect_mut(node, move |it| (it.roster().version == version).then(|| it.canvass(rulings)))
+            .await?
+        {
+            Some(Agreement::Reached(contents)) => {
+                return serde_json::from_slice(&contents)
+                    .map_err(|_| mismatch("this server and its peers".into()));
             }
-        }
-        asked.push(ask(peer, POLL_INTERVAL));
-        match tally(servers, &findings) {
-            Tally::Agreed(contents) => return Ok(contents),
-            Tally::Differ(one, other) => {
-                let message = format!("nothing was released: {one} and {other} computed different digests");
-                tracing::error!("{message}");
-                return Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "mismatch", message));
+            Some(Agreement::Differ(one, other)) => {
+                return Err(mismatch(format!("{} and {}", name(one), name(other))));
             }
-            Tally::Lacking(_) => {}
+            Some(Agreement::Lacking(sites, disks)) if Instant::now() >= deadline => {
+                let disks = String::from_iter(
+                    disks.iter().map(|(&it, problem)| format!("; {}: {problem}", name(it))),
+                );
+                let sites = sites.join(" and site ");
+                return Err(late(format!("too few servers computed and stored it at site {sites}{disks}")));
+            }
+            _ => sleep(POLL_INTERVAL / 2).await,
         }
     }
-    let sites = if let Tally::Lacking(sites) = tally(servers, &findings) { sites } else { Vec::new() };
-    let disks = findings
-        .iter()
-        .filter_map(|(peer, it)| Some(format!("; {}: {}", peer.name, it.disk_problem.as_ref()?)));
-    let disks: String = disks.collect();
-    Err(late(format!("too few servers computed and stored it at site {}{disks}", sites.join(" and site "))))
-}
-
-#[derive(Debug, PartialEq, Eq)]
-enum Tally {
-    Agreed(Contents),
-    /// These two servers found different things at one ruling.
-    Differ(String, String),
-    /// These sites have no majority yet.
-    Lacking(Vec<String>),
-}
-
-/// Judges the findings at each ruling. A difference at any counts, and else the earliest agreement.
-fn tally(servers: &[Peer], findings: &[(Peer, Finding)]) -> Tally {
-    let firsts: BTreeMap<_, _> = findings.iter().rev().map(|first| (first.1.ruling, first)).collect();
-    let tallies = firsts.into_values().map(|first| tally_beside(first, servers, findings));
-    let closest = tallies.min_by_key(|tally| match tally {
-        Tally::Differ(..) => 0,
-        Tally::Agreed(_) => 1,
-        Tally::Lacking(sites) => 1 + sites.len(),
-    });
-    closest.unwrap_or_else(|| Tally::Lacking(lacking(servers, |_| false)))
-}
-
-/// Judges the findings at the ruling of one of them.
-fn tally_beside((first, found): &(Peer, Finding), servers: &[Peer], findings: &[(Peer, Finding)]) -> Tally {
-    let there = || findings.iter().filter(|(_, finding)| finding.ruling == found.ruling);
-    if let Some((other, _)) = there().find(|(_, finding)| finding.contents != found.contents) {
-        return Tally::Differ(first.name.clone(), other.name.clone());
-    }
-    let holds =
-        |server: &Peer| there().any(|(peer, finding)| peer == server && finding.disk_problem.is_none());
-    let sites = lacking(servers, holds);
-    if sites.is_empty() { Tally::Agreed(found.contents.clone()) } else { Tally::Lacking(sites) }
-}
-
-/// It leaves out a site that is still being added.
-fn by_site(servers: &[Peer]) -> BTreeMap<&str, Vec<&Peer>> {
-    let mut sites = BTreeMap::<_, Vec<_>>::new();
-    servers.iter().for_each(|server| sites.entry(server.site.as_str()).or_default().push(server));
-    sites.retain(|_, all| all.iter().any(|server| server.stage.is_old()));
-    sites
-}
-
-/// The sites at which no majority of the old set passes a test, or none of the new.
-fn lacking(servers: &[Peer], counts: impl Fn(&Peer) -> bool) -> Vec<String> {
-    let is_short = |all: &Vec<&Peer>| {
-        [Stage::is_old, Stage::is_new].into_iter().any(|is_in| {
-            let set = all.iter().filter(|server| is_in(server.stage));
-            2 * set.clone().filter(|server| counts(server)).count() <= set.count()
-        })
-    };
-    by_site(servers).into_iter().filter(|(_, all)| is_short(all)).map(|(site, _)| site.into()).collect()
 }
 
 fn refused(reason: &str, message: String) -> Problem {
@@ -317,53 +258,5 @@ pub(super) fn register_problem(error: RegisterError) -> Problem {
             refused("limit", "the cluster has no room for another release's record".into())
         }
         _ => refused("conflict", error.to_string()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use loft_release::Digest;
-
-    use super::*;
-
-    /// Each finding is a server of two sites of three, a ruling, a digest, and whether it is on disk.
-    fn tally_of(findings: &[(usize, u64, u8, bool)]) -> Tally {
-        let peer = |index| Peer {
-            index,
-            name: format!("s{index}"),
-            site: ["a", "b"][index / 3].into(),
-            address: String::new(),
-            stage: Stage::Serving,
-        };
-        let finding = |&(index, ruling, digest, is_kept): &(usize, u64, u8, bool)| {
-            (
-                peer(index),
-                Finding { ruling, contents: contents(digest), disk_problem: (!is_kept).then(String::new) },
-            )
-        };
-        tally(&Vec::from_iter((0..6).map(peer)), &Vec::from_iter(findings.iter().map(finding)))
-    }
-
-    fn contents(digest: u8) -> Contents {
-        Contents {
-            digest: Digest([digest; 32]),
-            state: Digest([0; 32]),
-            shapes: 1,
-            constraints: 0,
-            checks: 0,
-            problems: 0,
-        }
-    }
-
-    #[test]
-    fn it_takes_a_majority_of_every_site_with_the_same_digest_at_the_same_ruling_on_disk() {
-        let with =
-            |last| tally_of(&[(0, 7, 1, true), (1, 7, 1, true), (2, 7, 1, true), (3, 7, 1, true), last]);
-        assert_eq!(with((5, 7, 1, true)), Tally::Agreed(contents(1)));
-        assert_eq!(with((5, 7, 1, false)), Tally::Lacking(vec!["b".into()]));
-        assert_eq!(with((5, 8, 2, true)), Tally::Lacking(vec!["b".into()]));
-        assert_eq!(with((5, 7, 2, true)), Tally::Differ("s0".into(), "s5".into()));
-        let later = [(0, 7, 1, true), (0, 8, 2, true), (1, 8, 2, true), (3, 8, 2, true), (4, 8, 2, true)];
-        assert_eq!(tally_of(&later), Tally::Agreed(contents(2)));
     }
 }

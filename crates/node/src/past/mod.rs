@@ -6,20 +6,21 @@
 mod activity;
 mod aside;
 mod backup;
+mod cabinet;
 mod history;
 mod making;
-mod mending;
-mod peers;
 mod recorder;
 mod releases;
 mod rewinding;
 mod sister;
 mod upgrade;
+mod upkeep;
 mod witness;
+mod writers;
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -29,13 +30,13 @@ use loft_history::{History, Limits};
 use loft_release::Vault;
 use loft_server::{Config, Server, Worker};
 use loft_store::Annex;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, oneshot};
 
 pub(crate) use self::aside::download;
 pub use self::backup::Restore;
-pub(crate) use self::mending::Findings;
-pub(crate) use self::peers::is_nowhere;
+pub(crate) use self::cabinet::{Files, Inventory};
 pub use self::sister::create_folder_from;
+pub(crate) use self::writers::is_nowhere;
 use crate::in_use::once_released;
 use crate::inbox::Input;
 use crate::process::Node;
@@ -53,14 +54,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Past {
     stores: RwLock<Option<Arc<Stores>>>,
     pub shown: recorder::Queue,
-    pub points: witness::Points,
+    pub points: Arc<witness::Points>,
     rewinding: rewinding::Shared,
     layout_turns: Arc<Semaphore>,
     making_turns: Semaphore,
     history_turn: Arc<Semaphore>,
     vault_turns: Arc<Semaphore>,
-    /// Only a task that holds the stores writes here, so none is about an earlier server's.
-    findings: watch::Sender<Findings>,
+    inventory: Mutex<Inventory>,
 }
 
 pub(crate) struct Stores {
@@ -75,13 +75,13 @@ impl Default for Past {
         Self {
             stores: RwLock::default(),
             shown: recorder::Queue::default(),
-            points: witness::Points::default(),
+            points: Arc::default(),
             rewinding: rewinding::Shared::default(),
             layout_turns: Semaphore::new(LAYOUT_TURNS).into(),
             making_turns: Semaphore::new(MAKING_TURNS),
             history_turn: Semaphore::new(1).into(),
             vault_turns: Semaphore::new(VAULT_TURNS).into(),
-            findings: watch::Sender::default(),
+            inventory: Mutex::default(),
         }
     }
 }
@@ -103,7 +103,6 @@ impl Past {
         };
         // After a disk error, work that the last server began must end before its files are opened again.
         once_released("the history", || is_free(&mut lock()))?;
-        self.findings.send_replace(Findings::default());
         self.shown.clear();
         let mut history = History::open(dir, limits)?;
         config.history_growth_bytes = history.confine(free_bytes / HISTORY_SHARE);
@@ -118,30 +117,13 @@ impl Past {
             && stores.history.needs_recall()
             && let Some(layout) = live.layout().filter(|layout| stores.history.can_recall_from(layout))
         {
-            mending::recall(&stores.history, layout);
+            upkeep::recall(&stores.history, layout);
         }
     }
 
-    /// What was last found of the releases and the history. The first counts as a change.
-    pub fn findings(&self) -> watch::Receiver<Findings> {
-        let mut findings = self.findings.subscribe();
-        findings.mark_changed();
-        findings
-    }
-
-    /// The releases whose snapshots no server has.
-    pub fn lost_releases(&self) -> Vec<String> {
-        self.findings.borrow().lost_releases.clone()
-    }
-
-    /// How many batches' history no server has.
-    pub fn lost_history(&self) -> u64 {
-        self.findings.borrow().lost_history
-    }
-
-    /// The time up to which this server's history may have forgotten edits.
-    pub fn forgotten_us(&self) -> Option<u64> {
-        self.findings.borrow().forgotten_us
+    /// What was last found of the releases and the history.
+    pub fn inventory(&self) -> MutexGuard<'_, Inventory> {
+        self.inventory.lock().expect("a panic ends the process")
     }
 
     /// Makes the history of all that has been shown durable, blocking.
@@ -177,9 +159,9 @@ pub(crate) fn start(node: &Arc<Node>) -> Router {
     recorder::start(node.clone());
     tokio::spawn(rewinding::keep_catalogue(node.clone()));
     tokio::spawn(witness::examine_points(node.clone()));
-    tokio::spawn(mending::mend_history(node.clone()));
-    tokio::spawn(mending::mend_releases(node.clone()));
-    let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(peers::routes());
+    tokio::spawn(upkeep::keep_history(node.clone()));
+    tokio::spawn(upkeep::keep_releases(node.clone()));
+    let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(writers::routes());
     routes.merge(activity::routes()).with_state(node.clone())
 }
 
@@ -193,9 +175,18 @@ async fn inspect<T: Send + 'static>(
     node: &Node,
     read: impl FnOnce(&Server) -> T + Send + 'static,
 ) -> Result<T, Problem> {
+    inspect_mut(node, |server| read(server)).await
+}
+
+async fn inspect_mut<T: Send + 'static>(
+    node: &Node,
+    act: impl FnOnce(&mut Server) -> T + Send + 'static,
+) -> Result<T, Problem> {
     node.outage().map_or(Ok(()), |outage| Err(Problem::unavailable(outage)))?;
     let (reply, answer) = oneshot::channel();
-    node.send(Input::Inspect(Box::new(|server| _ = reply.send(server.register().map(|_| read(server))))));
+    node.send(Input::Inspect(Box::new(|server| {
+        _ = reply.send(server.register().is_some().then(|| act(server)))
+    })));
     answer.await.ok().flatten().ok_or_else(|| Problem::unavailable("the server is catching up"))
 }
 

@@ -23,7 +23,7 @@ use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::making::{make, register_problem};
-use super::{aside, catch_up, mending, unknown};
+use super::{aside, cabinet, catch_up, unknown};
 use crate::process::Node;
 
 /// Room for the names of some 300,000 problems.
@@ -101,8 +101,8 @@ struct Snapshot(Bytes);
 
 impl Snapshot {
     async fn of(node: &Node, state: Digest) -> Result<Self, Problem> {
-        let found = mending::release_file(node, &node.past.stores()?, state).await;
-        let (file, _) = found.map_err(|_| Problem::unavailable(mending::not_found(state)))?;
+        let file = cabinet::release_file(node, state).await?;
+        let file = file.ok_or_else(|| Problem::unavailable(cabinet::not_found(state)))?;
         Ok(Self(file.slice(..file.len() - Vault::CHECKSUM_BYTES)))
     }
 

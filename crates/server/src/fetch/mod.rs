@@ -32,6 +32,7 @@ pub(crate) use self::requests::{Choice, Requests, Ticket};
 pub(crate) use self::search::Search;
 pub(crate) use self::supply::{Reader, Supply};
 pub(crate) use self::transfers::{Piece, Receipt, Transfers};
+use crate::files::FileKind;
 use crate::holes::Holes;
 use crate::item::Item;
 use crate::message::Extent;
@@ -54,6 +55,7 @@ pub(crate) enum Purpose {
     /// To [put back](crate::refill) what a patch has skipped.
     Refill,
     Volume,
+    File(FileKind),
 }
 
 /// What is asked for.
@@ -76,6 +78,8 @@ pub(crate) enum Want {
 pub(crate) enum Goods {
     /// The sender lacks it.
     Nothing,
+    /// It cannot tell, for its disk.
+    Unreadable,
     Items(Vec<Arc<Item>>),
     Spool(Spool),
     /// `pending` is what the sender had accepted and did not yet show, if it is of the receiver's site.
@@ -96,7 +100,7 @@ impl Want {
 impl Goods {
     pub fn size_bytes(&self) -> usize {
         match self {
-            Goods::Nothing => 0,
+            Goods::Nothing | Goods::Unreadable => 0,
             Goods::Items(items) => items.iter().map(|item| item.size_bytes()).sum(),
             Goods::Spool(spool) => spool.size_bytes,
             Goods::Patch { patch, .. } => patch.layout.len(),

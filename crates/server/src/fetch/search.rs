@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Choice, Purpose, Want};
+use super::{Choice, Goods, Purpose, Want};
 use crate::context::Context;
 
 /// The pause after a round is this many silences. It doubles after each further one, this often.
@@ -54,6 +54,16 @@ impl Search {
         self.missed.contains_key(name)
     }
 
+    /// Whether no peer has given a file in this round.
+    pub fn has_skipped(&self, name: &str) -> bool {
+        self.skipped.contains(name)
+    }
+
+    pub fn try_again(&mut self, name: &str) {
+        self.skipped.remove(name);
+        self.paused_until_us = 0;
+    }
+
     /// The peers that may have a file which none has given.
     pub fn silent(&self, cx: &Context, name: &str) -> Option<Vec<usize>> {
         let denied = self.missed.get(name)?;
@@ -71,11 +81,11 @@ impl Search {
     }
 
     /// Takes an answer, and returns the name that it is for.
-    pub fn answered(&mut self, peer: usize, has_it: bool) -> &str {
+    pub fn answered(&mut self, peer: usize, goods: &Goods) -> &str {
         if let Some(InHand { asked, denied, .. }) = self.in_hand.as_mut().filter(|it| it.name == self.last) {
             // A late answer has ended the request to the next peer.
             asked.pop_if(|next| *next != peer);
-            denied.extend((!has_it).then_some(peer));
+            denied.extend(matches!(goods, Goods::Nothing).then_some(peer));
         }
         &self.last
     }

@@ -14,7 +14,7 @@ use crate::item::BySource;
 use crate::message::{Extent, Message, Stock};
 use crate::shelf::Shelf;
 use crate::spool::Spool;
-use crate::workers::{ArchiveTask, LiveTask, Loan, Read, TrailingTask};
+use crate::workers::{ArchiveTask, FileTask, LiveTask, Loan, Read, TrailingTask};
 
 /// Who an answer is for. `server` may be this one.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +76,10 @@ impl Supply {
                 let pending = if is_near { cx.replica.pending().to_vec() } else { Vec::new() };
                 cx.work(LiveTask::Patch { reader, vector, base, ledger, pending });
             }
-            Want::File(name) => cx.work(ArchiveTask::ReadVolume(reader, name)),
+            Want::File(name) => match reader.ticket.purpose {
+                Purpose::File(kind) => cx.work(FileTask::Read(kind, reader, name)),
+                _ => cx.work(ArchiveTask::ReadVolume(reader, name)),
+            },
         }
         None
     }

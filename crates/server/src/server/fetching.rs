@@ -50,11 +50,13 @@ impl Server {
             Goods::Spool(spool) if spool.count() > 0 => self.take_spool(from, ticket.purpose, spool),
             Goods::Patch { patch, pending } => self.take_patch(from, patch, pending),
             Goods::Trailing(loan) => self.settlement.fetched(cx, from, loan),
-            Goods::File(contents) => self.settlement.volume_came(cx, from, Some(contents)),
-            Goods::Nothing if ticket.purpose == Purpose::Volume => {
-                self.settlement.volume_came(cx, from, None)
-            }
-            Goods::Nothing | Goods::Spool(_) => {}
+            goods => match ticket.purpose {
+                Purpose::Volume => self.settlement.volume_came(cx, from, goods),
+                Purpose::File(kind) => {
+                    self.files.entry(kind).and_modify(|it| it.answered(cx, &self.clock, from, goods));
+                }
+                _ => {}
+            },
         }
     }
 

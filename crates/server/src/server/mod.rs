@@ -3,6 +3,7 @@
 mod adopt;
 mod damage;
 mod fetching;
+mod files;
 mod forks;
 mod inspect;
 mod patches;
@@ -14,18 +15,20 @@ mod standing;
 mod tempo;
 mod whole;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use loft_consensus::Disk;
 use loft_wire::{Hello, ToServer, Vector};
 
 pub use self::forks::MAX_REPLAYED_US;
 pub use self::rest::Bookmark;
-pub use self::whole::Files;
 use crate::arbiter::{Chain, Docket, Marks, Office};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::copies::{Copies, Feed};
 use crate::fetch::{Supply, Want};
+use crate::files::{FileKind, Findings, Mending};
 use crate::forks::{Audit, Forks};
 use crate::gaps::Gaps;
 use crate::join::Join;
@@ -77,7 +80,8 @@ pub struct Server {
     next_docket: Option<Docket>,
     terms_of_office: u64,
     steward: Steward,
-    files: Option<Files>,
+    files: BTreeMap<FileKind, Mending>,
+    findings: Findings,
     /// The server's time when it last had no visible edit newer than settlement.
     quiet_us: u64,
     requests: Requests,
@@ -146,7 +150,8 @@ impl Server {
             next_docket: None,
             terms_of_office: 0,
             steward: Steward::default(),
-            files: None,
+            files: BTreeMap::new(),
+            findings: Findings::default(),
             quiet_us: 0,
             requests: Requests::default(),
             log: LogTask::default(),
@@ -273,6 +278,12 @@ impl Server {
             }
             Message::Ask(want, ticket) => self.take_request(from, ticket, want),
             Message::Answer(goods, ticket) => self.take_answer(from, ticket, goods),
+            Message::AskFindings { rulings } => {
+                cx.send(from, Message::Findings(self.findings.after(rulings).cloned().collect()))
+            }
+            Message::Findings(findings) => {
+                findings.into_iter().for_each(|it| cx.peers[from].findings.add(it))
+            }
             Message::Piece(piece) => cx.take_piece(from, piece),
             Message::Receipt(receipt) => cx.take_receipt(from, receipt),
             Message::AskCut { vector, time_us } => {
@@ -305,6 +316,12 @@ impl Server {
             Finished::Failed(cause) => self.fail(cause),
             Finished::Synced(synced) => self.take_synced(&synced),
             Finished::Supplied(reader, goods) => self.take_supplied(reader, goods),
+            Finished::Looked { kind, visible, lacks } => {
+                _ = self.files.entry(kind).and_modify(|it| it.looked(visible, lacks))
+            }
+            Finished::Stored { kind, peer, name, file, outcome } => {
+                self.files.entry(kind).and_modify(|it| it.stored(cx, peer, name, file, outcome));
+            }
             Finished::Packed { to, transfer, packed } => cx.packed(to, transfer, packed),
             Finished::Unpacked { from, transfer, message } => {
                 cx.unpacked(from, transfer);

@@ -298,6 +298,7 @@ impl Server {
         }
         if cx.is_member() {
             self.marks.tick(cx);
+            self.files.values_mut().for_each(|it| it.tick(cx, &self.clock));
         }
         if let Some(office) = &mut self.office {
             self.steward.tick(cx, office, whole, &self.settlement.place().done);

@@ -4,6 +4,7 @@
 //! but the data folder.
 
 mod archive;
+mod files;
 mod inboxes;
 mod judge;
 mod library;
@@ -14,6 +15,7 @@ mod rebuild;
 mod scrub;
 mod trailing;
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,6 +25,7 @@ use loft_settlement::Understudy;
 use loft_wire::{Page, Reading, Vector};
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
+pub(crate) use self::files::FileTask;
 pub(crate) use self::inboxes::{InboxTask, Pager};
 pub(crate) use self::judge::{Case, Cloned, Judge, JudgeTask, Judgement};
 pub(crate) use self::library::{Blobs, Past};
@@ -36,6 +39,7 @@ pub(crate) use self::trailing::{Loan, Need, Progress, Settler, TrailingTask};
 use crate::arbiter::Tag;
 use crate::copies::Vetted;
 use crate::fetch::{Goods, Purpose, Reader, Ticket};
+use crate::files::{Cabinet, FileKind, Lacks};
 use crate::stored::{Checkpoint, Place};
 use crate::{CopyId, PeerMessage};
 
@@ -58,11 +62,13 @@ pub enum Lane {
     Scrub,
     /// Packs and unpacks large messages between servers. It never waits for the disk.
     Pack,
+    /// Looks at, reads and writes the driver's [files](Cabinet).
+    Files,
 }
 
 impl Lane {
     /// Every lane, in the order of the workers.
-    pub const ALL: [Lane; 8] = [
+    pub const ALL: [Lane; 9] = [
         Lane::Log,
         Lane::Archive,
         Lane::Live,
@@ -71,11 +77,12 @@ impl Lane {
         Lane::Inbox,
         Lane::Scrub,
         Lane::Pack,
+        Lane::Files,
     ];
 
     /// A name for its thread.
     pub fn name(self) -> &'static str {
-        ["log", "archive", "live", "trailing", "judge", "inbox", "scrub", "pack"][self as usize]
+        ["log", "archive", "live", "trailing", "judge", "inbox", "scrub", "pack", "files"][self as usize]
     }
 }
 
@@ -89,6 +96,7 @@ pub(crate) enum Task {
     Scrub(ScrubTask),
     Inbox(InboxTask),
     Pack(PackTask),
+    Files(FileTask),
 }
 
 /// Something for a [`Worker`] to do.
@@ -106,7 +114,7 @@ impl Job {
             Task::Log(task) => task.size_bytes(),
             Task::Archive(task) => task.size_bytes(),
             Task::Live(task) => task.size_bytes(),
-            Task::Trailing(_) | Task::Inbox(_) | Task::Scrub(_) | Task::Pack(_) => 0,
+            Task::Trailing(_) | Task::Inbox(_) | Task::Scrub(_) | Task::Pack(_) | Task::Files(_) => 0,
             Task::Judge(task) => task.size_bytes(),
         };
         Self { task, size_bytes: size_bytes.min(most_bytes) }
@@ -141,6 +149,7 @@ impl Job {
             Task::Scrub(_) => Lane::Scrub,
             Task::Inbox(_) => Lane::Inbox,
             Task::Pack(_) => Lane::Pack,
+            Task::Files(_) => Lane::Files,
         }
     }
 }
@@ -167,6 +176,18 @@ pub(crate) enum Finished {
         from: usize,
         transfer: u64,
         message: Option<PeerMessage>,
+    },
+    Looked {
+        kind: FileKind,
+        visible: Vector,
+        lacks: io::Result<Lacks>,
+    },
+    Stored {
+        kind: FileKind,
+        peer: usize,
+        name: String,
+        file: Bytes,
+        outcome: io::Result<()>,
     },
     Vetted(CopyId, Result<Vec<Vetted>, String>),
     LiveSaved {
@@ -244,6 +265,7 @@ pub(crate) enum Machine {
     Scrub(Scrubber),
     Inbox(Pager),
     Pack,
+    Files(Option<Box<dyn Cabinet>>),
 }
 
 /// Does the jobs of one [`Lane`].
@@ -255,6 +277,10 @@ pub struct Worker {
 impl Worker {
     pub(crate) fn new(machine: Machine) -> Self {
         Self { machine: Some(machine) }
+    }
+
+    pub(crate) fn of_cabinet(cabinet: Box<dyn Cabinet>) -> Self {
+        Self::new(Machine::Files(Some(cabinet)))
     }
 
     /// Does the jobs, blocking. Give it all that are queued: the log lane covers them with one fsync.
@@ -315,11 +341,11 @@ impl Worker {
         }
     }
 
-    /// Whenever the trailing copy comes to a ruling that names a key of the register, shows `watcher` the key, the
-    /// copy before that ruling, and the ruling's number. Every server that works through it shows the same.
-    pub fn watch_keys(&mut self, watcher: impl FnMut(&str, &Layout, u64) + Send + 'static) {
+    /// Whenever the trailing copy comes to a [point](crate::Server::point), shows `watcher` the copy before that ruling, and the
+    /// ruling's number. Every server that works through it shows the same.
+    pub fn watch_points(&mut self, watcher: impl FnMut(&Layout, u64) + Send + 'static) {
         if let Some(Machine::Trailing(settler)) = &mut self.machine {
-            settler.key_watcher = Some(Box::new(watcher));
+            settler.point_watcher = Some(Box::new(watcher));
         }
     }
 }
@@ -338,6 +364,7 @@ impl Machine {
                 (Machine::Inbox(pager), Task::Inbox(task)) => results.push(pager.run(task)?),
                 (Machine::Scrub(scrubber), Task::Scrub(task)) => results.extend(scrubber.run(task)?),
                 (Machine::Pack, Task::Pack(task)) => results.push(task.run()?),
+                (Machine::Files(cabinet), Task::Files(task)) => results.extend(task.run(cabinet.as_mut())),
                 _ => panic!("a job was given to another lane's worker"),
             }
         }

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::library::{Shelved, Stacks};
 use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
 use crate::fetch::Purpose;
+use crate::files::POINT_KEY;
 use crate::item::{BySource, Cut, Decision, Item, Source};
 use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
@@ -29,7 +30,7 @@ use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 const MAX_WATCHERS: usize = 32;
 
 type Watcher = Box<dyn FnOnce(&Layout, &Vector, &Record) + Send>;
-type KeyWatcher = Box<dyn FnMut(&str, &Layout, u64) + Send>;
+type PointWatcher = Box<dyn FnMut(&Layout, u64) + Send>;
 
 #[derive(Debug)]
 pub(crate) enum TrailingTask {
@@ -135,7 +136,7 @@ pub(crate) struct Settler {
     rebuilds: BTreeSet<Purpose>,
     /// Each waits for settlement to reach a time.
     watchers: Vec<(u64, Watcher)>,
-    pub key_watcher: Option<KeyWatcher>,
+    pub point_watcher: Option<PointWatcher>,
 }
 
 impl Settler {
@@ -162,7 +163,7 @@ impl Settler {
             is_export_wanted: false,
             rebuilds: BTreeSet::new(),
             watchers: Vec::new(),
-            key_watcher: None,
+            point_watcher: None,
         }
     }
 
@@ -377,9 +378,10 @@ impl Settler {
     }
 
     fn begin(&mut self, decision: &Decision) -> Result<(), Failure> {
-        if let Some(watcher) = &mut self.key_watcher {
-            let writes = decision.changes.iter().flat_map(|change| &change.writes);
-            writes.for_each(|write| watcher(&write.key, self.trailing.layout(), decision.number));
+        if let Some(watcher) = &mut self.point_watcher
+            && decision.changes.iter().flat_map(|change| &change.writes).any(|write| write.key == POINT_KEY)
+        {
+            watcher(self.trailing.layout(), decision.number);
         }
         decision.cut.inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
         self.trailing.note(&decode_ruling(&decision.ruling)?);

@@ -1,9 +1,10 @@
-//! Imports and heals on thin lines between sites.
+//! Imports, heals and files on thin lines between sites.
 
 use loft_layout::Request;
-use loft_server::{Config, Lane, Notice};
+use loft_server::{Config, FileKind, Lane, Notice};
 use loft_wan::{Quality, Wan};
 
+use crate::cabinet::Shared;
 use crate::cluster::{Cluster, SECOND, STEP_US, is_a};
 use crate::copy::{create, set};
 
@@ -190,4 +191,39 @@ fn a_server_that_settles_long_after_its_neighbours_takes_over_from_them() {
     cluster.until("it takes over", |it| it.noticed(7, |it| matches!(it, Notice::FetchedTrailing(6 | 8))));
     cluster.assert_agreed(&copies);
     assert_crossed_once(&cluster, missed);
+}
+
+/// Nine servers that all want five releases, of an import's size together. Only the last has them.
+fn releasing() -> (Cluster, Vec<Shared>) {
+    let mut cluster = thin(3, 3, |_| {});
+    let cabinets = Vec::from_iter(cluster.servers().map(|at| cluster.give_cabinet(at)));
+    for name in ["a", "b", "c", "d", "e"] {
+        let mut file = vec![0; IMPORT_BYTES / 5];
+        blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut file);
+        cabinets[8].open().files.insert(name.into(), file);
+        cabinets.iter().for_each(|it| it.open().wanted.push(name.into()));
+    }
+    (cluster, cabinets)
+}
+
+#[test]
+fn each_file_crosses_to_a_site_once() {
+    let (mut cluster, cabinets) = releasing();
+    let files = cabinets[8].open().files.clone();
+    cluster.until("all have them", |_| cabinets.iter().all(|it| it.open().files == files));
+    assert_eq!([0, 1, 2].map(|site| cluster.fetched_bytes[site] / (IMPORT_BYTES / 5)), [5, 5, 0]);
+}
+
+#[test]
+fn a_file_that_is_sought_is_given_even_if_it_cannot_be_stored() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.give_cabinet(0).open().is_full = true;
+    cluster.give_cabinet(2).open().files.insert("a".into(), vec![7]);
+    ["a", "b"].into_iter().for_each(|name| cluster.parts(0).0.seek_file(FileKind::Release, name.into()));
+    cluster.run(SECOND);
+    let found = cluster.nodes[0].notices.iter().filter_map(|it| match it {
+        Notice::Sought { name, file } => Some((name.as_str(), file.as_deref())),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(found), [("a", Some(&[7][..])), ("b", None)]);
 }

@@ -1,6 +1,6 @@
 //! What keeps history bounded: trimming, merging, sealing and retirement.
 
-use loft_server::{Config, Files, Notice};
+use loft_server::{Config, Lane, Notice};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, set};
@@ -112,15 +112,19 @@ fn a_patch_leaves_a_server_files_to_check_and_trimming_does_not() {
     let mut cluster = Cluster::tuned(1, 3, small_disk);
     let copy = cluster.open(0);
     cluster.save(copy, create("A", 0));
-    let before = Files::Held(cluster.server(0).extent().0);
-    cluster.parts(0).0.set_files(before.clone());
-    cluster.crash(2);
+    _ = [0, 2].map(|at| cluster.give_cabinet(at));
+    cluster.run(SECOND);
+    [0, 2].into_iter().for_each(|at| cluster.nodes[at].stalled = Some(Lane::Files));
+    cluster.isolate(&[2]);
     drag(&mut cluster, copy, 300);
     assert!(cluster.noticed(0, |it| matches!(it, Notice::Trimmed { .. })));
     assert_eq!(cluster.status(0).unfinished, None);
 
-    cluster.start(2);
-    cluster.until("it is whole", |it| it.status(2).serving && it.status(2).unfinished.is_none());
-    cluster.parts(2).0.set_files(before);
-    assert_eq!(cluster.status(2).unfinished.as_deref(), Some("check its releases and history"));
+    cluster.cut.clear();
+    let unchecked = Some("check its releases and history");
+    cluster.until("only files are left", |it| it.status(2).unfinished.as_deref() == unchecked);
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.status(2).unfinished.as_deref(), unchecked);
+    cluster.nodes[2].stalled = None;
+    cluster.until("it is whole", |it| it.status(2).unfinished.is_none());
 }

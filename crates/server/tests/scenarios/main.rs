@@ -1,6 +1,7 @@
 //! Scripted scenarios for a whole cluster, in virtual time, on real data folders.
 
 mod arbiter;
+mod cabinet;
 mod cluster;
 mod copy;
 mod crossing;

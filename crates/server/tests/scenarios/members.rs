@@ -1,8 +1,9 @@
 //! Changing a running cluster's servers.
 
 use loft_roster::{Node, Request, Roster};
-use loft_server::{Files, Lane, Notice, Role};
+use loft_server::{Lane, Notice, Role};
 
+use crate::cabinet::Drawer;
 use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
@@ -214,21 +215,28 @@ fn a_server_is_not_retired_while_its_site_needs_it() {
 fn no_server_goes_until_those_that_stay_have_the_releases_and_the_history_of_today() {
     for (servers, add, remove, short) in [(3, &[0][..], &[0][..], &[3][..]), (5, &[], &[0, 1], &[3, 4])] {
         let mut cluster = Cluster::new(1, servers);
-        let set_files = |cluster: &mut Cluster, files: Files| {
-            short.iter().for_each(|&at| cluster.parts(at).0.set_files(files.clone()));
+        let is_held_up = |cluster: &mut Cluster, stalled| {
+            short.iter().for_each(|&at| cluster.nodes[at].stalled = stalled);
             cluster.run(5 * SECOND);
             cluster.server(2).roster().is_changing()
         };
-        let before = Files::Held(cluster.server(0).extent().0);
-        if add.is_empty() {
-            set_files(&mut cluster, before.clone());
+        let old = cluster.give_cabinet(2);
+        *old.open() = Drawer { files: [("r".into(), vec![1])].into(), is_broken: true, ..Drawer::default() };
+        if !add.is_empty() {
+            begin(&mut cluster, add, remove);
         }
-        begin(&mut cluster, add, remove);
-        assert!(set_files(&mut cluster, before));
-        assert!(set_files(&mut cluster, Files::Lacking("1 releases".into())));
-        assert_eq!(cluster.status(3).unfinished.as_deref(), Some("copy 1 releases"));
-        let today = Files::Held(cluster.server(2).extent().0);
-        short.iter().for_each(|&at| cluster.parts(at).0.set_files(today.clone()));
+        let cabinets = Vec::from_iter(short.iter().map(|&at| cluster.give_cabinet(at)));
+        if add.is_empty() {
+            // Their last look is from before the change.
+            is_held_up(&mut cluster, None);
+            is_held_up(&mut cluster, Some(Lane::Files));
+            begin(&mut cluster, add, remove);
+        }
+        assert!(is_held_up(&mut cluster, Some(Lane::Files)));
+        cabinets.iter().for_each(|it| it.open().wanted.push("r".into()));
+        assert!(is_held_up(&mut cluster, None));
+        assert_eq!(cluster.status(3).unfinished.as_deref(), Some("copy 1 releases, which only s2 may have"));
+        old.open().is_broken = false;
         cluster.until("the sets overlap", |it| it.server(2).roster().is_overlapping);
     }
 }
@@ -266,7 +274,7 @@ fn a_change_whose_new_servers_die_in_the_overlap_is_reverted_and_the_site_saves_
         let (copy, new) = (cluster.open(0), 3 * sites);
         begin(&mut cluster, &[0, 0], &[1, 2]);
         cluster.until("the sets overlap", |it| it.server(new).roster().is_overlapping);
-        (new..new + 2).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+        (new..new + 2).for_each(|at| cluster.withhold_files(at));
         cluster.run(steps * 2 * STEP_US);
         (new..new + 2).for_each(|server| cluster.crash(server));
         cluster.run(5 * SECOND);
@@ -288,7 +296,7 @@ fn with_new_voters_out_of_reach() -> Cluster {
     let mut cluster = Cluster::new(2, 3);
     begin(&mut cluster, &[0, 0], &[1, 2]);
     cluster.until("the sets overlap", |it| it.server(6).roster().is_overlapping);
-    (6..8).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+    (6..8).for_each(|at| cluster.withhold_files(at));
     cluster.until("the new servers vote", |it| it.status(6).voting && it.status(7).voting);
     cluster.isolate(&[6, 7]);
     cluster.run(5 * SECOND);
@@ -373,7 +381,7 @@ fn new_servers_that_alone_vote_hand_back_before_a_revert_retires_them() {
     let mut cluster = Cluster::new(1, 3);
     begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
     cluster.until("the sets overlap", |it| it.server(3).roster().is_overlapping);
-    (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+    (3..6).for_each(|at| cluster.withhold_files(at));
     cluster.until("a new server is the arbiter", |it| it.arbiter() >= Some(3));
     order(&mut cluster, |roster| roster.cancel().unwrap());
     cluster.until("the new servers stop", |it| (3..6).all(|server| is_dismissed(it, server)));
@@ -392,18 +400,17 @@ fn a_change_whose_new_servers_alone_vote_and_lose_their_disks_ends_once_they_sta
         cluster.save(copy, create("A", 1));
         begin(&mut cluster, &[0, 0, 0], &[0, 1, 2]);
         cluster.until("the sets overlap", |it| it.server(3).roster().is_overlapping);
-        (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+        (3..6).for_each(|at| cluster.withhold_files(at));
         cluster.until("a new server is the arbiter", |it| it.arbiter() >= Some(3));
         lost.clone().for_each(|server| cluster.wipe(server));
         cluster.run(10 * SECOND);
         assert_eq!(cluster.arbiter(), None);
         lost.clone().for_each(|server| cluster.start(server));
         if is_reverted {
-            (3..6).for_each(|at| cluster.parts(at).0.set_files(Files::Unchecked));
+            (3..6).for_each(|at| cluster.withhold_files(at));
             order(&mut cluster, |roster| roster.cancel().unwrap());
         } else {
-            let all = Files::Held(cluster.server(0).extent().0);
-            cluster.parts(5).0.set_files(all);
+            cluster.give_cabinet(5);
         }
         let stays = if is_reverted { 0 } else { 3 };
         finish(&mut cluster, stays);

@@ -5,6 +5,7 @@ pub mod claims;
 pub mod clocks;
 pub mod convergence;
 pub mod durability;
+pub mod files;
 pub mod forks;
 pub mod inbox;
 pub mod oracle;
@@ -40,6 +41,8 @@ pub enum Check {
     Imports,
     /// Nothing in an accepted freeze changes unless a breach is reported.
     Freezes,
+    /// A release is on a majority of every site when it is made, and every server comes to have it, and the history.
+    Files,
     /// Once faults end, the cluster comes to rest with everything saved and settled.
     Liveness,
     /// What a server keeps does not grow with history.

@@ -157,7 +157,7 @@ fn a_viewer_can_read_releases_and_can_neither_make_one_nor_take_a_backup() {
     assert_eq!(api.get("releases/R1")["user"], "admin");
     assert_eq!(api.get("history?shape=A")["changes"][0]["did"], "create");
     api.expect(403, "releases", Some(&json!({"name": "r2"})));
-    for path in ["backup", "peer/points/1", "peer/history/0"] {
+    for path in ["backup", "peer/writers/1", "peer/via/0/writers/1"] {
         api.expect(403, path, None);
     }
     let admin = Api::at(&cluster, "a-2");

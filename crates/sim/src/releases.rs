@@ -1,0 +1,102 @@
+//! Somebody who makes one release after another through the storm, and the servers' part in that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{self, Receiver};
+
+use loft_server::{Agreement, Change, Finding, Lane, Register, Server, Worker};
+
+use crate::checks::{Checked, files};
+use crate::queue::MS;
+use crate::world::{Event, World, note};
+
+const AREA: &str = "releases/";
+
+/// Each point that a trailing copy has come to, with the name of its state.
+pub type Points = Receiver<(u64, String)>;
+
+#[derive(Default)]
+pub struct Releases {
+    attempt: Option<Attempt>,
+    /// The servers that have stored each state at a point.
+    witnesses: BTreeMap<String, BTreeSet<usize>>,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    leader: usize,
+    /// What the leader had seen when it began.
+    rulings: u64,
+    roster: u64,
+}
+
+/// The states that have been released.
+pub fn named_in(register: &Register) -> impl Iterator<Item = String> {
+    register.under(AREA).map(|(key, _)| key[AREA.len()..].into())
+}
+
+pub fn watch_points(workers: &mut [Worker]) -> Points {
+    let (sender, points) = mpsc::channel();
+    workers[Lane::Trailing as usize].watch_points(move |layout, ruling| {
+        let mut layout = layout.clone();
+        layout.solve();
+        _ = sender.send((ruling, layout.digest().map(|byte| format!("{byte:02x}")).concat()));
+    });
+    points
+}
+
+impl World<'_> {
+    pub fn tend_releases(&mut self) -> Checked {
+        let gap_us = self.dice.scale(20 * MS..=400 * MS);
+        self.queue.after(gap_us, Event::Release);
+        (0..self.machines.len()).for_each(|server| self.examine_point(server));
+        let attempt = self.releases.attempt.take().filter(|_| self.dice.percent(90));
+        let (leader, id) =
+            (attempt.map_or(self.dice.index(self.machines.len()), |it| it.leader), self.dice.bits());
+        let (now, is_lull) =
+            (self.machines[leader].now_at(self.now_us()), self.now_us() < self.lull_until_us);
+        let running = self.machines[leader].process.as_mut().filter(|it| it.paused.is_none() && !is_lull);
+        let Some(server) = running.map(|it| &mut it.server) else { return Ok(()) };
+        let (Some(register), roster) = (server.register().cloned(), server.roster().clone()) else {
+            return Ok(());
+        };
+        let is_current = register.roster().is_none_or(|it| it.version <= roster.version);
+        let Some(Attempt { rulings, .. }) = attempt.filter(|it| it.roster == roster.version && is_current)
+        else {
+            self.releases.attempt =
+                Some(Attempt { leader, rulings: server.extent().0.rulings, roster: roster.version });
+            server.handle_change(now, Change { id, writes: vec![Server::point()] });
+            return Ok(());
+        };
+        match server.canvass(rulings) {
+            Agreement::Reached(contents) => {
+                let name = String::from_utf8_lossy(&contents).into_owned();
+                let naming = register.replacing(format!("{AREA}{name}"), Some(contents));
+                server.handle_change(now, Change { id, writes: vec![naming, register.keeping_roster()] });
+                note!(self, Story, "s{leader} releases {name}");
+                self.tally.check("a majority of every site had stored a release");
+                files::witnessed(&roster, &name, &self.releases.witnesses[&name])
+            }
+            Agreement::Differ(one, other) => files::differed(one, other),
+            Agreement::Lacking(..) => {
+                self.releases.attempt = attempt;
+                Ok(())
+            }
+        }
+    }
+
+    /// Like a real node, it takes its time, and passes over all but the last point.
+    fn examine_point(&mut self, server: usize) {
+        let machine = &mut self.machines[server];
+        if let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none())
+            && self.dice.percent(60)
+            && let Some((ruling, name)) = process.points.try_iter().last()
+        {
+            let disk_problem = machine.disk.require_sound().err().map(|error| error.to_string());
+            if disk_problem.is_none() {
+                machine.disk.with_files(|files| files.releases.insert(name.clone()));
+                self.releases.witnesses.entry(name.clone()).or_default().insert(server);
+            }
+            process.server.handle_finding(Finding { ruling, contents: name.into(), disk_problem });
+        }
+    }
+}
