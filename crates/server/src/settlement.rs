@@ -19,7 +19,10 @@ use crate::refill::lacks_past;
 use crate::shelf::Shelf;
 use crate::spool::Spool;
 use crate::stored::Place;
-use crate::workers::{Loan, Need, Progress, TrailingTask};
+use crate::workers::{FileTask, Loan, Need, Progress, TrailingTask};
+
+/// After a heal, the cut comes within this many silences, unless settlement waits for another site.
+const CUT_SILENCES: u64 = 10;
 
 pub(crate) struct Settlement {
     /// The lane's last word, with `need` moved on past what it has been given since.
@@ -31,12 +34,22 @@ pub(crate) struct Settlement {
     is_stuck: bool,
     /// Since when it has been stuck with no peer able to help.
     hopeless_us: Option<u64>,
+    /// When it last had no patch ahead of it, or was reading its way through one.
+    abreast_us: u64,
 }
 
 impl Settlement {
     pub fn new(progress: Progress) -> Self {
         let volumes = Search::new(Purpose::Volume);
-        Self { progress, working: 0, is_reading: false, volumes, is_stuck: false, hopeless_us: None }
+        Self {
+            progress,
+            working: 0,
+            is_reading: false,
+            volumes,
+            is_stuck: false,
+            hopeless_us: None,
+            abreast_us: 0,
+        }
     }
 
     /// It could take settlement up again for any edit after this time.
@@ -79,6 +92,12 @@ impl Settlement {
         self.is_current(cx)
             && self.place().done.covers(&edits.batches)
             && self.progress.recorded_us >= edits.time_us
+    }
+
+    /// Whether it should soon have read the items that a patch stood for, and so have given them to the history.
+    pub fn will_read_patched(&self, cx: &Context) -> bool {
+        !self.place().done.covers(cx.replica.merged())
+            && cx.since(self.abreast_us) < CUT_SILENCES * cx.config.silence_us
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -143,6 +162,9 @@ impl Settlement {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, supply: &mut Supply) {
+        if self.is_in_cut() && self.hopeless_us.is_none() || self.place().done.covers(cx.replica.merged()) {
+            self.abreast_us = cx.now_us();
+        }
         if self.working > 0 && !self.progress.past.lacking.is_empty() {
             self.volumes.keep_turn(cx);
         }
@@ -274,6 +296,9 @@ impl Settlement {
                     need.after.advance(stream, run.last);
                 }
             }
+        }
+        if spool.stretches().any(|it| it.after < cx.replica.merged().at(it.source)) {
+            cx.work(FileTask::Record(spool.clone()));
         }
         self.work(cx, TrailingTask::Take(spool));
     }

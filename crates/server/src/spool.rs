@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use loft_layout::Edit;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::holes::Stretch;
-use crate::item::{Item, Source};
+use crate::item::{Batch, Entry, Item, Source};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Spool {
@@ -92,6 +93,24 @@ impl Spool {
             }
         }
         Ok(part)
+    }
+
+    /// Its items, but with no dependencies for the batches. `None` if it is garbled.
+    pub fn into_items(self) -> Option<Vec<Arc<Item>>> {
+        let entry = |bytes: Bytes| {
+            Edit::decode(&bytes).ok().map(|it| Entry { writer: it.writer.get(), seq: it.seq, bytes })
+        };
+        let mut items = self.rulings;
+        for (stream, run) in self.runs {
+            for (seq, (time_us, edits)) in
+                (run.after.checked_add(1)?..=run.last).zip(run.into_batches().ok()?)
+            {
+                let edits = edits.into_iter().map(entry).collect::<Option<_>>()?;
+                let batch = Batch { stream, seq, deps: Vector::default(), time_us, settles: true, edits };
+                items.push(Arc::new(Item::Batch(batch)));
+            }
+        }
+        Some(items)
     }
 
     /// Takes the next item of its source.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use loft_server::{Cabinet, FileKind, Item, Lacks, Look, Source};
 use loft_wire::Vector;
@@ -55,6 +56,10 @@ impl Cabinet for SimDisk {
             FileKind::History => files.missing_history(&look.visible),
         });
         Ok(Lacks { words: names.join(", "), names, extras: Vec::new() })
+    }
+
+    fn record(&mut self, items: &[Arc<Item>]) -> io::Result<()> {
+        self.require_sound().map(|()| self.with_files(|files| items.iter().for_each(|it| files.record(it))))
     }
 
     fn read(&mut self, kind: FileKind, name: &str) -> io::Result<Option<Vec<u8>>> {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use loft_api::Problem;
 use loft_history::Coverage;
 use loft_release::Digest;
-use loft_server::{Cabinet, FileKind, Lacks, Look};
+use loft_server::{Cabinet, FileKind, Item, Lacks, Look};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -135,6 +135,10 @@ impl Cabinet for Files {
             FileKind::Release => self.look_at_releases(look),
             FileKind::History => self.look_at_history(look),
         }
+    }
+
+    fn record(&mut self, items: &[Arc<Item>]) -> io::Result<()> {
+        self.stores.history.record(items)
     }
 
     fn read(&mut self, kind: FileKind, name: &str) -> io::Result<Option<Vec<u8>>> {

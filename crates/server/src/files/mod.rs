@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::mending::Mending;
 pub use self::witness::{Agreement, Finding, short_sites};
 pub(crate) use self::witness::{Findings, POINT_KEY};
-use crate::Register;
+use crate::{Item, Register};
 
 /// What a file is. Each kind is mended apart, so that many of one do not hold up the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub enum FileKind {
 pub trait Cabinet: Send {
     /// What it lacks. It must first take in all the items that [`Notice::Visible`](crate::Notice::Visible) has given.
     fn look(&mut self, kind: FileKind, look: &Look) -> io::Result<Lacks>;
+
+    /// Takes items that came in a patch, and have now been read for settlement. Batches have only their places, times and edits.
+    fn record(&mut self, items: &[Arc<Item>]) -> io::Result<()>;
 
     /// A sound file for a peer, or `None` if it surely has none.
     fn read(&mut self, kind: FileKind, name: &str) -> io::Result<Option<Vec<u8>>>;

@@ -18,7 +18,7 @@ use crate::message::{Message, Standing};
 use crate::refill::lacks_past;
 use crate::stored::Logged;
 use crate::workers::{Condition, JudgeTask, LiveTask};
-use crate::{Action, Notice, Now};
+use crate::{Action, FileKind, Notice, Now};
 
 impl Server {
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
@@ -298,7 +298,10 @@ impl Server {
         }
         if cx.is_member() {
             self.marks.tick(cx);
-            self.files.values_mut().for_each(|it| it.tick(cx, &self.clock));
+            let is_due = |kind| kind != FileKind::History || !self.settlement.will_read_patched(cx);
+            for (_, mending) in Vec::from_iter(self.files.iter_mut().filter(|(kind, _)| is_due(**kind))) {
+                mending.tick(cx, &self.clock);
+            }
         }
         if let Some(office) = &mut self.office {
             self.steward.tick(cx, office, whole, &self.settlement.place().done);

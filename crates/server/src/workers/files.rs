@@ -5,10 +5,12 @@ use bytes::Bytes;
 use super::{Finished, Task};
 use crate::fetch::{Goods, Reader};
 use crate::files::{Cabinet, FileKind, Look};
+use crate::spool::Spool;
 
 #[derive(Debug)]
 pub(crate) enum FileTask {
     Look(FileKind, Look),
+    Record(Spool),
     Read(FileKind, Reader, String),
     Store { kind: FileKind, peer: usize, name: String, file: Bytes },
 }
@@ -20,11 +22,15 @@ impl From<FileTask> for Task {
 }
 
 impl FileTask {
-    /// A server with no cabinet is only ever asked for files.
     pub(super) fn run(self, cabinet: Option<&mut Box<dyn Cabinet>>) -> Option<Finished> {
         Some(match self {
             FileTask::Look(kind, look) => {
                 Finished::Looked { kind, lacks: cabinet?.look(kind, &look), visible: look.visible }
+            }
+            FileTask::Record(spool) => {
+                // What fails is found lacking at the next look.
+                _ = cabinet?.record(&spool.into_items()?);
+                return None;
             }
             FileTask::Read(kind, reader, name) => match cabinet.map_or(Ok(None), |it| it.read(kind, &name)) {
                 Ok(file) => {

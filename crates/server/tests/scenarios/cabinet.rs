@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use loft_server::{Cabinet, FileKind, Lacks, Look};
+use loft_server::{Cabinet, FileKind, Item, Lacks, Look};
 
 use crate::cluster::Cluster;
 
@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 pub struct Drawer {
     pub wanted: Vec<String>,
     pub files: BTreeMap<String, Vec<u8>>,
+    pub recorded: usize,
     pub is_broken: bool,
     pub is_full: bool,
 }
@@ -35,6 +36,10 @@ impl Cabinet for Shared {
         let is_lacking = |name: &&String| kind == FileKind::Release && !drawer.files.contains_key(*name);
         let names = Vec::from_iter(drawer.wanted.iter().filter(is_lacking).cloned());
         Ok(Lacks { words: format!("{} releases", names.len()), names, extras: Vec::new() })
+    }
+
+    fn record(&mut self, items: &[Arc<Item>]) -> io::Result<()> {
+        self.sound().map(|mut drawer| drawer.recorded += items.len())
     }
 
     fn read(&mut self, _: FileKind, name: &str) -> io::Result<Option<Vec<u8>>> {

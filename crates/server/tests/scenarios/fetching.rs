@@ -167,6 +167,7 @@ fn assert_crossed_once(cluster: &Cluster, missed: [usize; 3]) {
 fn a_heal_brings_each_site_what_it_missed_once_and_packed() {
     for (tune, is_patched) in [(by_patch as fn(&mut Config), true), (|_| {}, false)] {
         let (mut cluster, copies, missed) = healing(tune);
+        let cabinets = [1, 7].map(|at| cluster.give_cabinet(at));
         work(&mut cluster, copies, 5 * SECOND);
         cluster.assert_agreed(&copies);
         cluster.until("all have their past", |it| it.servers().all(|at| it.status(at).unfinished.is_none()));
@@ -179,6 +180,9 @@ fn a_heal_brings_each_site_what_it_missed_once_and_packed() {
             !cluster.servers().any(|at| cluster.noticed(at, |it| matches!(it, Notice::FetchedTrailing(_))))
         );
         assert_crossed_once(&cluster, missed);
+        // The history is given what the patch stood for: each site has made about 2,000 batches.
+        let recorded = cabinets.map(|it| it.open().recorded / 1_900);
+        assert_eq!(recorded, if is_patched { [1, 2] } else { [0, 0] });
     }
 }
 
