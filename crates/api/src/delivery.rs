@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loft_authoring::{Authored, Authoring, Delivery, LOAD_INTERVAL_US, Next, Sweeper};
+use loft_authoring::{Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper};
 use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
 use loft_wire::Author;
 use tokio::task::block_in_place;
@@ -88,7 +88,7 @@ impl Live {
                 );
             }
             self.save(&self.draft(Author::SECRET, request).await?).await?;
-            sleep(Duration::from_micros(LOAD_INTERVAL_US)).await;
+            sleep(Duration::from_micros(Share::time_for_us(LOAD_WEIGHT, true))).await;
         }
     }
 }

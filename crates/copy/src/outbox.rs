@@ -13,6 +13,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use loft_authoring::{Share, weight_of_edit};
 use loft_layout::{DecodeError, Edit, Writer};
 use loft_wire::{Last, MAX_LIST_ITEMS, Vector, WINDOW_BYTES};
 
@@ -31,6 +32,7 @@ pub(crate) struct Unsaved {
     pub(crate) bytes: Bytes,
     /// The form in which an earlier release stored it, and may have saved it, if nodes no longer take that.
     old_bytes: Option<Bytes>,
+    weight: u32,
     pub(crate) fate: Fate,
     /// An earlier run made it.
     pub(crate) is_restored: bool,
@@ -51,8 +53,8 @@ pub(crate) enum Fate {
 impl Unsaved {
     /// It has no ticket until it is queued.
     fn new(edit: &Edit, bytes: Bytes) -> Self {
-        let (writer, seq) = (edit.writer, edit.seq);
-        Unsaved { ticket: 0, writer, seq, bytes, old_bytes: None, fate: Fate::Open, is_restored: false }
+        let (writer, seq, weight) = (edit.writer, edit.seq, weight_of_edit(edit) as u32);
+        Unsaved { ticket: 0, writer, seq, bytes, old_bytes: None, weight, fate: Fate::Open, is_restored: false }
     }
 
     /// Reads an edit from a journal.
@@ -109,6 +111,8 @@ pub(crate) struct Outbox {
     in_flight_bytes: usize,
     /// The last edit made before the present connection caught up.
     backlog_ticket: Option<u64>,
+    /// It paces the edits up to that one. Those that somebody is making now wait only behind them.
+    pub(crate) share: Share,
     /// Unconfirmed edits that have left the queue, each with the last ticket that may name what it makes.
     handed_back: VecDeque<(u64, Bytes)>,
     /// Restored edits that are [out of the queue](crate::aside).
@@ -264,7 +268,7 @@ impl Outbox {
     }
 
     /// The edits to send now.
-    pub(crate) fn take_sendable(&mut self, send_unstored: bool) -> Vec<Bytes> {
+    pub(crate) fn take_sendable(&mut self, now_us: u64, send_unstored: bool) -> Vec<Bytes> {
         let last_ticket = match &self.journal {
             Some(journal) if !send_unstored => journal.stored_ticket,
             _ => self.last_ticket,
@@ -272,7 +276,8 @@ impl Outbox {
         let unsent = self.queue.range(self.index_after(self.sent_ticket)..);
         let mut edits = Vec::new();
         for edit in unsent.take_while(|edit| edit.ticket <= last_ticket).take(MAX_LIST_ITEMS) {
-            if self.in_flight_bytes >= WINDOW_BYTES {
+            let is_backlog = edit.is_open() && Some(edit.ticket) <= self.backlog_ticket;
+            if self.in_flight_bytes >= WINDOW_BYTES || is_backlog && !self.share.take(now_us, edit.weight as usize) {
                 break;
             }
             self.sent_ticket = edit.ticket;

@@ -228,7 +228,7 @@ impl LocalCopy {
             let theirs = edits.iter().filter(|it| self.own.writers().all(|own| own != it.writer));
             theirs.for_each(|edit| self.overheard.note(edit));
         }
-        let LocalCopy { layout, inbox, vector, own, events, config, connection, has_retired, .. } = self;
+        let LocalCopy { layout, inbox, vector, own, events, config, connection, has_retired, outbox, .. } = self;
         let mut saved = Vec::new();
         merge(layout, Some(inbox), vector, item, edits, |merged| match merged {
             Merged::Edit { writer, seq, bytes, fresh } => {
@@ -237,6 +237,8 @@ impl LocalCopy {
                 }
                 if connection.as_ref().is_some_and(|connection| connection.names(writer)) {
                     saved.push((writer, seq, bytes));
+                } else {
+                    outbox.share.note_company(now_us);
                 }
             }
             Merged::Verdict(verdict) => own.report(verdict, events),

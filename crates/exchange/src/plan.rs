@@ -11,7 +11,7 @@ use crate::requests::{Packed, Requests};
 /// The reason that an import gives for a free end.
 const IMPORTED_OPEN: &str = "open in the imported file";
 /// An import of up to this weight is one edit.
-const ONE_EDIT_WEIGHT: usize = 4 * LOAD_WEIGHT;
+const ONE_EDIT_WEIGHT: usize = 8 * LOAD_WEIGHT;
 
 /// What an import is to do.
 pub struct Plan {

@@ -5,13 +5,9 @@ use std::collections::VecDeque;
 use loft_layout::{Hanging, Id, ImportStep, Layout, Load, Refusal, Request, Writer};
 
 use super::given_up;
-use super::rehearsal::GESTURE;
+use super::rehearsal::{GESTURE, LOAD_WEIGHT};
+use crate::Share;
 
-/// Loads start at least this far apart, which leaves every copy time for other people's edits.
-pub const LOAD_INTERVAL_US: u64 = 10_000;
-/// While colleagues edit, an import is spread over this long if it can be, so that slow copies keep up too.
-const GENTLE_SPAN_US: u64 = 25_000_000;
-const LONGEST_INTERVAL_US: u64 = 250_000;
 /// It waits while the arbiter is this far behind.
 const MOST_UNJUDGED: usize = 100_000;
 
@@ -43,9 +39,11 @@ pub struct Delivery {
     given: usize,
     /// Of the loads that have been made.
     times: Vec<u64>,
-    /// How many edits other writers had made when it first looked, and whether it has seen more since.
+    /// How many edits other writers had made when it last looked.
     others_edits: Option<u64>,
-    has_company: bool,
+    share: Share,
+    /// The sum of its intervals.
+    elapsed_us: u64,
 }
 
 impl Delivery {
@@ -57,7 +55,8 @@ impl Delivery {
             given: 0,
             times: Vec::new(),
             others_edits: None,
-            has_company: false,
+            share: Share::default(),
+            elapsed_us: 0,
         }
     }
 
@@ -68,8 +67,7 @@ impl Delivery {
 
     /// How long after one call of [`next`](Self::next) the next may be.
     pub fn interval_us(&self) -> u64 {
-        let span_us = if self.has_company { GENTLE_SPAN_US } else { 0 };
-        (span_us / self.progress().1.max(1) as u64).clamp(LOAD_INTERVAL_US, LONGEST_INTERVAL_US)
+        Share::time_for_us(LOAD_WEIGHT, self.share.has_company(self.elapsed_us))
     }
 
     /// The memory that its loads take.
@@ -87,7 +85,10 @@ impl Delivery {
     pub fn next(&mut self, layout: &Layout, writer: Writer) -> Result<Next, Refusal> {
         let others =
             layout.last_edits().filter(|it| it.0 != writer).fold(0, |sum, it| it.1.wrapping_add(sum));
-        self.has_company |= *self.others_edits.get_or_insert(others) != others;
+        self.elapsed_us += self.interval_us();
+        if self.others_edits.replace(others).is_some_and(|before| before != others) {
+            self.share.note_company(self.elapsed_us);
+        }
         Ok(match (self.stage, layout.curtain_of(writer).map(|it| (it.hanging, it.id))) {
             (Stage::Rehearsed, _) => Next::Make(self.start()),
             (Stage::Loading, Some((Hanging::Down, _))) if layout.unjudged_count() > MOST_UNJUDGED => {

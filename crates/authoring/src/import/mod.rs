@@ -7,8 +7,8 @@ mod sweeper;
 
 use loft_layout::{Curtain, Id, Layout, Reason, Refusal};
 
-pub use self::delivery::{Delivery, LOAD_INTERVAL_US, Next};
-pub use self::rehearsal::{LOAD_WEIGHT, Rehearsal, weight_of};
+pub use self::delivery::{Delivery, Next};
+pub use self::rehearsal::{LOAD_WEIGHT, Rehearsal};
 pub use self::sweeper::{LOOK_INTERVAL_US, Sweeper};
 
 pub(crate) fn given_up() -> Refusal {

@@ -6,21 +6,11 @@ use rustc_hash::FxHashMap;
 
 use super::Delivery;
 use crate::Authoring;
+use crate::share::THING_WEIGHT;
 
-/// The [weight](weight_of) of a load. A copy merges one in about 10 ms.
-pub const LOAD_WEIGHT: usize = 32_000;
-/// Of a shape, a constraint or a check.
-const THING_WEIGHT: usize = 5;
-/// Long texts count by their length.
-const BYTES_PER_WEIGHT: usize = 32;
+/// The [weight](crate::weight_of) of a load. A copy merges one in about 5 ms.
+pub const LOAD_WEIGHT: usize = 16_000;
 pub(super) const GESTURE: Gesture = Gesture { number: 0, role: Role::Do };
-
-/// What it costs a copy to merge a request that makes something, in values written.
-pub fn weight_of(request: &Request) -> usize {
-    let size = postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default());
-    let values = if let Request::Create { values, .. } = request { values.len() } else { 0 };
-    (THING_WEIGHT + values).max(size.expect("a request is plain data") / BYTES_PER_WEIGHT)
-}
 
 fn packed((edit, _): (Edit, Request)) -> Load {
     Load { rehearsed: edit.encode().into(), withheld: Vec::new(), times: Vec::new() }
