@@ -2,7 +2,8 @@
 """Times the main job on this machine: three sites of three servers, 80 ms apart, under a generated load.
 
 A case is some words with commas between: habits, `knots`, `real` for a real ship, and flags of
-`loft generate script` such as `rate=10000`. `ordinary` adds nothing. Each run has a fresh cluster, and
+`loft generate script` such as `rate=10000`. `ordinary` adds nothing, and `backlog=N` has a laptop return
+a fifth of the way through with so many edits. Each run has a fresh cluster, and
 several programs take turns on the same inputs. Times are in ms. A server's are for each second of the
 script's second half, when no copy is opening.
 """
@@ -16,10 +17,13 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 
 HEADS = "p50 p99 max saved local verdict late join server MB cores"
 SAMPLE_SECONDS = 0.25
+# The script waits this long for a backlog to be made.
+BACKLOG_MS = 5_000
 
 
 def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
@@ -33,12 +37,32 @@ def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
             script[name] = value
         else:
             layout += {"ordinary": [], "knots": ["--knots=3"], "real": ["--real"]}.get(word, ["--habits", word])
-    for what, more in ("layout", []), ("script", [f"--{name}={value}" for name, value in script.items()]):
-        with (folder / f"{what}.jsonl").open("w") as file:
+    backlog = int(script.pop("backlog", 0))
+    files = [("layout", "layout", {}), ("script", "script", script)]
+    if backlog:
+        files.append(("backlog", "script", script | {"clients": 1, "rate": 10, "seconds": backlog // 10}))
+    for name, what, flags in files:
+        with (folder / f"{name}.jsonl").open("w") as file:
+            more = [f"--{flag}={value}" for flag, value in flags.items()]
             command = [args.generator or args.loft[0], "generate", what, *layout, *more]
             made = subprocess.run(command, check=False, stdout=file, stderr=subprocess.PIPE, text=True)
         if made.returncode:
             sys.exit(made.stderr)
+    if backlog:
+        add_backlog(folder, 200 * args.seconds)
+
+
+def add_backlog(folder: Path, return_ms: int) -> None:
+    """Client 0 makes all of it offline, in place of its part in the script."""
+    script, backlog = (
+        [json.loads(line) for line in (folder / f"{name}.jsonl").read_text().splitlines()]
+        for name in ("script", "backlog")
+    )
+    lines = [{"at": 0, "client": 0, "op": "offline"}, *(line | {"at": 0} for line in backlog if line["op"] != "online")]
+    lines += [line | {"at": line["at"] + BACKLOG_MS} for line in script if line["client"]]
+    lines.append({"at": BACKLOG_MS + return_ms, "client": 0, "op": "online"})
+    lines.sort(key=itemgetter("at"))
+    (folder / "script.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
 
 
 def usage(pids: list[int]) -> tuple[float, float, float]:

@@ -23,15 +23,13 @@ mod draft;
 mod import;
 mod obstacles;
 mod restore;
-mod signing;
 mod share;
+mod signing;
 
 pub use blanks::rise_of;
 pub use draft::{Author, Authored, Authoring};
-pub use import::{
-    Delivery, LOAD_WEIGHT, LOOK_INTERVAL_US, Next, Rehearsal, Sweeper,
-};
+pub use import::{Delivery, LOAD_WEIGHT, LOOK_INTERVAL_US, Next, Rehearsal, Sweeper};
 pub use obstacles::obstacles;
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id};
-pub use signing::{needs_signing, signed};
 pub use share::{Share, weight_of, weight_of_edit};
+pub use signing::{needs_signing, signed};

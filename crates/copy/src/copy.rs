@@ -33,6 +33,8 @@ pub struct LocalCopy {
     pub(crate) config: Config,
     pub(crate) random: ChaCha8Rng,
     pub(crate) layout: Layout,
+    /// Empty between calls.
+    pub(crate) frames: loft_layout::Frames,
     pub(crate) overheard: loft_layout::Overheard,
     /// What the layout holds of the feed. Own edits that have not come back in it are extra.
     pub(crate) vector: Vector,
@@ -115,6 +117,7 @@ impl LocalCopy {
         let outbox = Outbox::new(config.journal, edits);
         let mut copy = LocalCopy {
             layout: Layout::new(),
+            frames: Default::default(),
             overheard: Default::default(),
             vector: Vector::default(),
             needs,

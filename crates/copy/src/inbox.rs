@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use loft_layout::{Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
+use loft_layout::{Edit, Frames, Id, Layout, Op, Priority, Writer, WrittenBy};
 use loft_record::{Change, OpenEntry, Side};
 use loft_settlement::lost::{self, Closing, Entry, Grave, Key, Provisional, Shape, Work};
 use loft_wire::{Author, MAX_HELLO_WRITERS, Page, ToServer, Whose};
@@ -179,17 +179,18 @@ impl Inbox {
     }
 
     /// Takes in a colleague's edit, just before it is applied. Only one that deletes own work unseen has the layout read.
-    pub(crate) fn note(&mut self, layout: &mut Layout, edit: &Edit) {
+    pub(crate) fn note(&mut self, layout: &mut Layout, frames: &mut Frames, edit: &Edit) {
         self.tracker.note(edit);
         for (deletion, op) in edit.parts() {
             if let Op::Delete { shape } = op {
-                self.keep_grave(layout, shape.resolve(edit.priority()), deletion);
+                self.keep_grave(layout, frames, shape.resolve(edit.priority()), deletion);
             }
         }
     }
 
-    fn keep_grave(&mut self, layout: &mut Layout, shape: Id, deletion: Priority) {
+    fn keep_grave(&mut self, layout: &mut Layout, frames: &mut Frames, shape: Id, deletion: Priority) {
         if self.tracker.has_work_on(layout, shape) {
+            frames.finish(layout);
             layout.solve();
             let grave = |it| Arc::new(Grave { shape: Shape::of(it), deletion, pieces: it.pieces() });
             self.graves.extend(layout.shape_with(shape).map(|it| (shape, grave(it))));

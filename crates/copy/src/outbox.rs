@@ -54,7 +54,16 @@ impl Unsaved {
     /// It has no ticket until it is queued.
     fn new(edit: &Edit, bytes: Bytes) -> Self {
         let (writer, seq, weight) = (edit.writer, edit.seq, weight_of_edit(edit) as u32);
-        Unsaved { ticket: 0, writer, seq, bytes, old_bytes: None, weight, fate: Fate::Open, is_restored: false }
+        Unsaved {
+            ticket: 0,
+            writer,
+            seq,
+            bytes,
+            old_bytes: None,
+            weight,
+            fate: Fate::Open,
+            is_restored: false,
+        }
     }
 
     /// Reads an edit from a journal.
@@ -277,7 +286,9 @@ impl Outbox {
         let mut edits = Vec::new();
         for edit in unsent.take_while(|edit| edit.ticket <= last_ticket).take(MAX_LIST_ITEMS) {
             let is_backlog = edit.is_open() && Some(edit.ticket) <= self.backlog_ticket;
-            if self.in_flight_bytes >= WINDOW_BYTES || is_backlog && !self.share.take(now_us, edit.weight as usize) {
+            if self.in_flight_bytes >= WINDOW_BYTES
+                || is_backlog && !self.share.take(now_us, edit.weight as usize)
+            {
                 break;
             }
             self.sent_ticket = edit.ticket;

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout, Ruling, Trace, Verdict, Writer};
+use loft_layout::{Edit, Frames, Layout, Ruling, Trace, Verdict, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
 use crate::connection::{Connection, Failure};
@@ -57,6 +57,7 @@ impl LocalCopy {
         let result = messages.drain(..).try_for_each(|message| self.route(now_us, message, &mut reload));
         let result = result.and_then(|()| self.receive_second(now_us, &mut messages));
         self.messages = messages;
+        self.frames.finish(&mut self.layout);
         // A feed that is not yet past the retirement may bring a second batch with a retired writer's edit.
         let mut connections = self.connection.iter().chain(&self.second);
         if self.has_retired && connections.all(|it| it.arrears.owed().rulings == 0) {
@@ -72,6 +73,9 @@ impl LocalCopy {
     }
 
     fn route(&mut self, now_us: u64, message: ToCopy, reload: &mut Option<Reload>) -> Result<(), Failure> {
+        if !matches!(message, ToCopy::Feed(_) | ToCopy::Heartbeat { .. } | ToCopy::Saved { .. }) {
+            self.frames.finish(&mut self.layout);
+        }
         let greeting = self.connection().phase == Phase::Greeting;
         if greeting != matches!(message, ToCopy::Welcome { .. })
             && !matches!(
@@ -114,7 +118,7 @@ impl LocalCopy {
                 for item in &items {
                     // The snapshot may be older than the copy, which has then reported some of these.
                     let is_news = vector.rulings >= self.vector.rulings;
-                    merge(layout, None, vector, item, &edits_in(item)?, |merged| match merged {
+                    merge(layout, None, vector, item, edits_in(item)?, |merged| match merged {
                         Merged::Verdict(verdict) if is_news => verdicts.push(verdict),
                         Merged::Retirement => self.has_retired = true,
                         _ => {}
@@ -217,10 +221,10 @@ impl LocalCopy {
     fn feed_all(&mut self, now_us: u64, items: &[FeedItem]) -> Result<(), Failure> {
         let edits: Vec<_> = items.iter().map(edits_in).collect();
         self.layout.anticipate(edits.iter().flatten().flatten());
-        items.iter().zip(edits).try_for_each(|(item, edits)| self.feed(now_us, item, &edits?))
+        items.iter().zip(edits).try_for_each(|(item, edits)| self.feed(now_us, item, edits?))
     }
 
-    fn feed(&mut self, now_us: u64, item: &FeedItem, edits: &[Edit]) -> Result<(), Failure> {
+    fn feed(&mut self, now_us: u64, item: &FeedItem, edits: Vec<Edit>) -> Result<(), Failure> {
         if let FeedItem::Patch { tally, .. } = item {
             return self.patch(now_us, item, tally);
         }
@@ -228,9 +232,21 @@ impl LocalCopy {
             let theirs = edits.iter().filter(|it| self.own.writers().all(|own| own != it.writer));
             theirs.for_each(|edit| self.overheard.note(edit));
         }
-        let LocalCopy { layout, inbox, vector, own, events, config, connection, has_retired, outbox, .. } = self;
+        let LocalCopy {
+            layout,
+            inbox,
+            vector,
+            own,
+            events,
+            config,
+            connection,
+            has_retired,
+            outbox,
+            frames,
+            ..
+        } = self;
         let mut saved = Vec::new();
-        merge(layout, Some(inbox), vector, item, edits, |merged| match merged {
+        merge(layout, Some((inbox, frames)), vector, item, edits, |merged| match merged {
             Merged::Edit { writer, seq, bytes, fresh } => {
                 if fresh && config.report_applied {
                     events.push_back(Event::Applied { writer, seq });
@@ -253,10 +269,11 @@ impl LocalCopy {
 
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
+        self.frames.finish(&mut self.layout);
         let standings = self.layout.standings();
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
-        merge(&mut self.layout, None, &mut self.vector, item, &[], |_| {})
+        merge(&mut self.layout, None, &mut self.vector, item, Vec::new(), |_| {})
             .inspect_err(|_| self.wants_snapshot = true)?;
         self.has_retired = true;
         self.keep_item(now_us, item);
@@ -389,17 +406,24 @@ pub(crate) fn edits_in(item: &FeedItem) -> Result<Vec<Edit>, Failure> {
 /// Applies one feed item, with its edits, and does not solve. The vector passes it only if all of it could be read.
 pub(crate) fn merge<'a>(
     layout: &mut Layout,
-    mut inbox: Option<&mut Inbox>,
+    mut running: Option<(&mut Inbox, &mut Frames)>,
     vector: &mut Vector,
     item: &'a FeedItem,
-    edits: &[Edit],
+    edits: Vec<Edit>,
     mut report: impl FnMut(Merged<'a>),
 ) -> Result<(), Failure> {
     match item {
         FeedItem::Batch { edits: encoded, .. } => {
             for (bytes, edit) in encoded.iter().zip(edits) {
-                inbox.iter_mut().for_each(|inbox| inbox.note(layout, edit));
-                report(Merged::Edit { writer: edit.writer, seq: edit.seq, bytes, fresh: layout.apply(edit) });
+                let (writer, seq) = (edit.writer, edit.seq);
+                let fresh = match &mut running {
+                    Some((inbox, frames)) => {
+                        inbox.note(layout, frames, &edit);
+                        frames.apply(layout, edit)
+                    }
+                    None => layout.apply(&edit),
+                };
+                report(Merged::Edit { writer, seq, bytes, fresh });
             }
         }
         FeedItem::Ruling { number, .. } if *number > vector.rulings + 1 => {
@@ -409,7 +433,7 @@ pub(crate) fn merge<'a>(
             let ruling: Ruling =
                 postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
             let verdicts = layout.apply_ruling(&ruling);
-            inbox.into_iter().for_each(|inbox| inbox.tracker.note_verdicts(&verdicts));
+            running.into_iter().for_each(|(inbox, _)| inbox.tracker.note_verdicts(&verdicts));
             verdicts.into_iter().map(Merged::Verdict).for_each(&mut report);
             if !ruling.retired.is_empty() {
                 report(Merged::Retirement);

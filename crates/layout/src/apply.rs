@@ -4,6 +4,8 @@ use loft_solver::{Attr, Keep, RelationId};
 use smallvec::SmallVec;
 
 use crate::checks::CheckRecord;
+use crate::edit::{op_priority, start_of};
+use crate::finger::Finger;
 use crate::verdicts::{Definition, Fate};
 use crate::writers::Progress;
 use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
@@ -28,6 +30,8 @@ pub struct Context {
     pub removal: Priority,
     /// Whether its definitions are known to be accepted.
     pub accepted: bool,
+    /// At the last shape that it has named.
+    pub finger: Finger,
     /// Whether a curtain is held up until its end.
     pub looks_behind: bool,
 }
@@ -35,7 +39,14 @@ pub struct Context {
 impl Context {
     /// For an edit of which nothing is applied yet.
     pub fn new(edit: Priority) -> Self {
-        Self { edit, templates: SmallVec::new(), removal: edit, accepted: false, looks_behind: false }
+        Self {
+            edit,
+            templates: SmallVec::new(),
+            removal: edit,
+            accepted: false,
+            finger: Finger::default(),
+            looks_behind: false,
+        }
     }
 
     /// The version of its next removal.
@@ -51,27 +62,33 @@ impl Layout {
         if !self.is_new(edit) {
             return false;
         }
+        self.apply_ops(edit);
+        self.count_edit(edit);
+        true
+    }
+
+    pub(crate) fn apply_ops(&mut self, edit: &Edit) {
         let mut context = Context::new(edit.priority());
         let mut last_removed = Priority::default();
-        let mut parts = edit.parts();
-        for ops in edit.ops.chunks(FETCHED_OPS) {
-            let written = if ops.len() < ANTICIPATE_FROM_WRITES {
-                SmallVec::new()
-            } else {
-                self.fetch(context.edit, ops)
-            };
-            for (index, (priority, op)) in parts.by_ref().take(ops.len()).enumerate() {
-                if let (Op::Write { field, value, .. }, Some(&shape)) = (op, written.get(index)) {
-                    self.merge_write(shape, field, value, priority);
-                } else {
+        let (mut index, is_write) = (start_of(&edit.ops), |op: &Op| matches!(op, Op::Write { .. }));
+        for chunk in edit.ops.chunks(FETCHED_OPS) {
+            if chunk.iter().filter(|op| !is_write(op)).count() >= ANTICIPATE_FROM_WRITES {
+                self.fetch_ids(context.edit, chunk);
+            }
+            for ops in chunk.chunk_by(|one, next| is_write(one) && is_write(next)) {
+                let priorities = (index..).map(|index| op_priority(edit.priority(), index));
+                index += ops.len();
+                if ops.len() >= ANTICIPATE_FROM_WRITES {
+                    self.apply_writes(&mut context, ops, priorities);
+                    continue;
+                }
+                for (op, priority) in ops.iter().zip(priorities) {
                     self.note_removed(context.edit, op, &mut last_removed);
                     self.apply_op(&mut context, priority, op);
                 }
             }
         }
         self.release_templates(context);
-        self.count_edit(edit);
-        true
     }
 
     /// Makes it quicker to apply and solve some edits next, when the layout is not in the processor's cache.
@@ -86,26 +103,30 @@ impl Layout {
         }
     }
 
-    /// Brings into the cache what some ops need. Returns the shapes of the writes that they begin with, as far as those are here.
-    fn fetch(&self, edit: Priority, ops: &[Op]) -> SmallVec<[u32; FETCHED_OPS]> {
-        let (mut shapes, mut last) = (SmallVec::new(), None);
-        for op in ops {
-            let Op::Write { shape, .. } = op else { break };
-            last = last
-                .filter(|&(it, _)| it == shape)
-                .or_else(|| Some((shape, self.shapes.find(shape.resolve(edit))?)));
-            let Some((_, slot)) = last else { break };
-            shapes.push(slot);
+    /// Applies up to [`FETCHED_OPS`] writes, one step for all at a time, so that their waits for memory overlap.
+    fn apply_writes(
+        &mut self,
+        context: &mut Context,
+        ops: &[Op],
+        priorities: impl Iterator<Item = Priority>,
+    ) {
+        let (mut shapes, mut cells, mut count) = ([None; FETCHED_OPS], [Attr::of_cell(0); FETCHED_OPS], 0);
+        let named =
+            |op: &Op| if let Op::Write { shape, .. } = op { Some(shape.resolve(context.edit)) } else { None };
+        self.shapes.fetch(ops.iter().filter_map(named));
+        for (op, slot) in ops.iter().zip(&mut shapes) {
+            let Op::Write { shape, field, .. } = op else { continue };
+            *slot = self.shapes.find_near(&mut context.finger, shape.resolve(context.edit));
+            if let Some(cell) = slot.and_then(|shape| self.shapes.standard_attr(shape, field)) {
+                (cells[count], count) = (cell, count + 1);
+            }
         }
-        let attrs = shapes.iter().zip(ops).filter_map(|(&shape, op)| match op {
-            Op::Write { field, .. } => self.attr(shape, field),
-            _ => None,
-        });
-        self.solver.fetch_wishes(&SmallVec::<[_; FETCHED_OPS]>::from_iter(attrs));
-        if shapes.len() + ANTICIPATE_FROM_WRITES <= ops.len() {
-            self.fetch_ids(edit, ops);
+        self.solver.fetch_wishes(&cells[..count]);
+        for ((op, shape), priority) in ops.iter().zip(shapes).zip(priorities) {
+            if let (Op::Write { field, value, .. }, Some(shape)) = (op, shape) {
+                self.merge_write(shape, field, value, priority);
+            }
         }
-        shapes
     }
 
     fn fetch_ids(&self, edit: Priority, ops: &[Op]) {
@@ -170,7 +191,7 @@ impl Layout {
         let edit = context.edit;
         match op {
             Op::Write { shape, field, value } => {
-                if let Some(shape) = self.shapes.find(shape.resolve(edit)) {
+                if let Some(shape) = self.shapes.find_near(&mut context.finger, shape.resolve(edit)) {
                     self.merge_write(shape, field, value, priority);
                 }
             }
@@ -237,7 +258,7 @@ impl Layout {
 
     fn define(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         id: Id,
         name: &str,
         relation: Option<RelationId>,
@@ -245,8 +266,10 @@ impl Layout {
         gap: i64,
     ) {
         self.await_verdict(context, id);
-        let shapes: Option<SmallVec<[u32; 4]>> =
-            shapes.iter().map(|shape| self.shapes.find(shape.resolve(context.edit))).collect();
+        let shapes: Option<SmallVec<[u32; 4]>> = shapes
+            .iter()
+            .map(|shape| self.shapes.find_near(&mut context.finger, shape.resolve(context.edit)))
+            .collect();
         let added = relation
             .zip(shapes)
             .filter(|(relation, shapes)| self.has_cancelled_terms(*relation, shapes))

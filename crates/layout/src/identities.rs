@@ -10,8 +10,10 @@ use std::ops::Range;
 use fixedbitset::{Block, FixedBitSet};
 use hashbrown::HashTable;
 use loft_solver::{Tuning, neighbourly_hash};
+use smallvec::SmallVec;
 
 use crate::Id;
+use crate::apply::FETCHED_OPS;
 use crate::edit::PARTS_PER_OP;
 
 /// How much of the set of slots in place is passed over at once, in looking for a place in the order.
@@ -19,6 +21,8 @@ const LEAP_WORDS: usize = 8;
 
 /// A shelf is halved when it has the slots of this many blocks.
 const SHELF_BLOCKS: usize = 8;
+
+pub(crate) type Guesses = SmallVec<[u32; FETCHED_OPS]>;
 
 #[inline]
 fn hash_of(id: Id) -> u64 {
@@ -159,6 +163,13 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
             .chain(first..first + self.block_slots())
             .filter(|&slot| self.in_place.contains(slot));
         block.map(|slot| slot as u32).find(|&slot| id_of(slot) == id)
+    }
+
+    /// With the hashes at hand, the waits for memory overlap.
+    #[inline]
+    pub fn guess(&self, ids: impl Iterator<Item = Id>) -> Guesses {
+        let hashes = SmallVec::<[u64; FETCHED_OPS]>::from_iter(ids.map(hash_of));
+        hashes.iter().filter_map(|&hash| self.table.iter_hash(hash).next().copied()).collect()
     }
 
     fn strays(&self) -> impl Iterator<Item = u32> {

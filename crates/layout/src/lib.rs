@@ -18,8 +18,10 @@ mod edit;
 mod envelope;
 mod equation;
 mod field;
+mod finger;
 mod forgotten;
 mod forms;
+mod frames;
 mod freezes;
 mod gears;
 mod gesture;
@@ -73,6 +75,7 @@ pub use equation::{
 };
 pub use equation::{NormalForm, adds_constant, plain_equation};
 pub use field::Field;
+pub use frames::Frames;
 pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw, is_thawed};
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;

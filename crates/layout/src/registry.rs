@@ -11,7 +11,7 @@ use loft_solver::Arena;
 
 use crate::curtains::{ABANDONED, CURTAIN, Hidden, RAISED, is_reserved};
 use crate::edit::MAX_NAME_BYTES;
-use crate::identities::Identities;
+use crate::identities::{Guesses, Identities};
 use crate::{Id, Writer, WrittenBy};
 
 const IDENTITY_BYTES: usize = 8;
@@ -100,6 +100,12 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
     #[inline]
     pub fn find(&self, id: Id, id_of: impl Fn(u32) -> Id) -> Option<u32> {
         self.by_id.find(id, id_of)
+    }
+
+    /// The slots that some identities are likeliest to have.
+    #[inline]
+    pub fn guess(&self, ids: impl Iterator<Item = Id>) -> Guesses {
+        self.by_id.guess(ids)
     }
 
     /// The id that its author gave it.

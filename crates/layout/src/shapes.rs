@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use self::append::HeldKind;
 use self::shared::Shared;
+use crate::finger::{Finger, are_near};
 use crate::origins::Lines;
 use crate::registry::{Registry, identity_in};
 use crate::{Field, Id, Layout, Value};
@@ -117,6 +118,20 @@ impl Shapes {
 
     pub fn find(&self, id: Id) -> Option<u32> {
         self.registry.find(id, |slot| self.id(slot))
+    }
+
+    /// Makes it quicker to [find](Self::find_near) some identities in turn next.
+    pub fn fetch(&self, ids: impl Iterator<Item = Id>) {
+        let mut last = Id::default();
+        let far = ids.filter(|&id| !are_near(std::mem::replace(&mut last, id), id));
+        std::hint::black_box(self.registry.guess(far).iter().fold(0, |sum, &slot| sum ^ self.slab[slot].tag));
+    }
+
+    /// As [`find`](Self::find), for one of many.
+    #[inline]
+    pub fn find_near(&self, finger: &mut Finger, id: Id) -> Option<u32> {
+        let holds = |slot| slot < self.slab.slots() && self.slab[slot].tag != NONE && self.id(slot) == id;
+        finger.find(id, holds, || self.find(id))
     }
 
     /// The one that stands for a line.

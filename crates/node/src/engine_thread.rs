@@ -19,7 +19,7 @@ use tokio::time::timeout;
 const MAX_CONNECTIONS: usize = 128;
 const LARGE_FRAME_BYTES: usize = 128 << 10;
 /// A connection comes back once it has carried no large frame for this long.
-const CALM: Duration = Duration::from_secs(1);
+const CALM: Duration = Duration::from_millis(20);
 
 tokio::task_local! {
     static HAS_LARGE_FRAME: Arc<Notify>;

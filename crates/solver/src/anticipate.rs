@@ -11,6 +11,9 @@ use crate::{Attr, Solver};
 /// A passive attribute with more constraints than this has its first few fetched.
 const MOST_PORTS: usize = 6;
 
+/// So many chains are followed together.
+pub(crate) const FETCHED: usize = 64;
+
 /// One step of many chains.
 #[inline(always)]
 fn step<T: Copy, U, I: IntoIterator<Item = U>>(from: &[T], onward: impl Fn(T) -> I) -> Vec<U> {
@@ -52,6 +55,14 @@ impl Solver {
             step(&runs, |(first, count)| (first..first + u32::from(count)).map(|it| &graph.terms[it]));
         let nodes = step(&terms, |term| term.read().map_or(Some(term.target), |attr| self.node_of(attr)));
         self.fetch_nodes(&nodes);
+    }
+
+    /// Fetches some nodes, with their wishes.
+    pub(crate) fn fetch_wishes_of(&self, nodes: impl Iterator<Item = u32>) {
+        let attrs =
+            smallvec::SmallVec::<[_; 2 * FETCHED]>::from_iter(nodes.map(|it| self.graph.nodes[it].attr()));
+        fetch(&attrs, |attr| self.is_text(attr).into());
+        fetch(&attrs, |attr| self.wished(attr) as u32);
     }
 
     /// Fetches some nodes, with their parts and bodies, and returns the bodies.

@@ -180,7 +180,20 @@ impl Solver {
     }
 
     /// Replaces the attribute's write, even with a weaker one.
+    #[inline]
     pub fn write(&mut self, attr: Attr, value: i64, priority: Priority) {
+        let attributes = &mut self.graph.attributes;
+        let Some(node) = attributes.node(attr).filter(|_| attr.is_cell() && attributes.is_plain(attr)) else {
+            return self.write_anyhow(attr, value, priority);
+        };
+        let before = attributes.written(attr);
+        attributes.store_write(attr, (value, priority));
+        if before != (value, priority) {
+            self.plan_wish(node, priority < before.1);
+        }
+    }
+
+    fn write_anyhow(&mut self, attr: Attr, value: i64, priority: Priority) {
         if let Some(attr) = self.graph.attributes.cell(attr) {
             return self.change_wish(attr, |attributes| attributes.store_write(attr, (value, priority)));
         }
@@ -219,7 +232,7 @@ impl Solver {
         let after = self.graph.attributes.wish(attr);
         match self.node_of(attr) {
             None if after.1 != before.1 => self.after_passive_change(attr, before.1),
-            Some(node) if after != before => self.plan_wish(node, before.0, after.0),
+            Some(node) if after != before => self.plan_wish(node, after.0 < before.0),
             _ => {}
         }
         self.count_uses(self.uses(attr), 1);

@@ -56,6 +56,8 @@ pub(crate) struct Body {
     pub is_bent: bool,
     /// One of its rigid constraints reads a slot. It is dirty too.
     pub is_frayed: bool,
+    /// It is known to have no ports, so it moves without a walk.
+    pub is_unread: bool,
     /// How often a side of it has been shifted since it was settled.
     pub shifts: u8,
 }
@@ -132,6 +134,7 @@ impl Bodies {
             wild: true,
             is_bent: false,
             is_frayed: false,
+            is_unread: false,
             shifts: 0,
         })
     }

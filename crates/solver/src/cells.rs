@@ -148,8 +148,22 @@ impl Attributes {
         if attr.is_cell() { self.cells[attr.0].link & TEXT != 0 } else { Column(attr.1).is_text() }
     }
 
+    /// Whether a cell holds a number whose write is its only wish.
     #[inline]
+    pub fn is_plain(&self, attr: Attr) -> bool {
+        let cell = self.cells[attr.0];
+        cell.link & TEXT == 0 && (cell.link & HAS_WRITE == 0 || cell.word & !HANDLE == 0)
+    }
+
+    #[inline(always)]
     pub fn written(&self, attr: Attr) -> (i64, Priority) {
+        match attr.is_cell().then(|| self.cells[attr.0]) {
+            Some(cell) if cell.link & HAS_WRITE != 0 => self.writes[cell.word & HANDLE],
+            _ => self.written_anyhow(attr),
+        }
+    }
+
+    fn written_anyhow(&self, attr: Attr) -> (i64, Priority) {
         let Some(attr) = self.cell(attr) else { return self.columns.written(attr.0, Column(attr.1)) };
         let cell = self.cells[attr.0];
         if cell.link & HAS_WRITE != 0 {
@@ -236,11 +250,15 @@ impl Attributes {
             return wished_by(self.columns.value(attr.0, Column(attr.1)));
         };
         let cell = self.cells[attr.0];
-        if cell.link & HAS_WRITE == 0 { (cell.word as i32).into() } else { self.wished_by_write(attr) }
+        match (cell.link & HAS_WRITE, cell.word & !HANDLE) {
+            (0, _) => (cell.word as i32).into(),
+            (_, 0) => wished_by(self.writes[cell.word].0),
+            _ => self.wished_among_several(attr),
+        }
     }
 
     #[inline(never)]
-    fn wished_by_write(&self, attr: Attr) -> i64 {
+    fn wished_among_several(&self, attr: Attr) -> i64 {
         self.wish(attr).1
     }
 

@@ -37,15 +37,15 @@ impl Solver {
 
     /// Follows up a change in a node's wish. One that is granted and rises, or is refused and falls, turns nothing.
     #[inline]
-    pub(crate) fn plan_wish(&mut self, node: u32, before: Rank, after: Rank) {
+    pub(crate) fn plan_wish(&mut self, node: u32, has_fallen: bool) {
         let is_source = self.is_source_node(node);
         if is_source {
             self.bodies.mark_dirty(self.graph.nodes[node].body);
         }
-        if !is_source && after >= before && self.groups.parts.risen.len() < MOST_RISEN {
+        if !is_source && !has_fallen && self.groups.parts.risen.len() < MOST_RISEN {
             self.groups.parts.risen.push((NONE, node));
             self.groups.parts.stir(&self.graph, node);
-        } else if is_source == (after < before) {
+        } else if is_source == has_fallen {
             self.groups.parts.touch(&self.graph, node);
         } else {
             self.groups.parts.stir(&self.graph, node);

@@ -5,6 +5,7 @@
 //! and is [settled](crate::roles) at once.
 
 use crate::Solver;
+use crate::anticipate::FETCHED;
 use crate::bodies::Role;
 
 /// A list with room for more gives it back after a solve.
@@ -74,6 +75,11 @@ impl Solver {
         for next in 0.. {
             self.follow_all_stale(agenda);
             let Some(&body) = self.bodies.dirty.get(next) else { break };
+            if let Some(coming) = self.bodies.dirty.get(next..next + FETCHED).filter(|_| next % FETCHED == 0)
+            {
+                let entries = coming.iter().map(|&body| self.bodies.slab[body].entry);
+                self.fetch_wishes_of(entries.filter(|&entry| entry != crate::NONE));
+            }
             if std::mem::take(&mut self.bodies.slab[body].dirty) && !self.puts_off(body, agenda) {
                 self.settle(body, agenda);
             }

@@ -19,6 +19,9 @@ impl Solver {
     /// Joins the bodies at a constraint that has just been attached, if it is rigid and one of them is small.
     pub(crate) fn join_bodies(&mut self, constraint: u32) {
         self.bodies.make_stale(constraint);
+        for index in 0..self.graph.constraints[constraint].terms.into() {
+            self.bodies.slab[self.graph.nodes[self.graph.any_node(constraint, index)].body].is_unread = false;
+        }
         if !self.could_be_rigid(constraint) || self.reads_a_slot(constraint, 2) {
             return;
         }

@@ -6,8 +6,7 @@
 
 use std::collections::VecDeque;
 
-use smallvec::SmallVec;
-
+use crate::anticipate::FETCHED;
 use crate::graph::PASSIVE;
 use crate::slab::NONE;
 use crate::{Attr, Priority, Rank, Solver};
@@ -42,10 +41,36 @@ impl Newest {
 impl Solver {
     /// Brings into the cache what writing some attributes reads, one step for all at a time. It changes nothing.
     pub fn fetch_wishes(&self, attrs: &[Attr]) {
-        let nodes =
-            SmallVec::<[u32; 64]>::from_iter(attrs.iter().map(|&attr| self.node_of(attr).unwrap_or(PASSIVE)));
-        let parts = nodes.iter().fold(0, |sum, &node| sum ^ self.graph.nodes[node].part);
-        std::hint::black_box(attrs.iter().fold(parts, |sum, &attr| sum ^ self.written(attr).0 as u32));
+        for attrs in attrs.chunks(FETCHED) {
+            let (mut nodes, mut sum) = ([PASSIVE; FETCHED], 0);
+            let nodes = &mut nodes[..attrs.len()];
+            nodes
+                .iter_mut()
+                .zip(attrs)
+                .for_each(|(node, &attr)| *node = self.node_of(attr).unwrap_or(PASSIVE));
+            nodes.iter().for_each(|&node| sum ^= self.graph.nodes[node].part);
+            attrs.iter().for_each(|&attr| sum ^= self.written(attr).1.part());
+            for node in nodes.iter().map(|&node| &self.graph.nodes[node]) {
+                sum ^= self.bodies.slab[node.body].entry ^ self.groups.parts.group(node.part);
+            }
+            std::hint::black_box(sum);
+        }
+    }
+
+    /// Goes through some items, and [fetches](Self::fetch_wishes) their attributes a little ahead.
+    pub fn fetching<'a, T>(
+        &self,
+        items: &'a [T],
+        attr: impl Fn(&T) -> Option<Attr>,
+    ) -> impl Iterator<Item = &'a T> {
+        items.chunks(FETCHED).flat_map(move |some| {
+            if some.len() >= FETCHED / 8 {
+                self.fetch_wishes(&smallvec::SmallVec::<[_; FETCHED]>::from_iter(
+                    some.iter().filter_map(&attr),
+                ));
+            }
+            some
+        })
     }
 
     /// Plans the risen wishes, or touches the parts that must. Plan those next, before anything else changes.
@@ -60,7 +85,13 @@ impl Solver {
             self.graph.nodes[*node].part != PASSIVE
         });
         risen.sort_unstable_by_key(|&(body, _)| body);
+        let (mut done, mut fetched) = (0, FETCHED);
         for rivals in risen.chunk_by(|a, b| a.0 == b.0) {
+            done += rivals.len();
+            if let Some(coming) = risen.get(fetched..done + FETCHED).filter(|_| fetched < done) {
+                self.fetch_wishes_of(coming.iter().map(|&(_, node)| node));
+                fetched += coming.len();
+            }
             let (body, nodes) = (rivals[0].0, rivals.iter().map(|&(_, node)| node));
             let best = nodes.clone().max_by_key(|&node| self.graph.wish(node)).expect("there is one");
             if !self.outranks_definitions(self.graph.wish(best).rank, body) {

@@ -95,7 +95,16 @@ impl Solver {
         if distance == 0 && is_whole && (before.slot, before.role) == (slot, role) {
             return true;
         }
+        let base = before.base.wrapping_add(distance);
+        let stands = (before.role, role) == (Role::Still, Role::Still);
+        if before.is_unread && stands && !before.wild && is_tame(wanted) && is_tame(base) {
+            self.bodies.slab[handle].base = base;
+            self.bodies.log.reshaped(handle);
+            self.changed += before.size as usize;
+            return true;
+        }
         self.list_ports(handle, &mut agenda.members, &mut agenda.ports);
+        self.bodies.slab[handle].is_unread = agenda.ports.is_empty();
         agenda.ports.retain(|&port| port != before.driver);
         let is_busy = agenda.ports.len() + agenda.members.len() > self.graph.tuning.most_ports;
         if if slot == STILL { distance != 0 && (is_busy || !agenda.ports.is_empty()) } else { is_busy } {

@@ -88,6 +88,7 @@ impl Solver {
         is_loose: impl Fn(&Self, u32) -> bool,
     ) -> Vec<u32> {
         self.list_members(handle, members);
+        self.bodies.slab[handle].is_unread = false;
         self.graph.nodes[members[0].0].up = NONE;
         let mut pieces = vec![handle];
         for &(node, link) in &members[1..] {

@@ -158,8 +158,9 @@ impl<E: End, const SLOTS: usize> Arena<E, SLOTS> {
     /// Brings into the cache what finding, adding or removing some strings reads.
     pub fn fetch<'a>(&self, texts: impl Iterator<Item = &'a str>) {
         let hashes = smallvec::SmallVec::<[u64; 64]>::from_iter(texts.map(hash_of));
-        let slots = hashes.iter().filter_map(|&hash| self.index.iter_hash(hash).next());
-        std::hint::black_box(slots.fold(0, |sum, slot| sum ^ slot));
+        let slots = hashes.iter().filter_map(|&hash| self.index.iter_hash(hash).next().copied());
+        let slots = smallvec::SmallVec::<[u32; 64]>::from_iter(slots);
+        std::hint::black_box(slots.iter().fold(0, |sum, &slot| sum ^ self.get(slot).len()));
     }
 
     /// Every slot whose string another holds too, and perhaps some more. One may come twice.

@@ -33,6 +33,8 @@ pub struct Tuning {
     pub(crate) annex_from_bytes: usize,
     /// How many slots share an entry in the layout's index of identities.
     pub block_slots_log2: u8,
+    /// With so many ops, an edit that only moves things is held in case its writer moves them again.
+    pub frame_from_ops: usize,
     /// A walk upstream that meets this many attributes is kept as a basin.
     pub basin_from_attributes: usize,
     /// How many basins are kept.
@@ -56,6 +58,7 @@ impl Tuning {
         closing_step: 256,
         annex_from_bytes: 2 << 20,
         block_slots_log2: 5,
+        frame_from_ops: 256,
         basin_from_attributes: 256,
         max_basins: 32,
         max_definitions: 20_000,
@@ -74,6 +77,7 @@ impl Tuning {
         closing_step: 3,
         annex_from_bytes: 256,
         block_slots_log2: 1,
+        frame_from_ops: 2,
         basin_from_attributes: 3,
         max_basins: 3,
         max_definitions: 50,

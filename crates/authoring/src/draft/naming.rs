@@ -23,7 +23,8 @@ pub(super) enum Threat {
 /// The sources that an edit may have displaced so far.
 #[derive(Default)]
 pub(super) struct Exposed {
-    writes: Vec<(Priority, Id, Field)>,
+    /// Each with its handle at the time, which is only a hint.
+    writes: Vec<(Priority, Id, Field, Attr)>,
     /// What is sure to be named: colleagues' sources that it writes, and the checks of the shapes that it deletes.
     fallen: Vec<Id>,
     /// The indices and attributes of its own writes since the last op that could have changed a handle.
@@ -49,7 +50,7 @@ impl Exposed {
     fn add(&mut self, layout: &Layout, attr: Attr) {
         if let Some(write) = nameable(layout, attr) {
             let (shape, field) = layout.raw().place(attr);
-            self.writes.push((write, layout.raw().shape_id(shape), field.clone()));
+            self.writes.push((write, layout.raw().shape_id(shape), field.clone(), attr));
         }
     }
 }
@@ -119,8 +120,8 @@ impl Draft<'_> {
         let find = |shape: Id, field: &Field| {
             raw.attr(raw.find_shape(shape).filter(|it| !self.doomed.shapes.contains(it))?, field)
         };
-        let mut known = exposed.own.iter().peekable();
-        let own = self.ops.iter().enumerate().filter_map(|(index, op)| {
+        let mut known = raw.solver().fetching(&exposed.own, |it| Some(it.1)).peekable();
+        let own = self.ops.iter().enumerate().filter_map(move |(index, op)| {
             let Op::Write { shape, field, .. } = op else { return None };
             let (write, shape) = (super::op_priority(edit, start + index), shape.resolve(edit));
             let attr = known.next_if(|it| it.0 as usize == index).map(|it| it.1);
@@ -130,8 +131,10 @@ impl Draft<'_> {
         let is_seen = |it: &Priority| {
             it.writer() == edit.writer() || self.sight.is_none_or(|sight| sight.includes(layout, *it))
         };
-        let others =
-            exposed.writes.iter().filter(|(write, shape, field)| has_fallen(*write, find(*shape, field)));
+        let others = raw
+            .solver()
+            .fetching(&exposed.writes, |it| it.3.is_cell().then_some(it.3))
+            .filter(|(write, shape, field, _)| has_fallen(*write, find(*shape, field)));
         let named = others.map(|it| it.0).chain(exposed.fallen.iter().copied()).chain(own);
         ops_naming(edit, named.filter(is_seen).collect()).into_iter().try_for_each(|op| self.push(op))
     }

@@ -115,22 +115,22 @@ impl Draft<'_> {
         self.solve();
         let (raw, mut writes, mut locked) =
             (self.layout.raw(), Vec::with_capacity(2 * names.len()), Vec::new());
-        let mut shapes = Vec::with_capacity(names.len());
+        let mut holds = self.layout.holds();
         for names in names.chunks(FETCHED_OPS) {
             raw.fetch_shapes(names.iter().map(String::as_str));
-            names.iter().try_for_each(|name| self.shape(name).map(|it| shapes.push(it)))?;
-            let firsts =
-                shapes[shapes.len() - names.len()..].iter().filter_map(|&it| Some(raw.attrs(it).next()?.1));
-            raw.solver().fetch_wishes(&SmallVec::<[_; FETCHED_OPS]>::from_iter(firsts));
-        }
-        let mut holds = self.layout.holds();
-        for (name, shape) in names.iter().zip(shapes) {
-            for (field, attr) in raw.attrs(shape).take(MOST_POSITIONS) {
-                let distance = match field {
-                    Field::X | Field::X1 | Field::X2 if dx != 0 => dx,
-                    Field::Y | Field::Y1 | Field::Y2 if dy != 0 => dy,
-                    _ => continue,
-                };
+            let mut positions = Vec::with_capacity(MOST_POSITIONS * names.len());
+            for name in names {
+                let shape = self.shape(name)?;
+                for (field, attr) in raw.attrs(shape).take(MOST_POSITIONS) {
+                    let distance = match field {
+                        Field::X | Field::X1 | Field::X2 if dx != 0 => dx,
+                        Field::Y | Field::Y1 | Field::Y2 if dy != 0 => dy,
+                        _ => continue,
+                    };
+                    positions.push((attr, name, shape, field, distance));
+                }
+            }
+            for &(attr, name, shape, field, distance) in raw.solver().fetching(&positions, |it| Some(it.0)) {
                 if holds.on(attr) != Hold::Free {
                     locked.push((shape, Some(attr)));
                     continue;
@@ -199,7 +199,8 @@ impl Draft<'_> {
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() {
             self.solve();
         }
-        let (gears, mark) = (self.gears_near(writes.iter().filter_map(|it| it.attr)), self.mark());
+        let attrs = self.layout.raw().solver().fetching(&writes, |it| it.attr).filter_map(|it| it.attr);
+        let (gears, mark) = (self.gears_near(attrs), self.mark());
         let [mut followers, mut sources] = [(); 2].map(|()| SmallVec::<[usize; 4]>::new());
         for (first, some) in (0..).step_by(FETCHED_OPS).zip(writes.chunks(FETCHED_OPS)) {
             let attrs = SmallVec::<[Attr; FETCHED_OPS]>::from_iter(some.iter().filter_map(|it| it.attr));
@@ -212,7 +213,14 @@ impl Draft<'_> {
         }
         self.ops.reserve(writes.len() + NOTES);
         self.undo.reserve(writes.len());
-        sources.into_iter().chain(followers).rev().try_for_each(|index| self.write(&mut writes[index]))?;
+        for some in followers.rchunks(FETCHED_OPS).chain(sources.rchunks(FETCHED_OPS)) {
+            if writes.len() > FETCHED_OPS {
+                let attrs =
+                    SmallVec::<[Attr; FETCHED_OPS]>::from_iter(some.iter().filter_map(|&it| writes[it].attr));
+                self.layout.raw().solver().fetch_wishes(&attrs);
+            }
+            some.iter().rev().try_for_each(|&index| self.write(&mut writes[index]))?;
+        }
         self.steady_writes(&gears, mark)
     }
 

@@ -171,3 +171,26 @@ fn an_author_who_misses_the_ruling_is_told_once_even_in_a_later_copy() {
         assert_eq!(is_told(&mut script), is_news);
     }
 }
+
+#[test]
+fn a_backlog_takes_its_share_while_colleagues_edit_and_new_edits_are_not_paced() {
+    let sent_in_100_ms = |has_company: bool, is_backlog: bool| {
+        let mut script = Script::open(|_| {});
+        script.copy.set_online(!is_backlog);
+        (1..=5_000).for_each(|mm| script.set("A.x", mm));
+        if is_backlog {
+            script.copy.set_online(true);
+            script.advance();
+            script.serve();
+        }
+        for mm in 0..10 {
+            let feeds = Vec::from_iter(has_company.then(|| script.colleague(&set("B.x", mm))));
+            script.receive(feeds);
+            script.save_and_feed();
+            script.idle_ms(10);
+        }
+        5_000 - script.copy.unsaved()
+    };
+    assert!((1_000..3_500).contains(&sent_in_100_ms(true, true)));
+    assert_eq!([sent_in_100_ms(false, true), sent_in_100_ms(true, false)], [5_000; 2]);
+}

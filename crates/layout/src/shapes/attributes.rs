@@ -24,6 +24,13 @@ impl Shapes {
         self.standard(shape).iter().enumerate().map(move |(index, field)| (field, first.nth(index)))
     }
 
+    /// The attribute of one of those.
+    #[inline]
+    pub fn standard_attr(&self, shape: u32, field: &Field) -> Option<Attr> {
+        let shape = &self.slab[shape];
+        field.standard_index(shape.is_pipe()).map(|index| shape.first().nth(index))
+    }
+
     /// The column of a further field, if any shape has that.
     #[inline]
     pub fn column(&self, field: &Field) -> Option<Column> {
@@ -71,10 +78,9 @@ impl Layout {
 
     #[inline]
     pub(crate) fn attr(&self, shape: u32, field: &Field) -> Option<Attr> {
-        match field.standard_index(self.shapes.slab[shape].is_pipe()) {
-            Some(index) => Some(self.shapes.slab[shape].first().nth(index)),
-            None => self.further_attr(shape, field).map(|(_, attr)| attr),
-        }
+        self.shapes
+            .standard_attr(shape, field)
+            .or_else(|| self.further_attr(shape, field).map(|(_, attr)| attr))
     }
 
     fn further_attr(&self, shape: u32, field: &Field) -> Option<(&Field, Attr)> {
@@ -137,6 +143,7 @@ impl Layout {
     }
 
     /// Takes a write if it outranks the attribute's, adding the attribute if need be. An origin never changes.
+    #[inline]
     pub(crate) fn merge_write(&mut self, shape: u32, field: &Field, value: &Value, priority: Priority) {
         self.merge_raw(shape, field, |texts| value.to_raw(field.is_text(), texts), priority);
     }

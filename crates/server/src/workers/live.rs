@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Edit, Layout};
+use loft_layout::{Base, Edit, Frames, Layout};
 use loft_settlement::Understudy;
 use loft_wire::{FeedItem, ToCopy, Vector};
 
@@ -84,6 +84,7 @@ pub(crate) struct Live {
     /// A checkpoint and the items since, which stand in for the layout until that is first needed.
     unbuilt: Option<(Bytes, Vec<FeedItem>)>,
     layout: Layout,
+    frames: Frames,
     unsolved_edits: usize,
     /// During an audit.
     understudy: Option<Box<Understudy>>,
@@ -94,6 +95,7 @@ impl Live {
         Self {
             unbuilt: checkpoint.map(|it| (it, Vec::new())),
             layout: Layout::new(),
+            frames: Frames::default(),
             unsolved_edits: 0,
             understudy: None,
         }
@@ -120,17 +122,35 @@ impl Live {
     }
 
     pub fn solved(&mut self) -> &mut Layout {
+        self.frames.finish(&mut self.layout);
         self.layout.solve();
         self.unsolved_edits = 0;
         &mut self.layout
     }
 
+    fn apply(&mut self, item: &FeedItem) -> Result<(), Failure> {
+        let FeedItem::Batch { edits, .. } = item else {
+            if item.is_patch() {
+                self.frames.finish(&mut self.layout);
+            }
+            return apply(&mut self.layout, item).map(drop);
+        };
+        self.unsolved_edits += edits.len();
+        for bytes in edits {
+            self.frames.apply(&mut self.layout, Edit::decode(bytes)?);
+        }
+        Ok(())
+    }
+
     pub fn run(&mut self, task: LiveTask) -> Result<Option<Finished>, Failure> {
         self.build()?;
+        if !matches!(task, LiveTask::Apply(_)) {
+            self.frames.finish(&mut self.layout);
+        }
         Ok(match task {
             LiveTask::Apply(items) => {
                 for item in &items {
-                    self.unsolved_edits += apply(&mut self.layout, item)?;
+                    self.apply(item)?;
                     if self.unsolved_edits > MAX_UNSOLVED_EDITS {
                         self.solved();
                     }
