@@ -39,6 +39,8 @@ pub struct Node {
     /// How far its monotonic clock has jumped.
     pub jumped_us: i64,
     pub notices: Vec<Notice>,
+    /// For its next start.
+    pub bookmark: Option<loft_server::Bookmark>,
 }
 
 impl Node {
@@ -53,6 +55,7 @@ impl Node {
             clock_error_us: 0,
             jumped_us: 0,
             notices: Vec::new(),
+            bookmark: None,
         }
     }
 }
@@ -356,6 +359,7 @@ impl Cluster {
         self.starts += 1;
         let mut config = Config::of(server, self.nodes[server].roster.clone(), self.starts);
         (self.tune)(&mut config);
+        config.bookmark = self.nodes[server].bookmark.take();
         let (started, workers) = loft_server::start(config, store.unwrap(), self.now(server)).unwrap();
         self.nodes[server].running = Some(Running { server: started, workers, jobs: Default::default() });
     }

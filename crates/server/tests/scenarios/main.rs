@@ -16,6 +16,7 @@ mod lasting;
 mod members;
 mod overdue;
 mod register;
+mod rest;
 mod restart;
 mod restored;
 mod room;

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
-fn copy_of(folder: &Path) -> TempDir {
+pub fn copy_of(folder: &Path) -> TempDir {
     let copy = TempDir::new().unwrap();
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
@@ -20,7 +20,7 @@ fn copy_of(folder: &Path) -> TempDir {
 }
 
 /// Puts a folder back without a trace.
-fn roll_back(cluster: &Cluster, server: usize, snapshot: &TempDir) {
+pub fn roll_back(cluster: &Cluster, server: usize, snapshot: &TempDir) {
     for file in
         fs::read_dir(snapshot.path()).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity")
     {
