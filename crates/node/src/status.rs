@@ -41,6 +41,9 @@ pub struct NodeStatus {
     /// Whether it rests. Its machine then answers for it.
     #[serde(default)]
     pub is_resting: bool,
+    /// Whether it has yet to run since its machine started, so that waking it would count as a restart.
+    #[serde(default)]
+    pub awaits_turn: bool,
     /// How long it has run.
     pub uptime_s: u64,
     /// Its resident memory.
@@ -139,8 +142,6 @@ pub(crate) async fn of_relay(node: &Node) -> Option<loft_relay::Status> {
 impl NodeStatus {
     /// That of a server with no process. `last` is what it said as it came to rest.
     pub(crate) fn at_rest(name: &str, roster: u64, last: Option<&Self>) -> Self {
-        let unvouched =
-            "it has yet to run since its machine started, and will when it is called or in its turn";
         Self {
             answered_by: Some(name.into()),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -152,7 +153,8 @@ impl NodeStatus {
             memory_bytes: 0,
             certificate_days: None,
             forks: Vec::new(),
-            ailments: Vec::from_iter(last.is_none().then(|| unvouched.into())),
+            ailments: Vec::new(),
+            awaits_turn: last.is_none(),
             ..last.cloned().unwrap_or_default()
         }
     }
@@ -184,6 +186,7 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
             .certificate_expires_s
             .and_then(|it| crate::tls::days_left(it, node.gate.now_s())),
         is_resting,
+        awaits_turn: false,
         is_full: false,
         ailments: node.ailments.all(),
         problem,

@@ -20,7 +20,7 @@ pub struct Config {
     /// How long it must be unused before it comes to rest, if its driver can wake it.
     pub rest_after_us: Option<u64>,
 
-    /// How often timers are checked, unless the server rests. Keep it under [`loft_wire::HEARTBEAT_US`].
+    /// How often timers are checked, unless the server is idle. Keep it under [`loft_wire::HEARTBEAT_US`].
     pub tick_us: u64,
     /// The least time between two batches. An edit that arrives after a pause does not wait.
     pub batch_interval_us: u64,

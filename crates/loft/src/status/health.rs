@@ -87,7 +87,9 @@ impl Survey<'_> {
         let known = joined([hindrance(answer), lasting]).or_else(|| self.unchecked(status));
         let fullness = status.is_full.then(|| "at its limit of connections: it closes new ones".into());
         let ailments = joined(status.ailments.iter().cloned().map(Some));
-        joined([known, ailments, fullness, status.certificate_days.map(expiry)])
+        let turn =
+            status.awaits_turn.then(|| "waiting for its turn to run, since its machine has started".into());
+        joined([known, ailments, turn, fullness, status.certificate_days.map(expiry)])
     }
 
     /// What is amiss with a server that waiting for it to start would not mend.

@@ -92,6 +92,27 @@ impl Machine {
         &self,
         id: &str,
         reach: Reach,
+        head: Parts,
+        body: Body,
+    ) -> Result<Response, Problem> {
+        if is_use(&head.method, route_of(head.uri.path())) {
+            self.wake(id).await;
+            return self.pass_to_server(id, reach, head, body).await;
+        }
+        if let Some(answer) = self.answer_for(id, &head).await {
+            return answer;
+        }
+        match self.pass_to_server(id, reach, head.clone(), body).await {
+            // It may have come to rest just then.
+            Err(problem) => self.answer_for(id, &head).await.unwrap_or(Err(problem)),
+            answer => answer,
+        }
+    }
+
+    async fn pass_to_server(
+        &self,
+        id: &str,
+        reach: Reach,
         mut head: Parts,
         body: Body,
     ) -> Result<Response, Problem> {
@@ -102,11 +123,6 @@ impl Machine {
                 .oneshot(Request::from_parts(head, body))
                 .await
                 .into_response());
-        }
-        if is_use(&head.method, route_of(head.uri.path())) {
-            self.wake(id).await;
-        } else if let Some(answer) = self.answer_for(id, &head).await {
-            return answer;
         }
         head.headers = end_to_end(head.headers);
         head.headers.remove(EXPECT);

@@ -55,7 +55,7 @@ impl Server {
 
     fn advance(&mut self) -> Result<(), String> {
         let now_us = self.cx.now_us();
-        let is_tick = now_us >= self.next_tick_us || self.tempo == Tempo::Resting && self.is_stirred();
+        let is_tick = now_us >= self.next_tick_us || self.tempo == Tempo::Idle && self.is_stirred();
         if is_tick {
             self.chain.with(|consensus| consensus.tick(now_us));
             self.cx.tick_requests();

@@ -131,6 +131,8 @@ impl Server {
             State::Parting { .. } if !are_all_drowsy() => State::Drowsy,
             State::Parting { since_us }
                 if cx.since(since_us) >= PARTING_SILENCES * cx.config.silence_us
+// A checkup is no use, or asking for the status would keep the layout awake.
+&& !self.audit.is_at_work()
                     && self.shelf.is_packed(cx, &self.settlement.place().done) =>
             {
                 self.log.records.push(Logged::Bookmark(Bookmark(cx.stream.run)));
@@ -165,7 +167,6 @@ impl Server {
             && ledger.rulings.released.covers(&ledger.reach())
             && self.settlement.place().done.rulings == ledger.rulings.count
             && !ledger.doubts.is_open
-            && !self.audit.is_at_work()
             && !self.is_damaged()
             && self.damage.is_none()
             && self.whole().is_ok()

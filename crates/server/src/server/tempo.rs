@@ -11,11 +11,11 @@ use crate::members::Edition;
 
 /// An alert outlasts its cause by this many reports, since any may be lost.
 const ALERT_REPORTS: u64 = 5;
-/// So many reports fit in a silence while a server is steady, and while it rests.
+/// So many reports fit in a silence while a server is steady, and while it is idle.
 const STEADY_REPORTS: u64 = 10;
-const RESTING_REPORTS: u64 = 5;
-/// A server rests after this many silences in which nothing has happened.
-const SILENCES_BEFORE_REST: u64 = 3;
+const IDLE_REPORTS: u64 = 5;
+/// A server is idle after this many silences in which nothing has happened.
+const SILENCES_BEFORE_IDLE: u64 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Tempo {
@@ -24,7 +24,7 @@ pub(super) enum Tempo {
     Alert,
     Steady,
     /// No server has a copy, and nothing changes.
-    Resting,
+    Idle,
 }
 
 impl Tempo {
@@ -32,7 +32,7 @@ impl Tempo {
         config.report_interval_us.max(match self {
             Tempo::Alert => 0,
             Tempo::Steady => config.silence_us / STEADY_REPORTS,
-            Tempo::Resting => config.silence_us / RESTING_REPORTS,
+            Tempo::Idle => config.silence_us / IDLE_REPORTS,
         })
     }
 
@@ -40,14 +40,14 @@ impl Tempo {
     pub fn near_interval_us(self, config: &Config) -> u64 {
         match self {
             Tempo::Steady => self.report_interval_us(config).min(2 * config.report_interval_us),
-            Tempo::Alert | Tempo::Resting => self.report_interval_us(config),
+            Tempo::Alert | Tempo::Idle => self.report_interval_us(config),
         }
     }
 
     pub fn tick_us(self, config: &Config) -> u64 {
         match self {
             Tempo::Alert | Tempo::Steady => config.tick_us,
-            Tempo::Resting => self.report_interval_us(config).min(loft_consensus::LONGEST_TICK_US),
+            Tempo::Idle => self.report_interval_us(config).min(loft_consensus::LONGEST_TICK_US),
         }
     }
 }
@@ -99,10 +99,10 @@ impl Server {
         self.signs = Signs { news, first_unshown, progress: self.progress(), ..self.signs };
         self.tempo = if cx.since(self.signs.alerted_us) < ALERT_REPORTS * cx.config.report_interval_us {
             Tempo::Alert
-        } else if cx.since(self.signs.stirred_us) < SILENCES_BEFORE_REST * cx.config.silence_us {
+        } else if cx.since(self.signs.stirred_us) < SILENCES_BEFORE_IDLE * cx.config.silence_us {
             Tempo::Steady
         } else {
-            Tempo::Resting
+            Tempo::Idle
         };
     }
 
@@ -118,7 +118,7 @@ impl Server {
             || cx.config.peers().any(is_half_linked)
     }
 
-    /// Whether something keeps it from resting.
+    /// Whether something keeps it from being idle.
     pub(super) fn is_stirred(&self) -> bool {
         let cx = &self.cx;
         self.copies.has_connections()

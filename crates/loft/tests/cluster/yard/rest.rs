@@ -8,7 +8,7 @@ use super::{api, command, copy, listed, restart, run};
 use crate::harness::{Cluster, eventually};
 
 fn status(file: &Path) -> Value {
-    let output = command(file, "status --layout hull --json --no-digests").output().unwrap();
+    let output = command(file, "status --layout hull --json").output().unwrap();
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
@@ -56,7 +56,7 @@ fn a_layout_rests_through_a_status_and_a_restart_and_wakes_with_a_machine_dead()
 }
 
 #[test]
-fn a_resting_server_is_moved_and_is_made_up_for_if_its_disk_is_lost() {
+fn a_layout_rests_again_after_a_drain_a_lost_disk_and_a_dead_machine() {
     let mut cluster = Cluster::start(&["--sites", "1", "--machines", "4", "--rest-after", "1s"]);
     let file = &cluster.path();
     run(file, "layout create hull");
@@ -71,6 +71,11 @@ fn a_resting_server_is_moved_and_is_made_up_for_if_its_disk_is_lost() {
     std::fs::remove_dir_all(cluster.dir().join(wiped).join("layouts/hull")).unwrap();
     restart(&mut cluster, wiped);
     wait_until_it_rests(file);
+    run(file, &format!("machine resume {drained}"));
+    run(file, "machine replace-after 6s");
     cluster.kill(dead);
+    eventually("its servers are replaced", || !run(file, "layout list").contains(dead));
+    run(file, "machine replace-after 2m");
+    wait_until_it_rests(file);
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
 }
