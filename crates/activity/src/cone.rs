@@ -54,11 +54,14 @@ impl Cone {
     /// Takes in what a step had taken away from it, once the layout has been taken back past that.
     pub fn widen(&mut self, layout: &Layout, row: &Replaced) {
         let (raw, solver) = (layout.raw(), layout.raw().solver());
+        let returned = FxHashSet::from_iter(row.shapes.iter().map(|it| it.id));
         for (tie, shapes) in row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks()) {
             // A tie does not come back while a step that deleted one of its shapes is left out.
             let absent = shapes.iter().copied().filter(|&shape| raw.find_shape(shape).is_none());
             self.subjects.extend(absent.map(Subject::end_of));
             if shapes.iter().any(|shape| self.subjects.contains(&Subject::of(shape))) {
+                // Nothing about what has just come back has been left out yet, so wanting it now may save an attempt.
+                self.subjects.extend(shapes.iter().filter(|shape| returned.contains(shape)).map(Subject::of));
                 self.add_maker(tie);
             }
             let is_held = |attr| {

@@ -46,6 +46,16 @@ pub struct Connector {
     is_waking: Arc<AtomicBool>,
 }
 
+/// The context of a [call](Connector::call)'s error if no server refused it, so that it may succeed later.
+#[derive(Debug)]
+pub struct Unanswered;
+
+impl std::fmt::Display for Unanswered {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("no server could answer")
+    }
+}
+
 impl Connector {
     /// For a client.
     pub fn new(cluster: &ClusterFile) -> Result<Self> {
@@ -151,7 +161,7 @@ impl Connector {
             };
             problem = anyhow!("{} at {}: {}", node.name, node.address, cause.trim_end());
         }
-        Err(problem.context("no server could answer"))
+        Err(problem.context(Unanswered))
     }
 
     /// Waits until a node has answered nothing at all for a while. A long request alone cannot tell a frozen one from a busy one.

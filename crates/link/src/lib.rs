@@ -25,7 +25,9 @@ mod window;
 
 pub use authority::{Authority, certificate_path};
 pub use behind::{Child, Inward, serve_behind};
-pub use connector::{Connector, Endpoint, READ_BUFFER_BYTES, Socket, ends_of, frames_up_to, message_in};
+pub use connector::{
+    Connector, Endpoint, READ_BUFFER_BYTES, Socket, Unanswered, ends_of, frames_up_to, message_in,
+};
 pub use listener::{Caller, serve, serve_with_shortcuts};
 pub use outside::outside_client;
 pub use places::{Place, Places};

@@ -57,8 +57,8 @@ fn parse_since(text: &str) -> Result<(&'static str, u128), &'static str> {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let remote = args.target.open().await?;
-    let sync = !args.no_sync && remote.can_sync().await;
-    let mut query = vec![("sync", sync.to_string()), ("timeout_ms", TIMEOUT_MS.into())];
+    let sync = !args.no_sync && remote.can_settle().await;
+    let mut query = vec![("timeout_ms", TIMEOUT_MS.into())];
     let (before, limit) =
         (args.before.map(|it| it.to_string()), args.change.is_none().then(|| args.limit.to_string()));
     let given = [

@@ -4,16 +4,17 @@ use std::io::{ErrorKind, Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use loft_activity::Cursor;
+use loft_link::Unanswered;
 use serde_json::Value;
 
 use crate::activity::TIMEOUT_MS;
 use crate::remote::{Target, text};
+use crate::terminal::exit_status;
 
 const WAIT_MS: &str = "10000";
-/// A server that has not answered by then, well past its own limit, is passed over.
-const PATIENCE: Duration = Duration::from_secs(70);
+const PAUSE: Duration = Duration::from_secs(2);
 
 /// Print the changes after a cursor as JSON Lines, a page a line, each with the cursor to go on from
 #[derive(clap::Args)]
@@ -35,17 +36,23 @@ pub struct Args {
 pub async fn run(Args { target, cursor, follow, .. }: Args) -> Result<ExitCode> {
     let remote = target.open().await?;
     let (mut cursor, mut is_first) = (cursor.map(|it| it.to_string()), true);
-    let sync = !follow && remote.can_sync().await;
+    let is_whole = follow || remote.can_settle().await;
     loop {
         let mut query = vec![("timeout_ms", TIMEOUT_MS)];
         query.extend(cursor.as_deref().map(|cursor| ("cursor", cursor)));
-        query.extend(if is_first {
-            sync.then_some(("sync", "true"))
-        } else {
-            follow.then_some(("wait_ms", WAIT_MS))
-        });
-        let answer =
-            remote.call(|node| node.get("changes").query(&query).timeout(PATIENCE)).await?.text().await?;
+        query.extend((follow && !is_first).then_some(("wait_ms", WAIT_MS)));
+        let ask = async {
+            let answer = remote.call(|node| node.get("changes").query(&query)).await?;
+            answer.text().await.context(Unanswered)
+        };
+        let answer = match ask.await {
+            Err(error) if follow && error.is::<Unanswered>() => {
+                eprintln!("loft: trying again: {error:#}");
+                tokio::time::sleep(PAUSE).await;
+                continue;
+            }
+            answer => answer?,
+        };
         let page: Value = serde_json::from_str(&answer)?;
         let has_moved = cursor.replace(text(&page["cursor"])) != cursor;
         if std::mem::take(&mut is_first) || has_moved {
@@ -55,7 +62,7 @@ pub async fn run(Args { target, cursor, follow, .. }: Args) -> Result<ExitCode> 
             }
         }
         if !follow && page["more"] != true {
-            return Ok(ExitCode::SUCCESS);
+            return Ok(exit_status(is_whole));
         }
     }
 }

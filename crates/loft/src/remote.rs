@@ -93,8 +93,17 @@ impl Remote {
 
     /// Whether the server soon has all that any site has saved. If not, it says so.
     pub async fn can_sync(&self) -> bool {
+        self.syncs_for("shapes").await
+    }
+
+    /// The same, once that is in its record too.
+    pub async fn can_settle(&self) -> bool {
+        self.syncs_for("changes").await
+    }
+
+    async fn syncs_for(&self, route: &str) -> bool {
         let query = [("limit", "1"), ("sync", "true"), ("timeout_ms", SYNC_PATIENCE_MS)];
-        let outcome = self.call(|node| node.get("shapes").query(&query)).await;
+        let outcome = self.call(|node| node.get(route).query(&query)).await;
         let complain = |error: &_| {
             eprintln!("loft: edits saved at other sites may be missing: {}", advising(error, None));
         };

@@ -1,9 +1,11 @@
 //! Who changed what, and following that from a cursor.
 
+use std::fs::File;
+
 use serde_json::{Value, json};
 
 use super::{beside, command, copy_for, json_of, run, wipe};
-use crate::harness::{Api, Cluster, eventually, failure_of};
+use crate::harness::{Api, Cluster, Process, eventually, failure_of};
 
 fn column(answer: &Value, list: &str, field: &str) -> Value {
     answer[list].as_array().unwrap().iter().map(|it| it[field].clone()).collect()
@@ -92,4 +94,19 @@ fn a_follower_misses_nothing_across_a_restart_a_wipe_a_heal_and_an_overdue_edit(
     laptop.sync();
     assert_eq!(follow(&cluster, "a"), json!(["Late"]));
     assert_eq!(api.expect(410, "changes?cursor=ff-1", None)["reason"], "gap");
+}
+
+#[test]
+fn following_goes_on_after_the_only_server_has_been_away() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let complaints = beside(&cluster, "complaints");
+    let mut follow = command(&cluster, "changes --follow");
+    let follower = Process::start(follow.stderr(File::create(&complaints).unwrap()));
+    let has_printed = |text: &str| follower.lines.try_iter().any(|line| line.contains(text));
+    eventually("the first cursor", || has_printed("cursor"));
+    cluster.kill("a-1");
+    eventually("its complaint", || std::fs::read_to_string(&complaints).unwrap().contains("trying again"));
+    cluster.restart("a-1");
+    cluster.copy("a").save_box("A", 0);
+    eventually("the change", || has_printed(r#""shapes":["A"]"#));
 }
