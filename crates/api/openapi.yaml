@@ -203,6 +203,81 @@ paths:
         "200": { $ref: "#/components/responses/Problems" }
         default: { $ref: "#/components/responses/Refused" }
 
+  /freezes:
+    get:
+      operationId: listFreezes
+      summary: Every freeze, oldest first
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The freezes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [freezes]
+                properties:
+                  freezes: { type: array, items: { $ref: "#/components/schemas/Freeze" } }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /freezes/{name}:
+    get:
+      operationId: getFreeze
+      summary: One freeze
+      parameters:
+        - $ref: "#/components/parameters/freeze"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The freeze.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Freeze" }
+        default: { $ref: "#/components/responses/Refused" }
+    put:
+      operationId: freeze
+      summary: Freeze the shapes that match a query now, and wait for the verdict. For editors
+      description: It needs no draft. A repeat of one that was carried out gets 409 `duplicate`.
+      parameters:
+        - $ref: "#/components/parameters/freeze"
+        - { name: where, in: query, required: true, schema: { type: string } }
+        - { name: note, in: query, description: The reason., schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Accepted" }
+        default: { $ref: "#/components/responses/Refused" }
+    delete:
+      operationId: thaw
+      summary: End a freeze, and wait for the verdict. For its owner or an administrator
+      parameters:
+        - $ref: "#/components/parameters/freeze"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Accepted" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /freezes/{name}/mend:
+    post:
+      operationId: mend
+      summary: Bring back the shapes that a freeze has lost, and wait for the verdict. For editors
+      parameters:
+        - $ref: "#/components/parameters/freeze"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Accepted" }
+        default: { $ref: "#/components/responses/Refused" }
+
   /digest:
     get:
       operationId: getDigest
@@ -862,6 +937,7 @@ components:
       schema: { type: string, minLength: 1 }
       example: V1
     release: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/ReleaseName" } }
+    freeze: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     after:
       name: after
       in: query
@@ -912,6 +988,17 @@ components:
               event: { const: problems }
               problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
               count: { type: integer }
+    Accepted:
+      description: The edit is saved, and its verdict accepts it.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [event, edit]
+            properties:
+              event: { const: saved }
+              edit: { $ref: "#/components/schemas/EditId" }
+              shapes: { type: integer, description: How many it has frozen or brought back. }
     Refused:
       description: |
         400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 405 `malformed`; 409 a request that does
@@ -927,9 +1014,13 @@ components:
               event: { const: refused }
               reason:
                 enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, displaced, busy,
-                       changed, deleted, exists, problems, error_value, damaged, mismatch, unusable, unavailable, timeout]
+                       changed, deleted, exists, problems, error_value, damaged, mismatch, unusable, unavailable, timeout,
+                       frozen, missing]
               message: { type: string }
               constraint: { type: string, description: The definition at fault. }
+              freeze: { type: string, description: The freeze that is in the way. }
+              owner: { type: string }
+              note: { type: string }
               accepted: { const: false }
               with: { $ref: "#/components/schemas/With" }
               more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
@@ -988,25 +1079,42 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, error, negative, flat, branch, fitting, loose, overlap, through, double] }
+        kind: { enum: [check, waiting, error, negative, flat, branch, fitting, loose, overlap, through, double, breach] }
+        freeze: { type: string, description: The freeze that is breached. }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
         attr: { type: string, description: "The attribute that is an error, negative or zero, holds a loose branch, or is a loose end's mount." }
         declare: { type: string, description: "The text to give a reason, if the end or fitting is meant to be open." }
         undeclare: { type: string, description: "The text to empty, since the end or fitting is joined." }
-        shape: { type: string, description: The fitting that is loose. }
+        shape: { type: string, description: "The fitting that is loose, or the shape in breach." }
         by: { type: [number, "null"], description: By how many millimetres. }
         shapes: { type: array, items: { type: string }, description: The shapes concerned. }
         message: { type: string }
 
+    Freeze:
+      type: object
+      required: [freeze, owner, note, state, time_ms, shapes, breaches]
+      properties:
+        freeze: { type: string, description: Its name. }
+        owner: { type: string }
+        note: { type: string }
+        state: { enum: [pending, frozen, thawing] }
+        time_ms: { type: integer, description: "When it was made, since 1970." }
+        shapes: { type: integer }
+        breaches: { type: integer }
+
     Verdict:
       type: object
-      required: [event, constraint, accepted]
+      description: Its subject is the first that it has of `constraint`, `thaw`, `mend` and `freeze`.
+      required: [event, accepted]
       properties:
         event: { const: verdict }
         constraint: { type: string }
+        freeze: { type: string }
+        thaw: { type: string }
+        mend: { type: string }
         accepted: { type: boolean }
-        reason: { enum: [cycle, conflict, missing, unknown] }
+        reason: { enum: [cycle, conflict, missing, unknown, frozen, duplicate] }
         with: { $ref: "#/components/schemas/With" }
         more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
         message: { type: string }
@@ -1023,7 +1131,11 @@ components:
       description: All that one person lost to one other on one shape, or one rejection or renaming.
       required: [kind, entries]
       properties:
-        kind: { enum: [overridden, overwrote, rejected, renamed] }
+        kind: { enum: [overridden, overwrote, rejected, renamed, breach] }
+        freeze: { type: string, description: "For a breach, the caller's freeze. It has no `entries`: draft `restore` to mend it." }
+        owner: { type: string }
+        note: { type: string }
+        shapes: { type: array, items: { type: string }, description: The shapes in breach. }
         entries: { type: array, items: { $ref: "#/components/schemas/EntryKey" }, description: What to dismiss or restore. }
         shape: { type: string, description: "The shape of the lost work, or the id that a renamed one was given." }
         attrs: { type: array, items: { type: string } }
@@ -1118,6 +1230,22 @@ components:
           properties:
             op: { const: delete }
             shape: { $ref: "#/components/schemas/Name" }
+          additionalProperties: false
+        - title: Freeze
+          type: object
+          required: [op, freeze, shapes]
+          properties:
+            op: { const: freeze }
+            freeze: { $ref: "#/components/schemas/Name" }
+            note: { type: string }
+            shapes: { type: array, items: { $ref: "#/components/schemas/Name" } }
+          additionalProperties: false
+        - title: ThawOrMend
+          type: object
+          required: [op, freeze]
+          properties:
+            op: { enum: [thaw, mend] }
+            freeze: { $ref: "#/components/schemas/Name" }
           additionalProperties: false
         - title: Origin
           type: object
