@@ -27,7 +27,7 @@ impl Editor {
     /// one of another kind.
     pub(crate) fn set_all(&mut self, host: &mut impl Host, field: &str, typed: &str) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let writes = writes(&shapes, field, typed);
+        let writes = writes(host.layout(), &shapes, field, typed);
         let (selected, written) = (shapes.len(), writes.as_ref().map_or(0, Vec::len));
         let request = writes.map(|values| Request::Set { values });
         let sight = self.history.end_typing();
@@ -45,7 +45,12 @@ impl Editor {
     }
 }
 
-fn writes(shapes: &[ShapeView], field: &str, typed: &str) -> Result<Vec<(String, Value)>, String> {
+fn writes(
+    layout: &loft_layout::Layout,
+    shapes: &[ShapeView],
+    field: &str,
+    typed: &str,
+) -> Result<Vec<(String, Value)>, String> {
     let is_standard = |name: &str| !matches!(Field::named(name, true), Field::Text(_));
     // The inspector shows `x` as X, `label` as Label and `system` as System.
     let lower = field.to_lowercase();
@@ -64,10 +69,10 @@ fn writes(shapes: &[ShapeView], field: &str, typed: &str) -> Result<Vec<(String,
         || FACETS.contains(&field) || DECLARATIONS.contains(&field) || !is_plainly_a_length(typed),
         |attribute| attribute.field().is_text(),
     );
-    let mut writes = Vec::new();
+    let (mut writes, mut holds) = (Vec::new(), layout.holds());
     for &shape in shapes {
         let is_text = match shape.attribute(field) {
-            Some(attribute) if attribute.is_locked() => continue,
+            Some(attribute) if attribute.is_locked_by(&mut holds) => continue,
             Some(attribute) => attribute.field().is_text(),
             None if is_standard(field) || shape.is_frozen() => continue,
             None => is_new_text,

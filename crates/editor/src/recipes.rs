@@ -187,10 +187,11 @@ fn pair<'a>(shapes: &[Placed<'a>], symbol: Symbol) -> Option<[Placed<'a>; 2]> {
 
 /// Locks the positions that are free. One lock holds all that is tied to it, and a second would be a conflict.
 fn lock(layout: &Layout, shapes: &[Placed]) -> Vec<Tie> {
-    let mut reach = layout.reach();
+    let (mut reach, mut holds) = (layout.reach(), layout.holds());
     let positions = shapes.iter().flat_map(|shape| shape.0.attributes());
-    let free =
-        positions.filter(|it| axis_of(it.field().name()).is_some() && !it.is_locked() && reach.add_tied(*it));
+    let free = positions.filter(|it| {
+        axis_of(it.field().name()).is_some() && !it.is_locked_by(&mut holds) && reach.add_tied(*it)
+    });
     let eq = |it: loft_layout::AttributeView| {
         format!("{} := {}", it.name(), format_mm(number(it.shape(), it.field().name())))
     };

@@ -158,7 +158,7 @@ impl Layout {
     fn put_solved(&self, column: &mut Column, held: &Held) {
         // One that was taken away may have a cell only because it was once pinned or named.
         let is_bare = |attr| {
-            self.solver.pin(attr).is_none() && self.slot_version(attr).is_none() && self.is_absent(attr)
+            self.solver.pin(attr).is_none() && self.slot_version(attr).is_none() && !self.is_constrained(attr)
         };
         let raw = held
             .cell

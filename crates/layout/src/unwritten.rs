@@ -72,12 +72,16 @@ impl Layout {
         self.solver.write(attr, raw, priority);
     }
 
+    /// Whether a constraint names a cell.
+    pub(crate) fn is_constrained(&self, attr: Attr) -> bool {
+        self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some()
+    }
+
     /// Whether a constraint or a check names an attribute.
     fn is_named(&self, attr: Attr) -> bool {
         let attr = self.solver.cell(attr).unwrap_or(attr);
         let is_in = |check| self.attrs_in_check(check).any(|it| it == attr);
-        self.solver.constraints_at(attr).chain(self.waiting.at(attr)).next().is_some()
-            || self.checks.on(self.solver.owner(attr)).into_iter().any(is_in)
+        self.is_constrained(attr) || self.checks.on(self.solver.owner(attr)).into_iter().any(is_in)
     }
 
     /// Whether a further attribute has been [taken away](Value::Absent), and nothing names it or keeps it at a value.

@@ -282,7 +282,7 @@ impl World<'_> {
             crate::freezes::hold(
                 &format!("c{copy}"),
                 running.layout(),
-                self.history.has_forked(),
+                self.history.has_forked() || self.has_met_twin(copy),
                 &mut self.tally,
             )?;
         }

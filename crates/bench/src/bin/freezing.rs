@@ -68,6 +68,16 @@ fn main() -> Result<()> {
     let snapshot = timed("snapshot", || copies[1].snapshot());
     let partly = timed("load", || Layout::load(&snapshot))?;
 
+    for (name, layout) in [("locks: before", &plain), ("locks: meanwhile", &partly)] {
+        timed(name, || {
+            layout
+                .shapes()
+                .flat_map(|it| it.attributes())
+                .filter(|it| it.is_locked())
+                .map(std::hint::black_box)
+                .count()
+        });
+    }
     let free = partly.shapes().filter(|it| it.attributes().next().is_some_and(|x| !x.is_locked()));
     let free =
         Vec::from_iter(free.filter_map(|it| Some((it.name().into_owned(), it.attributes().next()?.name()))));

@@ -70,11 +70,11 @@ impl Translation {
         let (levers, passengers, locked, left) = Default::default();
         let mut plan = Self { levers, passengers, bounds, locked, left, room: [ANYWHERE; 2] };
         let [mut reach, mut tied, mut carried] = [(); 3].map(|()| layout.reach());
-        let (mut riders, mut held) = (Vec::new(), Vec::new());
+        let (mut riders, mut held, mut holds) = (Vec::new(), Vec::new(), layout.holds());
         let positions = shapes.iter().flat_map(ShapeView::attributes);
         let positions = positions.filter_map(|it| Some((it, axis_of(it.field().name())?)));
         for (position, axis) in positions.filter(|(_, axis)| axes.contains(axis)) {
-            if !position.is_locked() {
+            if !position.is_locked_by(&mut holds) {
                 // For one shape, writing every position is cheaper than finding out which are tied.
                 let (ties, is_lever) = (tied.ties(), shapes.len() == 1 || tied.add_tied(position));
                 if is_lever {

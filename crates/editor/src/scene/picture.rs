@@ -45,7 +45,7 @@ impl Picture {
     pub const TROUBLED: u8 = 8;
     /// The mark of a shape that the filter dims. Those come first, and have no labels.
     pub const DIMMED: u8 = 16;
-    /// The mark of a frozen shape.
+    /// The mark of a frozen shape. A crowded picture has none, since the rims would hide the small shapes.
     pub const FROZEN: u8 = 32;
 }
 
@@ -98,7 +98,10 @@ impl Editor {
                 (Picture::FOLLOWS, self.focus.follows(slot)),
                 (Picture::TROUBLED, figure.broken || troubled.contains(&slot)),
                 (Picture::DIMMED, is_dimmed(slot)),
-                (Picture::FROZEN, !is_dimmed(slot) && print(slot, figure).shape.is_frozen()),
+                (
+                    Picture::FROZEN,
+                    !picture.crowded && !is_dimmed(slot) && print(slot, figure).shape.is_frozen(),
+                ),
             ];
             let marks: u8 = marks.into_iter().filter(|&(_, on)| on).map(|(mark, _)| mark).sum();
             let ([x1, y1], [x2, y2]) = (camera.screen(figure.from), camera.screen(figure.to));

@@ -70,7 +70,12 @@ impl<'a> AttributeView<'a> {
 
     /// Whether no write can change it, for a lock or for a freeze.
     pub fn is_locked(&self) -> bool {
-        self.layout.holds().on(self.attr) != crate::Hold::Free
+        self.is_locked_by(&mut self.layout.holds())
+    }
+
+    /// The same, for one of many: the [reader](crate::Layout::holds) follows no chain of constraints twice.
+    pub fn is_locked_by(&self, holds: &mut crate::Holds) -> bool {
+        holds.on(self.attr) != crate::Hold::Free
     }
 
     /// Whether it shows its own write or keep.

@@ -84,3 +84,49 @@ fn with_one_author_every_freeze_is_accepted_and_neither_it_nor_its_thaw_moves_an
     println!("{count} freezes and thaws");
     assert!(count > 0);
 }
+
+/// Judges all that is pending, and returns how much was rejected.
+fn judge(layout: &mut Layout) -> usize {
+    let ruling = Ruling { verdicts: layout.judge_after(&[]), ..Ruling::default() };
+    layout.apply_ruling(&ruling);
+    layout.solve();
+    ruling.verdicts.rejected.len()
+}
+
+fn make(layout: &mut Layout, now: u64, request: &Request) {
+    layout.author(Writer::from_random(1), now, request).unwrap();
+    assert_eq!(judge(layout), 0);
+}
+
+/// A layout whose box A is frozen, a copy that has not heard of that, and the request that thaws it.
+fn frozen_box() -> (Layout, Layout, Request) {
+    let (mut yard, sign) = (Layout::new(), Sign { name: "F".into(), ..Sign::default() }.into());
+    make(&mut yard, 1, &Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() });
+    let laptop = yard.clone();
+    make(&mut yard, 2, &Request::Freeze { sign, shapes: vec!["A".into()] });
+    (yard, laptop, Request::Thaw { freeze: "F".into() })
+}
+
+#[test]
+fn the_second_of_two_thaws_overwrites_nothing_that_followed_the_first() {
+    let (mut yard, _, thaw) = frozen_box();
+    let second = yard.clone().author(Writer::from_random(2), 9, &thaw).unwrap().edit;
+    make(&mut yard, 3, &thaw);
+    make(&mut yard, 4, &Request::Move { shapes: vec!["A".into()], dx: 1_000, dy: 0 });
+    let moved = observe(&yard).values;
+    yard.apply(&second);
+    yard.solve();
+    assert_eq!(observe(&yard).values, moved);
+    assert_eq!((judge(&mut yard), observe(&yard).values), (1, moved));
+}
+
+#[test]
+fn a_thaw_that_takes_away_a_checked_attribute_leaves_the_digest_of_its_snapshot() {
+    let (mut yard, mut laptop, thaw) = frozen_box();
+    let set = Request::Set { values: vec![("A.gap".into(), loft_layout::Value::Number(5))] };
+    let both = Request::Batch(vec![set, Request::Check { check: "k".into(), rule: "A.gap >= 0".into() }]);
+    yard.apply(&laptop.author(Writer::from_random(2), 3, &both).unwrap().edit);
+    yard.solve();
+    make(&mut yard, 4, &thaw);
+    assert_eq!(yard.digest(), Layout::load(&yard.snapshot()).unwrap().digest());
+}
