@@ -7,3 +7,4 @@ One such layout has 18 servers, which fill a 32-core machine by themselves, and 
 2. What do relays add to an edit, with 250 copies at a site and 10,000 edits a second? One site answers that.
 3. Does throughput double with the machines? Small machines at three sites answer that.
 4. Does the whole target end right, how far from the wire is it, and what does losing a tenth of the machines do to it?
+   A rehearsal at a fifth of the cost comes first, since the whole can be afforded only once.
