@@ -34,7 +34,8 @@ pub async fn note_first(node: Arc<Node>, first: Option<Level>) {
 pub async fn follow_first(node: Arc<Node>, mut first: watch::Receiver<Option<Level>>) {
     if first.wait_for(|it| *it == Some(Level::own())).await.is_ok() {
         while above(&mut node.register.watch_level(), None).await < Level::own()
-            && raise_to_own(&node, "an upgrade").await.is_err()
+            // Asking the arbiter while a node is away would keep the layout from resting.
+            && (check_nodes(&node).await.is_err() || raise_to_own(&node, "an upgrade").await.is_err())
         {
             tokio::time::sleep(RETRY_DELAY).await;
         }

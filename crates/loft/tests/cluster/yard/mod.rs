@@ -5,7 +5,7 @@ mod layouts;
 mod machines;
 mod moves;
 mod relays;
-mod rest;
+pub mod rest;
 mod roles;
 mod watching;
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::{api, command, copy, listed, restart, run};
 use crate::harness::{Cluster, eventually};
 
-fn status(file: &Path) -> Value {
+pub fn status(file: &Path) -> Value {
     let output = command(file, "status --layout hull --json").output().unwrap();
     serde_json::from_slice(&output.stdout).unwrap()
 }
