@@ -20,6 +20,30 @@ const ANTICIPATED_OPS: usize = 4;
 /// A larger edit fetches for so many of its ops at a time, as it is applied.
 pub const FETCHED_OPS: usize = 64;
 
+/// Ops that follow each other, and are applied in the same way.
+#[derive(PartialEq, Eq)]
+enum Run {
+    /// To shapes of other edits.
+    Writes,
+    /// These two go last first, which their order leaves open. That takes each thing from the end of its lists, and has the
+    /// next edit fill their slots in order.
+    BareRemovals,
+    Deletions,
+    Others,
+}
+
+impl Run {
+    #[inline]
+    fn of(op: &Op) -> Self {
+        match op {
+            Op::Write { shape, .. } if shape.0.time() > 0 => Run::Writes,
+            Op::Remove { keep: None, .. } => Run::BareRemovals,
+            Op::Delete { .. } => Run::Deletions,
+            _ => Run::Others,
+        }
+    }
+}
+
 /// An edit that is part-way applied.
 pub struct Context {
     /// Its priority.
@@ -70,23 +94,36 @@ impl Layout {
     pub(crate) fn apply_ops(&mut self, edit: &Edit) {
         let mut context = Context::new(edit.priority());
         let mut last_removed = Priority::default();
-        let (mut index, is_write) = (start_of(&edit.ops), |op: &Op| matches!(op, Op::Write { .. }));
-        for chunk in edit.ops.chunks(FETCHED_OPS) {
-            if chunk.iter().filter(|op| !is_write(op)).count() >= ANTICIPATE_FROM_WRITES {
-                self.fetch_ids(context.edit, chunk);
-            }
-            for ops in chunk.chunk_by(|one, next| is_write(one) && is_write(next)) {
-                let priorities = (index..).map(|index| op_priority(edit.priority(), index));
-                index += ops.len();
-                if ops.len() >= ANTICIPATE_FROM_WRITES {
-                    self.apply_writes(&mut context, ops, priorities);
-                    continue;
+        let mut first = start_of(&edit.ops);
+        for run in edit.ops.chunk_by(|one, next| Run::of(one) == Run::of(next)) {
+            let chunks =
+                run.chunks(FETCHED_OPS).enumerate().map(|(nth, ops)| (first + nth * FETCHED_OPS, ops));
+            let mut one_by_one = |layout: &mut Self, context: &mut Context, (index, op): (usize, &Op)| {
+                layout.note_removed(context.edit, op, &mut last_removed);
+                layout.apply_op(context, op_priority(context.edit, index), op);
+            };
+            match Run::of(&run[0]) {
+                _ if run.len() < ANTICIPATE_FROM_WRITES => {
+                    (first..).zip(run).for_each(|op| one_by_one(self, &mut context, op))
                 }
-                for (op, priority) in ops.iter().zip(priorities) {
-                    self.note_removed(context.edit, op, &mut last_removed);
-                    self.apply_op(&mut context, priority, op);
+                Run::Writes => chunks.for_each(|(first, ops)| self.apply_writes(&mut context, first, ops)),
+                Run::BareRemovals | Run::Deletions => {
+                    for (first, ops) in chunks.rev() {
+                        self.fetch_ids(context.edit, ops);
+                        (first..first + ops.len())
+                            .zip(ops)
+                            .rev()
+                            .for_each(|op| one_by_one(self, &mut context, op));
+                    }
+                }
+                Run::Others => {
+                    for (first, ops) in chunks {
+                        self.fetch_ids(context.edit, ops);
+                        (first..).zip(ops).for_each(|op| one_by_one(self, &mut context, op));
+                    }
                 }
             }
+            first += run.len();
         }
         self.release_templates(context);
     }
@@ -104,12 +141,7 @@ impl Layout {
     }
 
     /// Applies up to [`FETCHED_OPS`] writes, one step for all at a time, so that their waits for memory overlap.
-    fn apply_writes(
-        &mut self,
-        context: &mut Context,
-        ops: &[Op],
-        priorities: impl Iterator<Item = Priority>,
-    ) {
+    fn apply_writes(&mut self, context: &mut Context, first: usize, ops: &[Op]) {
         let (mut shapes, mut cells, mut count) = ([None; FETCHED_OPS], [Attr::of_cell(0); FETCHED_OPS], 0);
         let named =
             |op: &Op| if let Op::Write { shape, .. } = op { Some(shape.resolve(context.edit)) } else { None };
@@ -122,9 +154,9 @@ impl Layout {
             }
         }
         self.solver.fetch_wishes(&cells[..count]);
-        for ((op, shape), priority) in ops.iter().zip(shapes).zip(priorities) {
+        for ((op, shape), index) in ops.iter().zip(shapes).zip(first..) {
             if let (Op::Write { field, value, .. }, Some(shape)) = (op, shape) {
-                self.merge_write(shape, field, value, priority);
+                self.merge_write(shape, field, value, op_priority(context.edit, index));
             }
         }
     }
@@ -251,7 +283,7 @@ impl Layout {
         if !context.accepted {
             // A twin's edit may have the same priority.
             let definitions = self.unjudged.entry(context.edit).or_default();
-            let index = definitions.partition_point(|it| it.part < id.part());
+            let index = definitions.iter().rposition(|it| it.part < id.part()).map_or(0, |before| before + 1);
             definitions.insert(index, Definition { part: id.part(), ended: None });
         }
     }

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use loft_solver::{Attr, Bond, Clash, Con, Keep, Naming, Rank, RelationId, reference};
 
+use crate::finger::Finger;
 use crate::waiting::Obstacles;
 use crate::{Id, Layout, MAX_NAMED};
 
@@ -21,6 +22,12 @@ pub(crate) type Queue = BTreeSet<(Order, Con)>;
 impl Layout {
     pub(crate) fn find_constraint(&self, id: Id) -> Option<Con> {
         self.constraints.find(id, |slot| self.solver.priority(Con(slot))).map(Con)
+    }
+
+    /// The same for one of many. Only an active one is guessed, since a free slot looks like a waiting one.
+    pub(crate) fn find_constraint_near(&self, finger: &mut Finger, id: Id) -> Option<Con> {
+        let holds = |slot| self.solver.is_active_slot(slot) && self.solver.priority(Con(slot)) == id;
+        finger.find(id, holds, || Some(self.find_constraint(id)?.0)).map(Con)
     }
 
     pub(crate) fn constraint_named(&self, name: &str) -> Option<Con> {
@@ -226,8 +233,10 @@ impl Layout {
         let barred = self.waiting.barred().filter(|&other| self.share_a_group(con, other));
         queue.extend(barred.map(|other| (self.order(other), other)).filter(|it| it.0 > self.order(con)));
         self.solver.deactivate(con, keep);
-        let freed = self.waiting.freed_by(&self.solver, con, self.order(con));
-        queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+        if !self.waiting.is_empty() {
+            let freed = self.waiting.freed_by(&self.solver, con, self.order(con));
+            queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+        }
     }
 
     /// Deactivates a constraint, to be tried again in its turn.
@@ -239,8 +248,10 @@ impl Layout {
 
     /// Call it after a deactivation, unless that was half of a swap.
     fn free_links(&mut self, lost: Con, queue: &mut Queue) {
-        let freed = self.waiting.links_freed_by(&self.solver, self.order(lost));
-        queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+        if !self.waiting.is_empty() {
+            let freed = self.waiting.links_freed_by(&self.solver, self.order(lost));
+            queue.extend(freed.into_iter().map(|other| (self.order(other), other)));
+        }
     }
 
     /// The places of many constraints in the order.

@@ -137,7 +137,7 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
             self.in_place.remove(slot as usize);
         } else {
             let (&from, shelf) = self.shelves.range_mut(..=id).next_back().expect("a stray is shelved");
-            shelf.swap_remove(shelf.iter().position(|&it| it == slot).expect("it is on that shelf"));
+            shelf.swap_remove(shelf.iter().rposition(|&it| it == slot).expect("it is on that shelf"));
             if shelf.is_empty() {
                 self.shelves.remove(&from);
             }

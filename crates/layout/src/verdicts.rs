@@ -261,9 +261,11 @@ impl Layout {
         verdicts: &Verdicts,
         is_due: impl Fn(&Self, Id) -> bool,
     ) -> Vec<Verdict> {
-        let mut applied = Vec::new();
-        for (id, definition) in self.take_judged(verdicts) {
-            let (con, rejection) = (self.find_constraint(id), verdicts.rejection(id).cloned());
+        let judged = self.take_judged(verdicts);
+        let (mut applied, mut finger) = (Vec::with_capacity(judged.len()), Default::default());
+        for (id, definition) in judged {
+            let (con, rejection) =
+                (self.find_constraint_near(&mut finger, id), verdicts.rejection(id).cloned());
             let live_name = con.map(|con| self.constraints.given_name(con.0).to_owned());
             let (subject, constraint) = match self.freeze_subject(id) {
                 Some((subject, name)) => (subject, name.to_owned()),

@@ -141,6 +141,10 @@ impl Waiting {
         self.entries.get(con)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &Con> {
         self.entries.keys()
     }

@@ -94,6 +94,12 @@ impl Solver {
         self.graph.constraints[con.0].attached != 0
     }
 
+    /// Whether a number is the handle of one that is.
+    #[inline]
+    pub fn is_active_slot(&self, slot: u32) -> bool {
+        slot < self.graph.constraints.len() && self.is_active(Con(slot))
+    }
+
     /// The priority of the constraint's definition.
     #[inline]
     pub fn priority(&self, con: Con) -> Priority {

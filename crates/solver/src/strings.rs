@@ -14,6 +14,9 @@ use crate::Slab;
 use crate::captions::Captions;
 use crate::pile::Pile;
 
+/// An emptied page takes room for strings as long as its first, up to this.
+const MOST_GUESSED_BYTES: usize = 2 << 10;
+
 /// A place in a page's text.
 pub trait End:
     Copy + Default + Into<u32> + TryFrom<usize> + serde::Serialize + serde::de::DeserializeOwned
@@ -55,9 +58,15 @@ impl<E: End, const SLOTS: usize> Page<E, SLOTS> {
     fn replace(&mut self, place: usize, text: &str) {
         let (span, filled) = (self.span(place), self.filled.into());
         if place >= filled {
+            if self.text.capacity() == 0 {
+                self.text.reserve_exact((text.len() * SLOTS).min(MOST_GUESSED_BYTES));
+            }
             self.ends[filled..place].fill(narrow(span.end));
             self.text.push_str(text);
             (self.ends[place], self.filled) = (narrow(self.text.len()), place as u16 + 1);
+        } else if place + 1 == filled && text.is_empty() {
+            self.text.truncate(span.start);
+            self.filled -= 1;
         } else {
             if self.text.len() - span.len() + text.len() > self.text.capacity() {
                 self.text.reserve_exact(text.len().max(SLOTS));
@@ -68,7 +77,7 @@ impl<E: End, const SLOTS: usize> Page<E, SLOTS> {
             self.text.drain(span.clone());
             self.text.insert_str(span.start, text);
         }
-        if place == SLOTS - 1 || self.text.len() < self.text.capacity() / 4 && text.is_empty() {
+        if if text.is_empty() { self.text.len() < self.text.capacity() / 4 } else { place == SLOTS - 1 } {
             self.text.shrink_to_fit();
         }
     }
