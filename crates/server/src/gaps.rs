@@ -143,9 +143,14 @@ fn is_arriving(cx: &Context, peer: usize, owed: &Vector, early: &Holes) -> bool 
     is_awaited && rest.is_empty()
 }
 
-/// What is owed, and any later batches that no push will bring, but for what has come or is arriving.
+/// What a peer offers, and any later items that have been overtaken or that no push will bring, but for what has come or is
+/// arriving. While pushes may be queued, only what is owed is overdue.
 fn want(cx: &Context, peer: usize, owed: &Vector, mut had: Holes) -> Want {
     let (after, mut upto) = (cx.replica.accepted().clone(), owed.clone());
+    if !cx.linked().any(|other| cx.peers[other].lateness_us > cx.config.request_timeout_us) {
+        upto.join(cx.offer_of(peer));
+    }
+    had.stretches().for_each(|early| upto.raise(early.source, early.after));
     let site_of = |server: usize| cx.config.roster.seats.get(server).map(|seat| seat.site);
     for at in owed.beyond(&after).iter() {
         if !cx.linked().any(|other| site_of(other) == site_of(at.stream.server.into())) {

@@ -96,6 +96,11 @@ impl Context {
         self.requests.requests.get(&purpose).is_some_and(|it| it.stage != Stage::Failed)
     }
 
+    /// Whether it has begun to come.
+    pub fn is_answering(&self, purpose: Purpose) -> bool {
+        self.requests.requests.get(&purpose).is_some_and(|it| matches!(it.stage, Stage::Arriving { .. }))
+    }
+
     /// How many deadlines have passed since the last answer.
     pub fn missed(&self, purpose: Purpose) -> u32 {
         self.requests.requests.get(&purpose).map_or(0, |it| it.missed)

@@ -87,7 +87,9 @@ impl Rebuild {
     /// Goes on. Once the understudy has been given all that is visible, returns the trailing copy's last ruling.
     pub fn tick(&mut self, cx: &mut Context, sources: &mut Sources) -> Option<u64> {
         let settlement = sources.settlement;
-        if std::mem::replace(&mut self.reached, cx.reachable().count()) < self.reached {
+        if std::mem::replace(&mut self.reached, cx.reachable().count()) < self.reached
+            || cx.is_answering(self.purpose)
+        {
             self.moved_us = cx.now_us();
         }
         loop {
