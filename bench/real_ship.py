@@ -7,6 +7,7 @@ the other's edit, in ms. For a load, that is the longest of any copy, and the 99
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -22,7 +23,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-PARTS = "reads", "block", "faults", "restore"
+PARTS = "reads", "block", "arbiter", "faults", "restore"
 QUERY = 'material = "GRE" and weight > 100'
 GENERATED_ID = re.compile(r'(?<="shape":")|(?<="constraint":")|\b(?=[A-Z]+\d+\.[a-z])')
 
@@ -197,6 +198,24 @@ def faults(cluster: Cluster, lost: Path, kept: Path) -> None:
         sys.exit(f"the imports left {counts} of their first valves: {errors[-500:]}")
 
 
+def hang_arbiter(cluster: Cluster, script: Path) -> None:
+    """The arbiter stands still for 5 s, while a client of another site syncs again and again."""
+    status = json.loads(subprocess.run(cluster.command("status", "--json"), check=False, capture_output=True).stdout)
+    name = next(it["name"] for it in status["nodes"] if it.get("arbiter"))
+    arbiter = next(it for it in cluster.described["nodes"] if it["name"] == name)
+    site = min((it["site"] for it in cluster.described["nodes"]), key=lambda it: it == arbiter["site"])
+    with contextlib.closing(Client(cluster.command("client", f"--site={site}"))) as client:
+        client.ask("synced", op="sync")
+        with load(cluster, script, "a hung arbiter"):
+            for seconds, order in (3, signal.SIGSTOP), (8, signal.SIGCONT):
+                threading.Timer(seconds, os.kill, (arbiter["pid"], order)).start()
+            times = [time.monotonic()]
+            while times[-1] < times[0] + 10:
+                client.ask("synced", op="sync")
+                times.append(time.monotonic())
+    say("its longest sync", max(end - start for start, end in itertools.pairwise(times)))
+
+
 def voyage(args: argparse.Namespace, folder: Path) -> None:
     size = f"--shapes={args.shapes}"
     ship = generate(args, folder / "ship.jsonl", "layout", size)
@@ -215,7 +234,7 @@ def voyage(args: argparse.Namespace, folder: Path) -> None:
         if "reads" in args.parts:
             with contextlib.closing(Probe(cluster)) as probe:
                 reads(cluster, probe)
-        if {"block", "faults"} & set(args.parts):
+        if {"block", "arbiter", "faults"} & set(args.parts):
             script = generate(args, folder / "script.jsonl", "script", size, *traffic, "--laptops=0", "--joiners=0")
         if "block" in args.parts:
             added = block(args, folder, "added_")
@@ -223,6 +242,8 @@ def voyage(args: argparse.Namespace, folder: Path) -> None:
                 pass
             with load(cluster, script, "import under load"):
                 cluster.run("import", added)
+        if "arbiter" in args.parts:
+            hang_arbiter(cluster, script)
         if "faults" in args.parts:
             lost, kept = block(args, folder, "lost_"), block(args, folder, "kept_")
             with load(cluster, script, "faults under load"):
