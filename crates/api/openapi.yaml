@@ -771,6 +771,80 @@ paths:
               schema: { $ref: "#/components/schemas/Deeds" }
         default: { $ref: "#/components/responses/Refused" }
 
+  /activity/{change}/take-back:
+    post:
+      operationId: takeBack
+      summary: Draft the edit that takes a change back
+      parameters:
+        - { name: change, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/confirmed"
+        - $ref: "#/components/parameters/listed"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Planned" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /releases/{name}/restore:
+    post:
+      operationId: restoreShapes
+      summary: Draft the edit that brings some shapes back to a release
+      parameters:
+        - $ref: "#/components/parameters/release"
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/confirmed"
+        - $ref: "#/components/parameters/listed"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, minProperties: 1, maxProperties: 1, additionalProperties: false, properties: { where: { type: string }, shapes: { type: array, items: { type: string } } } }
+      responses:
+        "200": { $ref: "#/components/responses/Planned" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /releases/{name}/difference:
+    get:
+      operationId: getDifference
+      summary: The changes between two releases, for a sister's `apply`
+      parameters:
+        - $ref: "#/components/parameters/release"
+        - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/ReleaseName" } }
+        - { name: where, in: query, description: Only the shapes that match in either., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Opaque, and only for the same version of Loft.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /apply:
+    post:
+      operationId: applyDifference
+      summary: Draft the edit that makes a sister's `difference` here
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/confirmed"
+        - $ref: "#/components/parameters/listed"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Planned" }
+        default: { $ref: "#/components/responses/Refused" }
+
   /changes:
     get:
       operationId: followChanges
@@ -929,6 +1003,9 @@ components:
     token: { type: http, scheme: bearer, description: "A user's token, or the cluster's secret." }
 
   parameters:
+    dryRun: { name: dry_run, in: query, description: Give no draft., schema: { type: boolean, default: false } }
+    confirmed: { name: "yes", in: query, description: Give a draft in spite of questions., schema: { type: boolean, default: false } }
+    listed: { name: limit, in: query, description: The most questions and shapes to list., schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 } }
     id:
       name: id
       in: path
@@ -977,6 +1054,35 @@ components:
       schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 }
 
   responses:
+    Planned:
+      description: What the edit would do. Nothing has changed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [outcome, created, altered, deleted, defined, removed, question_count, questions, shapes]
+            properties:
+              outcome: { enum: [ready, ask, blocked, nothing] }
+              draft: { type: string, description: For `edits`. }
+              created: { type: integer }
+              altered: { type: integer }
+              deleted: { type: integer }
+              defined: { type: integer }
+              removed: { type: integer }
+              question_count: { type: integer }
+              questions:
+                type: array
+                items: { type: object, properties: { kind: { enum: [frozen, misfit, changed, missed] }, message: { type: string } } }
+              shapes:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    shape: { type: string }
+                    origin: { type: string }
+                    did: { enum: [create, alter, delete] }
+                    before: { type: object }
+                    after: { type: object }
     Problems:
       description: The problems, in the same order on every copy.
       content:
@@ -1264,6 +1370,13 @@ components:
             op: { const: gesture }
             gesture: { type: integer, minimum: 0, maximum: 4294967295, description: A new number for each gesture. }
             role: { enum: [do, undo, redo, cancel], default: do }
+          additionalProperties: false
+        - title: Shift
+          type: object
+          description: Says that its batch's `set` moves things by a distance, as a drag does.
+          required: [op]
+          properties:
+            op: { const: shift }
           additionalProperties: false
         - title: Incidental
           type: object

@@ -65,6 +65,8 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Origin { .. }
         | Request::Gesture(_)
         | Request::Incidental
+        | Request::Shift
+        | Request::TakeBack { .. }
             | Request::Freeze { .. }
             | Request::Thaw { .. }
             | Request::Mend { .. }

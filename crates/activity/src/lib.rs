@@ -17,6 +17,7 @@ mod past;
 mod rewind;
 mod ripple;
 mod sought;
+mod take_back;
 mod tally;
 mod trial;
 mod unsettled;
@@ -29,6 +30,7 @@ pub use id::{ChangeId, NotAChange};
 pub use list::{Change, Listing, Question};
 pub use past::Past;
 pub use rewind::Rewind;
+pub use take_back::TakeBack;
 pub use unsettled::Settled;
 
 /// Why a question has no answer.

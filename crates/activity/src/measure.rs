@@ -69,8 +69,12 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
     }
 }
 
+/// A freeze or a thaw counts too, since it may likewise bear on shapes that its row does not list.
 pub(crate) fn moves_curtain(row: &Replaced) -> bool {
-    row.raised.is_some() || row.constraints.iter().any(|it| it.name == loft_layout::raw::RAISED)
+    row.freezes
+        || !row.thawed.is_empty()
+        || row.raised.is_some()
+        || row.constraints.iter().any(|it| it.name == loft_layout::raw::RAISED)
 }
 
 pub(crate) fn is_behind_curtain(layout: &Layout, row: &Replaced) -> bool {

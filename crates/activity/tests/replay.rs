@@ -2,6 +2,7 @@
 
 #[path = "../../layout/tests/support/mod.rs"]
 mod support;
+mod take_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -134,7 +134,7 @@ impl Call {
     }
 
     /// The same for a pass over the whole layout.
-    pub(crate) async fn allow_for_layout(&mut self, live: &crate::Live) -> Result<(), Problem> {
+    pub async fn allow_for_layout(&mut self, live: &crate::Live) -> Result<(), Problem> {
         let size_bytes = self.in_time("the layout, which is busy", live.read(|it| it.size_bytes())).await?;
         self.allow_for(size_bytes as u64);
         Ok(())

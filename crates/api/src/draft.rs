@@ -72,21 +72,21 @@ impl EditId {
 /// Makes drafts into text that any server of the layout can tell from an altered one. Two edits that differ and
 /// have the same writer and number would leave copies that differ.
 #[derive(Clone)]
-pub(crate) struct Seal([u8; 32]);
+pub struct Seal([u8; 32]);
 
 impl Seal {
-    pub fn of(cluster: &ClusterFile) -> Self {
+    pub(crate) fn of(cluster: &ClusterFile) -> Self {
         let material = format!("{} {} {}", cluster.cluster, cluster.layout, cluster.secret);
         Self(blake3::derive_key("Loft API draft, version 1", material.as_bytes()))
     }
 
-    pub fn close(&self, draft: &Draft) -> String {
+    pub(crate) fn close(&self, draft: &Draft) -> String {
         let mut bytes = postcard::to_stdvec(draft).expect("a draft is plain data");
         bytes.extend(blake3::keyed_hash(&self.0, &bytes).as_bytes());
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
 
-    pub fn open(&self, sealed: &str) -> Result<Draft, Problem> {
+    pub(crate) fn open(&self, sealed: &str) -> Result<Draft, Problem> {
         let open = || {
             let bytes = BASE64_URL_SAFE_NO_PAD.decode(sealed).ok()?;
             let (body, tag) = bytes.split_last_chunk::<32>()?;

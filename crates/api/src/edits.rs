@@ -12,7 +12,7 @@ use crate::call::{Answer, Call};
 use crate::draft::Seal;
 use crate::problem::Json;
 use crate::reads::catch_up;
-use crate::{Draft, Live, Problem};
+use crate::{Draft, Live, Problem, plans};
 
 /// A longer edit could hold up other requests for longer than cloning the layout does, so it is worked out on a clone.
 const SHORT_EDIT_BYTES: usize = 16 << 10;
@@ -64,7 +64,7 @@ pub async fn save(
     call.user.require(Role::Editor)?;
     let wants_verdicts = call.take_flag("verdicts")?;
     call.finish_query()?;
-    let draft = seal.open(&draft_in(&call.text(body, MAX_DRAFT_BYTES + ENVELOPE_BYTES).await?)?)?;
+    let draft = seal.open(&draft_in(&call.text(body, plans::MAX_PLAN_BYTES + ENVELOPE_BYTES).await?)?)?;
     if Author::of_writer(draft.id.writer.get()) != Some(call.user.author) {
         return Err(Problem::new(StatusCode::FORBIDDEN, "forbidden", "the draft is another user's"));
     }
@@ -101,8 +101,8 @@ fn draft_in(body: &str) -> Result<String, Problem> {
         )));
     }
     let sealed = object.require("draft", Object::take_str)?;
-    // One from `inbox/restore` has these too.
-    ["later", "left_out"].into_iter().for_each(|name| _ = object.take_raw(name));
+    // One from `inbox/restore`, or with a plan, has these too.
+    ["later", "left_out"].into_iter().chain(plans::FIELDS).for_each(|name| _ = object.take_raw(name));
     object.finish()?;
     Ok(sealed)
 }

@@ -123,6 +123,20 @@ impl Live {
         .await?
     }
 
+    /// The same, if `plan` gives a request.
+    pub(crate) async fn draft_if<T: Send + 'static>(
+        &self,
+        author: Author,
+        plan: impl FnOnce(&Layout) -> Result<(Option<Request>, T), Problem> + Send + 'static,
+    ) -> Result<(Option<Draft>, T), Problem> {
+        self.visit_clone(move |layout, Moment { visible, time_us }| {
+            let (request, notes) = plan(layout)?;
+            let authored = request.map(|it| layout.author(new_writer(author, layout), time_us, &it));
+            Ok((authored.transpose()?.map(|it| Draft::new(it, visible)), notes))
+        })
+        .await?
+    }
+
     /// The same, if `plan` gives a writer and a request. The edit follows from the layout alone, whatever the time is. It has
     /// no list of names, so no inbox hears of its loss.
     pub async fn draft_for_nobody<T: Send + 'static>(

@@ -30,6 +30,7 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
         .route("/layouts/{layout}/digest", get(reads::digest))
         .route("/layouts/{layout}/drafts", post(edits::draft))
         .route("/layouts/{layout}/edits", post(edits::save))
+        .route("/layouts/{layout}/apply", post(crate::plans::apply))
         .route("/layouts/{layout}/inbox", get(inbox::list))
         .route("/layouts/{layout}/inbox/dismiss", post(inbox::dismiss))
         .route("/layouts/{layout}/inbox/restore", post(inbox::restore))

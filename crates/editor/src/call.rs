@@ -211,6 +211,12 @@ enum Op {
     Mend {
         freeze: String,
     },
+    SelectedNames,
+    CarryOut {
+        label: String,
+        request: String,
+        deeds: Vec<Deed>,
+    },
     Undo,
     Redo,
 }
@@ -337,6 +343,10 @@ impl Editor {
             }
             Op::Thaw { freeze } => json!(self.change_freeze(host, &Request::Thaw { freeze })),
             Op::Mend { freeze } => json!(self.change_freeze(host, &Request::Mend { freeze })),
+            Op::SelectedNames => {
+                json!(Vec::from_iter(self.selection.shapes(layout).iter().map(|it| it.name())))
+            }
+            Op::CarryOut { label, request, deeds } => json!(self.carry_out(host, &label, &request, &deeds)),
             Op::Undo => json!(self.travel(host, Way::Undo)),
             Op::Redo => json!(self.travel(host, Way::Redo)),
         }

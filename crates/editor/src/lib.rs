@@ -34,6 +34,7 @@ pub mod look;
 mod named;
 mod names;
 mod panel;
+mod plans;
 pub mod pose;
 pub mod print;
 mod recipes;
@@ -156,8 +157,9 @@ impl Editor {
         self.removals.note(host.layout(), request);
         let notes = notes.unwrap_or_else(|| Step::before(host.layout(), request));
         let before = self.history.before(host.layout(), request, notes, &self.writers);
-        let writer =
-            host.edit_from(&request.clone().in_gesture(self.history.gesture(role)), sight.as_ref())?;
+        let is_frame = self.drag.is_some() && matches!(request, Request::Set { .. });
+        let meant = if is_frame { request.clone().into_shift() } else { request.clone() };
+        let writer = host.edit_from(&meant.in_gesture(self.history.gesture(role)), sight.as_ref())?;
         self.note_writer(writer);
         self.history.record(before, request, host.layout());
         self.layout_changed(host.layout());

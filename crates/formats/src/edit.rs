@@ -58,6 +58,11 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
         },
         "thaw" => Request::Thaw { freeze: object.require("freeze", Object::take_str)? },
         "mend" => Request::Mend { freeze: object.require("freeze", Object::take_str)? },
+        "shift" => Request::Shift,
+        "takes_back" => Request::TakeBack {
+            change: parse_identity(&object.require("edit", Object::take_str)?)
+                .ok_or_else(|| FormatError::new("\"edit\" must be as Loft gave it"))?,
+        },
         "incidental" => Request::Incidental,
         "gesture" => Request::Gesture(read_gesture(&mut object)?),
         "close" => read_close(&mut object)?,
@@ -219,6 +224,8 @@ pub fn edit_json(request: &Request) -> String {
         }
         Request::Thaw { freeze } => op("thaw").field("freeze", freeze),
         Request::Mend { freeze } => op("mend").field("freeze", freeze),
+        Request::Shift => op("shift"),
+        Request::TakeBack { change } => op("takes_back").field("edit", &format!("{change:?}")),
         Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {
             op("gesture").field("gesture", number).field("role", role.as_str())

@@ -329,6 +329,7 @@ impl Rows {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
+                | Op::Intent(_)
                 | Op::Names(_)
                 | Op::Close { .. }
                 | Op::Given { .. }

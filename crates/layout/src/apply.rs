@@ -271,6 +271,7 @@ impl Layout {
             }
             Op::Saw { .. }
             | Op::Gesture(_)
+            | Op::Intent(_)
             | Op::Names(_)
             | Op::Close { .. }
             | Op::Incidental

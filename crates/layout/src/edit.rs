@@ -145,6 +145,8 @@ pub enum Op {
     Freeze(Arc<Freeze>),
     /// Ends a freeze. What it writes has the priorities after its own, so its edit does nothing else.
     Thaw(Arc<Thaw>),
+    /// Says what its author meant by the edit.
+    Intent(crate::Intent),
 }
 
 /// Whether just one of some ops changes a layout.
@@ -184,7 +186,7 @@ impl Op {
             Self::Names(runs) => {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
-            Self::Close { .. } | Self::Incidental => true,
+            Self::Close { .. } | Self::Incidental | Self::Intent(_) => true,
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),
@@ -272,6 +274,7 @@ impl Edit {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
+                | Op::Intent(_)
                 | Op::Names(_)
                 | Op::Close { .. }
                 | Op::Incidental => (None, &[]),

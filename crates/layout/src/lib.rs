@@ -30,6 +30,7 @@ mod grounds;
 mod heal_tests;
 mod identities;
 mod image;
+mod intent;
 mod keeps;
 mod load;
 mod mend;
@@ -79,6 +80,7 @@ pub use frames::Frames;
 pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw, is_thawed};
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
+pub use intent::{Intent, Outset};
 pub use load::{ImportStep, Load};
 pub use loft_solver::{
     Attr, BLOCK_SLOTS, Changes, Hold, Holds, MAX_LENGTH, MAX_TEXT_BYTES, Mover, Priority, Tuning, format_mm,

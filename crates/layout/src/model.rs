@@ -348,6 +348,7 @@ impl Model {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
+                | Op::Intent(_)
                 | Op::Names(_)
                 | Op::Close { .. }
                 | Op::Incidental

@@ -45,6 +45,10 @@ pub enum Request {
     Thaw { freeze: String },
     /// Mends all the breaches of a freeze.
     Mend { freeze: String },
+    /// Says that its batch's writes move things by a distance, as a drag does. A `Move` needs none.
+    Shift,
+    /// Says that its batch takes back the change that began with this edit.
+    TakeBack { change: Id },
 }
 
 /// A shape's identity, one of its fields, and a length in micrometres.

@@ -154,6 +154,7 @@ impl Layout {
             | Op::Saw { .. }
             | Op::Start { .. }
             | Op::Gesture(_)
+            | Op::Intent(_)
             | Op::Names(_)
             | Op::Close { .. }
             | Op::Incidental
@@ -326,6 +327,7 @@ impl Edit {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
+                | Op::Intent(_)
                 | Op::Close { .. }
                 | Op::Incidental => {}
             }

@@ -25,6 +25,7 @@ mod load;
 mod logging;
 mod machine;
 mod new_folder;
+mod plans;
 mod problems;
 mod progress;
 mod release;
@@ -98,6 +99,7 @@ enum Command {
     Release(release::Args),
     History(history::Args),
     Activity(activity::Args),
+    TakeBack(plans::TakeBack),
     Changes(changes::Args),
     Backup(backup::Args),
     Restore(backup::RestoreArgs),
@@ -140,6 +142,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Freezes(args) => freeze::list(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),
+        Command::TakeBack(args) => plans::take_back(args),
         Command::Activity(args) => activity::run(args),
         Command::Changes(args) => changes::run(args),
         Command::Backup(args) => backup::run(args),

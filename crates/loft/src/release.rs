@@ -84,6 +84,8 @@ enum Action {
         output: Output,
     },
     Compare(compare::Args),
+    Restore(crate::plans::Restore),
+    Apply(crate::plans::Apply),
     Verify(verify::Args),
     /// Delete a release and its snapshot for good. Its name stays taken. It needs the administrator role
     Delete {
@@ -145,6 +147,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             output.write(&layout)
         }
         Action::Compare(args) => compare::run(args).await,
+        Action::Restore(args) => crate::plans::restore(args).await,
+        Action::Apply(args) => crate::plans::apply(args).await,
         Action::Verify(args) => verify::run(&args),
         Action::Delete { target, name } => {
             let answer = target.open().await?.call(|node| node.delete(&format!("releases/{name}"))).await?;

@@ -19,5 +19,16 @@ export type Activity = {
 /** What a change did to one shape. */
 export type Deed = { shape: string; did: "create" | "alter" | "delete"; before?: Values; after?: Values };
 
+/** An edit that a server has worked out, what it would do, and why to ask first. */
+export type Plan = Record<
+  "created" | "altered" | "deleted" | "defined" | "removed" | "question_count",
+  number
+> & {
+  outcome: "ready" | "ask" | "blocked" | "nothing";
+  questions: { kind: string; message: string }[];
+  shapes: Deed[];
+  request?: string;
+};
+
 /** A drag that moves this many shapes is pointed out. */
 export const WIDE_SHAPES = 1000;

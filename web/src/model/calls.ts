@@ -269,6 +269,8 @@ export type Calls = {
   copy: [None, string | null];
   paste: [{ text: string; at: Point }, boolean];
   duplicate: [None, boolean];
+  selectedNames: [Record<string, never>, string[]];
+  carryOut: [{ label: string; request: string; deeds: Deed[] }, boolean];
   import: [{ text: string }, boolean];
   constrain: [{ recipe: Recipe; gap: string }, boolean];
   define: [{ eq: string }, boolean];
@@ -297,4 +299,9 @@ export type Args<O extends Op> = Calls[O][0];
 export type Answer<O extends Op> = Calls[O][1];
 
 /** A pipe's ends, or two opposite corners, before and after a past change. A deleted shape has none after. */
-export type Trace = { isPipe: boolean; before: [Point, Point]; after: [Point, Point] | null };
+export type Trace = {
+  isPipe: boolean;
+  isPlanned: boolean;
+  before: [Point, Point];
+  after: [Point, Point] | null;
+};

@@ -32,6 +32,7 @@ import { inspector } from "./panels/inspector";
 import { keepSwitch } from "./panels/keep";
 import { fetchLayouts, layoutList } from "./panels/layouts";
 import { minimapCanvas, navigator } from "./panels/navigator";
+import { planCard } from "./panels/plan";
 import { problemCard } from "./panels/problem";
 import { problemCount, problemList } from "./panels/problem-list";
 import { listenToPrompts } from "./panels/prompt";
@@ -144,7 +145,15 @@ async function open(): Promise<void> {
     navigator(),
     filterPanel(prefix),
     inspector(),
-    h("div", { class: "left-column" }, problemCard(), inboxList, problemList(), !release && activityPanel()),
+    h(
+      "div",
+      { class: "left-column" },
+      problemCard(),
+      inboxList,
+      problemList(),
+      planCard,
+      !release && activityPanel(),
+    ),
     bottom,
   );
   watchSignIn(nodes);

@@ -19,8 +19,8 @@ use loft_layout::raw::{
     decoded_bytes, is_name, op_priority, start_of,
 };
 use loft_layout::{
-    Edit, FIRST_OP_TAKING_BACK, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS, MAX_OPS,
-    Op, Priority, Reason, Ref, Refusal, Request, Sight, Size, Writer,
+    Edit, FIRST_OP_TAKING_BACK, Intent, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS,
+    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Request, Sight, Size, Writer,
 };
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
@@ -44,7 +44,7 @@ const _: () = assert!(MAX_NEW_OPS + (STARTS.end as usize) < FIRST_OP_TAKING_BACK
 const _: () = assert!(2 * FIRST_OP_TAKING_BACK as usize - 1 <= MAX_OPS);
 
 /// About how many ops end an edit, to say what it names and belongs to.
-const NOTES: usize = 3;
+const NOTES: usize = 4;
 
 struct Draft<'a> {
     layout: &'a mut Layout,
@@ -67,6 +67,8 @@ struct Draft<'a> {
     /// What the formula in hand computes, if its shape does not show that yet.
     new_output: Option<(u32, loft_layout::Field)>,
     has_thaw: bool,
+    /// If the edit is a shift, where it has found what it writes.
+    outset: Option<Outset>,
 }
 
 /// What a running copy makes its edits with. It keeps their identities clear of those of a [twin's](loft_layout::Trace).
@@ -176,10 +178,12 @@ fn draft(
         passed_over,
         new_output: None,
         has_thaw: false,
+        outset: request.is_shift().then(Outset::default),
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
+    let outcome = outcome.and_then(|()| draft.note_shift());
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
     let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_thaw_is_alone());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
@@ -216,7 +220,7 @@ fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
 
 impl Draft<'_> {
     fn request(&mut self, request: &Request, depth: usize) -> Result<(), Refusal> {
-        if !matches!(request, Request::Gesture(_) | Request::Close { .. }) {
+        if !matches!(request, Request::Gesture(_) | Request::Close { .. } | Request::TakeBack { .. }) {
             self.catch_up();
         }
         match request {
@@ -237,6 +241,8 @@ impl Draft<'_> {
             Request::Freeze { sign, shapes } => self.freeze(sign, shapes),
             Request::Thaw { freeze } => self.thaw(freeze),
             Request::Mend { freeze } => self.mend(freeze),
+            Request::Shift => Ok(()),
+            &Request::TakeBack { change } => self.push(Op::Intent(Intent::TakeBack(change))),
             Request::Incidental => self.push(Op::Incidental),
             Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),
             &Request::Close { key, closing } => self.push(Op::Close { key, closing }),
@@ -304,7 +310,7 @@ impl Draft<'_> {
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
         let priority = self.admit(&op)?;
-        if !matches!(op, Op::Gesture(_) | Op::Incidental) {
+        if !matches!(op, Op::Gesture(_) | Op::Incidental | Op::Intent(_)) {
             self.exposed.own.clear();
         }
         self.prepare_undo(priority, &op);
@@ -368,6 +374,10 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Limit, TOO_HEAVY));
         }
         Ok(())
+    }
+
+    fn note_shift(&mut self) -> Result<(), Refusal> {
+        self.outset.map_or(Ok(()), |outset| self.push(Op::Intent(Intent::Shift(outset))))
     }
 
     /// Lets the other copies forget the rejections that this writer has had.

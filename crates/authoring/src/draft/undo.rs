@@ -63,6 +63,7 @@ impl Draft<'_> {
             | Op::Saw { .. }
             | Op::Start { .. }
             | Op::Gesture(_)
+            | Op::Intent(_)
             | Op::Names(_)
             | Op::Close { .. }
             | Op::Incidental

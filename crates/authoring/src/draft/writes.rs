@@ -208,6 +208,9 @@ impl Draft<'_> {
             self.expose(&attrs, if gears.is_empty() { Threat::Write } else { Threat::Any });
             for (index, write) in (first..).zip(some) {
                 let is_source = write.attr.is_none_or(|attr| self.layout.raw().solver().is_source(attr));
+                if let Some((outset, attr)) = self.outset.as_mut().zip(write.attr) {
+                    *outset = outset.with(&write.field, self.layout.raw().solver().value(attr));
+                }
                 if is_source { &mut sources } else { &mut followers }.push(index);
             }
         }

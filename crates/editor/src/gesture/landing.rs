@@ -100,7 +100,9 @@ impl Editor {
     /// Writes some numbers that the open step has notes on. Returns whether there were any, and they were not refused.
     pub(super) fn place_again(&mut self, host: &mut impl Host, values: Vec<loft_layout::Placed>) -> bool {
         let is_made = !values.is_empty() && {
-            let request = Request::Place { values }.in_gesture(self.history.gesture(loft_layout::Role::Do));
+            let request = Request::Place { values }
+                .into_shift()
+                .in_gesture(self.history.gesture(loft_layout::Role::Do));
             host.edit_from(&request, self.history.sight()).map(|writer| self.note_writer(writer)).is_ok()
         };
         if is_made {

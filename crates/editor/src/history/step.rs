@@ -150,6 +150,8 @@ impl Step {
                 | Request::Check { .. }
                 | Request::Origin { .. }
                 | Request::Gesture(_)
+                | Request::Shift
+                | Request::TakeBack { .. }
                 | Request::Freeze { .. }
                 | Request::Thaw { .. }
                 | Request::Mend { .. }

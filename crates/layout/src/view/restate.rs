@@ -100,6 +100,7 @@ impl Layout {
                 | Op::Saw { .. }
                 | Op::Start { .. }
                 | Op::Gesture(_)
+                | Op::Intent(_)
                 | Op::Names(_)
                 | Op::Close { .. }
                 | Op::Incidental

@@ -9,6 +9,7 @@ mod backup;
 mod cabinet;
 mod history;
 mod making;
+mod plans;
 mod recorder;
 mod releases;
 mod rewinding;
@@ -162,7 +163,7 @@ pub(crate) fn start(node: &Arc<Node>) -> Router {
     tokio::spawn(upkeep::keep_history(node.clone()));
     tokio::spawn(upkeep::keep_releases(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(writers::routes());
-    routes.merge(activity::routes()).with_state(node.clone())
+    routes.merge(activity::routes()).merge(plans::routes()).with_state(node.clone())
 }
 
 /// Waits for what a read's `after` and `sync` ask for.

@@ -85,7 +85,7 @@ async fn entry(node: &Node, name: &str) -> Result<(Entry, u64), Problem> {
     })
 }
 
-async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
+pub(super) async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
     match entry(node, name).await?.0 {
         Entry::Kept(release) => Ok(*release),
         Entry::Deleted(Deletion { name, digest, deleted_by, deleted_at }) => Err(Problem::new(
@@ -97,16 +97,16 @@ async fn find(node: &Node, name: &str) -> Result<Release, Problem> {
 }
 
 /// A release's snapshot, checked.
-struct Snapshot(Bytes);
+pub(super) struct Snapshot(Bytes);
 
 impl Snapshot {
-    async fn of(node: &Node, state: Digest) -> Result<Self, Problem> {
+    pub(super) async fn of(node: &Node, state: Digest) -> Result<Self, Problem> {
         let file = cabinet::release_file(node, state).await?;
         let file = file.ok_or_else(|| Problem::unavailable(cabinet::not_found(state)))?;
         Ok(Self(file.slice(..file.len() - Vault::CHECKSUM_BYTES)))
     }
 
-    fn load(&self) -> Result<Layout, Problem> {
+    pub(super) fn load(&self) -> Result<Layout, Problem> {
         let unusable =
             |error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "unusable", format!("{error}"));
         Layout::load(&self.0).map_err(unusable)

@@ -6,9 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use loft_layout::raw::{CheckRecord, ConstraintRecord, RAISED, ShapeRecord, Slot, UNWRITTEN};
-use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Role, Template, Value, Writer, WrittenBy};
+use loft_layout::{
+    Edit, Field, Freeze, Id, Intent, Layout, Op, Priority, Role, Template, Value, Writer, WrittenBy,
+};
 use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,12 @@ pub struct Replaced {
     made: Option<Range<Priority>>,
     /// The import that it showed, unless that was rejected.
     pub raised: Option<Import>,
+    /// What its author meant by it. The row of a shift has all that its edit wrote, to be checked against that.
+    pub intent: Option<Intent>,
+    /// Whether a freeze is among what it made. That may bear on any shape.
+    pub freezes: bool,
+    /// The freezes that it ended.
+    pub thawed: Vec<(Id, Arc<Freeze>)>,
 }
 
 /// What was behind a curtain as that was raised.
@@ -118,7 +127,7 @@ impl Gestures {
             if change == here { here } else { change.max(*self.firsts.get(&edit.writer).unwrap_or(&here)) };
         self.overdue.extend(is_overdue.then_some((here, (change, role))));
         let mut row = Replaced { made, ..Replaced::nothing(change, here, role) };
-        let mut ended = FxHashSet::default();
+        let (mut ended, mut rewritten) = (FxHashSet::default(), smallvec::SmallVec::<[_; 4]>::new());
         for (priority, op) in edit.parts() {
             match op {
                 Op::Write { shape, field, .. } => {
@@ -131,8 +140,22 @@ impl Gestures {
                     if old.is_none_or(|(_, (_, old))| old < priority && !is_own(old)) {
                         let old = old.map(|(attr, (raw, old))| (old, layout.raw().typed(attr, raw)));
                         row.writes.push((shape, field.clone(), old));
+                    } else if let Some(old) = old.filter(|(_, (_, old))| *old < priority) {
+                        rewritten.push((shape, field, old));
                     }
                 }
+                Op::Freeze(_) => row.freezes = true,
+                Op::Thaw(thaw) => {
+                    let raw = layout.raw();
+                    for (shape, field, _) in raw.thawed_values(thaw) {
+                        let attr = raw.attr_of(shape, &field).filter(|&it| !raw.is_unwritten(it));
+                        let old = attr.map(|attr| (written(attr).1, raw.typed(attr, written(attr).0)));
+                        row.writes.push((shape, field, old));
+                    }
+                    let ended = raw.freezes().filter(|(id, _)| thaw.ended().any(|it| it == *id));
+                    row.thawed.extend(ended.map(|(id, freeze)| (id, freeze.clone())));
+                }
+                Op::Intent(intent) => row.intent = Some(*intent),
                 Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
                     row.end_tie(layout, tie.resolve(here), &mut ended)
                 }
@@ -154,6 +177,11 @@ impl Gestures {
                 }
                 Op::Define { name, .. } if **name == *RAISED => row.raised = Import::raised_by(layout, edit),
                 _ => {}
+            }
+        }
+        if matches!(row.intent, Some(Intent::Shift(_))) && !row.writes.is_empty() {
+            for (shape, field, (attr, (raw, old))) in rewritten {
+                row.writes.push((shape, field.clone(), Some((old, layout.raw().typed(attr, raw)))));
             }
         }
         if !ended.is_empty() || edit.removals().next().is_some() {
@@ -202,8 +230,23 @@ impl Gestures {
 
 impl Replaced {
     fn nothing(change: Priority, edit: Priority, role: Role) -> Self {
-        let (writes, keeps, shapes, constraints, checks, made, raised) = Default::default();
-        Self { change, edit, role, writes, keeps, shapes, constraints, checks, made, raised }
+        let (writes, keeps, shapes, constraints, checks, made, raised, intent, freezes, thawed) =
+            Default::default();
+        Self {
+            change,
+            edit,
+            role,
+            writes,
+            keeps,
+            shapes,
+            constraints,
+            checks,
+            made,
+            raised,
+            intent,
+            freezes,
+            thawed,
+        }
     }
 
     /// Identities, the newest first, among which are those of all that it made.
@@ -277,6 +320,7 @@ impl Replaced {
     /// Takes a scratch copy of the settled layout back past this row, once it has been taken back past all later ones. Solve next.
     pub fn rewind(&self, layout: &mut Layout) {
         for id in self.made() {
+            layout.raw_mut().drop_freeze(id);
             layout.raw_mut().remove(id, None);
             layout.raw_mut().remove_check(id);
             layout.raw_mut().delete(id);
@@ -300,5 +344,6 @@ impl Replaced {
             layout.raw_mut().set_write(attr, raw, priority);
             layout.raw_mut().drop_unheld(&[attr]);
         }
+        self.thawed.iter().for_each(|(id, freeze)| layout.raw_mut().add_freeze(*id, freeze.clone()));
     }
 }

@@ -4,12 +4,14 @@ import { type Activity, type Change, type Deed, WIDE_SHAPES } from "../../model/
 import type { Rect } from "../../model/calls";
 import { viewOf } from "../../model/camera";
 import { shown, when } from "../../model/words";
+import { canEdit } from "../access/session";
 import { type Child, fill, h, whenChanged } from "../dom";
 import { filterQuery } from "../filter";
 import { iconButton } from "../icons";
 import { nameOf } from "../people";
 import { requestJson, sentence } from "../server";
 import { latest, on, send } from "../worker";
+import { closePlan, showPlan } from "./plan";
 import { haveSitesAnswered } from "./sites";
 import { toast } from "./toasts";
 
@@ -177,7 +179,19 @@ function row(change: Change): Child {
       shifts.length > 0 && h("code", {}, shifts.join(", ")),
       h("small", { title: time }, `${nameOf(change)} ${when(Date.parse(time))}`),
     ),
+    canEdit() &&
+      h(
+        "button",
+        { type: "button", class: "link", testid: "take-back", on: { click: () => takeBack(change) } },
+        "Take back",
+      ),
   );
+}
+
+function takeBack(change: Change): void {
+  void trace(null);
+  const title = `Take back: ${nameOf(change)} ${change.what}`;
+  void showPlan({ title, label: "Take back", path: `activity/${change.change}/take-back` });
 }
 
 /** Shows one change on the canvas, or none. */
@@ -191,6 +205,7 @@ async function trace(change: string | null): Promise<void> {
     it.ariaPressed = String(it.dataset.change === change);
   send("trace", []);
   if (change === null) return;
+  closePlan();
   try {
     send("trace", (await requestJson<{ shapes: Deed[] }>(`activity/${change}`, { signal })).shapes);
   } catch (error) {

@@ -8,17 +8,38 @@ import { fill, h } from "../dom";
 import { filterQuery } from "../filter";
 import { icon } from "../icons";
 import { postJson, Refused, request, requestJson, sentence } from "../server";
+import { call, latest } from "../worker";
 import { Accepting } from "./accepting";
 import { showComparison } from "./comparison";
 import { showCover } from "./cover";
 import { button, openSheet } from "./dialog";
 import { isSynced, showExport } from "./export";
+import { showPlan } from "./plan";
+import { chooseSistersChanges } from "./sister";
 import { toast } from "./toasts";
 
 const MOST_ACCEPTED = 200;
 
 export function exportRelease(name: string): void {
   showExport(releasePath(name, "/export"), name);
+}
+
+/** Restores the selection, or else what the filter picks, which may have been deleted since. */
+function restoreButton(name: string, close: () => void): HTMLElement {
+  const [selected, where] = [latest.panel?.selected ?? 0, filterQuery()];
+  const what = selected > 0 ? count(selected, "selected shape") : where && `the shapes where ${where}`;
+  const title = what ? `Restore ${what} to ${name}` : "Select the shapes to restore, or set a filter";
+  const restore = async () => {
+    close();
+    const body = selected > 0 ? { shapes: await call("selectedNames", {}) } : { where };
+    await showPlan({
+      title,
+      label: "Restore",
+      path: releasePath(name, "/restore"),
+      body: JSON.stringify(body),
+    });
+  };
+  return button("Restore", restore, { testid: "release-restore", title, disabled: !what });
 }
 
 function row(release: Release, close: () => void): HTMLElement {
@@ -71,6 +92,7 @@ function row(release: Release, close: () => void): HTMLElement {
       then(() => exportRelease(name)),
       { testid: "release-export" },
     ),
+    canEdit() && restoreButton(name, close),
   );
 }
 
@@ -175,11 +197,16 @@ export function showReleases(): void {
       fill(list, h("li", { class: "error" }, sentence(error)));
     }
   }
+  const fromSister = () => {
+    dialog.close();
+    chooseSistersChanges();
+  };
   const dialog: HTMLDialogElement = openSheet(
     "Releases",
     { class: "wide", testid: "releases" },
     canEdit() && form(refresh, () => dialog.close()),
     list,
+    canEdit() && h("footer", {}, button("Apply a sister's changes…", fromSister, { testid: "sister" })),
   );
   void refresh();
 }

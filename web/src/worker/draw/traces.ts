@@ -1,4 +1,4 @@
-/** Where the shapes of a past change were before it, and which way it took them. */
+/** Where the shapes of a past change were before it, or where a planned one would put them, and which way they go. */
 
 import type { Point, Trace } from "../../model/calls";
 import { distance } from "../../model/camera";
@@ -15,8 +15,10 @@ export function drawTraces(context: Context, stage: Stage): void {
   context.setLineDash([4, 3]);
   for (const isDeleted of [true, false]) {
     context.beginPath();
-    for (const { isPipe, before } of stage.traces.filter(({ after }) => !after === isDeleted)) {
-      const [[x, y], [right, bottom]] = before.map((point) => stage.screen(point));
+    for (const { isPipe, isPlanned, before, after } of stage.traces.filter(
+      ({ after }) => !after === isDeleted,
+    )) {
+      const [[x, y], [right, bottom]] = ((isPlanned && after) || before).map((point) => stage.screen(point));
       context.moveTo(x, y);
       if (isPipe) context.lineTo(right, bottom);
       else context.rect(x, y, right - x, bottom - y);

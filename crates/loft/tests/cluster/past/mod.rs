@@ -5,6 +5,7 @@ mod backups;
 mod catching_up;
 mod damage;
 mod history;
+mod plans;
 mod problems;
 mod real_ship;
 mod releases;

@@ -1,0 +1,103 @@
+//! What would have taken a change back at once, by origin.
+
+use std::collections::BTreeMap;
+
+use loft_difference::{Aim, Difference, attribute_of, pieces_of, value_of};
+use loft_layout::{Field, Handle, Id, Layout, Piece, Priority, ShapeView, Value};
+use loft_record::Step;
+use loft_settlement::lost::Import;
+
+use crate::{Effect, Rewind, Shift};
+
+#[derive(Default)]
+pub(super) struct Inverse {
+    pub difference: Difference,
+    /// How far the change moved the attribute of each aim.
+    pub distances: Vec<i64>,
+    /// The difference lacks the deletion of their shapes.
+    pub imports: Vec<Import>,
+    pub last_edit: Priority,
+}
+
+/// What the steps of a change have done, from its last one back.
+#[derive(Default)]
+pub(super) struct Gathering {
+    effect: Effect,
+    /// The shapes that came.
+    made: BTreeMap<Id, (String, Handle)>,
+    /// Those that went, and the ties that came or went.
+    pieces: BTreeMap<Id, Piece>,
+    /// What the further attributes that it wrote were left as. An effect does not tell an absent one from an empty one.
+    written: BTreeMap<(Id, Field), Value>,
+    last_edit: Priority,
+}
+
+fn named(shape: ShapeView) -> (String, Handle) {
+    (shape.name().into(), shape.handle())
+}
+
+impl Gathering {
+    pub fn cross(&mut self, rewind: &mut Rewind, step: &Step) {
+        let (after, row) = (rewind.layout(), &step.row);
+        for shape in row.made().filter_map(|id| after.shape_with(id)) {
+            // Once a double is gone, the shape that it doubled must not be taken for it.
+            let handle = shape.double_of().map_or(shape.handle(), |_| Handle::first(shape.id()));
+            self.made
+                .extend((!after.is_hidden(shape.id())).then(|| (shape.id(), (shape.name().into(), handle))));
+        }
+        self.pieces.extend(pieces_of(after, row.made().filter(|&id| !after.is_hidden(id))));
+        for (id, field, _) in row.writes.iter().filter(|it| it.1.can_be_added() && !it.1.is_hidden()) {
+            if let Some(shape) = after.shape_with(*id) {
+                self.written.entry((*id, field.clone())).or_insert_with(|| value_of(shape, field));
+            }
+        }
+
+        let (effect, before) = (rewind.measure(step), rewind.layout());
+        self.pieces.extend(pieces_of(before, effect.removed.iter().copied()));
+        self.pieces
+            .extend(effect.deleted.iter().filter_map(|it| Some((it.0, before.shape_with(it.0)?.piece()))));
+        self.last_edit = self.last_edit.max(row.edit);
+        self.effect.precede(effect);
+    }
+
+    /// Takes the layout from before the change.
+    pub fn finish(self, before: &Layout) -> Inverse {
+        let Self { mut effect, made, mut pieces, mut written, last_edit } = self;
+        effect.removed.sort_unstable();
+        effect.deleted.sort_unstable();
+        let mut take = |ids: &[Id]| Vec::from_iter(ids.iter().filter_map(|id| pieces.remove(id)));
+        let (untie, tie) = (take(&effect.defined), take(&effect.removed));
+        let make = effect
+            .deleted
+            .iter()
+            .filter_map(|(id, _)| before.shape_with(*id).map(|it| it.piece()).or(pieces.remove(id)));
+
+        for shift in &mut effect.shifts {
+            written
+                .remove(&(shift.shape, shift.field.clone()))
+                .into_iter()
+                .for_each(|value| shift.after = value);
+        }
+        let unseen =
+            written.into_iter().filter(|((_, field), after)| after.or_empty(field) == Value::empty(field));
+        let unseen = unseen.map(|((shape, field), after)| Shift {
+            shape,
+            before: Value::empty(&field),
+            field,
+            after,
+            distance: 0,
+            is_interrupted: false,
+        });
+        let aim = |Shift { shape, field, before: old, after, distance, .. }| {
+            let shape = before.shape_with(shape)?;
+            let to = Some(value_of(shape, &field)).filter(|it| it.or_empty(&field) == old).unwrap_or(old);
+            let is_source = attribute_of(shape, &field).is_none_or(|it| it.is_source());
+            (to != after || distance != 0)
+                .then(|| (Aim { shape: named(shape), field, from: after, to, is_source }, distance))
+        };
+        let (aims, distances) = effect.shifts.into_iter().chain(unseen).filter_map(aim).unzip();
+        let difference =
+            Difference { untie, delete: made.into_values().collect(), make: make.collect(), tie, aims };
+        Inverse { difference, distances, imports: effect.imports, last_edit }
+    }
+}

@@ -1,0 +1,174 @@
+//! What later changes have done to the values that one change altered.
+//!
+//! A change and all that has taken it back, undone it or redone it are one **family**. What is left of the change is the sum of
+//! their distances. So nothing is taken back twice, and what a freeze once held can be taken back later.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::{Attr, Field, Id, Intent, Layout, Outset, Role, Value};
+use loft_record::Step;
+use loft_settlement::lost::Replaced;
+use rustc_hash::FxHashMap;
+
+use super::inverse::Inverse;
+use crate::catalogue::Subject;
+use crate::measure::downstream;
+use crate::{ChangeId, Rewind};
+
+/// What has become of one value.
+pub(super) struct Fate {
+    /// What the settled layout shows, unless its shape is gone.
+    pub settled: Option<Value>,
+    /// How much of the change's distance has not been taken back.
+    pub distance: i64,
+    /// A later change that has set or tied it, and not merely shifted it.
+    pub placed_by: Option<ChangeId>,
+}
+
+/// One change. Values go by their places among the aims.
+#[derive(Default)]
+struct Later {
+    role: Role,
+    takes_back: Option<ChangeId>,
+    distances: BTreeMap<usize, i64>,
+    placed: BTreeSet<usize>,
+}
+
+pub(super) struct Since<'a> {
+    change: ChangeId,
+    inverse: &'a Inverse,
+    /// By origin.
+    places: FxHashMap<(Id, &'a Field), usize>,
+    settled: Vec<Option<Value>>,
+    changes: BTreeMap<ChangeId, Later>,
+    /// The writers that go on to undo something.
+    undoers: BTreeSet<u64>,
+}
+
+impl<'a> Since<'a> {
+    pub fn new(rewind: &mut Rewind, change: ChangeId, inverse: &'a Inverse) -> Self {
+        let (aims, layout) = (&inverse.difference.aims, rewind.layout());
+        let places = aims.iter().enumerate().map(|(at, it)| ((it.shape.1.origin, &it.field), at)).collect();
+        let settled = aims.iter().map(|it| it.value_in(layout)).collect();
+        let shapes =
+            Vec::from_iter(aims.iter().filter_map(|it| Some(Subject::of(layout.shape_by(it.shape.1)?.id()))));
+        rewind.need(shapes);
+        let own =
+            Later { distances: inverse.distances.iter().copied().enumerate().collect(), ..Later::default() };
+        Self { change, inverse, places, settled, changes: [(change, own)].into(), undoers: BTreeSet::new() }
+    }
+
+    fn find(&self, layout: &Layout, shape: Id, field: &Field) -> Option<usize> {
+        self.places.get(&(layout.raw().origin_of(shape), field)).copied()
+    }
+
+    fn among(&self, layout: &Layout, attrs: impl IntoIterator<Item = Attr>) -> Vec<usize> {
+        let places = attrs.into_iter().map(|attr| layout.raw().place(attr));
+        places.filter_map(|(slot, field)| self.find(layout, layout.raw().shape_id(slot), field)).collect()
+    }
+
+    /// Goes back past a step of another change. Most are plain shifts, which need not be measured.
+    pub fn cross(&mut self, rewind: &mut Rewind, step: Step) {
+        // What a thaw writes is nobody's choice.
+        if self.places.is_empty() || !step.row.thawed.is_empty() {
+            return rewind.pass(step);
+        }
+        let (id, row) = (ChangeId::of(&step), &step.row);
+        let after = rewind.layout();
+        let defined = row.made().filter_map(|id| after.raw().find_constraint(id));
+        let followers = defined.map(|con| after.raw().solver().term(con, 0));
+        let mut placed = self.among(after, written(after, row).map(|it| it.1).chain(followers));
+
+        // A drag goes on from where it began, whatever comes in between.
+        let outset = match row.intent {
+            Some(Intent::Shift(outset)) if row.made().next().is_none() && id.0 > self.inverse.last_edit => {
+                Some(outset)
+            }
+            _ => None,
+        };
+        let mut distances = Vec::new();
+        // Only for what is watched is the layout sure to be as it was.
+        if outset.is_some()
+            && placed.len() == row.writes.len()
+            && !self.undoers.contains(&id.0.writer_number())
+        {
+            rewind.pass(step.clone());
+        } else {
+            let (shifts, before) = (rewind.measure(&step).shifts, rewind.layout());
+            distances.extend(
+                shifts.iter().filter_map(|it| Some((self.find(before, it.shape, &it.field)?, it.distance))),
+            );
+            placed.extend(distances.iter().map(|it| it.0));
+        }
+        if let Some(outset) = outset {
+            let before = rewind.layout();
+            let solver = before.raw().solver();
+            let found =
+                written(before, row).fold(Outset::default(), |sum, it| sum.with(it.0, solver.value(it.1)));
+            placed = match found == outset {
+                true => Vec::new(),
+                false => self.among(before, downstream(before, written(before, row).map(|it| it.1))),
+            };
+        }
+
+        self.undoers.extend(matches!(row.role, Role::Undo | Role::Redo).then(|| id.0.writer_number()));
+        let later = self.changes.entry(id).or_insert_with(|| Later { role: row.role, ..Later::default() });
+        distances.into_iter().for_each(|(at, distance)| add(&mut later.distances, at, distance));
+        match row.intent {
+            Some(Intent::TakeBack(change)) => later.takes_back = Some(ChangeId(change)),
+            _ => later.placed.extend(placed),
+        }
+    }
+
+    pub fn fates(self) -> Vec<Fate> {
+        let mut fates = Vec::from_iter(self.settled.into_iter().map(|settled| Fate {
+            settled,
+            distance: 0,
+            placed_by: None,
+        }));
+        for (head, members) in families(&self.changes) {
+            let mut left = BTreeMap::new();
+            members
+                .iter()
+                .flat_map(|it| &it.distances)
+                .for_each(|(&at, &distance)| add(&mut left, at, distance));
+            if head == self.change {
+                left.into_iter().for_each(|(at, distance)| fates[at].distance = distance);
+                continue;
+            }
+            let is_reversed = members.len() % 2 == 0 || members[0].role == Role::Cancel;
+            let stands = |at: &&usize| !is_reversed || left.get(*at).is_some_and(|&it| it != 0);
+            members[0].placed.iter().filter(stands).for_each(|&at| fates[at].placed_by = Some(head));
+        }
+        fates
+    }
+}
+
+fn written<'a>(layout: &'a Layout, row: &'a Replaced) -> impl Iterator<Item = (&'a Field, Attr)> {
+    row.writes.iter().filter_map(|(shape, field, _)| Some((field, layout.raw().attr_of(*shape, field)?)))
+}
+
+fn add(distances: &mut BTreeMap<usize, i64>, at: usize, distance: i64) {
+    let sum = distances.entry(at).or_default();
+    *sum = sum.saturating_add(distance);
+}
+
+/// Each family by its first change, which is its first member. An undo does not say what it undoes: that is its writer's
+/// latest change that went just as far the other way.
+fn families(changes: &BTreeMap<ChangeId, Later>) -> BTreeMap<ChangeId, Vec<&Later>> {
+    let (mut heads, mut families) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut undoable = BTreeMap::<u64, Vec<ChangeId>>::new();
+    for (&id, later) in changes {
+        let own = undoable.entry(id.0.writer_number()).or_default();
+        let is_opposite = |other: &ChangeId| {
+            later.distances.iter().all(|(at, distance)| changes[other].distances.get(at) == Some(&-distance))
+        };
+        let is_undo = matches!(later.role, Role::Undo | Role::Redo) && !later.distances.is_empty();
+        let undone = is_undo.then(|| own.iter().rposition(is_opposite)).flatten().map(|at| own.remove(at));
+        own.push(id);
+        let head = later.takes_back.or(undone).and_then(|it| heads.get(&it).copied()).unwrap_or(id);
+        heads.insert(id, head);
+        families.entry(head).or_default().push(later);
+    }
+    families
+}

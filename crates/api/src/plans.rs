@@ -1,0 +1,159 @@
+//! The answer of every route that works out an edit from a difference. Each gives a draft, and changes nothing.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use futures_util::{FutureExt, TryStreamExt};
+use loft_access::Role;
+use loft_difference::{Deed, Did, Difference, Plan, Question};
+use loft_formats::ObjectWriter;
+use loft_layout::{Layout, Request, Value};
+
+use crate::call::{Answer, Call};
+use crate::draft::Seal;
+use crate::{Json, Live, Problem, catch_up};
+
+/// Room for the edit that takes back the import of a whole ship.
+pub(crate) const MAX_PLAN_BYTES: usize = 96 << 20;
+const DEFAULT_LISTED: u64 = 1_000;
+/// What an answer has beside its draft.
+pub(crate) const FIELDS: [&str; 9] = [
+    "outcome",
+    "created",
+    "altered",
+    "deleted",
+    "defined",
+    "removed",
+    "question_count",
+    "questions",
+    "shapes",
+];
+
+/// How a plan is asked for.
+pub struct Planning {
+    seal: Seal,
+    form: Form,
+    is_confirmed: bool,
+    /// The most questions, and the most shapes, to list.
+    limit: usize,
+}
+
+/// How its edit is handed out.
+#[derive(Clone, Copy)]
+enum Form {
+    Draft,
+    /// For the editor, whose own copy makes the edit so that it can be undone.
+    Request,
+    Withheld,
+}
+
+impl Planning {
+    /// Takes its parameters, for somebody who may edit.
+    pub fn asked_in(call: &mut Call, seal: Seal) -> Result<Self, Problem> {
+        call.user.require(Role::Editor)?;
+        let form = match (call.take_flag("dry_run")?, call.take_flag("for_editor")?) {
+            (true, _) => Form::Withheld,
+            (false, true) => Form::Request,
+            (false, false) => Form::Draft,
+        };
+        let limit = call.take_number("limit", 0..=1_000_000)?.unwrap_or(DEFAULT_LISTED) as usize;
+        Ok(Self { seal, form, is_confirmed: call.take_flag("yes")?, limit })
+    }
+
+    /// Answers with what `plan` makes of a clone of the layout.
+    pub async fn answer(
+        self,
+        live: &Live,
+        call: &Call,
+        plan: impl FnOnce(&Layout) -> Result<Plan, Problem> + Send + 'static,
+    ) -> Answer {
+        let working = live.draft_if(call.user.author, move |layout| {
+            let plan = plan(layout)?;
+            let (outcome, form) = match (plan.requests.is_empty(), plan.questions.is_empty()) {
+                (true, true) => ("nothing", Form::Withheld),
+                (true, false) => ("blocked", Form::Withheld),
+                (false, false) if !self.is_confirmed => ("ask", Form::Withheld),
+                (false, _) => ("ready", self.form),
+            };
+            let answer = describe(&plan, outcome, self.limit);
+            let request = Request::Batch(plan.requests);
+            Ok(match form {
+                Form::Draft => (Some(request), answer),
+                Form::Request => (
+                    None,
+                    answer.field("request", &serde_json::to_string(&request).expect("it is plain data")),
+                ),
+                Form::Withheld => (None, answer),
+            })
+        });
+        let (draft, answer) = call.in_time("the edit to be worked out", working).await?;
+        match draft.map(|it| self.seal.close(&it)) {
+            Some(sealed) if sealed.len() > MAX_PLAN_BYTES => {
+                Err(Problem::too_large("the edit's draft", MAX_PLAN_BYTES))
+            }
+            sealed => Ok(Json(answer.optional("draft", sealed))),
+        }
+    }
+}
+
+fn describe(plan: &Plan, outcome: &str, limit: usize) -> ObjectWriter {
+    let count = |did| plan.deeds.iter().filter(|it| it.did == did).count();
+    let list = |items: Vec<String>| format!("[{}]", items.join(","));
+    let question = |it: &Question| {
+        ObjectWriter::default().field("kind", it.doubt.as_str()).field("message", &it.message).finish()
+    };
+    ObjectWriter::default()
+        .field("outcome", outcome)
+        .field("created", &count(Did::Create))
+        .field("altered", &count(Did::Alter))
+        .field("deleted", &count(Did::Delete))
+        .field("defined", &plan.defined)
+        .field("removed", &plan.removed)
+        .field("question_count", &plan.questions.len())
+        .raw("questions", &list(plan.questions.iter().take(limit).map(question).collect()))
+        .raw("shapes", &list(plan.deeds.iter().take(limit).map(deed).collect()))
+}
+
+fn deed(Deed { shape, handle, did, values }: &Deed) -> String {
+    let side = |side: usize| {
+        let shown = values.iter().filter(|(_, both)| both[side] != Value::Absent);
+        shown
+            .fold(ObjectWriter::default(), |all, (field, both)| all.value(field.name(), &both[side]))
+            .finish()
+    };
+    ObjectWriter::default()
+        .field("shape", shape)
+        .field("origin", &format!("{:?}", handle.origin))
+        .field("did", ["create", "alter", "delete"][*did as usize])
+        .raw("before", &side(0))
+        .raw("after", &side(1))
+        .finish()
+}
+
+/// Fits what another layout's `difference` route gave. So the caller needs a role on that too, and no server acts for them.
+pub async fn apply(
+    State(live): State<Live>,
+    Extension(seal): Extension<Seal>,
+    mut call: Call,
+    body: Body,
+) -> Answer {
+    let planning = match Planning::asked_in(&mut call, seal) {
+        Ok(planning) => planning,
+        Err(refusal) => {
+            // A sender that is cut short would not hear why.
+            let draining = body.into_data_stream().try_for_each(async |_| Ok(()));
+            _ = call.in_time("the request's body", draining.map(Ok)).await;
+            return Err(refusal);
+        }
+    };
+    call.allow_for_layout(&live).await?;
+    let text = call.text(body, MAX_PLAN_BYTES).await?;
+    call.allow_for(text.len() as u64);
+    catch_up(&live, &mut call).await?;
+    let plan = move |layout: &Layout| {
+        let malformed =
+            |error| Problem::malformed(format!("the body must be a release's `difference`: {error}"));
+        Ok(serde_json::from_str::<Difference>(&text).map_err(malformed)?.fit_to_sister(layout))
+    };
+    planning.answer(&live, &call, plan).await
+}

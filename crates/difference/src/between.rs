@@ -1,0 +1,110 @@
+//! The difference between two states of one layout.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_authoring::Refitter;
+use loft_layout::{Field, Id, Layout, Piece, ShapeView, Value};
+use loft_query::Query;
+
+use crate::{Aim, Difference, attribute_of, value_of};
+
+impl Difference {
+    /// What would make one state into another. With a query, that is only for the shapes that match in either, and their ties.
+    pub fn between(from: &Layout, to: &Layout, part: Option<&Query>) -> Self {
+        let chosen =
+            |layout| part.map_or_else(|| Layout::shapes(layout).collect(), |it| it.shapes(layout).collect());
+        Self::of_pairs(from, to, &pairs(from, to, chosen))
+    }
+
+    pub(crate) fn of_pairs(from: &Layout, to: &Layout, pairs: &[Pair]) -> Self {
+        let mut difference = Self {
+            untie: lacking_ties(pairs.iter().filter_map(|it| it[0]), to),
+            tie: lacking_ties(pairs.iter().filter_map(|it| it[1]), from),
+            ..Self::default()
+        };
+        for pair in pairs {
+            match *pair {
+                [Some(old), Some(new)] if values(old).eq(values(new)) => {}
+                [Some(old), Some(new)] => difference.aims.extend(aims(old, new, |from, to| from != to)),
+                [old, new] => {
+                    difference.make.extend(new.map(|it| it.piece()));
+                    difference.delete.extend(old.map(|it| (it.name().into(), it.handle())));
+                    // Those of a shape that goes tell a sister whether its own is the same.
+                    difference.aims.extend(old.or(new).into_iter().flat_map(|it| aims(it, it, |_, _| true)));
+                }
+            }
+        }
+        difference
+    }
+}
+
+/// One shape in two states.
+pub(crate) type Pair<'a> = [Option<ShapeView<'a>>; 2];
+
+pub(crate) fn pairs<'a>(
+    from: &'a Layout,
+    to: &'a Layout,
+    chosen: impl Fn(&'a Layout) -> Vec<ShapeView<'a>>,
+) -> Vec<Pair<'a>> {
+    // A double stands for nothing but itself.
+    let twin = |shape: ShapeView, other: &'a Layout| {
+        other
+            .shape_by(shape.handle())
+            .filter(|it| shape.layout().shape_by(it.handle()).is_some_and(|it| it.id() == shape.id()))
+    };
+    let mut pairs = Vec::from_iter(chosen(to).into_iter().map(|it| [twin(it, from), Some(it)]));
+    pairs.extend(chosen(from).into_iter().map(|it| [Some(it), twin(it, to)]));
+    let key = |&[old, new]: &Pair| [new, old].map(|it| it.map(|shape| shape.id()));
+    pairs.sort_by_cached_key(key);
+    pairs.dedup_by_key(|it| key(it));
+    pairs
+}
+
+fn values(shape: ShapeView<'_>) -> impl Iterator<Item = (&Field, Value)> {
+    shape.attributes().map(|it| (it.field(), it.value()))
+}
+
+fn aims(old: ShapeView, new: ShapeView, counts: impl Fn(&Value, &Value) -> bool) -> Vec<Aim> {
+    let fields = BTreeSet::from_iter(old.attributes().chain(new.attributes()).map(|it| it.field()));
+    let aim = |field| {
+        let (from, to) = (value_of(old, field), value_of(new, field));
+        counts(&from, &to).then(|| Aim {
+            shape: (old.name().into(), old.handle()),
+            field: field.clone(),
+            from,
+            to,
+            is_source: attribute_of(new, field).is_none_or(|it| it.is_source()),
+        })
+    };
+    fields.into_iter().filter_map(aim).collect()
+}
+
+/// The identities of a shape's constraints and checks.
+pub fn ties_on(shape: ShapeView) -> impl Iterator<Item = Id> {
+    let raw = shape.layout().raw();
+    let constraints = raw.constraints_on(shape.slot()).into_iter().map(move |con| raw.constraint_id(con));
+    constraints.chain(shape.checks().map(|it| it.id()))
+}
+
+/// What would make those of some constraints and checks again that a layout has.
+pub fn pieces_of(layout: &Layout, ties: impl IntoIterator<Item = Id>) -> BTreeMap<Id, Piece> {
+    let (raw, mut flow) = (layout.raw(), layout.raw().solver().flow());
+    let piece = |id| match raw.find_constraint(id) {
+        Some(con) => Some((id, raw.view_of(con, &mut flow).piece(None))),
+        None => Some((id, layout.check_with(id)?.piece())),
+    };
+    ties.into_iter().filter_map(piece).collect()
+}
+
+/// The ties of some shapes that another state has nothing like, the oldest first.
+fn lacking_ties<'a>(shapes: impl Iterator<Item = ShapeView<'a>>, other: &Layout) -> Vec<Piece> {
+    let (mut shapes, mut fitter) = (shapes.peekable(), Refitter::new(other));
+    let Some(layout) = shapes.peek().map(|it| it.layout()) else { return Vec::new() };
+    let ties =
+        shapes.flat_map(ties_on).filter(|&id| !other.has_constraint(id) && other.check_with(id).is_none());
+    let is_own = |id| layout.has_constraint(id) || layout.check_with(id).is_some();
+    pieces_of(layout, BTreeSet::from_iter(ties))
+        .into_values()
+        .filter(|it| fitter.find_tie(it).is_none_or(is_own))
+        .collect()
+}

@@ -1,0 +1,69 @@
+//! Taking a change back, restoring shapes from a release and carrying a fix to a sister ship are one job.
+//!
+//! Each is stated as a [`Difference`], which knows its shapes by origin. That is [fitted](Difference::fit) to the layout of the
+//! day, which gives one ordinary edit, what it would do to each shape, and the questions that a person must see first.
+
+mod between;
+mod fit;
+mod plan;
+mod restore;
+mod sister;
+mod trial;
+
+use loft_layout::{AttributeView, Field, Handle, Layout, Piece, ShapeView, Value};
+use serde::{Deserialize, Serialize};
+
+pub use between::{pieces_of, ties_on};
+pub use plan::{Deed, Did, Doubt, Plan, Question};
+pub use restore::Choice;
+
+/// What is to change. Any part of it that is so already is passed over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Difference {
+    /// The constraints and checks that are to go.
+    pub untie: Vec<Piece>,
+    /// The shapes that are to go, each with the id that it had.
+    pub delete: Vec<(String, Handle)>,
+    /// Those that are to come.
+    pub make: Vec<Piece>,
+    /// The constraints and checks that are to come, the oldest first.
+    pub tie: Vec<Piece>,
+    /// The values that are to show. All others are to stay, unless a constraint leaves them no choice.
+    pub aims: Vec<Aim>,
+}
+
+/// What one attribute is to show.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aim {
+    /// Its shape, and the id that it had.
+    pub shape: (String, Handle),
+    /// Which attribute it is.
+    pub field: Field,
+    /// What it showed.
+    pub from: Value,
+    /// What it is to show.
+    pub to: Value,
+    /// Whether it was a source with that value. Those are written first, so that the rest follow as they did.
+    pub is_source: bool,
+}
+
+impl Aim {
+    /// What its attribute shows, unless its shape is gone.
+    pub fn value_in(&self, layout: &Layout) -> Option<Value> {
+        layout.shape_by(self.shape.1).map(|shape| value_of(shape, &self.field))
+    }
+}
+
+/// A shape's attribute, if it has ever had it.
+pub fn attribute_of<'a>(shape: ShapeView<'a>, field: &Field) -> Option<AttributeView<'a>> {
+    let raw = shape.layout().raw();
+    raw.attr(shape.slot(), field).map(|attr| raw.attribute_view(attr))
+}
+
+/// Its value, which is absent if the shape does not show it.
+pub fn value_of(shape: ShapeView, field: &Field) -> Value {
+    let shows =
+        |value: &Value| *value != Value::empty(field) || shape.attributes().any(|it| it.field() == field);
+    attribute_of(shape, field).map(|it| it.value()).filter(shows).unwrap_or(Value::Absent)
+}

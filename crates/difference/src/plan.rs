@@ -1,0 +1,103 @@
+//! An edit that has been worked out, for a person to look at.
+
+use loft_layout::{Field, Handle, Request, ShapeView, Value, attribute_name, format_mm};
+
+/// A [difference](crate::Difference), fitted to one state of a layout.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// The items of the edit. There are none if nothing is left to do, or nothing can be done.
+    pub requests: Vec<Request>,
+    /// What it does to each shape, by a ripple too.
+    pub deeds: Vec<Deed>,
+    /// How many constraints and checks it makes.
+    pub defined: usize,
+    /// How many it takes away.
+    pub removed: usize,
+    /// Why it must not be made unasked.
+    pub questions: Vec<Question>,
+}
+
+/// What a plan does to one shape.
+#[derive(Clone, Debug)]
+pub struct Deed {
+    /// The shape's id.
+    pub shape: String,
+    /// What finds it.
+    pub handle: Handle,
+    /// What becomes of it.
+    pub did: Did,
+    /// The values that change, before and after. Of a shape that comes or goes, only the standard ones.
+    pub values: Vec<(Field, [Value; 2])>,
+}
+
+/// What becomes of a shape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Did {
+    /// It comes.
+    Create,
+    /// Some of its values change.
+    Alter,
+    /// It goes.
+    Delete,
+}
+
+/// A kind of question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// A freeze holds a part, which is left out.
+    Frozen,
+    /// A shape, a constraint or a check cannot be made, and is left out.
+    Misfit,
+    /// Other work has to do with a part.
+    Changed,
+    /// A value would not be as it should.
+    Missed,
+}
+
+impl Doubt {
+    /// The word used for it in JSON.
+    pub fn as_str(self) -> &'static str {
+        ["frozen", "misfit", "changed", "missed"][self as usize]
+    }
+}
+
+/// One reason to ask first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Question {
+    /// Its kind.
+    pub doubt: Doubt,
+    /// What is the matter, and what the edit does about it.
+    pub message: String,
+}
+
+impl Question {
+    /// One whose message goes on from an attribute's name.
+    pub fn about(doubt: Doubt, shape: ShapeView, field: &Field, rest: &str) -> Self {
+        Self { doubt, message: format!("{} {rest}", attribute_name(&shape.name(), field.name())) }
+    }
+
+    /// One about other work.
+    pub fn changed(message: String) -> Self {
+        Self { doubt: Doubt::Changed, message }
+    }
+}
+
+impl Deed {
+    /// For a shape that comes or goes.
+    pub(crate) fn whole(shape: ShapeView, did: Did) -> Self {
+        let values = Field::standard(shape.kind()).iter().map(|field| {
+            let value = crate::value_of(shape, field);
+            (field.clone(), if did == Did::Create { [Value::Absent, value] } else { [value, Value::Absent] })
+        });
+        Self { shape: shape.name().into(), handle: shape.handle(), did, values: values.collect() }
+    }
+}
+
+pub(crate) fn in_words(value: &Value) -> String {
+    match value {
+        Value::Number(number) => format_mm(*number),
+        Value::Text(text) => format!("\"{text:.60}\""),
+        Value::Error => "an error".into(),
+        Value::Absent => "absent".into(),
+    }
+}

@@ -1,0 +1,59 @@
+//! Bringing some shapes back to a release.
+
+use loft_layout::{Layout, Piece};
+use loft_query::Query;
+use rustc_hash::FxHashSet;
+
+use crate::between::pairs;
+use crate::{Difference, Plan, Question};
+
+/// Which shapes are to be restored.
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Choice {
+    /// Those that match, now or in the release.
+    Where(Query),
+    /// Those that have these ids now.
+    Shapes(Vec<String>),
+}
+
+impl Plan {
+    /// For the chosen shapes in the `part` that was released, if there are any. It asks before it deletes one that has been
+    /// made since, or cuts a new tie to the rest of the layout.
+    pub fn restoring(now: &Layout, release: &Layout, choice: &Choice, part: Option<&Query>) -> Option<Self> {
+        let mut pairs = pairs(now, release, |layout| match choice {
+            Choice::Where(query) => query.shapes(layout).collect(),
+            Choice::Shapes(ids) => {
+                ids.iter().filter_map(|id| layout.shape_by(now.shape(id)?.handle())).collect()
+            }
+        });
+        if let Some(part) = part {
+            let [is_in, was_in] =
+                [now, release].map(|it| FxHashSet::from_iter(part.shapes(it).map(|it| it.id())));
+            pairs.retain(|pair| match pair {
+                [_, Some(released)] => was_in.contains(&released.id()),
+                [new, None] => new.is_some_and(|it| is_in.contains(&it.id())),
+            });
+        }
+        pairs.first()?;
+        let mut difference = Difference::of_pairs(now, release, &pairs);
+        let chosen = FxHashSet::from_iter(pairs.iter().flatten().flatten().map(|it| it.origin()));
+        let outside = |tie: &Piece| {
+            Vec::from_iter(tie.shapes().iter().map(|it| it.1).filter(|it| !chosen.contains(&it.origin)))
+        };
+        // A release says nothing of a tie to a newer shape.
+        difference.untie.retain(|tie| outside(tie).into_iter().all(|it| release.shape_by(it).is_some()));
+
+        let returning =
+            FxHashSet::from_iter(difference.tie.iter().filter_map(|it| Some(it.request().stated()?.0)));
+        let cut = difference.untie.iter().filter(|tie| !outside(tie).is_empty());
+        let cut = cut.filter_map(|it| it.request().stated()).filter(|(id, _)| !returning.contains(id));
+        let cut =
+            cut.map(|(id, text)| format!("{id}, `{text:.120}`, is not in the release, and would be removed"));
+        let new = difference
+            .delete
+            .iter()
+            .map(|(name, _)| format!("{name} is not in the release, and would be deleted"));
+        Some(difference.fit(now, new.chain(cut).map(Question::changed).collect()))
+    }
+}

@@ -1,0 +1,80 @@
+//! Carrying a difference to another layout. Where that has gone its own way, its own values stay.
+
+use std::collections::BTreeSet;
+
+use loft_authoring::Refitter;
+use loft_layout::{Handle, Layout, Piece, Request};
+use rustc_hash::FxHashSet;
+
+use crate::plan::in_words;
+use crate::{Difference, Doubt, Plan, Question, ties_on, value_of};
+
+impl Difference {
+    /// Fits it to a sister of the layout that it is from. It may have come from anywhere.
+    pub fn fit_to_sister(mut self, sister: &Layout) -> Plan {
+        let mut questions = self.match_by_id(sister);
+        let doomed = Vec::from_iter(self.delete.iter().filter_map(|it| sister.shape_by(it.1)));
+        let (going, mut absent) = (FxHashSet::from_iter(self.delete.iter().map(|it| it.1)), BTreeSet::new());
+        let coming = FxHashSet::from_iter(self.make.iter().flat_map(|it| it.shapes()).map(|it| it.1));
+        self.aims.retain(|aim| {
+            let (name, handle) = &aim.shape;
+            let Some(shape) = sister.shape_by(*handle) else {
+                absent.extend((!coming.contains(handle) && !going.contains(handle)).then(|| name.clone()));
+                return true;
+            };
+            let own = value_of(shape, &aim.field);
+            let fits = own == aim.from || own == aim.to;
+            if !fits {
+                let outcome = if going.contains(handle) { "would be deleted" } else { "is left out" };
+                let rest =
+                    format!("is {} here, and not {}, and {outcome}", in_words(&own), in_words(&aim.from));
+                questions.push(Question::about(Doubt::Changed, shape, &aim.field, &rest));
+            }
+            fits
+        });
+        let absent = absent.into_iter().map(|name| format!("left out: there is no {name} here"));
+        questions.extend(absent.map(|message| Question { doubt: Doubt::Misfit, message }));
+
+        let mut fitter = Refitter::new(sister);
+        let known = FxHashSet::from_iter(self.untie.iter().filter_map(|it| fitter.find_tie(it)));
+        let tied = doomed.into_iter().filter(|&it| ties_on(it).any(|tie| !known.contains(&tie)));
+        questions.extend(
+            tied.map(|it| {
+                Question::changed(format!("{} has other ties here, and would be deleted", it.name()))
+            }),
+        );
+        self.fit(sister, questions)
+    }
+
+    /// A sister that was imported, or has had the same fix by hand, has shapes of other origins. Those are asked about.
+    fn match_by_id(&mut self, sister: &Layout) -> Vec<Question> {
+        self.make.retain(|it| matches!(it.request(), Request::Create { .. }));
+        [&mut self.tie, &mut self.untie]
+            .into_iter()
+            .for_each(|ties| ties.retain(|it| it.request().stated().is_some()));
+        let pieces = [&self.untie, &self.make, &self.tie].into_iter().flatten().flat_map(|it| it.shapes());
+        let all = BTreeSet::from_iter(pieces.chain(&self.delete).chain(self.aims.iter().map(|it| &it.shape)));
+        let mut taken = FxHashSet::from_iter(all.iter().filter_map(|it| Some(sister.shape_by(it.1)?.id())));
+        let (mut matches, mut questions) = (rustc_hash::FxHashMap::default(), Vec::new());
+        for (name, handle) in all.into_iter().filter(|it| sister.shape_by(it.1).is_none()) {
+            if let Some(namesake) = sister.shape(name).filter(|it| taken.insert(it.id())) {
+                matches.insert(*handle, namesake.handle());
+                questions.push(Question::changed(format!(
+                    "{name} was made separately here, and is matched only by its id"
+                )));
+            }
+        }
+        let matched = |handle: Handle| *matches.get(&handle).unwrap_or(&handle);
+        for (_, handle) in self.delete.iter_mut().chain(self.aims.iter_mut().map(|it| &mut it.shape)) {
+            *handle = matched(*handle);
+        }
+        let rematched = |piece: &Piece| {
+            let meant = |name: &str| piece.shapes().iter().find(|it| it.0 == name).map(|it| matched(it.1));
+            Piece::new(piece.request().clone(), meant)
+        };
+        for pieces in [&mut self.untie, &mut self.make, &mut self.tie] {
+            *pieces = pieces.iter().filter_map(rematched).collect();
+        }
+        questions
+    }
+}

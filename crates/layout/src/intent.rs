@@ -1,0 +1,46 @@
+//! What an edit's author meant, where its ops do not show that. It changes no layout, and is read only to take a change back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Field, Priority, Request};
+
+/// Why an edit writes what it does. Without one, its author chose those very values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// To move things by a distance, from where its author had them.
+    Shift(Outset),
+    /// To take back the change that began with this edit.
+    TakeBack(Priority),
+}
+
+/// A checksum of the values that some attributes had, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outset([u8; 2]);
+
+impl Outset {
+    /// The same with one more raw value.
+    #[inline]
+    pub fn with(self, field: &Field, raw: i64) -> Self {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let is_vertical = matches!(field, Field::Y | Field::Y1 | Field::Y2 | Field::H);
+        let mixed = ((raw as u64) << 1 | u64::from(is_vertical)).wrapping_mul(ODD);
+        let hash = ((mixed ^ mixed >> 29).wrapping_mul(ODD) >> 48) as u16;
+        Self(u16::from_le_bytes(self.0).wrapping_add(hash).to_le_bytes())
+    }
+}
+
+impl Request {
+    /// Whether it only moves shapes, or [says](Self::Shift) that its writes do.
+    pub fn is_shift(&self) -> bool {
+        let Self::Batch(items) = self else { return matches!(self, Self::Move { .. }) };
+        let mut deeds = items.iter().filter(|it| !matches!(it, Self::Gesture(_))).peekable();
+        deeds.peek().is_some() && deeds.all(Self::is_shift) || items.contains(&Self::Shift)
+    }
+
+    /// The same as a batch that says so. The items of a batch keep their places.
+    pub fn into_shift(self) -> Self {
+        let mut items = if let Self::Batch(items) = self { items } else { vec![self] };
+        items.push(Self::Shift);
+        Self::Batch(items)
+    }
+}
