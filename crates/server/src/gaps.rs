@@ -154,7 +154,7 @@ fn want(cx: &Context, peer: usize, owed: &Vector, mut had: Holes) -> Want {
     let site_of = |server: usize| cx.config.roster.seats.get(server).map(|seat| seat.site);
     for at in owed.beyond(&after).iter() {
         if !cx.linked().any(|other| site_of(other) == site_of(at.stream.server.into())) {
-            upto.advance(at.stream, at.seq + cx.config.merge_after_batches);
+            upto.advance(at.stream, at.seq + cx.config.gap_window_bytes() as u64);
         }
     }
     cx.arriving(cx.config.is_near(peer)).flat_map(Holes::stretches).for_each(|stretch| had.insert(stretch));

@@ -23,6 +23,8 @@ use crate::workers::{FileTask, Loan, Need, Progress, TrailingTask};
 
 /// After a heal, the cut comes within this many silences, unless settlement waits for another site.
 const CUT_SILENCES: u64 = 10;
+/// A history that is this many spools behind goes without the next, and copies that part from a peer.
+const MAX_RECORDING: usize = 16;
 
 pub(crate) struct Settlement {
     /// The lane's last word, with `need` moved on past what it has been given since.
@@ -36,6 +38,8 @@ pub(crate) struct Settlement {
     hopeless_us: Option<u64>,
     /// When it last had no patch ahead of it, or was reading its way through one.
     abreast_us: u64,
+    /// The spools that the history has yet to take.
+    pub recording: usize,
 }
 
 impl Settlement {
@@ -49,6 +53,7 @@ impl Settlement {
             is_stuck: false,
             hopeless_us: None,
             abreast_us: 0,
+            recording: 0,
         }
     }
 
@@ -297,7 +302,9 @@ impl Settlement {
                 }
             }
         }
-        if spool.stretches().any(|it| it.after < cx.replica.merged().at(it.source)) {
+        let was_patched = spool.stretches().any(|it| it.after < cx.replica.merged().at(it.source));
+        if was_patched && self.recording < MAX_RECORDING {
+            self.recording += 1;
             cx.work(FileTask::Record(spool.clone()));
         }
         self.work(cx, TrailingTask::Take(spool));

@@ -334,6 +334,7 @@ impl Server {
             Finished::Room { free_bytes, used_bytes } => {
                 self.shelf.measured(cx, &self.settlement.place().done, free_bytes, used_bytes)
             }
+            Finished::Recorded => self.settlement.recording -= 1,
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
             Finished::Snapshot { vector, mended_upto, frames } => {
                 self.copies.snapshot_made(cx, vector, mended_upto, frames)

@@ -29,8 +29,8 @@ impl FileTask {
             }
             FileTask::Record(spool) => {
                 // What fails is found lacking at the next look.
-                _ = cabinet?.record(&spool.into_items()?);
-                return None;
+                _ = cabinet.and_then(|it| it.record(&spool.into_items()?).ok());
+                Finished::Recorded
             }
             FileTask::Read(kind, reader, name) => match cabinet.map_or(Ok(None), |it| it.read(kind, &name)) {
                 Ok(file) => {

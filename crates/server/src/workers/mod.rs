@@ -202,6 +202,7 @@ pub(crate) enum Finished {
         used_bytes: u64,
     },
     VolumeCopied,
+    Recorded,
     Snapshot {
         vector: Vector,
         mended_upto: u64,
