@@ -20,7 +20,7 @@ pub struct Frames {
 fn is_frame(edit: &Edit) -> bool {
     let only_moves = |op: &Op| match op {
         Op::Write { field, .. } => !matches!(field, Field::Number(_) | Field::Text(_)),
-        _ => matches!(op, Op::Start { .. } | Op::Names(_) | Op::Gesture(_) | Op::Incidental),
+        _ => matches!(op, Op::Start { .. } | Op::Names(_) | Op::Gesture(_) | Op::Incidental | Op::Intent(_)),
     };
     edit.ops.len() >= Tuning::current().frame_from_ops && edit.ops.iter().all(only_moves)
 }
