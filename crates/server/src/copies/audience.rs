@@ -227,7 +227,7 @@ impl Audience {
     /// Takes an item that has become visible. It says whether it is a ruling that retires writers.
     pub fn show(&mut self, item: FeedItem, retires: bool) {
         if let FeedItem::Batch { edits, .. } = &item {
-            self.rhythm.count(edits);
+            self.rhythm.unsent_edits += edits.len();
         }
         if item.is_patch() {
             self.snapshot.iter_mut().for_each(|snapshot| snapshot.mended_upto = 0);

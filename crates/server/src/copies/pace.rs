@@ -27,11 +27,6 @@ impl Pace {
         self.edits_at(now_us)[1] * (1_000_000 / PERIOD_US)
     }
 
-    /// The same, or more if the present period has had more already.
-    pub fn peak_per_s(&self, now_us: u64) -> u64 {
-        self.edits_per_s(now_us).max(self.edits_at(now_us)[0] * (1_000_000 / PERIOD_US))
-    }
-
     pub fn interval_us(&self, now_us: u64, least_us: u64, servers: usize) -> u64 {
         let load = self.edits_per_s(now_us) * servers as u64;
         (least_us * load / EASY_LOAD).clamp(least_us, least_us * MAX_STRETCH)

@@ -3,8 +3,6 @@
 //! Each send is a packet for every copy, so a node has a budget of packets. While it is within that, nothing waits.
 //! Second connections are written to once for every few sends. See journal/two-feeds.md.
 
-use bytes::Bytes;
-
 use super::host::Limits;
 use super::pace::Pace;
 use super::session::Session;
@@ -21,18 +19,12 @@ const SECONDS_WAIT_US: u64 = 4_000;
 const EASY_EDITS_PER_S: u64 = 3_500;
 /// That stops at this interval, which is under a heartbeat's.
 const MAX_BUSY_INTERVAL_US: u64 = 20_000;
-/// Large edits count by their size in the same way, but from the first one on, and only up to the usual limit. Copies are
-/// then busy, and those that share a machine would spend on waking what they need for merging.
-const EASY_BYTES_PER_S: u64 = 200_000;
 
 #[derive(Default)]
 pub(super) struct Rhythm {
     /// The edits that have been sent on lately, and those that are still to be.
     pace: Pace,
-    unsent_edits: usize,
-    /// The same for their bytes.
-    volume: Pace,
-    unsent_bytes: usize,
+    pub unsent_edits: usize,
     /// When the sends so far are paid for.
     paid_us: u64,
     interval_us: u64,
@@ -41,12 +33,6 @@ pub(super) struct Rhythm {
 }
 
 impl Rhythm {
-    /// Notes some edits that are to be sent.
-    pub fn count(&mut self, edits: &[Bytes]) {
-        self.unsent_edits += edits.len();
-        self.unsent_bytes += edits.iter().map(Bytes::len).sum::<usize>();
-    }
-
     /// When the feed may next be sent.
     pub fn next_us(&self) -> u64 {
         self.paid_us.saturating_sub((BURST_SENDS - 1) * self.interval_us)
@@ -55,7 +41,6 @@ impl Rhythm {
     /// Notes a send to these sessions. One that could not wait for its turn runs up no debt.
     pub fn sent<'a>(&mut self, now_us: u64, limits: &Limits, live: impl Iterator<Item = &'a Session>) {
         self.pace.count(now_us, std::mem::take(&mut self.unsent_edits));
-        self.volume.count(now_us, std::mem::take(&mut self.unsent_bytes));
         let (mut firsts, mut seconds, mut has_relays) = (0, 0, false);
         for session in live {
             let count = if session.is_second { &mut seconds } else { &mut firsts };
@@ -64,12 +49,9 @@ impl Rhythm {
         }
         let packets = firsts + seconds / (SECONDS_WAIT_SENDS + 1);
         let calm_us = limits.feed_interval_us.min(packets * limits.feed_interval_per_copy_us);
-        let by_count_us =
-            (calm_us * self.pace.edits_per_s(now_us) / EASY_EDITS_PER_S).min(MAX_BUSY_INTERVAL_US);
-        let by_size_us =
-            (calm_us * self.volume.peak_per_s(now_us) / EASY_BYTES_PER_S).min(limits.feed_interval_us);
         // A relay's copies would wait twice.
-        self.interval_us = if has_relays { calm_us } else { calm_us.max(by_count_us).max(by_size_us) };
+        let busy_us = if has_relays { 0 } else { calm_us * self.pace.edits_per_s(now_us) / EASY_EDITS_PER_S };
+        self.interval_us = busy_us.min(MAX_BUSY_INTERVAL_US).max(calm_us);
         self.paid_us =
             (self.paid_us.max(now_us) + self.interval_us).min(now_us + BURST_SENDS * self.interval_us);
         if seconds > 0 {
