@@ -3,12 +3,16 @@
 use loft_authoring::{LOAD_WEIGHT, weight_of};
 use loft_layout::Request;
 
+/// In a load, a constraint or check weighs this much more than in a paste, since its shapes have long left the cache.
+const LATE_TIE_WEIGHT: usize = 10;
+
 /// Some requests in order, each with the line that it came from if it has one.
 #[derive(Default)]
 pub(crate) struct Packed {
     bytes: Vec<u8>,
     /// The sum of their [weights](weight_of).
     pub weight: usize,
+    ties: usize,
 }
 
 impl Packed {
@@ -30,19 +34,24 @@ pub(crate) struct Requests {
 
 impl Requests {
     pub fn push(&mut self, request: &Request, line: Option<usize>) {
-        let bytes = self.room_for(weight_of(request));
+        let bytes = self.room_for(weight_of(request), request.stated().is_some().into());
         *bytes =
             postcard::to_extend(&(request, line), std::mem::take(bytes)).expect("a vector takes any bytes");
     }
 
     pub fn append(&mut self, other: Requests) {
-        other.loads.into_iter().for_each(|load| self.room_for(load.weight).extend(load.bytes));
+        other.loads.into_iter().for_each(|load| self.room_for(load.weight, load.ties).extend(load.bytes));
     }
 
-    fn room_for(&mut self, weight: usize) -> &mut Vec<u8> {
-        let last = self.loads.pop_if(|last| last.weight + weight <= LOAD_WEIGHT).unwrap_or_default();
+    fn room_for(&mut self, weight: usize, ties: usize) -> &mut Vec<u8> {
+        let fits =
+            |last: &mut Packed| last.weight + weight + (last.ties + ties) * LATE_TIE_WEIGHT <= LOAD_WEIGHT;
+        let last = self.loads.pop_if(fits).unwrap_or_default();
         self.loads.last_mut().into_iter().for_each(|full| full.bytes.shrink_to_fit());
-        &mut self.loads.push_mut(Packed { weight: last.weight + weight, ..last }).bytes
+        &mut self
+            .loads
+            .push_mut(Packed { weight: last.weight + weight, ties: last.ties + ties, ..last })
+            .bytes
     }
 
     pub fn weight(&self) -> usize {

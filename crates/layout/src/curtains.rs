@@ -121,6 +121,24 @@ impl Hidden {
         }
         hidden
     }
+
+    /// The same in place of this one. If that hides nothing new, it looks only at what is hidden now.
+    fn renewed(
+        &self,
+        spans: &[RangeInclusive<Id>],
+        slots: impl Iterator<Item = u32>,
+        id_of: impl Fn(u32) -> Id,
+    ) -> Self {
+        let is_within = |new: &RangeInclusive<Id>| {
+            let mut own = self.spans.iter().filter(|old| old.start().writer() == new.start().writer());
+            own.any(|old| old.contains(new.start()) && old.contains(new.end()))
+        };
+        if spans.iter().all(is_within) {
+            Self::of(spans, self.slots(), id_of)
+        } else {
+            Self::of(spans, slots, id_of)
+        }
+    }
 }
 
 impl Layout {
@@ -199,9 +217,12 @@ impl Layout {
         let Layout { shapes, constraints, checks, solver, .. } = self;
         (shapes.registry.hidden.is_current, constraints.hidden.is_current) = (true, true);
         if spans != constraints.hidden.spans {
-            shapes.registry.hidden = Hidden::of(&spans, shapes.slots(), |slot| shapes.id(slot));
-            constraints.hidden = Hidden::of(&spans, constraints.slots(), |slot| solver.priority(Con(slot)));
-            checks.registry.hidden = Hidden::of(&spans, checks.registry.slots(), |slot| checks.get(slot).id);
+            shapes.registry.hidden =
+                shapes.registry.hidden.renewed(&spans, shapes.slots(), |slot| shapes.id(slot));
+            constraints.hidden =
+                constraints.hidden.renewed(&spans, constraints.slots(), |slot| solver.priority(Con(slot)));
+            checks.registry.hidden =
+                checks.registry.hidden.renewed(&spans, checks.registry.slots(), |slot| checks.get(slot).id);
             self.curtain_calls += 1;
         }
     }
