@@ -73,6 +73,8 @@ has yet to open. A founder that was down copies from its peers, like any empty f
 
 ## Dead, or cut off
 
+Moves are no longer recorded, and two dead servers are replaced too: see [servers that are given up](servers-that-are-given-up.md) and [moves without a record](moves-without-a-record.md).
+
 Silence at the planner proves nothing. "Silent, and its neighbours cannot reach it" is not enough either: after a site's power returns, the last machine to boot fits that. So a majority of the layout's servers at
 that site must each have missed it in unbroken reports for the whole time. One machine that is cut off from its own site is replaced, since nothing tells that from death, and a change of servers is safe either way.
 
