@@ -12,7 +12,7 @@ Four moves for each site do not grow with the yard. Now half of a site's machine
 | 1,000 | 3 | 470 | 178 s | 184 s |
 | 120 | 6 | 938 | 198 s | 499 s |
 
-About 170 s of that is the wait to be sure. With 120 machines and three sites one layout was never mended, and I first blamed the limit, which was then a quarter. Its roster had never changed, which fits the loss of five of its nine servers.
+About 170 s of that is the wait to be sure. With 120 machines and three sites one layout was never mended, and I first blamed the limit, which was then a quarter. It had lost five of its nine servers.
 By chance that befalls one layout in 1,100, and no majority is left to change anything.
 
 A move wakes a resting layout on all its machines, so it waits while one of those has just become overloaded.

@@ -28,12 +28,15 @@ scenario("a tab prefers its site's relay, and outlives it", setup, async ({ ann,
   await becomes(nodeOf(ann), "a-r1");
 });
 
-const machines = { layout: setup.layout, options: ["--sites", "2", "--servers", "1", "--machines", "3"] };
+const machines = { layout: setup.layout, options: ["--servers", "1", "--machines", "3"] };
 
 scenario("an open tab moves to the relays that a crowd brings", machines, async ({ cluster, openTab }) => {
   const generate = (kind: string, ...options: string[]) => {
     const file = join(dirname(cluster.file), kind);
-    writeFileSync(file, execFileSync(LOFT, ["generate", kind, "--shapes", "2000", ...options], { maxBuffer: 1e8 }));
+    writeFileSync(
+      file,
+      execFileSync(LOFT, ["generate", kind, "--shapes", "2000", ...options], { maxBuffer: 1e8 }),
+    );
     return file;
   };
   cluster.command("layout", "create", "hull", "--sites", "a");
