@@ -25,7 +25,8 @@ pub(super) struct Estates(BTreeMap<usize, Estate>);
 
 impl Estates {
     /// The names of the servers that can go. This server's trailing copy has come to `settled`.
-    pub fn handed_over(&mut self, cx: &Context, settled: &Vector) -> Vec<String> {
+    pub fn handed_over(&mut self, cx: &Context, settled: &Vector, own_whole: Option<u64>) -> Vec<String> {
+        let whole = |server: usize| if server == cx.config.me { own_whole } else { cx.peers[server].whole };
         let roster = &cx.config.roster;
         let missing = roster.servers(|stage| stage == Stage::Missing);
         let back = missing.filter(|&it| answers(cx, it) && cx.peers[it].edition.covers(cx.edition()));
@@ -39,8 +40,12 @@ impl Estates {
                 settled_by: None,
             });
             match has_heirs {
-                true => cx.majority_at(site, |heir| holds(cx, heir, &estate.items).into()) > 0,
-                false => estate.is_settled(cx, settled),
+                true => {
+                    cx.majority_at(site, |heir| {
+                        (holds(cx, heir, &estate.items) && whole(heir).is_some()).into()
+                    }) > 0
+                }
+                false => estate.is_settled(cx, settled, &whole),
             }
         };
         back.filter(has_handed_over).map(|server| roster.seats[server].name.clone()).collect()
@@ -48,14 +53,15 @@ impl Estates {
 }
 
 impl Estate {
-    /// Other sites may have a closed site's edits only as a patch, and read them from its logs when their cut comes.
-    fn is_settled(&mut self, cx: &Context, settled: &Vector) -> bool {
+    /// Other sites may have a closed site's edits only as a patch, and need its logs for their cut and its files for their history.
+    fn is_settled(&mut self, cx: &Context, settled: &Vector, whole: &dyn Fn(usize) -> Option<u64>) -> bool {
         if self.items.iter().all(|at| settled.get(at.stream) >= at.seq) {
             self.settled_by.get_or_insert(settled.rulings);
         }
         let reached = |server: usize| {
             if server == cx.config.me { settled.rulings } else { cx.peers[server].trailing_rulings }
         };
+        let reached = |server| reached(server).min(whole(server).unwrap_or(0));
         let mut sites = cx.members.serving_sites.iter();
         self.settled_by.is_some_and(|ruling| sites.all(|&site| cx.majority_at(site, reached) >= ruling))
     }

@@ -58,7 +58,7 @@ impl Steward {
         let is_ahead = || register.roster().is_some_and(|next| next.version > roster.version);
         let voters = roster.voters();
         let is_steady = !roster.is_changing() && cx.panel().voters == voters;
-        let spent = if is_steady { self.estates.handed_over(cx, settled) } else { Vec::new() };
+        let spent = if is_steady { self.estates.handed_over(cx, settled, whole) } else { Vec::new() };
         if is_steady && spent.is_empty() || is_ahead() {
             // The last step is taken, though it may have yet to reach the disks.
             self.awaited = None;
