@@ -34,5 +34,10 @@ After over 3,000 moves, no roster had 20 seats.
 
 ## Busy and failing machines
 
-A machine that has just lost its servers for failing is the emptiest, and would get the next. So it is the last choice for an hour. A server leaves a machine that is over 85% only for one that stays under 70%, so none goes to and fro,
-and one that fills any machine by itself stays. The wait starts again after each move.
+A machine that has just lost its servers for failing is the emptiest, and would get the next. So it is the last choice for an hour.
+
+My first rule moved a server only when a machine's processes took over 85%. On 60 real machines it never fired, though four machines of a site had four servers in work each and three had none. The processes showed 1.7 of 4 cores
+while the machine was 85% busy: half of the cost is the kernel's. And nobody knows at creation which layouts will be in work.
+
+So a machine shares its whole load out among its nodes, and the planner keeps levelling: a node of a layout in work moves if its new machine would still be 10 points less busy than the old is. Each move lowers the busier of the two,
+so it ends. In the simulator, eight layouts that share one machine are level among 200 resting ones within 90 s, and none moves in the next ten minutes while loads waver by 5%. It has not been measured on real machines.

@@ -46,4 +46,5 @@ scenario("an open tab moves to the relays that a crowd brings", machines, async 
   const script = generate("script", "--clients", "101", "--rate", "101", "--seconds", "1");
   cluster.run(["load", "--cluster", cluster.file, "--layout", "hull", "--script", script, "--hold"]);
   await tab.says("status-node", /^a-[13]\.r/);
+  await tab.page.close();
 });

@@ -14,8 +14,6 @@ use crate::{Crowd, Directory, Layout};
 /// A machine is a suspect once it has missed this many reports.
 const MISSED_REPORTS: u64 = 3;
 const NEIGHBOURS: usize = 3;
-/// A machine is overloaded while its processes take more than this of its memory or its processor.
-const OVERLOAD_PERCENT: u64 = 85;
 /// For so many reports after a failure, a machine is the last choice. It would otherwise be the first, being the emptiest.
 const SHUNNED_REPORTS: u64 = 360;
 
@@ -103,16 +101,16 @@ impl Report {
         self.servers.values().copied().fold(Usage::default(), Usage::plus)
     }
 
-    /// Whether too much is taken of its memory, and of its processor.
-    pub(crate) fn overloads(&self) -> [bool; 2] {
-        self.used().shares_of(self.capacity).map(|share| share > OVERLOAD_PERCENT * crate::placing::PERCENT)
+    /// Whether too much of its memory is taken.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.used().shares_of(self.capacity)[0] > crate::placing::FULL
     }
 
     fn troubles(&self) -> impl Iterator<Item = Trouble> {
         (self.unreachable.iter().cloned().map(Trouble::Misses))
             .chain(self.failing.iter().cloned().map(Trouble::Fails))
             .chain(self.has_disk_failed.then_some(Trouble::Disk))
-            .chain(self.overloads().contains(&true).then_some(Trouble::Overload))
+            .chain(self.is_overloaded().then_some(Trouble::Overload))
     }
 }
 
@@ -208,11 +206,11 @@ impl Health {
         self.has_had(machine, &Trouble::Overload, for_ms)
     }
 
-    /// A server is leaving the machine, so it remains to be seen whether that is still overloaded.
-    pub fn relieve(&mut self, machine: &str) {
-        if let Some(heard) = self.heard.get_mut(machine) {
-            heard.report.memo.lasted_ms.retain(|(trouble, _)| *trouble != Trouble::Overload);
-        }
+    /// Whether a layout has open copies.
+    pub fn is_in_work(&self, id: &str, roster: &Roster) -> bool {
+        let mut reports =
+            roster.present().filter_map(|seat| self.report(machine_of(&roster.seats[seat].name)));
+        reports.any(|report| report.crowds.contains_key(id))
     }
 
     /// Whether a suspect has been missed for so long by most of a layout's servers at its site.

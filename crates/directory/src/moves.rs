@@ -87,8 +87,7 @@ impl<'a> Case<'a> {
     }
 
     fn is_in_work(&self) -> bool {
-        let mut reports = self.roster().present().filter_map(|seat| self.health.report(self.machine(seat)));
-        reports.any(|report| report.crowds.contains_key(self.id))
+        self.health.is_in_work(self.id, self.roster())
     }
 
     /// Whether it rests, and waking it would add to a passing overload, as from other layouts that were woken to move.
@@ -97,7 +96,7 @@ impl<'a> Case<'a> {
         let mut reports = machines.filter_map(|machine| Some((machine, self.health.report(machine)?)));
         reports.clone().all(|(_, report)| !report.servers.contains_key(self.id))
             && reports.any(|(machine, report)| {
-                report.overloads().contains(&true)
+                report.is_overloaded()
                     && !self.health.has_been_overloaded(machine, self.directory.replace_after_ms)
             })
     }
@@ -174,15 +173,17 @@ impl<'a> Case<'a> {
     }
 
     fn cause(&self, loads: &Loads<'a>, seat: usize) -> Option<Cause> {
-        let machine = self.machine(seat);
         if self.is_dead(seat) {
             Some(Cause::Dead)
         } else if self.is_drained(seat) || self.keeps_failing(seat) && self.is_run_by_machine(seat) {
             Some(Cause::Unwanted)
         } else {
-            let is_overloaded = self.health.has_been_overloaded(machine, self.directory.replace_after_ms);
-            (is_overloaded && self.is_run_by_machine(seat) && loads.relief_for(machine) == Some(self.id))
-                .then_some(Cause::Overload)
+            // One at a time leaves a site, so that no copy loses both its connections.
+            let is_due = |&it: &usize| {
+                loads.reliefs.get(self.machine(it)) == Some(&self.id) && self.is_run_by_machine(it)
+            };
+            let first = self.roster().set(self.roster().seats[seat].site, Stage::is_old).find(is_due);
+            (first == Some(seat)).then_some(Cause::Overload)
         }
     }
 
@@ -219,7 +220,13 @@ impl<'a> Case<'a> {
         }
         let mut free = loads.ranked(need.site, usage);
         free.retain(|it| self.health.is_fit(it) && !used.contains(it) && !receiving.contains(it));
-        free.retain(|machine| need.cause != Cause::Overload || loads.has_ample_room(machine, usage));
+        free.retain(|machine| {
+            need.cause != Cause::Overload
+                || loads.gain(self.machine(need.leaving[0]), machine, usage).is_some()
+        });
+        if self.is_in_work() {
+            loads.prefer_idle(&mut free, usage);
+        }
         let Some(chosen) = free.get(..need.coming) else { return };
         for machine in chosen {
             loads.add(machine, usage);

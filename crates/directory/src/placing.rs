@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::machine_of;
+use loft_roster::{Seat, Stage, machine_of};
 
 use crate::health::Health;
 use crate::{Directory, Layout, Usage};
@@ -13,8 +13,11 @@ const RELAY: Usage = Usage { memory_mib: 128, millicores: 300 };
 /// The unit of shares.
 pub(crate) const PERCENT: u64 = 10_000;
 const WHOLE: u64 = 100 * PERCENT;
-/// A server leaves an overloaded machine only for one that it would fill no further than this.
-const AMPLE: u64 = 70 * PERCENT;
+/// A node leaves a machine only if more than this is taken of its memory, or else of its processor.
+const BUSY: [u64; 2] = [FULL, 30 * PERCENT];
+pub(crate) const FULL: u64 = 85 * PERCENT;
+/// The machine that gets it must be less busy by this much even then, so that none goes to and fro.
+const MARGIN: u64 = 10 * PERCENT;
 /// It is not worth moving one that takes less.
 const TRIFLE: u64 = 3 * PERCENT;
 
@@ -25,6 +28,8 @@ pub(crate) struct Loads<'a> {
     carried: BTreeMap<&'a str, Usage>,
     /// How many servers that is.
     counts: BTreeMap<&'a str, u32>,
+    /// By machine, the [layout](Self::relief_for) whose node is due to leave it.
+    pub reliefs: BTreeMap<&'a str, &'a str>,
 }
 
 impl Usage {
@@ -49,14 +54,27 @@ impl Usage {
 
 impl<'a> Loads<'a> {
     pub fn new(directory: &'a Directory, health: &'a Health) -> Self {
-        let mut loads = Self { directory, health, carried: BTreeMap::new(), counts: BTreeMap::new() };
+        let mut loads = Self {
+            directory,
+            health,
+            carried: BTreeMap::new(),
+            counts: BTreeMap::new(),
+            reliefs: BTreeMap::new(),
+        };
         for (id, layout) in &directory.layouts {
             let need = loads.need(id, layout);
             layout.machines().into_iter().for_each(|machine| loads.add(machine, need));
+            for seat in layout
+                .placement()
+                .into_iter()
+                .flat_map(|it| &it.roster.seats)
+                .filter(|it| it.stage == Stage::Leaving)
+            {
+                loads.release(machine_of(&seat.name), need);
+            }
             for relay in layout.placement().into_iter().flat_map(|it| it.roster.placed_relays()) {
                 let machine = machine_of(&relay.name);
-                let reported = health.report(machine).and_then(|it| it.servers.get(id));
-                loads.carry(machine, reported.map_or(RELAY, |it| it.combine(RELAY, u32::max)));
+                loads.carry(machine, loads.need_of_relay(id, machine));
             }
         }
         loads
@@ -85,7 +103,7 @@ impl<'a> Loads<'a> {
                 && !self.health.has_failed_lately(it)
                 && self.shares(it, RELAY).iter().all(|&it| it <= WHOLE)
         });
-        machines.sort_by_cached_key(|machine| self.shares(machine, RELAY)[1]);
+        self.prefer_idle(&mut machines, RELAY);
         machines
     }
 
@@ -95,28 +113,52 @@ impl<'a> Loads<'a> {
         after.shares_of(self.health.report(machine).map_or(SMALLEST, |it| it.capacity))
     }
 
-    pub fn has_ample_room(&self, machine: &str, need: Usage) -> bool {
-        self.health.is_fit(machine) && self.shares(machine, need).iter().all(|&share| share <= AMPLE)
+    /// Takes off a server that is leaving.
+    pub fn release(&mut self, machine: &str, need: Usage) {
+        self.carried.get_mut(machine).into_iter().for_each(|it| *it = it.combine(need, u32::saturating_sub));
     }
 
-    /// The layout whose server should leave an overloaded machine: the largest that another machine has room for.
+    /// By how much moving a node would lower the busier of two machines, if that is worth a move.
+    pub fn gain(&self, from: &str, to: &str, need: Usage) -> Option<u64> {
+        let (before, after) = (self.shares(from, Usage::default()), self.shares(to, need));
+        let scarce = (0..BUSY.len()).find(|&it| before[it] > BUSY[it])?;
+        let own = need.shares_of(self.health.report(from)?.capacity)[scarce];
+        let is_sound = self.health.is_fit(to) && !self.health.has_failed_lately(to);
+        (is_sound && own > TRIFLE && after[scarce] + MARGIN < before[scarce] && after[0] + MARGIN < FULL)
+            .then(|| own.min(before[scarce] - after[scarce]))
+    }
+
+    /// The layout whose server or relay it would do most good to move off a machine. One that is only awake for a moment stays.
     pub fn relief_for(&self, machine: &str) -> Option<&'a str> {
         let (report, site) = (self.health.report(machine)?, &self.directory.machines.get(machine)?.site);
-        let scarce = report.overloads().iter().position(|&is_overloaded| is_overloaded)?;
-        let can_move = |id: &str, layout: &Layout| {
-            let (used, need) = (layout.machines(), self.need(id, layout));
-            used.contains(&machine)
-                && self
-                    .directory
-                    .working_at(site)
-                    .any(|it| !used.contains(&it) && self.has_ample_room(it, need))
-        };
-        let shares =
-            report.servers.iter().map(|(id, usage)| (usage.shares_of(report.capacity)[scarce], id.as_str()));
-        let movable = shares.filter(|&(share, id)| {
-            share > TRIFLE && self.directory.layouts.get(id).is_some_and(|it| can_move(id, it))
+        let gains = report.servers.keys().filter_map(|id| {
+            let (layout, roster) = (self.directory.layouts.get(id)?, self.directory.roster(id)?);
+            let (used, is_relay) = (layout.machines(), roster.relay_on(machine).is_some());
+            let stays = |seat: &Seat| seat.stage == Stage::Serving && machine_of(&seat.name) == machine;
+            if !(is_relay || roster.seats.iter().any(stays)) || !self.health.is_in_work(id, roster) {
+                return None;
+            }
+            let need = if is_relay { self.need_of_relay(id, machine) } else { self.need(id, layout) };
+            let free = self
+                .directory
+                .working_at(site)
+                .filter(|it| !(used.contains(it) || is_relay && roster.relay_on(it).is_some()));
+            Some((free.filter_map(|to| self.gain(machine, to, need)).max()?, id.as_str()))
         });
-        movable.max().map(|(_, id)| id)
+        gains.max().map(|(_, id)| id)
+    }
+
+    fn need_of_relay(&self, id: &str, machine: &str) -> Usage {
+        let reported = self.health.report(machine).and_then(|it| it.servers.get(id));
+        reported.map_or(RELAY, |it| it.combine(RELAY, u32::max))
+    }
+
+    /// Puts the least busy first, however many resting servers they have.
+    pub fn prefer_idle(&self, machines: &mut [&str], need: Usage) {
+        machines.sort_by_cached_key(|machine| {
+            let [memory, processor] = self.shares(machine, need);
+            (self.health.has_failed_lately(machine), memory > FULL, processor / TRIFLE)
+        });
     }
 
     fn carry(&mut self, machine: &'a str, need: Usage) {

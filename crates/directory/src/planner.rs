@@ -32,6 +32,8 @@ pub struct Planner {
     seen: BTreeMap<String, Roster>,
     /// Since when each layout that is being founded could have opened.
     ready_since_ms: BTreeMap<String, u64>,
+    /// Since when each machine has had a node that would be better off on another. Its next report must bear that out.
+    uneven_since_ms: BTreeMap<String, u64>,
 }
 
 /// A step for servers that has yet to show in the roster.
@@ -50,8 +52,18 @@ impl Asked {
 impl Planner {
     /// One that has heard from nobody.
     pub fn new(now_ms: u64) -> Self {
-        let (health, relays, asked, calls, seen, ready_since_ms) = Default::default();
-        Self { started_ms: now_ms, is_new: true, health, relays, asked, calls, seen, ready_since_ms }
+        let (health, relays, asked, calls, seen, ready_since_ms, uneven_since_ms) = Default::default();
+        Self {
+            started_ms: now_ms,
+            is_new: true,
+            health,
+            relays,
+            asked,
+            calls,
+            seen,
+            ready_since_ms,
+            uneven_since_ms,
+        }
     }
 
     /// Takes a machine's report.
@@ -122,6 +134,21 @@ impl Planner {
         if !is_informed {
             return next;
         }
+        for (id, request) in self.asked.iter().filter_map(|(id, asked)| Some((id, asked.request()?))) {
+            let (need, roster) = (loads.need(id, &directory.layouts[id]), directory.roster(id));
+            let leaving =
+                request.remove.iter().filter(|name| roster.is_some_and(|it| it.index_of(name).is_some()));
+            leaving.for_each(|server| loads.release(machine_of(server), need));
+        }
+        let uneven_since_ms = std::mem::take(&mut self.uneven_since_ms);
+        for machine in directory.machines.keys() {
+            let Some(id) = loads.relief_for(machine) else { continue };
+            let since_ms = *uneven_since_ms.get(machine).unwrap_or(&now_ms);
+            self.uneven_since_ms.insert(machine.clone(), since_ms);
+            if now_ms >= since_ms + directory.report_interval_ms() * 3 / 2 {
+                loads.reliefs.insert(machine, id);
+            }
+        }
         let health = &self.health;
         let cases = directory.layouts.iter();
         let cases = cases.filter_map(|(id, layout)| {
@@ -136,8 +163,6 @@ impl Planner {
             );
         }
         self.relays.plan(now_ms, directory, health, &mut loads);
-        let leaving = self.asked.values().filter_map(Asked::request).flat_map(|request| &request.remove);
-        leaving.for_each(|server| self.health.relieve(machine_of(server)));
         next
     }
 

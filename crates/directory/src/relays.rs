@@ -115,6 +115,10 @@ impl Relays {
                 let fit = present.iter().filter(|it| may_stay(directory, layout, it) && !is_dead(it));
                 let mut chosen = Vec::from_iter(fit.map(|it| machine_of(&it.name)));
                 // One goes at a time, so that no copy loses both its connections.
+                let crowded = chosen.iter().position(|it| loads.reliefs.get(it) == Some(&id.as_str()));
+                if let Some(index) = crowded.filter(|_| chosen.len() == present.len()) {
+                    chosen.remove(index);
+                }
                 chosen.truncate(quota.count.max(present.len().saturating_sub(1)));
                 let (used, name) = (layout.machines(), &roster.sites[site]);
                 let mut free = loads.with_room_for_a_relay(name);

@@ -209,11 +209,37 @@ fn one_of_two_layouts_leaves_a_machine_that_they_overload_unless_no_other_would_
         let shares_all = |id: &&String| world.directory.layouts[*id].machines().contains(&"s0-0");
         let ids = Vec::from_iter(world.directory.layouts.keys().filter(shares_all).cloned());
         assert_eq!(ids.len(), 2);
+        ids.iter().for_each(|id| world.open_copies(id, "s0", 9, 100));
         world.usage.extend(ids.into_iter().map(|id| (id, usage)));
         world.run(30 * MINUTE_MS);
         assert!(world.is_whole());
         assert_eq!(world.moves, moves);
     }
+}
+
+#[test]
+fn servers_in_work_are_levelled_among_resting_ones_and_then_stay_though_their_load_wavers() {
+    let mut world = yard(14, 3, 30, 200);
+    let ids = world.directory.layouts.iter().filter(|(_, layout)| layout.machines().contains(&"s0-4"));
+    let ids = Vec::from_iter(ids.take(8).map(|(id, _)| id.clone()));
+    let work = |world: &mut World, seconds| {
+        for _ in 0..seconds {
+            for id in &ids {
+                let millicores = world.random.random_range(195..215);
+                world.usage.insert(id.clone(), Usage { memory_mib: 300, millicores });
+                world.open_copies(id, "s0", 9, 100);
+            }
+            world.run(1_000);
+        }
+    };
+    work(&mut world, 90);
+    for name in world.machines.keys() {
+        let count = ids.iter().filter(|id| world.directory.layouts[*id].machines().contains(&name.as_str()));
+        assert!((2..=3).contains(&count.count()), "{name}");
+    }
+    let moves = world.moves;
+    work(&mut world, 600);
+    assert_eq!(world.moves, moves);
 }
 
 #[test]

@@ -8,6 +8,8 @@ use loft_directory::Usage;
 
 /// The unit of processor time in `/proc`.
 const TICK_MS: u64 = 10;
+/// A machine's load past so many times that of its nodes is taken to be other programs'.
+const MAX_MARKUP: u64 = 3;
 
 fn mib_in(path: &str, label: &str) -> Option<u32> {
     let text = read_to_string(path).ok()?;
@@ -27,23 +29,55 @@ pub fn capacity() -> Usage {
     Usage { memory_mib: mib_in("/proc/meminfo", "MemTotal:").unwrap_or_default(), millicores: 1_000 * cores }
 }
 
-/// Each process's processor time at the last reading.
+/// The time for which the whole machine's cores have been busy.
+fn machine_ms() -> Option<u64> {
+    let text = read_to_string("/proc/stat").ok()?;
+    let columns = Vec::from_iter(text.lines().next()?.split_whitespace());
+    let user_nice_system_and_interrupts = [1, 2, 3, 6, 7].into_iter();
+    user_nice_system_and_interrupts.map(|at| Some(TICK_MS * columns.get(at)?.parse::<u64>().ok()?)).sum()
+}
+
+/// A reading of processor time, and the load up to it.
+#[derive(Clone, Copy)]
+struct Load {
+    at: Instant,
+    used_ms: u64,
+    millicores: u64,
+}
+
+impl Load {
+    /// It is over a second at least, however often it is asked for.
+    fn after(last: Option<Self>, used_ms: u64) -> Self {
+        let rate =
+            |last: Self| 1_000 * used_ms.saturating_sub(last.used_ms) / last.at.elapsed().as_millis() as u64;
+        let recent = last.filter(|last| last.at.elapsed().as_secs() == 0);
+        recent.unwrap_or_else(|| Self { at: Instant::now(), used_ms, millicores: last.map_or(0, rate) })
+    }
+}
+
+/// The last readings.
 #[derive(Default)]
-pub struct Meter(HashMap<u32, (Instant, u64)>);
+pub struct Meter {
+    processes: HashMap<u32, Load>,
+    machine: Option<Load>,
+}
 
 impl Meter {
-    /// The memory of each process, and its load since the last reading.
+    /// The memory of each process, and its share of the whole machine's load. The kernel's work on its packets and its
+    /// disk can be as much as its own, and is not booked to it.
     pub fn read<K>(&mut self, processes: impl Iterator<Item = (K, u32)>) -> Vec<(K, Usage)> {
-        let before = std::mem::take(&mut self.0);
+        let before = std::mem::take(&mut self.processes);
         let read = |(key, pid)| {
-            let (used_ms, memory_mib) =
-                (processor_ms(pid)?, mib_in(&format!("/proc/{pid}/status"), "VmRSS:")?);
-            self.0.insert(pid, (Instant::now(), used_ms));
-            let rate = |&(at, earlier_ms): &(Instant, u64)| {
-                1_000 * used_ms.saturating_sub(earlier_ms) / (at.elapsed().as_millis() as u64).max(1_000)
-            };
-            Some((key, Usage { memory_mib, millicores: before.get(&pid).map_or(0, rate) as u32 }))
+            let load = Load::after(before.get(&pid).copied(), processor_ms(pid)?);
+            self.processes.insert(pid, load);
+            Some((key, mib_in(&format!("/proc/{pid}/status"), "VmRSS:")?, load.millicores))
         };
-        processes.filter_map(read).collect()
+        let own = Vec::from_iter(processes.filter_map(read));
+        self.machine = machine_ms().map(|used_ms| Load::after(self.machine, used_ms));
+        let booked = own.iter().map(|&(_, _, millicores)| millicores).sum::<u64>().max(1);
+        let whole = self.machine.map_or(0, |it| it.millicores).clamp(booked, MAX_MARKUP * booked);
+        let share =
+            |(key, memory_mib, own)| (key, Usage { memory_mib, millicores: (own * whole / booked) as u32 });
+        own.into_iter().map(share).collect()
     }
 }
