@@ -102,6 +102,8 @@ fn a_bad_first_frame_gets_a_refusal_and_nothing_else() {
         0u8,
         0u8,
         0u8,
+        "main",
+        None::<u16>,
     ))
     .unwrap();
     let cases = [
