@@ -10,7 +10,6 @@ use futures_util::{StreamExt, stream};
 use loft_cluster::{ClusterFile, Role};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -20,6 +19,7 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use tokio_util::either::Either;
 
 use crate::prompt::make_prompt;
+use crate::roaming::Roaming;
 use crate::tcp;
 use crate::tls::{Certificate, check_plain, client_config, host_of};
 
@@ -34,7 +34,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(15);
 pub const READ_BUFFER_BYTES: usize = 8 << 10;
 
 /// An open WebSocket to a node.
-pub type Socket = WebSocketStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+pub type Socket = WebSocketStream<Either<Roaming, Box<TlsStream<Roaming>>>>;
 
 /// Reaches the nodes of one cluster, as the holder of its file. Clones share their connections.
 #[derive(Clone)]
@@ -219,6 +219,7 @@ impl Connector {
                 )
                 .await?;
             }
+            let stream = Roaming::new(stream);
             let stream = match &self.tls {
                 Some(tls) => {
                     let host = ServerName::try_from(host_of(address).to_owned()).map_err(io::Error::other)?;
@@ -236,8 +237,8 @@ impl Connector {
 /// Where a WebSocket's own end is, and its other.
 pub fn ends_of(socket: &Socket) -> io::Result<[std::net::SocketAddr; 2]> {
     let stream = match socket.get_ref() {
-        Either::Left(plain) => plain,
-        Either::Right(tls) => tls.get_ref().0,
+        Either::Left(plain) => plain.get_ref()?,
+        Either::Right(tls) => tls.get_ref().0.get_ref()?,
     };
     Ok([stream.local_addr()?, stream.peer_addr()?])
 }

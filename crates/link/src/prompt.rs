@@ -15,6 +15,13 @@ pub(crate) fn make_prompt(stream: &TcpStream) -> Result<()> {
     stream.set_nodelay(true)
 }
 
+/// Has Linux acknowledge every second small message, as it does in a dialogue, and not each. It forgets that at every pause.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "others do so by themselves"))]
+pub(crate) fn acknowledge_sparingly(stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(stream).set_tcp_quickack(false);
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;

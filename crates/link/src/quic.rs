@@ -32,6 +32,8 @@ const STREAMS: u32 = 1_024;
 /// Past this, the oldest datagrams that wait to be sent are dropped.
 const UNSENT_DATAGRAM_BYTES: usize = 256 << 10;
 const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 10;
+/// Or a round trip, if that is less. A gap is told of at once.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(80);
 
 /// Opens a node's UDP ports.
 pub struct Quic {
@@ -45,6 +47,7 @@ pub struct UdpPort(Endpoint);
 fn transport() -> Result<Arc<TransportConfig>> {
     let (mut transport, mut acknowledging) = (TransportConfig::default(), AckFrequencyConfig::default());
     acknowledging.ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into());
+    acknowledging.max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
     transport
         .congestion_controller_factory(Arc::new(Windows))
         .ack_frequency_config(Some(acknowledging))

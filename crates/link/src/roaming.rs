@@ -2,20 +2,29 @@
 
 use std::io::{ErrorKind, IoSlice, Result};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::runtime::{Handle, Id};
 
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Sized {
+/// A connection is told to acknowledge sparingly once in so many reads.
+const READS_PER_REMINDER: u64 = 8;
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Sized {
     /// The same connection, watched by the current runtime.
     fn moved_here(self) -> Result<Self>;
+
+    fn acknowledge_sparingly(&self) {}
 }
 
 impl Stream for TcpStream {
     fn moved_here(self) -> Result<Self> {
         Self::from_std(self.into_std()?)
+    }
+
+    fn acknowledge_sparingly(&self) {
+        crate::prompt::acknowledge_sparingly(self);
     }
 }
 
@@ -26,15 +35,20 @@ impl Stream for UnixStream {
 }
 
 /// It is watched by the runtime that last used it, so its packets wake no other thread.
-pub(crate) struct Roaming<S = TcpStream> {
+pub struct Roaming<S = TcpStream> {
     /// Gone if a move has failed.
     stream: Option<S>,
     runtime: Id,
+    reads: u64,
 }
 
 impl<S: Stream> Roaming<S> {
     pub fn new(stream: S) -> Self {
-        Self { stream: Some(stream), runtime: Handle::current().id() }
+        Self { stream: Some(stream), runtime: Handle::current().id(), reads: 0 }
+    }
+
+    pub(crate) fn get_ref(&self) -> Result<&S> {
+        self.stream.as_ref().ok_or(ErrorKind::NotConnected.into())
     }
 
     fn here(&mut self) -> Result<Pin<&mut S>> {
@@ -48,7 +62,12 @@ impl<S: Stream> Roaming<S> {
 
 impl<S: Stream> AsyncRead for Roaming<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<Result<()>> {
-        self.here()?.poll_read(cx, into)
+        ready!(self.here()?.poll_read(cx, into))?;
+        self.reads += 1;
+        if self.reads.is_multiple_of(READS_PER_REMINDER) {
+            self.here()?.acknowledge_sparingly();
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
