@@ -19,6 +19,7 @@ use crate::metrics::{ACTIVITY, incident};
 use crate::past::Files;
 use crate::process::{Ending, Node};
 use crate::register::Changes;
+use crate::strain::Meter;
 use crate::watchdog::Watchdog;
 
 /// What outlasts one run of the server.
@@ -31,6 +32,7 @@ pub struct Engine {
     node: Arc<Node>,
     server: Server,
     watchdog: Watchdog,
+    meter: Meter,
     lanes: Vec<Queue>,
     /// Visits that go to their lanes after the jobs of the next poll.
     visits: Vec<(Lane, Visit)>,
@@ -60,6 +62,7 @@ impl Engine {
                 node: node.clone(),
                 server,
                 watchdog,
+                meter: Meter::default(),
                 lanes: lanes.map(|(lane, worker)| spawn(scope, node, lane, worker)).collect::<Result<_>>()?,
                 visits: Vec::new(),
                 copies: CopyLinks::default(),
@@ -148,7 +151,10 @@ impl Engine {
         self.watchdog.forget_old_slowness(Instant::now());
         self.server.set_disk_wait(self.watchdog.longest_wait().as_micros() as u64);
         crate::rest::heed(&self.node, &mut self.server);
-        let actions = self.server.poll(now(&self.node));
+        let now = now(&self.node);
+        let beat = self.meter.beat(now.monotonic_us);
+        self.server.set_beat(beat);
+        let actions = self.server.poll(now);
         crate::access::heed(&self.node, &self.server);
         self.node.follow(self.server.roster());
         peers.drop_retired(self.server.roster());
@@ -163,9 +169,9 @@ impl Engine {
                 Action::Close(copy) => self.copies.close(copy),
                 Action::Work(Lane::Files, job) => {
                     self.node.past.shown.add(std::mem::take(&mut shown));
-                    self.lanes[Lane::Files as usize].send(Work::Job(job));
+                    self.lanes[Lane::Files as usize].send(Work::Job(job, beat));
                 }
-                Action::Work(lane, job) => self.lanes[lane as usize].send(Work::Job(job)),
+                Action::Work(lane, job) => self.lanes[lane as usize].send(Work::Job(job, beat)),
                 Action::Notice(Notice::Visible(item)) => shown.push(item),
                 Action::Notice(Notice::Sought { name, file }) => {
                     self.node.past.inventory().sought(&name, file)
@@ -198,7 +204,7 @@ impl Engine {
     }
 }
 
-fn now(node: &Node) -> Now {
+pub fn now(node: &Node) -> Now {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now { monotonic_us: node.started.elapsed().as_micros() as u64, wall_us: wall.as_micros() as u64 }
 }

@@ -5,8 +5,9 @@ use std::thread::{self, Scope, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use loft_server::{Job, Lane, Status, Worker};
+use loft_server::{Beat, Job, Lane, Status, Worker};
 
+use crate::engine::now;
 use crate::inbox::Input;
 use crate::metrics::ACTIVITY;
 use crate::process::Node;
@@ -22,7 +23,7 @@ const LOG_INTERVAL: Duration = Duration::from_micros(1_500);
 pub type Visit = Box<dyn FnOnce(&mut Worker, Status) + Send>;
 
 pub enum Work {
-    Job(Job),
+    Job(Job, Beat),
     Visit(Visit, Box<Status>),
 }
 
@@ -34,13 +35,21 @@ pub struct Queue {
 
 impl Queue {
     pub fn send(&self, work: Work) {
-        let is_awaited = !matches!(&work, Work::Job(job) if job.can_wait());
+        let is_awaited = !matches!(&work, Work::Job(job, _) if job.can_wait());
         // It fails only once the worker has.
         _ = self.sender.send(work);
         if is_awaited {
             self.thread.unpark();
         }
     }
+}
+
+/// Lets the threads that edits wait for go before this one and those that it starts. It keeps a third of their weight, so
+/// that it cannot starve. Only Linux gives each thread a priority of its own.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    // A sandbox may forbid it, and the thread works without.
+    let _ = rustix::process::nice(5);
 }
 
 /// Starts a worker's thread, which ends when the returned queue is dropped.
@@ -53,12 +62,18 @@ pub fn spawn<'scope>(
     let (sender, queued) = mpsc::channel();
     let durations = ACTIVITY.work_seconds.with_label_values(&[lane.name()]);
     let worker = thread::Builder::new().name(lane.name().into()).spawn_scoped(scope, move || {
+        if matches!(lane, Lane::Live | Lane::Trailing | Lane::Scrub | Lane::Files) {
+            give_way();
+        }
         while let Ok(first) = queued.recv() {
+            if let (Lane::Log, Work::Job(_, beat)) = (lane, &first) {
+                thread::sleep(Duration::from_micros(beat.wait_us(now(node).wall_us)));
+            }
             let started = Instant::now();
             let (mut jobs, mut visit) = (Vec::new(), None);
             for work in std::iter::once(first).chain(queued.try_iter()) {
                 match work {
-                    Work::Job(job) => jobs.push(job),
+                    Work::Job(job, _) => jobs.push(job),
                     Work::Visit(visitor, status) => {
                         visit = Some((visitor, status));
                         break;

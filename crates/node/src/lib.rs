@@ -49,6 +49,7 @@ mod restart;
 mod size;
 mod socket;
 mod status;
+mod strain;
 mod supervisor;
 mod survey;
 mod sweeping;

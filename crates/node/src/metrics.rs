@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use loft_server::{Action, Notice};
 use loft_wire::ToServer;
 use prometheus::{
-    HistogramVec, IntCounter, IntCounterVec, register_histogram_vec, register_int_counter,
-    register_int_counter_vec,
+    Gauge, HistogramVec, IntCounter, IntCounterVec, register_gauge, register_histogram_vec,
+    register_int_counter, register_int_counter_vec,
 };
 
 const WORK_BUCKETS_S: [f64; 10] = [0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5, 10.0];
@@ -18,6 +18,7 @@ pub static ACTIVITY: LazyLock<Activity> = LazyLock::new(|| Activity::new().expec
 
 pub struct Activity {
     pub work_seconds: HistogramVec,
+    pub beat_seconds: Gauge,
     pub slow_copies: IntCounter,
     edits: IntCounter,
     pub feed_bytes: IntCounter,
@@ -37,6 +38,10 @@ impl Activity {
                 "Time for one round of a worker's jobs. In the log lane, that is a write and its fsync.",
                 &["lane"],
                 WORK_BUCKETS_S.into()
+            )?,
+            beat_seconds: register_gauge!(
+                "loft_beat_seconds",
+                "How long it gathers edits for, because it is short of processor time."
             )?,
             slow_copies: register_int_counter!(
                 "loft_slow_copies_total",

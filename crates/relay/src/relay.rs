@@ -227,6 +227,11 @@ impl Relay {
         self.audience.deadline_us().unwrap_or(u64::MAX).min(uplink_us).min(self.next_tick_us)
     }
 
+    /// Takes how much it is to gather before it sends.
+    pub fn set_beat(&mut self, beat: loft_server::Beat) {
+        self.desk.config.limits.beat = beat;
+    }
+
     /// Its server, its copies, and what it has done.
     pub fn status(&self) -> Status {
         Status {

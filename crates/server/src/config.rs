@@ -22,6 +22,8 @@ pub struct Config {
 
     /// How often timers are checked, unless the server is idle. Keep it under [`loft_wire::HEARTBEAT_US`].
     pub tick_us: u64,
+    /// What its driver has [last set](crate::Server::set_beat).
+    pub beat: crate::Beat,
     /// The least time between two batches. An edit that arrives after a pause does not wait.
     pub batch_interval_us: u64,
     /// How long after that a batch with a copy's edit may take to come from a peer, before the edit's spare is saved.
@@ -180,6 +182,7 @@ impl Config {
             bookmark: None,
             rest_after_us: None,
             tick_us: 10 * MILLISECOND,
+            beat: crate::Beat::default(),
             batch_interval_us: MILLISECOND,
             spare_us: 3 * MILLISECOND,
             feed_interval_per_copy_us: 70,
@@ -248,6 +251,7 @@ impl Config {
     pub fn limits(&self) -> crate::serving::Limits {
         crate::serving::Limits {
             tick_us: self.tick_us,
+            beat: self.beat,
             feed_interval_per_copy_us: self.feed_interval_per_copy_us,
             feed_interval_us: self.feed_interval_us,
             reuse_us: self.reuse_us,

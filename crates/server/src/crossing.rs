@@ -7,10 +7,10 @@
 
 use std::sync::Arc;
 
-use crate::Action;
 use crate::context::Context;
 use crate::item::{Item, Source};
 use crate::message::Message;
+use crate::{Action, Beat};
 
 /// Between sites with fewer servers than this at work, every server sends to every other.
 pub(crate) const PATHS: usize = 3;
@@ -30,9 +30,11 @@ pub(crate) struct Handouts {
 }
 
 impl Handouts {
-    pub fn deadline_us(&self) -> Option<u64> {
+    pub fn deadline_us(&self, beat: Beat) -> Option<u64> {
         let interval_us = if self.are_awaited { AWAITED_INTERVAL_US } else { HANDOUT_INTERVAL_US };
-        (!self.items.is_empty()).then(|| (self.came_us + HANDOUT_WAIT_US).min(self.handed_us + interval_us))
+        let due_us = (self.came_us + HANDOUT_WAIT_US).min(self.handed_us + interval_us);
+        // The next beat's fsync brings a message for them to go with.
+        (!self.items.is_empty()).then_some(due_us.max(self.came_us + beat.period_us * 3 / 2))
     }
 }
 
@@ -84,7 +86,7 @@ impl Context {
 
     /// Sends those that a neighbour may still lack, if this poll sends anything within the site or they are due.
     pub fn poll_handouts(&mut self) {
-        let Some(due_us) = self.handouts.deadline_us() else { return };
+        let Some(due_us) = self.handouts.deadline_us(self.config.beat) else { return };
         let goes_near =
             |action: &Action| matches!(action, Action::ToPeer { to, .. } if self.config.is_near(*to));
         if self.now_us() < due_us && !self.actions.iter().any(goes_near) {

@@ -27,6 +27,7 @@
 //! `docs/replication.md` describes the protocol.
 
 mod arbiter;
+mod beat;
 mod calendar;
 mod clock;
 mod config;
@@ -63,6 +64,7 @@ mod status;
 mod stored;
 mod workers;
 
+pub use beat::{Beat, Strain};
 pub use calendar::Calendar;
 pub use config::Config;
 #[cfg(feature = "planted")]

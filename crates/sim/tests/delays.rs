@@ -15,6 +15,7 @@ const DIRECT: Setting = Setting {
     seconds: 4,
     single: false,
     feed_interval_per_copy_us: None,
+    beat_us: 0,
 };
 
 #[test]
@@ -88,4 +89,13 @@ fn a_line_that_cannot_keep_up_stays_at_work_and_is_named() {
         assert!(delays.lines.iter().all(|line| line.full && line.behind_us > 0), "{:?}", delays.lines);
         assert_eq!(delays.disconnects, 0);
     }
+}
+
+#[test]
+fn a_beat_halves_the_packets_for_two_beats_of_delay_and_saves_nothing_twice() {
+    let light = Setting { sites: 6, copies: 18, rate: 1_000, seconds: 2, ..DIRECT };
+    let [free, strained] = [0, 8 * MS].map(|beat_us| measure(Setting { beat_us, ..light }, Trouble::Calm));
+    assert!(strained.peer_packets < free.peer_packets / 2, "{} {}", strained.peer_packets, free.peer_packets);
+    assert!(strained.within_us(990) < free.within_us(990) + 16 * MS, "{}", strained.within_us(990));
+    assert!(strained.saves <= free.saves * 101 / 100, "{} {}", strained.saves, free.saves);
 }

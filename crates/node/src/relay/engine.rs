@@ -15,6 +15,7 @@ use crate::inbox::{Input, Inputs};
 use crate::listing::Listing;
 use crate::metrics::ACTIVITY;
 use crate::process::{Ending, Node};
+use crate::strain::Meter;
 
 /// What only a relay's engine is sent.
 pub enum RelayInput {
@@ -34,6 +35,7 @@ pub struct Engine {
     uplinks: BTreeMap<Link, Uplink>,
     copies: CopyLinks,
     has_server: bool,
+    meter: Meter,
 }
 
 impl Engine {
@@ -50,6 +52,7 @@ impl Engine {
             uplinks: BTreeMap::new(),
             copies: CopyLinks::default(),
             has_server: false,
+            meter: Meter::default(),
         }
     }
 
@@ -110,6 +113,7 @@ impl Engine {
     }
 
     fn poll(&mut self) {
+        self.relay.set_beat(self.meter.beat(now_us(&self.node)));
         for action in self.relay.poll(now_us(&self.node)) {
             match action {
                 Action::ToCopy { copy, frame } => {

@@ -11,6 +11,7 @@ use crate::{CopyId, Entry};
 #[expect(missing_docs, reason = "they are Config's fields")]
 pub struct Limits {
     pub tick_us: u64,
+    pub beat: crate::Beat,
     pub feed_interval_per_copy_us: u64,
     pub feed_interval_us: u64,
     pub reuse_us: u64,

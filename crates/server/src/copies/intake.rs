@@ -95,6 +95,7 @@ impl Intake {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        self.next_us = self.next_us.max(cx.now_us() + cx.config.beat.hold_us(cx.now.wall_us));
         if cx.now_us() >= self.next_us {
             self.close(cx);
         }

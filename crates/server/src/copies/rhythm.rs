@@ -51,7 +51,7 @@ impl Rhythm {
         let calm_us = limits.feed_interval_us.min(packets * limits.feed_interval_per_copy_us);
         // A relay's copies would wait twice.
         let busy_us = if has_relays { 0 } else { calm_us * self.pace.edits_per_s(now_us) / EASY_EDITS_PER_S };
-        self.interval_us = busy_us.min(MAX_BUSY_INTERVAL_US).max(calm_us);
+        self.interval_us = busy_us.min(MAX_BUSY_INTERVAL_US).max(calm_us).max(limits.beat.spacing_us());
         self.paid_us =
             (self.paid_us.max(now_us) + self.interval_us).min(now_us + BURST_SENDS * self.interval_us);
         if seconds > 0 {

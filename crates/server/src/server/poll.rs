@@ -44,12 +44,14 @@ impl Server {
         match self.failure {
             Some(_) => u64::MAX,
             None if self.is_resting() => u64::MAX,
-            None => [self.copies.deadline_us(), self.cx.handouts.deadline_us(), hearing_us]
-                .into_iter()
-                .flatten()
-                .chain(self.cx.transfers.deadline_us())
-                .chain(self.cx.lines.deadline_us())
-                .fold(self.next_tick_us, u64::min),
+            None => {
+                [self.copies.deadline_us(), self.cx.handouts.deadline_us(self.cx.config.beat), hearing_us]
+                    .into_iter()
+                    .flatten()
+                    .chain(self.cx.transfers.deadline_us())
+                    .chain(self.cx.lines.deadline_us())
+                    .fold(self.next_tick_us, u64::min)
+            }
         }
     }
 

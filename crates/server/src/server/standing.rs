@@ -40,6 +40,11 @@ impl Server {
         self.cx.is_hung = wait_us >= HUNG_SILENCES * self.cx.config.silence_us;
     }
 
+    /// Takes the beat on which its driver now syncs the log.
+    pub fn set_beat(&mut self, beat: crate::Beat) {
+        self.cx.config.beat = beat;
+    }
+
     /// Why its register may be behind though its links are up, if it may.
     pub fn deafness(&self) -> Option<&'static str> {
         let hung = self.cx.is_hung.then_some("the server's disk has stopped answering");

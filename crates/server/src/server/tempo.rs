@@ -11,6 +11,8 @@ use crate::members::Edition;
 
 /// An alert outlasts its cause by this many reports, since any may be lost.
 const ALERT_REPORTS: u64 = 5;
+/// An item may wait to be shown for this many beats, or else for one tick, before that is a cause.
+const HELD_UP_BEATS: u64 = 4;
 /// So many reports fit in a silence while a server is steady, and while it is idle.
 const STEADY_REPORTS: u64 = 10;
 const IDLE_REPORTS: u64 = 5;
@@ -67,7 +69,8 @@ struct News {
 #[derive(Default)]
 pub(super) struct Signs {
     news: News,
-    first_unshown: [Option<(Source, u64)>; 2],
+    /// With the tick that first saw each.
+    first_unshown: [Option<((Source, u64), u64)>; 2],
     /// The time of the newest edit, and the last ruling that is visible and that is worked through.
     progress: [u64; 3],
     alerted_us: u64,
@@ -86,11 +89,13 @@ impl Server {
             edition: cx.edition(),
             auditing: self.audit.state(),
         };
-        let first_unshown = cx.replica.first_unshown();
-        let is_held_up = first_unshown
-            .iter()
-            .zip(self.signs.first_unshown)
-            .any(|(now, before)| now.is_some() && *now == before);
+        let mut first_unshown = self.signs.first_unshown;
+        for (seen, first) in first_unshown.iter_mut().zip(cx.replica.first_unshown()) {
+            *seen = first.map(|first| seen.filter(|it| it.0 == first).unwrap_or((first, now_us)));
+        }
+        // More reports would only add to the strain that holds an item up.
+        let patience_us = HELD_UP_BEATS * cx.config.beat.period_us;
+        let is_held_up = first_unshown.iter().flatten().any(|it| cx.since(it.1) > patience_us);
         if news != self.signs.news || is_held_up || self.awaits_reports() {
             (self.signs.alerted_us, self.signs.stirred_us) = (now_us, now_us);
         } else if self.is_stirred() {

@@ -65,6 +65,7 @@ impl Run {
             me as u64,
         );
         config.observe = true;
+        config.beat = self.setting.beat();
         config.feed_interval_per_copy_us =
             self.setting.feed_interval_per_copy_us.unwrap_or(config.feed_interval_per_copy_us);
         let started = loft_server::start(config, store, now(0)).expect("the defaults are sound");
@@ -74,6 +75,7 @@ impl Run {
     pub fn start_relay(&mut self) {
         let mut config = loft_relay::Config::new("main", "secret", SITE_SIZE, self.hosts.len() as u64);
         config.has_second = !self.setting.single;
+        config.limits.beat = self.setting.beat();
         self.add(Role::Relay(Box::new(Relay::new(config, 0))).into());
     }
 
@@ -148,10 +150,13 @@ impl Run {
             (Role::Server(it, _), Event::Peer(from, message)) => it.0.handle_peer(now(now_us), from, message),
             (Role::Server(it, waiting), Event::Synced(done)) => {
                 done.into_iter().for_each(|done| it.0.handle_done(now(now_us), done));
-                if let Some(jobs) = waiting.take().filter(|jobs| !jobs.is_empty()) {
-                    *waiting = Some(Vec::new());
-                    self.paths.sync(me, it.1[Lane::Log as usize].run(jobs));
+                waiting.take_if(|jobs| jobs.is_empty());
+                if let Some(jobs) = waiting {
+                    self.paths.sync(me, &mut it.1[Lane::Log as usize], jobs);
                 }
+            }
+            (Role::Server(it, Some(jobs)), Event::Beat) => {
+                return self.paths.sync(me, &mut it.1[Lane::Log as usize], jobs);
             }
             (role, Event::Packet(id, frames)) => {
                 let (caller, link) = (self.paths.connections[id].caller, self.paths.connections[id].link);
@@ -203,8 +208,7 @@ impl Run {
                         (Action::Close(copy), _) => closes.push(copy as usize),
                         (Action::Work(Lane::Log, job), Some(waiting)) => waiting.push(job),
                         (Action::Work(Lane::Log, job), None) => {
-                            *waiting = Some(Vec::new());
-                            paths.sync(me, workers[Lane::Log as usize].run(vec![job]));
+                            paths.sync(me, &mut workers[Lane::Log as usize], waiting.insert(vec![job]));
                         }
                         (Action::Work(lane, job), _) => {
                             let done = workers[lane as usize].run(vec![job]);

@@ -82,9 +82,16 @@ pub struct Setting {
     /// The interval between a server's sends of the feed, for each copy [default: the server's].
     #[arg(long)]
     pub feed_interval_per_copy_us: Option<u64>,
+    /// The beat of every node, as if all were short of processor time.
+    #[arg(long, default_value_t = 0)]
+    pub beat_us: u64,
 }
 
 impl Setting {
+    fn beat(&self) -> loft_server::Beat {
+        loft_server::Beat { period_us: self.beat_us }
+    }
+
     /// In all.
     pub fn servers(&self) -> usize {
         self.sites * SITE_SIZE

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use loft_copy::Link;
-use loft_server::{Done, PeerMessage};
+use loft_server::{Done, Job, PeerMessage, Worker};
 use loft_wan::{Passage, Quality, Wan, spread};
 
 use super::{START_US, Setting, Trouble};
 use crate::dice::Dice;
 use crate::queue::{MS, Queue, SECOND};
+use crate::servers::EPOCH_US;
 
 const HOP_US: std::ops::RangeInclusive<u64> = 800..=1_200;
 const SYNC_US: u64 = 700;
@@ -26,6 +27,7 @@ pub enum Event {
     Timer,
     Peer(usize, PeerMessage),
     Synced(Vec<Done>),
+    Beat,
     /// The lines between sites get their limits.
     Limit,
     /// A message reaches one of those, or one has room again.
@@ -129,7 +131,12 @@ impl Paths {
         self.queue.at(at_us, (host, Event::Timer));
     }
 
-    pub fn sync(&mut self, server: usize, done: Vec<Done>) {
+    /// Runs the log's jobs, or leaves them until the beat.
+    pub fn sync(&mut self, server: usize, log: &mut Worker, jobs: &mut Vec<Job>) {
+        if let wait_us @ 1.. = self.setting.beat().wait_us(EPOCH_US + self.now_us()) {
+            return self.queue.after(wait_us, (server, Event::Beat));
+        }
+        let done = log.run(std::mem::take(jobs));
         self.queue
             .after(SYNC_US + self.slowness_us(Trouble::SlowDisk, server), (server, Event::Synced(done)));
     }
