@@ -66,3 +66,6 @@ An export carries no freezes, since an owner means nothing in another cluster, a
 
 `loft freeze` of 50,003 shapes took 2.2 to 2.8 s with its verdict, and `loft thaw` 1.4 to 1.9 s: nine servers, 80 ms between sites, all on that loaded machine.
 Other verdicts wait while the arbiter judges a freeze.
+
+With no freeze, the full ship has the same heap (127 MB) and snapshot (4.86 MB) as just before freezes were added. Merging a set took a median of 0.9 to 1.3 µs before,
+and 0.9 to 1.5 after, in three runs each. The machine was too loaded for that to show a small cost.

@@ -67,9 +67,9 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Incidental
         | Request::Shift
         | Request::TakeBack { .. }
-            | Request::Freeze { .. }
-            | Request::Thaw { .. }
-            | Request::Mend { .. }
+        | Request::Freeze { .. }
+        | Request::Thaw { .. }
+        | Request::Mend { .. }
         | Request::Close { .. } => Vec::new(),
         Request::Place { .. } => unreachable!("a script names shapes by id"),
         Request::Batch(requests) => requests.iter().flat_map(|request| changes(request, layout)).collect(),
