@@ -1,5 +1,6 @@
 //! Both ends of the link with one server of another site. All its live traffic goes in bundles, each of which is a packet.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,10 @@ use super::primer::{Compressor, Decompressor};
 use super::series::{Reading, Writing};
 use crate::item::{Item, Source};
 use crate::message::Message;
+
+/// Older items have been sent again by then, and larger ones would need a packet more.
+const REPEAT_US: u64 = 100_000;
+const REPEAT_BYTES: usize = 500;
 
 /// Stands for a server's run. All that the ends of a link share belongs to one run of each.
 pub(super) type Tag = [u8; 4];
@@ -25,6 +30,8 @@ pub(crate) struct Bundle {
     /// With each report: the receiver's run, which of its bundles have come, and the newest of its primers.
     answer: Option<(Tag, Receipt, Option<u32>)>,
     items: Bytes,
+    /// The items of the last bundles again, between sites that have too few servers for all the paths.
+    repeats: Vec<Bytes>,
     messages: Bytes,
     pub company: Company,
 }
@@ -42,7 +49,7 @@ pub(crate) enum Company {
 
 impl Bundle {
     pub fn size_bytes(&self) -> usize {
-        self.items.len() + self.messages.len()
+        self.items.len() + self.repeats.iter().map(Bytes::len).sum::<usize>() + self.messages.len()
     }
 }
 
@@ -51,6 +58,8 @@ pub(super) struct Outgoing {
     pub items: Writing,
     pub messages: Compressor,
     pub has_report: bool,
+    /// The items of the last bundles, and when each went.
+    repeatable: VecDeque<(u64, Bytes)>,
     pub gauge: Gauge,
     /// When the next bundle may go.
     pub next_us: u64,
@@ -77,11 +86,15 @@ pub(super) struct Ends {
 }
 
 impl Ends {
-    /// A bundle of all that waits.
-    pub fn close(&mut self, now_us: u64, tag: Tag, company: Company) -> Bundle {
+    /// A bundle of all that waits, and of the items of so many before it.
+    pub fn close(&mut self, now_us: u64, tag: Tag, company: Company, repeats: usize) -> Bundle {
         let out = &mut self.outgoing;
         let (items, messages) =
             (Bytes::from(out.items.take_unsent()), Bytes::from(out.messages.take_unsent(now_us)));
+        out.repeatable.drain(..out.repeatable.len().saturating_sub(repeats));
+        out.repeatable.retain(|(sent_us, items)| now_us < sent_us + REPEAT_US && items.len() <= REPEAT_BYTES);
+        let repeats = out.repeatable.iter().map(|(_, items)| items.clone()).collect();
+        out.repeatable.extend((!items.is_empty()).then(|| (now_us, items.clone())));
         let has_report = std::mem::take(&mut out.has_report);
         let answer = self.incoming.as_ref().filter(|_| has_report).map(|it| {
             let held_us = now_us.saturating_sub(it.receipt.arrived_us);
@@ -94,6 +107,7 @@ impl Ends {
             answer,
             company: if items.is_empty() { Company::Abreast } else { company },
             items,
+            repeats,
             messages,
         }
     }
@@ -123,7 +137,9 @@ impl Ends {
             out.messages.confirm(primer);
             out.gauge.take(now_us, receipt)
         });
-        incoming.items.take(now_us, &bundle.items);
+        for items in bundle.repeats.iter().chain([&bundle.items]) {
+            incoming.items.take(now_us, items);
+        }
         (incoming.messages.take(&bundle.messages).unwrap_or_default(), sample)
     }
 

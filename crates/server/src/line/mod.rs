@@ -177,7 +177,11 @@ impl Context {
     }
 
     fn send_bundle(&mut self, to: usize) {
-        let (now_us, site, &Degree { interval_us, .. }) = (self.now_us(), self.site_of(to), self.degree(to));
+        let (now_us, site, &Degree { paths, interval_us, .. }) =
+            (self.now_us(), self.site_of(to), self.degree(to));
+        let linked_at =
+            |site| self.config.peers().filter(|&it| self.site_of(it) == site && self.is_linked(it)).count();
+        let links = (1 + linked_at(self.config.site())) * linked_at(site);
         // A site's servers take turns by their wall clocks, so an item waits for the next of three bundles.
         let turn_us = self.now.wall_us.wrapping_add(self.place() * interval_us / PATHS as u64) % interval_us;
         let ends = &mut self.lines.ends[to];
@@ -185,12 +189,12 @@ impl Context {
         out.spent_until_us = (now_us.max(out.spent_until_us) + interval_us).min(now_us + 2 * burst_us);
         let takes_turns = out.spent_until_us > now_us + burst_us;
         out.next_us = if takes_turns { now_us + interval_us - turn_us } else { now_us };
-        let company = match self.lines.thrifts[site].is_wary(now_us) {
+        let company = match self.lines.thrifts[site].is_wary(now_us) || links < PATHS {
             true => Company::Little,
             false if takes_turns => Company::Later,
             false => Company::Abreast,
         };
-        let bundle = ends.close(now_us, tag_of(self.stream.run), company);
+        let bundle = ends.close(now_us, tag_of(self.stream.run), company, paths.saturating_sub(links));
         self.lines.waiting.remove(&to);
         self.lines.sent_bytes[site] += bundle.size_bytes() as u64;
         self.actions.push(Action::ToPeer {

@@ -76,3 +76,19 @@ fn a_site_is_behind_from_the_first_edit_that_it_misses() {
     cluster.cut.clear();
     cluster.until("it has caught up", |it| behind_s(it) == [0, 0]);
 }
+
+#[test]
+fn between_lone_servers_the_next_bundle_makes_up_for_a_lost_one() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.wan.insert(Wan::default()).usual =
+        Quality { round_trip_us: 80_000, mbit: None, loss_percent: 2.0 };
+    let copies = [0, 1].map(|server| cluster.open(server));
+    cluster.save(copies[0], create("A", 0));
+    cluster.run(SECOND);
+    for step in 0..1_000 {
+        cluster.edit(copies[0], set("A.x", step));
+        cluster.run(crate::cluster::STEP_US);
+        // The way there takes 8 steps, and asking again would take 16 more.
+        assert!(cluster.copies[copies[1]].get("A.x") > Some(step - 20), "{step}");
+    }
+}
