@@ -62,14 +62,16 @@ impl Wan {
 
     /// Puts on the lines what they have room for. Returns the messages that are now on their way, and when each arrives.
     pub fn advance(&mut self, now_us: u64) -> Vec<(u64, Passage)> {
-        let mut arrivals = Vec::new();
-        if self.deadline_us.take().is_some_and(|due_us| due_us <= now_us) {
-            self.waiting.rotate_left(1);
-        }
+        let (mut arrivals, mut served) = (Vec::new(), Vec::new());
+        self.deadline_us = None;
         self.waiting.retain_mut(|(connection, queue)| {
             while let Some((mut transfer, passage)) = queue.pop_front() {
                 let quality = *self.qualities.get(&passage.sites).unwrap_or(&self.usual);
-                match self.lines.entry(passage.sites).or_default().carry(quality, now_us, &mut transfer) {
+                let line = self.lines.entry(passage.sites).or_default();
+                let (before_bytes, progress) =
+                    (line.carried_bytes, line.carry(quality, now_us, &mut transfer));
+                served.extend((line.carried_bytes > before_bytes).then_some(*connection));
+                match progress {
                     Progress::Arrives(due_us) if connection.2.is_quic() => arrivals.push((due_us, passage)),
                     Progress::Arrives(due_us) => {
                         let last_us = self.last_due_us.entry(*connection).or_default();
@@ -86,6 +88,7 @@ impl Wan {
             }
             false
         });
+        self.waiting.make_contiguous().sort_by_key(|(connection, _)| served.contains(connection));
         arrivals
     }
 

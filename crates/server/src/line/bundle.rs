@@ -68,6 +68,8 @@ pub(super) struct Outgoing {
     pub reported_until_us: u64,
     /// Until then, the consensus log's messages keep behind one that was too large for a bundle.
     pub unbundled_until_us: u64,
+    /// When a full line next takes many of its entries.
+    pub next_entries_us: u64,
 }
 
 #[derive(Default)]

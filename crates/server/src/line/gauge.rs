@@ -75,6 +75,11 @@ impl Gauge {
         self.sent
     }
 
+    /// How long a receipt has been awaited.
+    pub fn awaited_us(&self, now_us: u64) -> u64 {
+        self.unanswered.front().map_or(0, |&(sent_us, _)| now_us.saturating_sub(sent_us))
+    }
+
     /// What a link loses while it is down says nothing of its line.
     pub fn note_outage(&mut self) {
         self.counted = None;

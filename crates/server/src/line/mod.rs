@@ -21,7 +21,7 @@ pub(crate) use self::bundle::{Bundle, Company};
 use self::bundle::{Ends, tag_of};
 pub use self::status::LineStatus;
 use self::status::Moments;
-use self::thrift::{Degree, Neighbours, Thrift};
+use self::thrift::{Degree, FEWEST_REPORTS, Neighbours, Thrift};
 use crate::context::Context;
 use crate::crossing::PATHS;
 use crate::item::{Item, Source};
@@ -30,6 +30,8 @@ use crate::{Action, PeerMessage};
 
 /// A larger message goes by itself. A bundle that has reached this size does not wait.
 const BUNDLE_BYTES: usize = 8 << 10;
+/// Of the consensus log's messages, only many entries or a large one take more.
+const ENTRIES_BYTES: usize = 1 << 10;
 /// So many bundles may follow each other closely, so a light load waits for nothing.
 const BURST_BUNDLES: u64 = 4;
 
@@ -127,6 +129,9 @@ impl Context {
 
     /// Puts a message in a peer's next bundle. Returns it if it must go by itself.
     pub fn bundle(&mut self, to: usize, message: Message) -> Option<Message> {
+        if self.config.is_far(to) && self.sheds(to, &message) {
+            return None;
+        }
         if !self.config.is_far(to) || !message.is_bundled() {
             return Some(message);
         }
@@ -149,12 +154,34 @@ impl Context {
         None
     }
 
+    /// A full line makes two things multiply: the messages that go round the links that it has choked, and the entries
+    /// that an arbiter sends again to a site that is behind. Neither may keep it full.
+    fn sheds(&mut self, to: usize, message: &Message) -> bool {
+        match message {
+            Message::Parcel(_) => self.excess_queue_us(to) > self.config.silence_us / 8,
+            Message::Consensus { message, .. }
+                if message.size_bytes() > ENTRIES_BYTES && self.is_line_full(to) =>
+            {
+                let (now_us, is_queued) = (self.now_us(), self.excess_queue_us(to) > 0);
+                let next_us = &mut self.lines.ends[to].outgoing.next_entries_us;
+                let is_shed = now_us < *next_us + if is_queued { 4 * self.config.silence_us } else { 0 };
+                if !is_shed {
+                    *next_us = now_us + self.config.silence_us;
+                }
+                is_shed
+            }
+            _ => false,
+        }
+    }
+
     /// Puts an item in a peer's next bundle, if the link has room. Other servers' items give way first.
     pub fn bundle_item(&mut self, to: usize, item: &Item) {
         let share = if item.source() == Source::Stream(self.stream) { 2 } else { 1 };
-        let (now_us, window_bytes) = (self.now_us(), self.lines.thrifts[self.site_of(to)].window_bytes);
+        let (now_us, thrift) = (self.now_us(), &self.lines.thrifts[self.site_of(to)]);
         let out = &mut self.lines.ends[to].outgoing;
-        if out.gauge.unanswered_bytes < share * window_bytes {
+        let is_choked =
+            out.gauge.awaited_us(now_us) > thrift.last.round_trip_us + self.config.silence_us * 3 / 4;
+        if out.gauge.unanswered_bytes < share * thrift.window_bytes && !is_choked {
             out.items.add(now_us, item);
             self.await_bundle(to);
         }
@@ -230,18 +257,33 @@ impl Context {
 
     /// How a report may go to a peer now, if at all. It is then counted.
     pub fn allow_report(&mut self, to: usize) -> Option<Way> {
-        let (now_us, degree) = (self.now_us(), self.degree(to));
-        let (cost_us, until_us) =
-            (self.config.silence_us / degree.reports, &mut self.lines.ends[to].outgoing.reported_until_us);
+        if self.config.is_near(to) {
+            return Some(Way::Any);
+        }
+        let there = || self.config.peers().filter(|&peer| self.site_of(peer) == self.site_of(to));
+        let (now_us, degree, has_link) =
+            (self.now_us(), self.degree(to), there().any(|it| self.is_linked(it)));
+        // A line may be so full that no receipt gets through to say so.
+        let is_choked = !has_link && there().any(|peer| self.hears_directly(peer));
+        // Behind a queue that long, a report is stale when it arrives.
+        let awaited_us = self.lines.ends[to].outgoing.gauge.awaited_us(now_us);
+        let is_futile = self.excess_queue_us(to) > 0 && awaited_us > 2 * self.config.silence_us;
+        let cost_us = self.config.silence_us
+            / if is_futile {
+                1
+            } else if is_choked {
+                FEWEST_REPORTS
+            } else {
+                degree.reports
+            };
+        let until_us = &mut self.lines.ends[to].outgoing.reported_until_us;
         // What a freer degree has spent must not bring a silence.
         *until_us = (*until_us).min(now_us + (degree.burst + 1) * cost_us);
-        if self.config.is_near(to) {
-            Some(Way::Any)
-        } else if *until_us <= now_us + degree.burst * cost_us {
+        if *until_us <= now_us + degree.burst * cost_us {
             *until_us = now_us.max(*until_us) + cost_us;
             Some(Way::Any)
         } else {
-            (!self.is_linked(to) && !self.is_line_full(to)).then_some(Way::Direct)
+            (has_link && !self.is_linked(to) && !self.is_line_full(to)).then_some(Way::Direct)
         }
     }
 

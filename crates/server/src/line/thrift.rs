@@ -26,10 +26,13 @@ const DEGREES: [Degree; 5] = [
     Degree { paths: 0, interval_us: 50 * MS, reports: 5, burst: 1 },
 ];
 const LAST: usize = DEGREES.len() - 1;
+pub(super) const FEWEST_REPORTS: u64 = DEGREES[LAST].reports;
 
 /// A line is crowded past the first of each. Only the second ends pushes altogether.
 const QUEUE_US: [u64; 2] = [50 * MS, 200 * MS];
 const LOSS_PERCENT: [u64; 2] = [12, 30];
+/// A lower degree that is being tried is given up sooner.
+const TRIAL_QUEUE_US: u64 = 35 * MS;
 const CLEAR_US: u64 = 20 * MS;
 const LEAST_PATIENCE_US: u64 = SECOND;
 /// What was sent before one path was chosen may take this long to leave.
@@ -122,11 +125,16 @@ impl Thrift {
         self.loss_percent = sample.loss_percent.unwrap_or(self.loss_percent);
         // One late bundle may be a server's stall.
         let queue_us = sample.queue_us.min(before.queue_us);
-        let is_standing =
-            before.sent_us > self.changed_us && sample.queue_us > before.queue_us - before.queue_us / 16;
+        let is_standing = before.sent_us > self.changed_us
+            && sample.queue_us > before.queue_us - before.queue_us / 16
+            || queue_us > SECOND;
         let is_past = |mark: usize| {
             is_standing && queue_us > QUEUE_US[mark] || sample.loss_percent > Some(LOSS_PERCENT[mark])
         };
+        let is_failing = self.is_on_trial(now_us)
+            && is_standing
+            && queue_us > CLEAR_US
+            && sample.queue_us > TRIAL_QUEUE_US;
         let is_patient = now_us
             < self.busy_us.max(self.changed_us) + self.patience_us[self.degree] + neighbours.before * TURN_US
             || self.degree < neighbours.highest_degree;
@@ -136,7 +144,7 @@ impl Thrift {
             && (self.is_on_trial(now_us) || now_us >= self.changed_us + DRAIN_US)
         {
             self.tighten(now_us, LAST);
-        } else if is_past(0) && self.degree < LAST - 1 {
+        } else if (is_past(0) || is_failing) && self.degree < LAST - 1 {
             // A queue grows by the share that the line cannot carry, and a degree saves about a quarter.
             let quarters = 4 * sample.queue_us.saturating_sub(before.queue_us)
                 / sample.sent_us.abs_diff(before.sent_us).max(1);
