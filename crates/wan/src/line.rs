@@ -37,6 +37,8 @@ pub struct Quality {
 pub struct Transfer {
     channel: Channel,
     left_bytes: u64,
+    /// Whether it has waited behind another message on a TCP connection, and so shares its packets.
+    pub(crate) is_joined: bool,
     /// When the last of its packets so far arrives.
     due_us: u64,
 }
@@ -54,7 +56,7 @@ impl Transfer {
             Channel::Datagram | Channel::Stream => (channel, bytes),
             Channel::Small | Channel::Large => (channel, bytes + FRAMING_BYTES),
         };
-        Self { channel, left_bytes, due_us: 0 }
+        Self { channel, left_bytes, is_joined: false, due_us: 0 }
     }
 }
 
@@ -96,6 +98,8 @@ impl Line {
                 _ => {}
             }
             let (bytes, mut delay_us) = (transfer.left_bytes.min(payload_bytes), quality.round_trip_us / 2);
+            let overhead_bytes =
+                if transfer.is_joined { overhead_bytes * bytes / payload_bytes } else { overhead_bytes };
             self.put(quality, bytes + overhead_bytes);
             while dice.random_bool(quality.loss_percent / 100.0) {
                 if is_datagram {

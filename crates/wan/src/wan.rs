@@ -53,9 +53,12 @@ impl Wan {
     pub fn send(&mut self, passage: Passage) {
         let channel = Some(passage.message.channel()).filter(|it| !(self.lacks_quic && it.is_quic()));
         let connection = (passage.from, passage.to, channel.unwrap_or(Channel::Small));
-        let queued = (Transfer::new(&passage.message, connection.2), passage);
+        let mut queued = (Transfer::new(&passage.message, connection.2), passage);
         match self.waiting.iter_mut().find(|(it, _)| *it == connection) {
-            Some((_, queue)) => queue.push_back(queued),
+            Some((_, queue)) => {
+                queued.0.is_joined = !connection.2.is_quic();
+                queue.push_back(queued)
+            }
             None => self.waiting.push_front((connection, [queued].into())),
         }
     }
