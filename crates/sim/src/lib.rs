@@ -11,6 +11,7 @@
 //! assert!(outcome.transcript.iter().any(|line| line.contains("makes edit 0")));
 //! ```
 
+mod blend;
 mod cabinet;
 mod changes;
 mod checks;
@@ -52,6 +53,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
 
+pub use blend::FIRST_BLENDED_SEED;
 pub use changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED};
 pub use checks::{Check, Violation};
 pub use forker::FIRST_FORKING_SEED;

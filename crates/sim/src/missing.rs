@@ -4,6 +4,7 @@
 
 use loft_roster::{Request, Roster, Stage};
 
+use crate::blend::Blend;
 use crate::changes::{FIRST_CHANGING_SEED, Plan, newcomers};
 use crate::checks::{Check, Checked};
 use crate::dice::Dice;
@@ -30,9 +31,9 @@ pub struct Vanishing {
     pub is_in_force: bool,
 }
 
-pub fn draw_scenario(dice: &mut Dice) -> Scenario {
+pub fn draw_scenario(dice: &mut Dice, blend: Blend) -> Scenario {
     loop {
-        let scenario = Scenario::draw(dice, false, false);
+        let scenario = Scenario::draw(dice, blend.is_ring, blend.is_thin);
         let first = &scenario.server.roster;
         let site = dice.index(first.sites.len());
         let mut servers = Vec::from_iter(first.set(site, Stage::is_old));

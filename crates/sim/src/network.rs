@@ -84,11 +84,15 @@ impl World<'_> {
         }
         let sites = [from, to].map(|server| self.scenario.site_of(server));
         let far = sites[0] != sites[1];
+        let wakes = self.machines[from].process.as_ref().is_some_and(|it| it.server.wakes_peers());
         if far && self.network.wan.is_some() {
+            if wakes {
+                self.call(to, self.scenario.wan_us);
+            }
             return self.advance_lines(Some(Passage { from, to, sites, message }));
         }
         let mut delay_us = self.lan_us() + if far { self.scenario.wan_us } else { 0 };
-        if self.machines[from].process.as_ref().is_some_and(|it| it.server.wakes_peers()) {
+        if wakes {
             self.call(to, delay_us);
         }
         if self.dice.percent(weather.repeat_percent) {

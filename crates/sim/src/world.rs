@@ -6,7 +6,8 @@ use bytes::Bytes;
 use loft_server::{Done, Lane, PeerMessage};
 use rustc_hash::FxHasher;
 
-use crate::changes::{Administrator, FIRST_CHANGING_SEED, Plan};
+use crate::blend::{Blend, Changes};
+use crate::changes::{Administrator, Plan};
 use crate::checks::{Check, Checked, ensure};
 use crate::connections::{Connection, Direction};
 use crate::copies::Desk;
@@ -14,13 +15,11 @@ use crate::dice::Dice;
 use crate::faults::{Ambush, Fault};
 use crate::forker::{FIRST_FORKING_SEED, Forker};
 use crate::history::History;
-use crate::imports::{Imports, has_imports};
-use crate::lines::is_thin;
+use crate::imports::Imports;
 use crate::network::Network;
 use crate::queue::{Queue, SECOND};
 use crate::relays::{Post, RelayEvent, has_relays};
 use crate::releases::Releases;
-use crate::rings::is_ring;
 use crate::scenario::Scenario;
 use crate::servers::Machine;
 use crate::{Options, Tally};
@@ -151,13 +150,13 @@ pub(crate) use note;
 impl<'a> World<'a> {
     pub fn new(seed: u64, options: &'a Options) -> Self {
         let mut dice = Dice::new(seed);
-        let mut scenario = Scenario::draw(&mut dice, is_ring(seed), is_thin(seed));
-        if crate::missing::has_missing(seed) {
-            scenario = crate::missing::draw_scenario(&mut dice);
-        } else if crate::changes::reseats(seed) {
-            scenario.plan = Plan::draw_moves(&mut dice, &scenario.server.roster);
-        } else if seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED {
-            scenario.plan = Plan::draw(&mut dice, &scenario.server.roster);
+        let blend = Blend::of(seed);
+        let mut scenario = Scenario::draw(&mut dice, blend.is_ring, blend.is_thin);
+        match blend.changes {
+            Changes::None => {}
+            Changes::Any => scenario.plan = Plan::draw(&mut dice, &scenario.server.roster),
+            Changes::GivingUp => scenario = crate::missing::draw_scenario(&mut dice, blend),
+            Changes::Reseating => scenario.plan = Plan::draw_moves(&mut dice, &scenario.server.roster),
         }
         if seed >= FIRST_FORKING_SEED {
             scenario.server.reload_pause_us = dice.pick(&[0, 3 * SECOND]);
@@ -176,8 +175,8 @@ impl<'a> World<'a> {
             posts: Vec::new(),
             has_forker: seed >= FIRST_FORKING_SEED,
             forker: Forker::default(),
-            has_imports: has_imports(seed),
-            has_freezes: crate::freezes::has_freezes(seed),
+            has_imports: blend.has_imports,
+            has_freezes: blend.has_freezes,
             imports: Imports::default(),
             releases: Releases::default(),
             has_lost_disks: false,
@@ -191,7 +190,8 @@ impl<'a> World<'a> {
             fingerprint: FxHasher::default(),
             events: 0,
         };
-        if crate::rest::has_rest(seed) {
+        note!(world, Story, "{blend:?}");
+        if blend.has_rest {
             world.plan_rest();
         }
         world
