@@ -35,7 +35,7 @@ impl Estates {
             let has_heirs = cx.members.serving_sites.contains(&site);
             self.0.retain(|&of, estate| of != server || estate.run == peer.run);
             let estate = self.0.entry(server).or_insert_with(|| Estate {
-                items: if has_heirs { peer.accepted.clone() } else { peer.visible.clone() },
+                items: peer.accepted.clone(),
                 run: peer.run,
                 settled_by: None,
             });

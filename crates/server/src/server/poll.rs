@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use loft_consensus::Disk;
+use loft_roster::Stage;
 use loft_wire::{Position, Vector};
 
 use super::Server;
@@ -137,6 +138,10 @@ impl Server {
         let mut site_holds = Vector::default();
         for source in cx.replica.pending_sources() {
             site_holds.raise(source, cx.site_holds(cx.config.site(), source));
+        }
+        // At a closed site nobody is left to say which of these were saved, so all count.
+        if cx.stage(cx.config.me) == Stage::Missing && !cx.members.serving_sites.contains(&cx.config.site()) {
+            site_holds.join(cx.replica.held());
         }
         // Peers leave out the streams that a ruling has sealed. Whoever holds that holds what it depends on.
         let held_rulings = site_holds.rulings;

@@ -14,6 +14,7 @@ mod history;
 mod inbox;
 mod lasting;
 mod members;
+mod missing;
 mod overdue;
 mod register;
 mod rest;

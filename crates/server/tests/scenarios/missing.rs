@@ -1,0 +1,69 @@
+//! Servers that were given up, and come back with saved edits that no other has.
+
+use loft_roster::{Node, Request, Stage};
+use loft_wire::ToServer;
+
+use crate::cluster::{Cluster, SECOND};
+use crate::copy::{create, define};
+
+const LOST: [usize; 2] = [7, 8];
+
+fn change(cluster: &mut Cluster, request: &Request) {
+    cluster.until("there is an arbiter", |it| it.status(0).arbiter.is_some_and(|it| !LOST.contains(&it)));
+    let next = cluster.server(0).roster().begin(request).unwrap();
+    let write = cluster.server(0).register().unwrap().replacing_roster(&next);
+    let id = cluster.ask(0, vec![write]);
+    cluster.outcome(id).unwrap();
+    request.add_servers.iter().for_each(|_| cluster.add(&next));
+    cluster.until("the change is over", |it| {
+        let roster = it.server(0).register().unwrap().roster().unwrap();
+        roster.version > next.version && !roster.is_changing()
+    });
+}
+
+/// Two servers of the last site have saved `A` by themselves, are still cut off, and have been replaced.
+fn rebuilt() -> Cluster {
+    let mut cluster = Cluster::new(3, 3);
+    let author = cluster.open(8);
+    cluster.isolate(&LOST);
+    cluster.part(&LOST, &[9, 10]);
+    cluster.save(author, create("A", 1));
+    let node = |server| Node { name: format!("s{server}"), site: "2".into(), address: format!("s{server}") };
+    let (give_up, add_servers) = (LOST.map(|it| node(it).name).into(), [9, 10].map(node).into());
+    change(&mut cluster, &Request { give_up, add_servers, ..Request::default() });
+    cluster
+}
+
+#[test]
+fn either_one_brings_back_a_saved_edit_even_if_its_site_has_been_closed_meanwhile() {
+    for (back, is_closed) in [(7, false), (8, false), (7, true), (8, true)] {
+        let mut cluster = rebuilt();
+        LOST.into_iter().for_each(|server| cluster.crash(server));
+        if is_closed {
+            change(&mut cluster, &Request { close: Some("2".into()), ..Request::default() });
+        }
+        cluster.cut.clear();
+        cluster.start(back);
+        cluster.until("it is retired", |it| it.server(0).roster().is_retired(back));
+        let reader = cluster.open(0);
+        cluster.sync(reader);
+        assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "s{back}, closed: {is_closed}");
+    }
+}
+
+#[test]
+fn those_that_go_on_unaware_get_no_sync_or_verdict_and_lose_nothing() {
+    let mut cluster = rebuilt();
+    let [unaware, aware] = [7, 9].map(|server| cluster.open(server));
+    cluster.save(aware, create("B", 2));
+    cluster.save(unaware, define("c", "A.y = A.x"));
+    cluster.send(unaware, ToServer::Sync { id: 1 });
+    cluster.run(10 * SECOND);
+    assert_eq!((cluster.copies[unaware].synced, cluster.copies[unaware].verdicts.len()), (0, 0));
+    cluster.cut.clear();
+    cluster.until("both are retired", |it| {
+        LOST.iter().all(|&server| it.server(0).roster().seats[server].stage == Stage::Retired)
+    });
+    cluster.sync(aware);
+    assert_eq!(cluster.copies[aware].get("A.y"), Some(1));
+}
