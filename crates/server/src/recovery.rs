@@ -247,7 +247,8 @@ impl Replay {
                 }
                 if !self.replica.visible().covers(&patch.ledger.vector) {
                     let Merged { shown, suits_copies } = self.replica.merge(config, patch);
-                    match suits_copies {
+                    // One that was merged in doubt could take a clone's own edits out of its sight.
+                    match suits_copies && !self.replica.ledger().doubts.is_open {
                         true => self.feed.push(shown.clone(), false),
                         false => self.feed = Feed::starting_at(self.replica.visible().clone()),
                     }

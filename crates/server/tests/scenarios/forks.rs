@@ -584,6 +584,26 @@ fn so_does_one_whose_server_merges_a_patch_from_its_twins_side_whether_it_is_con
     }
 }
 
+#[test]
+fn so_does_one_whose_server_restarts_with_such_a_patch_in_its_log() {
+    let (mut cluster, _, twins) = start(by_patches);
+    cluster.isolate(&[0]);
+    cluster.save(twins[0], create("West", 1));
+    cluster.save(twins[1], create("East", 2));
+    (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
+    cluster.run(2 * SECOND);
+    cluster.copies[twins[0]].connection = None;
+    cluster.cut.clear();
+    cluster.until("it is patched", |it| it.noticed(0, is_merge));
+    let patched = cluster.status(0).visible;
+    cluster.until("that is on its disk", |it| it.status(0).held.covers(&patched));
+    cluster.crash(0);
+    cluster.start(0);
+    cluster.until("it serves", |it| it.status(0).serving);
+    cluster.connect(twins[0], 0);
+    watch_the_mending(&mut cluster, twins[0]);
+}
+
 /// A known issue. That server cannot tell a clone from a writer who sent its edits by two ways.
 #[test]
 #[should_panic(expected = "it lacks its own saved edit")]
