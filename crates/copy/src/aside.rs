@@ -3,8 +3,8 @@
 //! They are **set aside**, so that the copy can open and work without them. They stay in the journal as they are, and
 //! are never made again, since some may have been saved where the copy cannot see.
 //!
-//! A sync gives the copy all that any site has saved, so whatever they still lack then is lost. They go back into the
-//! queue **on trial**: the next snapshot shows which of them name or read something lost, and those are handed back.
+//! A sync gives the copy all that any site has saved, so whatever they still lack then, with no server missing, is lost. They go
+//! back into the queue **on trial**: the next snapshot shows which of them name or read something lost, and those are handed back.
 
 use std::collections::BTreeMap;
 
@@ -91,6 +91,10 @@ impl LocalCopy {
     /// Every sync is asked again once these edits are saved, and the connection must end.
     pub(crate) fn take_up_aside(&mut self, has_all: bool) -> Failure {
         self.trial.has_all = has_all;
+        // The snapshot may come from another node.
+        if let Some(needs) = self.outbox.aside_needs().filter(|_| has_all) {
+            self.needs.join(needs);
+        }
         let makers = self.trial.makers.insert(BTreeMap::new());
         for edit in self.outbox.take_up_aside() {
             makers.extend(self.layout.unknown_makers(&edit).map(|writer| (writer, 0)));

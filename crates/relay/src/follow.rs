@@ -44,6 +44,7 @@ impl Relay {
                 self.audience.set_unmended(desk, &writers);
                 uplink.unmended = writers;
             }
+            (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => uplink.has_missing = has_missing,
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
                 let mut items = uplink.line.unpack(&packed)?;

@@ -30,6 +30,8 @@ pub(crate) struct Uplink {
     pub marked: Option<u64>,
     /// The writers whose saved edits its server's layout may lack.
     pub unmended: Suspects,
+    /// Whether its server says that another is missing.
+    pub has_missing: bool,
 }
 
 impl Uplink {
@@ -43,6 +45,7 @@ impl Uplink {
             phase: Phase::Greeting,
             marked: None,
             unmended: Suspects::new(),
+            has_missing: false,
         }
     }
 }
@@ -201,6 +204,7 @@ impl Relay {
         self.poll_uplink();
         if let Some(uplink) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) {
             self.audience.set_unmended(&mut self.desk, &uplink.unmended);
+            self.audience.set_missing(&mut self.desk, uplink.has_missing);
         }
         self.finish_fetch();
         self.audience.poll(&mut self.desk);

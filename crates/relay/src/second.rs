@@ -35,6 +35,7 @@ impl Relay {
             }
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
             (_, ToCopy::Relay(ToRelay::Unmended(writers))) => second.unmended = writers,
+            (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => second.has_missing = has_missing,
             (_, ToCopy::Forked(forked)) => self.desk.forked = forked,
             (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
             (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),

@@ -406,3 +406,13 @@ fn a_patch_is_kept_from_the_copy_of_a_writer_whose_fork_is_not_mended() {
     bench.hear([ToCopy::Relay(ToRelay::Unmended([].into()))]);
     assert_eq!(bench.dials.last().unwrap().2, Purpose::Snapshot);
 }
+
+#[test]
+fn nothing_is_called_lost_while_a_server_is_missing() {
+    let mut bench = Bench::serving([1]);
+    bench.hear([ToCopy::Relay(ToRelay::Missing(true))]);
+    bench.say(1, ToServer::Has(vector_after(&[batch(0, 9, &[])])));
+    assert_eq!(bench.told(1), []);
+    bench.hear([ToCopy::Relay(ToRelay::Missing(false))]);
+    assert_eq!(bench.told(1), [ToCopy::Has(false)]);
+}

@@ -205,7 +205,7 @@ pub enum ToCopy {
     },
     /// Another node of the site has clearly fewer copies, so this copy should move.
     Crowded,
-    /// The answer to [`ToServer::Has`].
+    /// The answer to [`ToServer::Has`]. A no waits while some server is missing, since that may have the rest.
     Has(bool),
     /// Unless it has nothing to say, it comes before each `Synced`.
     Forked(crate::Forked),

@@ -50,6 +50,8 @@ pub enum ToRelay {
     },
     /// The writers whose saved edits the server's layout may lack from here on, until a fork is mended. At the welcome, it is none.
     Unmended(crate::Suspects),
+    /// Whether some server is missing, and may yet bring back saved edits. At the welcome, none is.
+    Missing(bool),
 }
 
 /// All that serving copies needs to know about a set of batches and rulings.

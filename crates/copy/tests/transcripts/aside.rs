@@ -75,6 +75,16 @@ fn edits_wait_out_of_sight_and_then_take_effect_once_at_their_own_priority() {
 }
 
 #[test]
+fn they_are_taken_up_only_at_a_node_that_has_what_they_rest_on() {
+    let (mut script, ahead) = opened_elsewhere(&[create("D"), set("C.x", 5)]);
+    let (_, behind) = site(&script);
+    (script.saved, script.vector) = ahead;
+    end_sync(&mut script, 1);
+    script.stored();
+    assert!(!behind.covers(&script.hello.as_ref().unwrap().needs));
+}
+
+#[test]
 fn new_edits_are_saved_meanwhile_and_the_journal_keeps_the_old_ones_once() {
     let (mut script, _) = opened_elsewhere(&[create("D"), set("C.x", 5)]);
     let kept = |script: &Script| script.journal.iter().map(|record| record.edits.len()).sum::<usize>();

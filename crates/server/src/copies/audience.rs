@@ -54,11 +54,16 @@ pub struct Audience {
     /// The one that is being made may be of a layout that has been mended since.
     is_snapshot_void: bool,
     unmended: Unmended,
+    has_missing: bool,
 }
 
 impl Audience {
     pub(crate) fn new(feed: Feed) -> Self {
         Self { feed, ..Self::default() }
+    }
+
+    pub(super) fn has_missing(&self) -> bool {
+        self.has_missing
     }
 
     /// How many copies and relays have their first connection here.
@@ -187,7 +192,10 @@ impl Audience {
             (None, ToServer::After(vector)) => {
                 (session.awaited, session.held_up) = (Some((vector, host.now_us())), Some(VecDeque::new()));
             }
-            (None, ToServer::Has(vector)) => session.send(host, &ToCopy::Has(host.visible().covers(&vector))),
+            (None, ToServer::Has(vector)) => {
+                session.sought = Some(vector);
+                session.answer_sought(host, self.has_missing);
+            }
             (None, ToServer::Sync { id }) => host.ask_sync(copy, id),
             (None, ToServer::Inbox(InboxRequest::More)) => self.followers.more(copy),
             (None, ToServer::Inbox(InboxRequest::Follow { id, whose, after, least })) => {
@@ -251,8 +259,20 @@ impl Audience {
         }
         self.unmended.writers.clone_from(writers);
         (self.snapshot, self.is_snapshot_void) = (None, self.is_making_snapshot);
+        self.tell_relays(host, ToRelay::Unmended(writers.clone()));
+    }
+
+    /// Takes whether some server is missing, and may yet bring back saved edits.
+    pub fn set_missing(&mut self, host: &mut impl Host, has_missing: bool) {
+        if std::mem::replace(&mut self.has_missing, has_missing) != has_missing {
+            self.tell_relays(host, ToRelay::Missing(has_missing));
+        }
+    }
+
+    fn tell_relays(&mut self, host: &mut impl Host, news: ToRelay) {
         let is_welcomed = |it: &&mut Session| it.is_relay && !matches!(it.stage, Stage::Waiting { .. });
-        self.sessions.values_mut().filter(is_welcomed).for_each(|relay| tell_unmended(host, relay, writers));
+        let news = ToCopy::Relay(news);
+        self.sessions.values_mut().filter(is_welcomed).for_each(|relay| relay.send(host, &news));
     }
 
     /// Tells the authors of a batch that has become visible. An author takes its edit in the feed as saved, so it is
@@ -336,13 +356,14 @@ impl Audience {
         let is_seconds_turn = self.rhythm.seconds_us.take_if(|due_us| *due_us <= host.now_us()).is_some();
         let (mut needs_snapshot, mut left_out) = (false, Vec::new());
         for (&copy, session) in &mut self.sessions {
+            session.answer_sought(host, self.has_missing);
             if is_seconds_turn {
                 session.send_frames(host, &[]);
             }
             if session.is_due(host) {
                 if session.is_live() {
                     session.pay(host);
-                } else if let Some(have) = welcome(host, session, &self.unmended)
+                } else if let Some(have) = welcome(host, session, &self.unmended, self.has_missing)
                     && let Some(feed) = match session.is_relay {
                         true => self.feed.since(&have),
                         false => self.feed.since_sparingly(host.now_us(), &have),
@@ -486,14 +507,18 @@ impl Audience {
 }
 
 /// Answers a hello, and returns what the copy has, if the feed may go on from there.
-fn welcome(host: &mut impl Host, session: &mut Session, unmended: &Unmended) -> Option<Vector> {
+fn welcome(
+    host: &mut impl Host,
+    session: &mut Session,
+    unmended: &Unmended,
+    has_missing: bool,
+) -> Option<Vector> {
     let have = session.welcome(host);
     if session.is_relay && !unmended.writers.is_empty() {
-        tell_unmended(host, session, &unmended.writers);
+        session.send(host, &ToCopy::Relay(ToRelay::Unmended(unmended.writers.clone())));
+    }
+    if session.is_relay && has_missing {
+        session.send(host, &ToCopy::Relay(ToRelay::Missing(true)));
     }
     have.filter(|have| unmended.may_resume(session, have))
-}
-
-fn tell_unmended(host: &mut impl Host, relay: &mut Session, writers: &Suspects) {
-    relay.send(host, &ToCopy::Relay(ToRelay::Unmended(writers.clone())));
 }

@@ -21,6 +21,7 @@ mod unmended;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use loft_roster::Stage;
 use loft_wire::{
     ErrorKind, FeedItem, FromRelay, Growth, Hello, Page, Position, Reading, ToCopy, ToRelay, ToServer, Vector,
 };
@@ -209,6 +210,20 @@ impl Copies {
         self.audience.set_unmended(&mut self.duties.desk(cx), &writers);
     }
 
+    /// Word of a retirement can outrun the edits that were handed over. The ruling on it cannot.
+    fn follow_missing(&mut self, cx: &mut Context) {
+        let has_missing = cx.config.roster.servers(|stage| stage == Stage::Missing).next().is_some()
+            || self.audience.has_missing()
+                && cx
+                    .replica
+                    .ledger()
+                    .rulings
+                    .register
+                    .roster()
+                    .is_none_or(|it| it.version < cx.config.roster.version);
+        self.audience.set_missing(&mut self.duties.desk(cx), has_missing);
+    }
+
     /// Starts the feed again, so that every copy and relay that lacks any of what is visible reloads.
     pub fn reload(&mut self, cx: &mut Context) {
         self.audience.restart_feed(&self.duties.desk(cx));
@@ -277,6 +292,7 @@ impl Copies {
 
     pub fn tick(&mut self, cx: &mut Context, time_us: u64, cut_off: bool, settlement: &Settlement) {
         self.tell_relays(cx, None);
+        self.follow_missing(cx);
         let (load, is_crowded) = (self.load(), self.direct_room(cx) < 0);
         let Self { audience, duties, relays, spread, .. } = self;
         audience.expire(&duties.desk_at(cx, time_us));

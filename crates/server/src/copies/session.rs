@@ -80,6 +80,8 @@ pub(super) struct Session {
     /// The messages that wait for that, or for a large one to be checked elsewhere.
     pub held_up: Option<VecDeque<ToServer>>,
     pub held_up_bytes: usize,
+    /// What its `Has` asks about, until that is answered.
+    pub sought: Option<Vector>,
     /// When it was last asked to move.
     pub nudged_us: u64,
     sent_us: u64,
@@ -100,6 +102,13 @@ pub(super) fn message_bytes(message: &ToServer) -> usize {
 }
 
 impl Session {
+    /// Answers its `Has`, unless a missing server could still change the answer.
+    pub fn answer_sought(&mut self, host: &mut impl Host, has_missing: bool) {
+        if let Some(vector) = self.sought.take_if(|it| !has_missing || host.visible().covers(it)) {
+            self.send(host, &ToCopy::Has(host.visible().covers(&vector)));
+        }
+    }
+
     pub fn new(host: &impl Host, id: CopyId, hello: Hello, is_relay: bool) -> Self {
         Self {
             id,
@@ -120,6 +129,7 @@ impl Session {
             early: None,
             deferred: Vec::new(),
             awaited: None,
+            sought: None,
             nudged_us: 0,
             held_up: None,
             held_up_bytes: 0,

@@ -41,9 +41,10 @@ impl Estates {
             });
             match has_heirs {
                 true => {
-                    cx.majority_at(site, |heir| {
-                        (holds(cx, heir, &estate.items) && whole(heir).is_some()).into()
-                    }) > 0
+                    cx.replica.visible().covers(&estate.items)
+                        && cx.majority_at(site, |heir| {
+                            (holds(cx, heir, &estate.items) && whole(heir).is_some()).into()
+                        }) > 0
                 }
                 false => estate.is_settled(cx, settled, &whole),
             }

@@ -46,6 +46,8 @@ pub struct Copy {
     pub edits_fed: usize,
     pub verdicts: Vec<Verdict>,
     pub synced: u64,
+    /// The answer to its `Has`.
+    pub has: Option<bool>,
     pub forked: Vec<u64>,
     pub is_cut_off: bool,
     pub time_us: u64,
@@ -79,6 +81,7 @@ impl Copy {
             edits_fed: 0,
             verdicts: Vec::new(),
             synced: 0,
+            has: None,
             forked: Vec::new(),
             is_cut_off: false,
             time_us: 0,
@@ -168,6 +171,7 @@ impl Copy {
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
+            ToCopy::Has(has) => self.has = Some(has),
             ToCopy::Early { time_us, .. } => self.early_us = Some(time_us),
             ToCopy::Forked(forked) => self.forked = forked.writers,
             ToCopy::Relay(
@@ -179,7 +183,6 @@ impl Copy {
             message @ (ToCopy::Relay(_)
             | ToCopy::Nodes(_)
             | ToCopy::Level(_)
-            | ToCopy::Has(_)
             | ToCopy::KeepNothing
             | ToCopy::Permit(_)
             | ToCopy::Forbidden { .. }) => {

@@ -67,3 +67,22 @@ fn those_that_go_on_unaware_get_no_sync_or_verdict_and_lose_nothing() {
     cluster.sync(aware);
     assert_eq!(cluster.copies[aware].get("A.y"), Some(1));
 }
+
+#[test]
+fn nothing_is_called_lost_until_they_are_back_or_written_off() {
+    for is_back in [true, false] {
+        let mut cluster = rebuilt();
+        let asker = cluster.open(9);
+        cluster.sync(asker);
+        cluster.send(asker, ToServer::Has(cluster.status(8).visible));
+        cluster.run(5 * SECOND);
+        assert_eq!(cluster.copies[asker].has, None);
+        if is_back {
+            cluster.cut.clear();
+        } else {
+            change(&mut cluster, &Request { remove: vec!["s7".into(), "s8".into()], ..Request::default() });
+        }
+        cluster.until("it is answered", |it| it.copies[asker].has.is_some());
+        assert_eq!(cluster.copies[asker].has, Some(is_back));
+    }
+}
