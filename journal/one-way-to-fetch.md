@@ -46,6 +46,17 @@ Edits are 60 ms old with no file. A lost packet holds up the pieces behind it, w
 **History was the surprise.** Its segments take about 48 bytes an edit, compressed, which is nearly what the edits take unpacked. They describe edits that
 cross for settlement anyway. So settlement now gives the history what it reads, and segments are fetched only if no cut comes for 10 s, or after a take-over.
 
+## Real processes
+
+At the full size on an idle machine, all is now seen in 1.2 s and settled in 7.4 s, with 14 MB of extra traffic, in the worst of three runs ([method](../docs/performance.md#heals)).
+
+With 5,000 shapes behind a TCP proxy on a loaded machine, `sync` ended after 40 s while history still went by HTTP, with 161 MB in all. It ended after 27 s, with 35 MB, once history
+came from settlement and live traffic was packed too. I did not time those two apart.
+
+At a load average of 100 on 32 cores, transfers got only 2 or 3 Mbit/s of 10, and a full-size heal settled after 50 s. My guess is that late threads look like a queue. That run also had a doubt about a fork.
+
+The code did not shrink. Pieces, room and turns are new, and the server and the node together grew by about 1,100 lines.
+
 ## What went wrong
 
 - I first asked for exactly the items that a peer offered and we lacked. 15 seeds of 400 never caught up: reports leave out sealed streams, so the offer did not name what a ruling depended on.
