@@ -18,7 +18,7 @@ What one server sends in a second at that rate. The total of the first five is t
 | QUIC's | 200 | one for each link every 25 ms |
 
 The first two buy latency. An edit needs an fsync and a word at two sites, and at this rate the next edit is 2 ms away, so sharing either means waiting. Only the last two are free to cut.
-So we did not halve the cost on an idle machine. We cut it by about a fifth, and let a crowded one pay for more with time.
+So we did not halve the cost on an idle machine. By this count we cut a fifth of the packets, and let a crowded one pay for more with time.
 
 ## Acknowledgements
 
@@ -49,7 +49,11 @@ Beats lie on the wall clock. Otherwise a site's three servers would each move th
 
 ## Not shown, and not built
 
-Real processes ended right with the beat, but our machine was at load averages of 160 to 800, and their times meant nothing. So the thresholds and the lanes' weight are reasoned, not tuned. `loft_beat_seconds` shows what a node has chosen.
+We ran 18 real servers with TLS at 530 edits a second, by turns, before batches were held for the beat. Other work kept the load average at 110 to 160, so engines waited over 800 ms a second and gathered much by themselves.
+p99 was 549, 331, 236 and 316 ms before, and 222, 299, 234 and 303 after. The log fell from 67 to 152 fsyncs a second to 54 to 65, and from 13 to 27 ms/s to 11 to 14.
+The engine's time and the share of acknowledgements did not fall. Under twice that load, both programs took 1.6 s. Every run ended right, and none shows a firm gain in p99.
+
+So the thresholds and the lanes' weight are reasoned, not tuned. `loft_beat_seconds` shows what a node has chosen.
 
 The paces of batches and of the feed stay. They price the work of lines and of copies, which a server's own strain does not show.
 
