@@ -260,7 +260,11 @@ mod tests {
     }
 
     #[test]
-    fn each_drag_is_kept_once_and_is_read_back_in_order_from_volumes_and_from_memory() {
+    fn each_drag_is_kept_once_a_cut_and_is_read_back_in_order_from_volumes_and_from_memory() {
+        [1, 8, 20, 50].into_iter().for_each(drag_and_read_back);
+    }
+
+    fn drag_and_read_back(frames_a_cut: i64) {
         let (mut live, mut trailing, mut record) = (Layout::new(), Trailing::new(), Record::default());
         let (mut library, mut firsts) = (BTreeMap::new(), Vec::new());
         let terms = Terms { forgotten_us: 0, budget_bytes: 1 << 20, changes_bytes: 1 << 20, run_bytes: 500 };
@@ -271,10 +275,14 @@ mod tests {
             let set = Request::Set { values: vec![("A.x".into(), Value::Number(frame))] };
             let request = set.in_gesture(Gesture { number: frame as u32 / 20, role: Role::Do });
             let edit = live.author(Writer::from_random(1), trailing.bound() + 2, &request).unwrap().edit;
-            firsts.extend((frame % 20 == 0).then_some(edit.priority()));
+            if frame % 20 == 0 {
+                firsts.push(edit.priority());
+            } else if frame % frames_a_cut == 0 {
+                firsts.extend(firsts.last().copied());
+            }
             let times_us = trailing.bound()..edit.time;
             trailing.add(edit);
-            if frame % 20 < 19 {
+            if (frame + 1) % frames_a_cut > 0 {
                 continue;
             }
             let rows = trailing.cut(times_us.end, retention, &mut library).unwrap().rows;

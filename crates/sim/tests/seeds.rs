@@ -267,3 +267,10 @@ fn seeds_with_thin_and_lossy_lines_keep_every_promise() {
     let summary = run_many(seeds, &Options::default(), |_, _| {});
     assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
 }
+
+#[test]
+fn seeds_that_blend_features_keep_every_promise() {
+    let seeds = (0..120).map(|seed| loft_sim::FIRST_BLENDED_SEED + seed + seed % 4 * FIRST_CHANGING_SEED);
+    let summary = run_many(seeds, &Options::default(), |_, _| {});
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+}

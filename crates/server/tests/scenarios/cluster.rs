@@ -44,7 +44,7 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(roster: Arc<Roster>) -> Self {
+    pub fn new(roster: Arc<Roster>) -> Self {
         let dir = TempDir::new().unwrap();
         Node {
             dir,

@@ -70,6 +70,42 @@ fn dead_servers_are_replaced_at_every_site_and_no_save_waits_for_it() {
 }
 
 #[test]
+fn an_earlier_holder_of_a_seat_helps_neither_to_save_nor_to_elect() {
+    let (mut cluster, mut last, mut earlier) = (Cluster::new(1, 3), 2, None);
+    for seat in [3, 4, 3] {
+        cluster.crash(last);
+        cluster.run(3 * SECOND);
+        let roster = cluster.server(0).roster().clone();
+        let name = format!("m.{}", roster.version);
+        let add_servers = vec![Node { address: name.clone(), name, site: "0".into() }];
+        let remove = vec![roster.seats[last].name.clone()];
+        let next = roster.begin(&Request { add_servers, remove, ..Request::default() }).unwrap();
+        let write = cluster.server(0).register().unwrap().replacing_roster(&next);
+        let id = cluster.ask(0, vec![write]);
+        cluster.outcome(id).unwrap();
+        if let Some(node) = cluster.nodes.get_mut(seat) {
+            earlier = Some(std::mem::replace(node, crate::cluster::Node::new(next.into())));
+            cluster.start(seat);
+        } else {
+            cluster.add(&next);
+        }
+        cluster.until("the last is retired", |it| it.server(0).roster().is_retired(last));
+        cluster.run(SECOND);
+        last = seat;
+    }
+    let copy = cluster.open(0);
+    [1, 3].into_iter().for_each(|server| cluster.crash(server));
+    cluster.nodes[3] = earlier.unwrap();
+    cluster.is_lost = |message| crate::cluster::is_a("Membership", message);
+    [2, 3, 4].into_iter().for_each(|server| cluster.start(server));
+    cluster.edit(copy, create("A", 1));
+    cluster.run(10 * SECOND);
+    assert_eq!((cluster.copies[copy].unsaved.len(), cluster.arbiter()), (1, None));
+    cluster.is_lost = |_| false;
+    cluster.until("it is dismissed", |it| is_dismissed(it, 3));
+}
+
+#[test]
 fn a_server_is_replaced_at_a_site_that_the_arbiter_reaches_only_through_the_third() {
     let mut cluster = Cluster::new(3, 3);
     let [near, far] = cluster.detour();

@@ -103,3 +103,24 @@ fn a_copy_opens_before_a_woken_server_has_built_its_layout() {
     let reader = cluster.open(0);
     assert_eq!(cluster.copies[reader].get("S99.x"), Some(99));
 }
+
+#[test]
+fn servers_that_wake_alone_and_behind_vote_but_undo_no_verdict_and_serve_nobody() {
+    let mut cluster = cluster();
+    rest(&mut cluster, &ALL);
+    wake(&mut cluster, &FIRST_TWO);
+    let author = cluster.open(0);
+    cluster.save(author, create("A", 1));
+    cluster.save(author, define("c", "A.y = A.x"));
+    cluster.sync(author);
+    let ruled = cluster.status(0).visible;
+    [3, 4, 6, 7].into_iter().for_each(|server| cluster.crash(server));
+    [2, 5, 8].into_iter().for_each(|server| cluster.start(server));
+    cluster.run(10 * SECOND);
+    assert!(cluster.status(cluster.arbiter().unwrap()).visible.covers(&ruled));
+    assert!([5, 8].map(|server| cluster.status(server)).iter().all(|it| it.voting && !it.serving));
+    wake(&mut cluster, &[3, 4, 6, 7]);
+    let reader = cluster.open(8);
+    cluster.assert_agreed(&[author, reader]);
+    assert_eq!(cluster.copies[reader].get("A.y"), Some(1));
+}
