@@ -41,11 +41,17 @@ impl StoredCopy {
         let (mut newest, mut stretches, mut size_bytes) = (None, Vec::new(), 0);
         for piece in pieces {
             size_bytes += piece.as_ref().len();
-            let mut after = Vec::new();
+            let (mut base, mut after) = (None, Vec::new());
             for entry in owner.decode(piece.as_ref()) {
                 match entry {
-                    Entry::Base(base) => newest = Some((base, stretches.len())),
-                    Entry::Stretch(stretch) => stretches.push((stretch, std::mem::take(&mut after))),
+                    Entry::Base(it) => base = Some(it),
+                    Entry::Stretch(stretch) => {
+                        // A snapshot is sound only with the feed that was written with it, which its `lasts` count.
+                        if let Some(base) = base.take() {
+                            newest = Some((base, stretches.len()));
+                        }
+                        stretches.push((stretch, std::mem::take(&mut after)));
+                    }
                     Entry::After(receipts) => after = receipts,
                 }
             }

@@ -107,6 +107,19 @@ fn any_damage_leaves_an_earlier_state_or_none_and_edits_that_rest_on_more_are_se
 }
 
 #[test]
+fn damage_to_the_feed_that_came_with_the_snapshot_hides_no_edit_of_the_journal() {
+    let mut script = worked();
+    script.set("C.y", 8);
+    script.stored();
+    let (journal, snapshot, feed) = (script.journal.clone(), script.snapshot(), script.save());
+    script.receive([vec![snapshot, feed], script.reached(), vec![ToCopy::CaughtUp]].concat());
+    let [piece] = &script.pieces[..] else { panic!("the snapshot has replaced all") };
+    (script.pieces, script.journal) = (vec![piece.slice(..piece.len() - 1)], journal);
+    open_apart(&mut script, 2);
+    assert_eq!((script.copy.is_ready(), script.copy.unsaved()), (false, 1));
+}
+
+#[test]
 fn another_clusters_is_not_used() {
     let mut script = worked();
     script.resume("restored from a backup", 2);
