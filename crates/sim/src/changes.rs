@@ -76,7 +76,8 @@ impl Plan {
         plan
     }
 
-    fn add(&mut self, request: Request) -> bool {
+    /// Returns whether it is allowed.
+    pub fn add(&mut self, request: Request) -> bool {
         let Ok(begun) = self.last().begin(&request) else { return false };
         self.rosters.push(begun.overlap().finish());
         self.requests.push(request);

@@ -44,8 +44,11 @@ pub fn draw_scenario(dice: &mut Dice, blend: Blend) -> Scenario {
             add_servers: newcomers(first, site, servers.len()),
             ..Request::default()
         };
-        if let Some(plan) = Plan::of(first, request) {
+        if let Some(mut plan) = Plan::of(first, request) {
             let (at_us, are_dead) = (dice.within(0..=scenario.storm_us / 2), dice.percent(50));
+            if dice.percent(25) {
+                plan.add(Request { close: Some(first.sites[site].clone()), ..Request::default() });
+            }
             return Scenario {
                 plan,
                 vanishing: Vanishing { servers, at_us, are_dead, is_in_force: false },

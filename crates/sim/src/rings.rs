@@ -30,11 +30,13 @@ pub fn is_ring(seed: u64) -> bool {
 impl World<'_> {
     /// Leaves only the links between neighbouring sites. In a line the first and the last are not neighbours.
     pub fn cut_across_the_ring(&mut self, until_us: u64) -> Shape {
-        let (sites, shape) = (self.scenario.sites(), self.dice.pick(&[Shape::Ring, Shape::Line]));
+        // A line would fall apart where a site is closed.
+        let open = Vec::from_iter((0..self.scenario.sites()).filter(|&it| !self.scenario.plan.closes(it)));
+        let (sites, shape) = (open.len(), self.dice.pick(&[Shape::Ring, Shape::Line]));
         for (site, far) in (0..sites).flat_map(|site| (site + 2..sites).map(move |far| (site, far))) {
             if shape == Shape::Line || far - site < sites - 1 {
-                for one in self.scenario.servers_at(site) {
-                    let others = self.scenario.servers_at(far);
+                for one in self.scenario.servers_at(open[site]) {
+                    let others = self.scenario.servers_at(open[far]);
                     others.into_iter().for_each(|other| self.network.cut_between(one, other, until_us));
                 }
             }

@@ -78,7 +78,9 @@ impl World<'_> {
             }
             3 | 4 => {
                 let other = &self.desks[self.dice.index(self.desks.len())].shelf;
-                let stretches = other.iter().flat_map(|it| it.pieces.iter().skip(1).cloned());
+                let stretches = other.iter().flat_map(|it| it.pieces.iter().cloned());
+                // A snapshot is never added: it replaces all.
+                let stretches = stretches.filter(|piece| StoredCopy::read(owner(), [piece]).is_none());
                 shelf.pieces.splice(place..place, stretches);
                 self.tally.path("two copies had added to one stored copy");
                 return Some(Shelf { flushed: shelf.pieces.len(), ..shelf });
