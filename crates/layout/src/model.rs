@@ -73,10 +73,13 @@ pub fn check_freezes(layout: &Layout) -> Result<(), String> {
             let shows = |it: crate::ShapeView| {
                 pinned == it.attributes().map(|it| (it.field().clone(), it.value())).filter(is_said).collect()
             };
-            // One that was mended has another identity.
+            // One that was mended has another identity, which may be older than the freeze.
+            let is_mended = |it: &crate::ShapeView| {
+                freeze.frozen().iter().all(|own| own.resolve(id.with_part(0)) != it.id())
+            };
             let is_sound = layout
                 .shape_with(shape.resolve(id.with_part(0)))
-                .map_or_else(|| view.shapes().filter(|it| it.id() > id).any(shows), shows);
+                .map_or_else(|| view.shapes().filter(is_mended).any(shows), shows);
             unsound += usize::from(!is_sound);
         }
         if unsound > view.breaches().len() {
