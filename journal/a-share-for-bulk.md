@@ -21,4 +21,6 @@ limits, under which a larger import ran hotter. Loads are half as large as they 
 - The laptop was mostly mended already: the watch for lost work has gone, and a user's rate holds small edits to 5,000 a second. The share adds only that wide edits count for what they cost.
   With 100,000 edits, others' p99 was 79 ms and the longest wait 110, and the backlog took 17 s. The trailing copies were busy throughout, with replays.
 
+**Result.** On a busy host the import took 33 s, others' p99 was 182 ms, and the longest wait 320. That misses. We suspect the steps of about 25 ms in which a table grows.
+
 **Left.** Each author has a share, so twenty imports at once fill a copy. A part list is still one edit.

@@ -27,3 +27,6 @@ A site of one server has no neighbour, and still takes 0.9 s.
 **`sync`.** In calm weather it took the grace period, up to 250 ms for the next cut, and three round trips, which left no room for an election. Halving the grace for everybody would make
 more edits overdue just when a machine is overloaded, and their replays would add to that. So only a cut that a `sync` asks for goes half a grace ahead of the marks. That keeps no state, so a new arbiter loses nothing.
 Under load a `sync` takes at most 870 ms, and 1,390 with a death at the worst moment. Marks move only with edits, so a lone edit's `sync` still waits the whole second.
+
+**On real processes** (`bench/real_ship.py arbiter`, one run each), the arbiter hung for 5 s. With a small layout the longest verdict took 508 ms, and the longest `sync` 0.85 s. At the full size and rate that `sync` took 1.08 s.
+The longest verdict there was 162 ms, which is less than an election, so that run cannot have caught a definition in the pause and says nothing of it.

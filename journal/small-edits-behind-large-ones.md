@@ -46,6 +46,16 @@ End to end, single runs of `selections,pastes` with seed 2. Hosts differ by as m
 We kept only the longer decay, which is the allocator's own default, and which also cut the author's paste from about 90 ms to 55. Memory after a checkpoint now falls within 10 s.
 A connection that has carried a large frame also returns to the engine's thread after 20 ms, not a second: with a paste every second, the pool of socket threads had taken 170 ms a second.
 
+## Result
+
+Single runs on a busy host, not by turns, and with other work merged meanwhile. So only the largest change is beyond the noise.
+
+| p99, ms | before | after |
+|---|--:|--:|
+| `selections,pastes`, seeds 1 to 3 | 372, 471, 163 | 264, 298, 116 |
+| `locks,moves,tug`, seeds 1 and 3 | 266, 5,231 | 178, 1,653 |
+| `knots`, seeds 1 and 2 | 658, 618 | 592, 528 |
+
 ## Not built
 
 **Overtaking.** An author could stamp a large edit some way ahead. Every edit with an earlier time is then known not to have seen it, so a copy could merge those first, and the large one in hidden slices.
