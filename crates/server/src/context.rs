@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub standing: Standing,
     /// Whether it has yet to [get back](crate::refill) what settlement needs of it.
     pub lacks_past: bool,
+    /// When a rebuild last found nobody to ask.
+    pub starved_us: Option<u64>,
     /// What it held when it last had its past.
     pub kept: Vector,
     /// Whether it is [sure](crate::join) to hold all that it ever acknowledged.

@@ -163,9 +163,10 @@ pub(crate) struct Report {
     pub met: Vec<StreamId>,
     /// The time of the newest edit that was visible a grace period ago.
     pub mark_us: u64,
-    /// Its trailing copy is stuck, or it lacks its past. Either way it would like a `Stock` with each report.
+    /// Its trailing copy is stuck, it lacks its past, or a rebuild finds nobody to ask. In each case it would like a `Stock` with each report.
     pub stuck: bool,
     pub lacks_past: bool,
+    pub is_starved: bool,
     /// The last ruling that its trailing copy has worked through.
     pub trailing_rulings: u64,
     /// How much of the past edits it has room for, once it has measured its disk.

@@ -66,6 +66,7 @@ pub(crate) struct Peer {
     pub mark_us: u64,
     pub stuck: bool,
     pub lacks_past: bool,
+    pub is_starved: bool,
     pub trailing_rulings: u64,
     pub volume_room_bytes: Option<u64>,
     pub auditing: Auditing,
@@ -114,7 +115,7 @@ impl Peer {
             self.degrees.clone_from(&report.degrees);
             self.lateness_us = report.lateness_us.into();
             self.has_arbiter = report.has_arbiter;
-            self.is_drowsy = report.is_drowsy;
+            (self.is_drowsy, self.is_starved) = (report.is_drowsy, report.is_starved);
             self.link.unlinked.clone_from(&report.unlinked);
             self.claims.clone_from(&report.claims);
             self.met.clone_from(&report.met);

@@ -123,6 +123,7 @@ pub fn start(
         has_counted: false,
         arbiter_known_us: now.monotonic_us,
         lacks_past: false,
+        starved_us: None,
         kept: Vector::default(),
         members: Members::new(replay.membership, now.monotonic_us),
         replica: replay.replica,

@@ -147,6 +147,7 @@ impl Rebuild {
                 }
                 Choice::Later => {}
                 Choice::Nobody => {
+                    cx.starved_us = Some(cx.now_us());
                     replay.tried.clear();
                     replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
                     if !replay.merge.given().covers(&settlement.place().done) {

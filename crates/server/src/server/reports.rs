@@ -6,6 +6,7 @@ use super::Server;
 use super::tempo::Tempo;
 use crate::line::Way;
 use crate::message::{Message, Report};
+use crate::refill::lacks_past;
 use crate::workers::Condition;
 
 /// About this many servers at other sites are sent each report, so that a server's work on reports does not
@@ -74,7 +75,9 @@ impl Server {
             met: Vec::new(),
             mark_us: self.marks.own_mark_us(cx),
             stuck: self.settlement.is_stuck(),
-            lacks_past: cx.lacks_past,
+            // An answer may go out between a patch and the next tick.
+            lacks_past: lacks_past(cx, &self.shelf.trailing),
+            is_starved: cx.starved_us.is_some_and(|at_us| cx.since(at_us) < 2 * cx.config.request_timeout_us),
             trailing_rulings: self.settlement.place().done.rulings,
             volume_room_bytes: self.shelf.volume_room_bytes(cx),
             auditing: self.audit.state(),
@@ -104,7 +107,7 @@ impl Server {
                 cx.send_directly(to, Message::Report(report));
                 continue;
             }
-            let wants_stock = (peer.stuck || peer.lacks_past) && cx.reaches(to);
+            let wants_stock = (peer.stuck || peer.lacks_past || peer.is_starved) && cx.reaches(to);
             cx.send(to, Message::Report(report));
             if wants_stock {
                 cx.send_stock(to, self.settlement.on_offer());

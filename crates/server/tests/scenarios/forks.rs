@@ -276,6 +276,31 @@ fn a_forked_suffix_across_a_partition_that_heals_by_patches() {
 }
 
 #[test]
+fn a_side_is_read_from_a_server_that_lacked_it_when_first_asked() {
+    let (mut cluster, honest, twins) = start(by_patches);
+    let gone = usize::from(cluster.arbiter() == Some(0));
+    cluster.isolate(&[gone]);
+    cluster.save(twins[0], create("West", 1));
+    cluster.save(twins[1], create("East", 2));
+    (0..20).for_each(|step| cluster.save(twins[gone], set("B.x", step)));
+    cluster.run(2 * SECOND);
+    cluster.is_lost = |message| format!("{message:?}").starts_with("PeerMessage(Answer(Spool");
+    cluster.cut.clear();
+    cluster.run(2 * SECOND);
+    crate::members::begin(&mut cluster, &[gone], &[gone]);
+    cluster.run(20 * SECOND);
+    cluster.is_lost = |message| {
+        let text = format!("{message:?}");
+        text.starts_with("PeerMessage(Answer(Spool") && !text.contains("Refill")
+    };
+    cluster.until("it is replaced", |it| it.server(2).roster().is_retired(gone));
+    cluster.is_lost = |_| false;
+    let reader = honest[1 - gone];
+    cluster.sync(reader);
+    assert_eq!(["West.x", "East.x"].map(|it| cluster.copies[reader].get(it)), [Some(1), Some(2)]);
+}
+
+#[test]
 fn a_restart_at_any_point_loses_neither_edit() {
     for tenths in (1..30).step_by(3) {
         let (mut cluster, honest, twins) = start(|config| config.checkpoint_bytes = 300);

@@ -8,7 +8,7 @@ use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
 /// Begins a change through the arbiter, and starts its new servers. `add` has their sites.
-fn begin(cluster: &mut Cluster, add: &[usize], remove: &[usize]) {
+pub fn begin(cluster: &mut Cluster, add: &[usize], remove: &[usize]) {
     let (arbiter, first) = (cluster.arbiter().unwrap(), cluster.nodes.len());
     let node = |(server, site): (usize, &usize)| Node {
         name: format!("s{server}"),
