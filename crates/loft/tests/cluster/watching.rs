@@ -122,19 +122,30 @@ fn metrics_pass_promtool_count_edits_and_have_all_that_the_alerts_read() {
     }
     let with_a_line = Cluster::start(&["--sites", "2", "--servers", "1"]);
     let (_, page) = Api::at(&with_a_line, "a-1").text("../../metrics", None);
+    crate::yard::run(&cluster.path(), "layout create hull");
+    let mut of_machines = String::new();
+    eventually("the machine has reported", || {
+        (_, of_machines) = api.text("../../machines/metrics", None);
+        of_machines.contains("loft_machine_reports{machine=\"a-1\",site=\"a\"} 1")
+    });
+    let pages = [page, of_machines];
+    let both = pages.concat();
     let alerts = include_str!("../../../../packaging/prometheus/alerts.yml");
     for name in
         alerts.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|it| it.starts_with("loft_"))
     {
-        assert!(page.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no {name} in {page}");
+        assert!(both.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "no {name} in {both}");
     }
-    let promtool = Command::new("promtool").args(["check", "metrics"]).stdin(Stdio::piped()).spawn();
-    let mut promtool = promtool.expect("this test needs promtool, from Prometheus");
-    promtool.stdin.take().unwrap().write_all(page.as_bytes()).unwrap();
-    assert!(promtool.wait().unwrap().success());
+    for page in pages {
+        let promtool = Command::new("promtool").args(["check", "metrics"]).stdin(Stdio::piped()).spawn();
+        let mut promtool = promtool.expect("this test needs promtool, from Prometheus");
+        promtool.stdin.take().unwrap().write_all(page.as_bytes()).unwrap();
+        assert!(promtool.wait().unwrap().success(), "{page}");
+    }
 
     api.file.secret.clear();
     assert_eq!(api.text("../../metrics", None).0, 401);
+    assert_eq!(api.text("../../machines/metrics", None).0, 401);
 }
 
 #[test]

@@ -95,9 +95,8 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
             Some(_) => "resting",
         };
         counts.with_label_values(&[state]).inc();
-        if layout.placement().is_none_or(|it| it.roster.is_changing() || it.sites.is_some()) {
-            placing.with_label_values(&[layout.name()]).set(1.0);
-        }
+        let is_placing = layout.placement().is_none_or(|it| it.roster.is_changing() || it.sites.is_some());
+        placing.with_label_values(&[layout.name()]).set(is_placing.into());
     }
     Ok(crate::gauges::text(&registry.gather()))
 }

@@ -25,7 +25,7 @@ fn command(file: &Path, words: &str) -> Command {
 
 /// Runs a command that must succeed, beside the cluster file, and gives its output.
 #[track_caller]
-fn run(file: &Path, words: &str) -> String {
+pub(crate) fn run(file: &Path, words: &str) -> String {
     let output = command(file, words).output().unwrap();
     assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
