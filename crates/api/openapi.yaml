@@ -425,7 +425,10 @@ paths:
       operationId: exportLayout
       summary: The layout, or a part of it, as a file
       parameters:
-        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf], default: jsonl } }
+        - { name: paper, in: query, description: The size of PDF sheets., schema: { enum: [A0, A1, A2, A3, A4], default: A3 } }
+        - { name: scale, in: query, description: "Their scale, such as `1:50`.", schema: { type: string } }
+        - { name: title, in: query, description: Their title. The default is the layout's name., schema: { type: string } }
         - $ref: "#/components/parameters/where"
         - name: region
           in: query
@@ -445,8 +448,40 @@ paths:
             Loft-Left-Out:
               description: How many shapes a drawing leaves out, since their place or size is an error.
               schema: { type: integer }
+            Loft-Shortfall: { description: "What else it lacks, if anything.", schema: { type: string } }
           content:
             "*/*": {}
+        default: { $ref: "#/components/responses/Refused" }
+
+  /bom:
+    get:
+      operationId: getBom
+      summary: The bill of materials or the cut list
+      description: A pipe's length is less the fittings on it. A region has the shapes whose middles are in it.
+      parameters:
+        - { name: release, in: query, description: Count this release., schema: { type: string } }
+        - { name: since, in: query, description: Give the difference from this release., schema: { type: string } }
+        - { name: cuts, in: query, description: List each piece of pipe., schema: { type: boolean, default: false } }
+        - { name: by, in: query, description: "Attributes to group by, with commas between.", schema: { type: string } }
+        - { name: json, in: query, description: Answer in JSON., schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/where"
+        - { name: region, in: query, description: "Two opposite corners, as `X1,Y1,X2,Y2`.", schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - name: sync
+          in: query
+          description: Whether to wait for every site. The default is true, unless `release` is given.
+          schema: { type: boolean }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The list.
+          headers:
+            Loft-Shapes: { description: How many shapes were counted., schema: { type: integer } }
+            Loft-Shortfall: { description: "What it lacks, if anything.", schema: { type: string } }
+          content:
+            text/csv: {}
+            application/json:
+              schema: { type: object, required: [rows], properties: { rows: { type: array, items: { type: object } } } }
         default: { $ref: "#/components/responses/Refused" }
 
   /snapshot:
@@ -642,7 +677,10 @@ paths:
       summary: A release as a file
       parameters:
         - $ref: "#/components/parameters/release"
-        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, svg, dxf, drawio, csv, pdf], default: jsonl } }
+        - { name: paper, in: query, description: The size of PDF sheets., schema: { enum: [A0, A1, A2, A3, A4], default: A3 } }
+        - { name: scale, in: query, description: "Their scale, such as `1:50`.", schema: { type: string } }
+        - { name: title, in: query, description: Their title. The default is the layout's name., schema: { type: string } }
         - $ref: "#/components/parameters/where"
         - { name: region, in: query, description: "Two opposite corners, as `X1,Y1,X2,Y2`.", schema: { type: string } }
         - $ref: "#/components/parameters/after"

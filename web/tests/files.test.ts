@@ -134,6 +134,20 @@ scenario(
   },
 );
 
+scenario("exports a bill of materials and sheets", { layout }, async ({ ann }) => {
+  await ann.choose("export");
+  await ann.the("export-format").selectOption("bom");
+  await ann.the("export-by").fill("id");
+  const [name, bill] = await exported(ann);
+  assert.equal(name, "main-bom.csv");
+  assert.match(bill, /^id,kind,part,bore,quantity,length_mm\r\nA,box,,,1,\r\n/);
+  await ann.choose("export");
+  await ann.the("export-format").selectOption("pdf");
+  await ann.the("export-paper").fill("A4");
+  const [, sheets] = await exported(ann);
+  assert.match(sheets, /^%PDF.*MediaBox ?\[0 0 841\.8\d* 595\.2/s);
+});
+
 scenario("shows a list's changes and clashes before it makes them", { layout }, async ({ ann, bob }) => {
   const relabel = async (shape: string, label: string) => {
     await bob.select(shape);

@@ -7,13 +7,15 @@ use std::io::{self, Seek};
 use std::str::FromStr;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use loft_access::Role;
-use loft_exchange::{Choices, Exported, Format, ImportOptions, Incoming, Report};
+use loft_exchange::{
+    Bill, Choices, ExportOptions, Exported, Format, ImportOptions, Incoming, Report, Shortfall, Stock,
+};
 use loft_formats::{FormatError, ObjectWriter, edit_json, event};
 use loft_layout::{Layout, Rejection, Size};
 use loft_query::Query;
@@ -46,6 +48,16 @@ fn take<T: FromStr<Err = String>>(call: &mut Call, name: &str) -> Result<Option<
     parsed.transpose().map_err(|cause| Problem::malformed(format!("{name}: {cause}")))
 }
 
+/// Takes `title`, `paper` and `scale`.
+pub fn take_export_options(call: &mut Call, layout: String) -> Result<ExportOptions, Problem> {
+    Ok(ExportOptions {
+        title: call.take_text("title")?.unwrap_or(layout),
+        paper: take(call, "paper")?.unwrap_or_default(),
+        scale: take(call, "scale")?,
+        ..ExportOptions::default()
+    })
+}
+
 fn no_room(error: io::Error) -> Problem {
     let message = format!("the server cannot use a temporary file: {error}");
     tracing::warn!("{message}");
@@ -55,33 +67,60 @@ fn no_room(error: io::Error) -> Problem {
 /// An export that is ready to be sent.
 pub struct Download {
     file: std::fs::File,
-    format: Format,
+    extension: &'static str,
+    media_type: &'static str,
     size_bytes: u64,
     exported: Exported,
 }
 
 impl Download {
     /// Takes seconds for a large layout, so call it where blocking is allowed.
-    pub fn of(layout: &Layout, format: Format, query: Option<&Query>) -> Result<Self, Problem> {
+    pub fn of(
+        layout: &Layout,
+        format: Format,
+        query: Option<&Query>,
+        options: &ExportOptions,
+    ) -> Result<Self, Problem> {
+        Self::written(format.name(), format.media_type(), |file| {
+            loft_exchange::export_with(layout, format, query, options, file)
+        })
+    }
+
+    /// The same for a bill.
+    pub fn of_bill(bill: &Bill, stock: &Stock, since: Option<&Stock>) -> Result<Self, Problem> {
+        let (extension, media_type) =
+            if bill.is_json { ("json", "application/json") } else { ("csv", Format::Csv.media_type()) };
+        Self::written(extension, media_type, |file| bill.write(stock, since, file))
+    }
+
+    fn written(
+        extension: &'static str,
+        media_type: &'static str,
+        write: impl FnOnce(&std::fs::File) -> io::Result<Exported>,
+    ) -> Result<Self, Problem> {
         let write = || {
             let mut file = tempfile::tempfile()?;
-            let exported = loft_exchange::export(layout, format, query, &file)?;
+            let exported = write(&file)?;
             let size_bytes = file.stream_position()?;
-            file.rewind().map(|()| Download { file, format, size_bytes, exported })
+            file.rewind().map(|()| Download { file, extension, media_type, size_bytes, exported })
         };
-        write().map_err(no_room)
+        write().map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidInput => Problem::malformed(error.to_string()),
+            _ => no_room(error),
+        })
     }
 
     /// The answer, as a file whose name starts with `stem`.
     pub fn send(self, stem: &str) -> Response {
         let headers = [
-            (CONTENT_TYPE, self.format.media_type().to_owned()),
+            (CONTENT_TYPE, self.media_type.to_owned()),
             (CONTENT_LENGTH, self.size_bytes.to_string()),
-            (CONTENT_DISPOSITION, format!("attachment; filename={stem}.{}", self.format.name())),
+            (CONTENT_DISPOSITION, format!("attachment; filename={stem}.{}", self.extension)),
             (HeaderName::from_static("loft-shapes"), self.exported.shapes.to_string()),
             (HeaderName::from_static("loft-left-out"), self.exported.left_out.len().to_string()),
         ];
-        (headers, body_of(self.file)).into_response()
+        let shortfall = self.exported.shortfall.map(|it| [(Shortfall::HEADER, it.to_string())]);
+        (headers, shortfall, body_of(self.file)).into_response()
     }
 }
 
@@ -89,15 +128,29 @@ fn body_of(file: std::fs::File) -> Body {
     Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10))
 }
 
-pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
+pub async fn export(
+    State(live): State<Live>,
+    mut call: Call,
+    Path(layout): Path<String>,
+) -> Result<Response, Problem> {
     let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
-    let is_synced = catch_up_by_default(&live, &mut call, true).await?;
-    call.allow_for_layout(&live).await?;
-    let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref());
+    let options = take_export_options(&mut call, layout)?;
+    let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref(), &options);
+    Ok(layout_for_export(&live, &mut call, write).await??.send("layout"))
+}
+
+/// Works on a copy of the layout that has all that any site has saved and is checked, unless the call says not to wait.
+pub async fn layout_for_export<T: Send + 'static>(
+    live: &Live,
+    call: &mut Call,
+    write: impl FnOnce(&mut Layout) -> T + Clone + Send + 'static,
+) -> Result<T, Problem> {
+    let is_synced = catch_up_by_default(live, call, true).await?;
+    call.allow_for_layout(live).await?;
     // The check replays all that is unsettled, which in a partition has no bound.
     let writing =
         async { if is_synced { live.with_sound_copy(write).await } else { live.with_copy(write).await } };
-    Ok(call.in_time("the file to be written and checked", writing).await??.send("layout"))
+    call.in_time("the file to be written and checked", writing).await
 }
 
 /// What `loft export` writes its file from. Only the sync has a time limit, since a layout may have any size.

@@ -1,4 +1,4 @@
-//! Other programs' files: draw.io and CSV in, and those, SVG and DXF out.
+//! Other programs' files: draw.io and CSV in, and those, SVG, DXF, PDF and bills of materials out.
 //!
 //! An import has two steps. [`Incoming::read`] needs no layout, and refuses a file that is unreadable or past a
 //! limit. [`Incoming::plan`] fits what was read to a layout, as requests and a report.
@@ -20,6 +20,7 @@
 //! assert!(String::from_utf8(list).unwrap().contains("V1,valve,,,KW-1001,,,10,20,100,60,"));
 //! ```
 
+mod bill;
 mod drawio;
 mod export;
 mod facings;
@@ -34,7 +35,11 @@ mod text;
 
 use loft_query::Area;
 
-pub use export::{Exported, Format, export};
+pub use bill::{Bill, Listing, Stock};
+pub use export::imprint::Imprint;
+pub use export::parts::Columns;
+pub use export::pdf::tiles::{Paper, Reduction};
+pub use export::{ExportOptions, Exported, Format, Shortfall, export, export_with};
 pub use facings::state_facings;
 pub use import::{ImportOptions, Incoming, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};

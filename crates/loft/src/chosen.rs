@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use loft_cluster::ClusterFile;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Chosen {
     /// The cluster file
     #[arg(long, value_name = "FILE", global = true, default_value = "cluster.json")]

@@ -1,7 +1,7 @@
 //! `loft export`: writes a cluster's settled layout, or that of some files, in any format.
 
-use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use loft_client::{Client, Import, Options};
 use loft_durable::write_over;
-use loft_exchange::{Exported, Format, export};
+use loft_exchange::{ExportOptions, Exported, Format, Imprint, Paper, Reduction, export_with};
 use loft_layout::Layout;
 use loft_query::{Area, Query};
 use tokio::time::timeout;
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 /// After this long, say what the wait is for.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
-/// Write the layout, with all that any site has saved, as a layout file, SVG, DXF, draw.io or CSV.
+/// Write the layout, with all that any site has saved, as a layout file, PDF sheets, SVG, DXF, draw.io or CSV.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -36,7 +36,7 @@ pub struct Args {
 }
 
 /// What to write, and where.
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Output {
     /// The file format [default: that of --output's extension, or else jsonl].
     #[arg(long, value_parser = PossibleValuesParser::new(Format::ALL.map(Format::name)).try_map(|it| it.parse::<Format>()))]
@@ -46,6 +46,17 @@ pub struct Output {
     /// The file to write [default: standard output].
     #[arg(long, short, value_name = "FILE")]
     pub output: Option<PathBuf>,
+    /// The size of PDF sheets, from A0 to A4.
+    #[arg(long, value_name = "SIZE", default_value_t)]
+    pub paper: Paper,
+    /// Their scale [default: what fits one sheet, or else 1:50].
+    #[arg(long, value_name = "1:N")]
+    pub scale: Option<Reduction>,
+    /// Their title [default: the layout's name].
+    #[arg(long, value_name = "TEXT")]
+    pub title: Option<String>,
+    #[arg(skip)]
+    pub release: Option<Imprint>,
 }
 
 /// Which shapes an export has.
@@ -69,12 +80,14 @@ impl Part {
     }
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(mut args: Args) -> Result<ExitCode> {
     args.output.format()?;
-    if !args.from.is_empty() {
+    if let Some(first) = args.from.first() {
+        args.output.title.get_or_insert(first.file_stem().unwrap_or_default().display().to_string());
         return args.output.write(&layout_from(&args.from)?);
     }
     let cluster = args.cluster.find_now()?;
+    args.output.title.get_or_insert(cluster.layout.clone());
     let site = args.site.as_deref().unwrap_or(cluster.sites()[0]);
     let runtime = crate::client::runtime()?;
     let mut client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;
@@ -112,15 +125,18 @@ impl Output {
 
     pub fn write(&self, layout: &Layout) -> Result<ExitCode> {
         let (format, query) = (self.format()?, self.part.query());
-        let written = match &self.output {
-            Some(path) => write_over(path, |file| export(layout, format, query.as_ref(), file)),
-            None => export(layout, format, query.as_ref(), io::stdout().lock()),
+        let options = ExportOptions {
+            release: self.release.clone(),
+            title: self.title.clone().unwrap_or_default(),
+            paper: self.paper,
+            scale: self.scale,
+            ..ExportOptions::default()
         };
-        if written.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        let write = |file: &mut dyn Write| export_with(layout, format, query.as_ref(), &options, file);
+        let Some(Exported { shapes, left_out, shortfall }) = write_to(self.output.as_deref(), write)? else {
             return Ok(ExitCode::SUCCESS);
-        }
-        let place = self.output.as_ref().map_or("the layout".into(), |path| path.display().to_string());
-        let Exported { shapes, left_out } = written.with_context(|| format!("cannot write {place}"))?;
+        };
+        shortfall.iter().for_each(|shortfall| eprintln!("loft: {shortfall}"));
         if let Some(first) = left_out.first() {
             let count = left_out.len();
             eprintln!("loft: left out {count} shapes, such as {first:?}, whose place or size is an error");
@@ -128,8 +144,24 @@ impl Output {
             eprintln!("loft: no shape matches {query:.200}");
         }
         query.and_then(|query| query.doubt(layout)).inspect(|doubt| eprintln!("loft: {doubt}"));
-        Ok(crate::terminal::exit_status(left_out.is_empty()))
+        Ok(crate::terminal::exit_status(left_out.is_empty() && shortfall.is_none()))
     }
+}
+
+/// Writes a file, or else standard output. There is no result if its reader has had enough.
+pub fn write_to<T>(
+    path: Option<&Path>,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<T>,
+) -> Result<Option<T>> {
+    let written = match path {
+        Some(path) => write_over(path, |mut file| write(&mut file)),
+        None => write(&mut io::stdout().lock()),
+    };
+    if written.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        return Ok(None);
+    }
+    let place = path.map_or("the layout".into(), |path| path.display().to_string());
+    written.map(Some).with_context(|| format!("cannot write {place}"))
 }
 
 async fn sync(client: &mut Client) -> Result<()> {

@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         written = checked(imported.is_unchecked);
         imported
     } else {
-        let output = Output { output: args.output, format: None, part: Default::default() };
+        let output = Output { output: args.output, ..Output::default() };
         output.format()?;
         let mut layout = layout_from(args.into.as_slice())?;
         if args.dry_run {

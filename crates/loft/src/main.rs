@@ -4,6 +4,7 @@ mod access;
 mod activity;
 mod allocator;
 mod backup;
+mod bom;
 mod certificates;
 mod changes;
 mod chaos;
@@ -88,6 +89,7 @@ enum Command {
     Client(client::Args),
     Import(import::Args),
     Export(export::Args),
+    Bom(bom::Args),
     Problems(problems::Args),
     Inbox(inbox::Args),
     Freeze(freeze::FreezeArgs),
@@ -134,6 +136,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(args) => check::run(args),
         Command::Client(args) => client::run(args),
         Command::Export(args) => export::run(args),
+        Command::Bom(args) => bom::run(args),
         Command::Problems(args) => problems::run(args),
         Command::Inbox(args) => inbox::run(args),
         Command::Freeze(args) => freeze::freeze(args),

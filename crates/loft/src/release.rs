@@ -11,7 +11,7 @@ use loft_exchange::Format;
 use loft_formats::ObjectWriter;
 use loft_layout::Layout;
 use loft_query::{Matcher, Query};
-use loft_release::{Contents, Deletion, Digest, Release, check_name};
+use loft_release::{Deletion, Digest, Release, check_name};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -124,7 +124,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
         Action::Show { target, name, attributes, .. } => {
-            let (layout, _, part) = open(&target.open().await?, &name).await?;
+            let (layout, _, Release { part, .. }) = open(&target.open().await?, &name).await?;
             let is_released = |it: &String| {
                 let slot = layout.attribute(it).map(|it| it.shape().slot());
                 part.as_ref().zip(slot).is_none_or(|(part, slot)| Matcher::new(part, &layout).matches(slot))
@@ -139,8 +139,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             print(ObjectWriter::default().values(&values).finish())
         }
         Action::Export { target, name, mut output } => {
-            let (layout, own_format, part) = open(&target.open().await?, &name).await?;
-            output.part.released = part;
+            let remote = target.open().await?;
+            let (layout, own_format, release) = open(&remote, &name).await?;
+            output.title.get_or_insert(remote.cluster().layout.clone());
+            (output.release, output.part.released) = (Some(release.imprint()), release.part);
             if output.format()? == Format::Jsonl {
                 output.format = Some(own_format);
             }
@@ -163,20 +165,21 @@ async fn record(remote: &Remote, name: &str) -> Result<Release> {
 }
 
 /// Fetches and solves a release, and checks that it comes to its digest here too.
-/// Returns its whole layout, the format of its layout file, and the part that was released.
-async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Option<Query>)> {
-    let Release { contents: Contents { digest: recorded, .. }, part, .. } = record(remote, name).await?;
+/// Returns its whole layout, the format of its layout file, and its record.
+async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Release)> {
+    let release = record(remote, name).await?;
+    let recorded = release.contents.digest;
     let snapshot = remote.call(|node| node.get(&format!("releases/{name}/snapshot"))).await?.bytes().await?;
     let mut layout = Layout::load(&snapshot).with_context(|| format!("cannot load release {name}"))?;
     if recorded.is_of_shown_only(&layout) {
-        return Ok((layout, Format::ShownJsonl, part));
+        return Ok((layout, Format::ShownJsonl, release));
     }
-    let found = match &part {
+    let found = match &release.part {
         Some(part) => recorded.open_part(&mut layout, part),
         None => Digest::of_export(&layout),
     };
     ensure!(found == recorded, "release {name} comes to the digest {found} here, and not to {recorded}");
-    Ok((layout, Format::Jsonl, part))
+    Ok((layout, Format::Jsonl, release))
 }
 
 fn describe(

@@ -14,7 +14,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const SYNC_PATIENCE_MS: &str = "15000";
 
 /// Whom to ask.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Target {
     #[command(flatten)]
     cluster: crate::chosen::Chosen,

@@ -3,6 +3,7 @@
 //! It is a function of the solved state, and is worked out when it is asked for, so it costs edits nothing.
 
 mod astray;
+mod cuts;
 mod ends;
 mod joints;
 mod list;
@@ -14,6 +15,7 @@ use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, split_attribute};
 use loft_solver::Solver;
 
+pub use self::cuts::{Fittings, Piece};
 pub use self::ends::EndView;
 pub use self::list::problem_part_of;
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};

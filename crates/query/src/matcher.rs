@@ -30,6 +30,7 @@ enum Node<'a> {
     Attribute(Column, Judge<'a>),
     Texts(Judge<'a>),
     Place(Reach, Area),
+    Middle(Area),
     /// It holds for a shape whose first freeze is one of some, or whose slot is.
     Freeze {
         layout: &'a Layout,
@@ -100,6 +101,13 @@ impl<'a> Matcher<'a> {
         }
     }
 
+    /// The same, but a shape `touches` only the region that has its middle, so regions that lie side by side share no shape.
+    pub fn by_middles(query: &'a Query, layout: &'a Layout) -> Self {
+        let mut matcher = Self::new(query, layout);
+        matcher.root.go_by_middles();
+        matcher
+    }
+
     /// The places in a [block](Scan) of slots whose shapes match.
     pub fn block(&mut self, block: u32) -> u64 {
         self.among(block, u64::MAX)
@@ -161,6 +169,15 @@ impl<'a> Node<'a> {
         }
     }
 
+    fn go_by_middles(&mut self) {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(Self::go_by_middles),
+            Self::Not(part) => part.go_by_middles(),
+            Self::Place(Reach::Touches, area) => *self = Self::Middle(*area),
+            _ => {}
+        }
+    }
+
     /// A shape that is in no freeze has the empty text.
     fn of_freezes(test: &Test, layout: &'a Layout) -> Self {
         let passes = |name| test.passes_text(name, &mut String::new());
@@ -208,6 +225,10 @@ impl<'a> Node<'a> {
                 #[inline(always)]
                 |key| judge.passes_text(key, scan),
             ),
+            Self::Middle(area) => those(among, |place| {
+                let [from, to] = ends(scan, place).1;
+                (0..2).all(|axis| (2 * area.min[axis]..2 * area.max[axis]).contains(&(from[axis] + to[axis])))
+            }),
             Self::Place(Reach::Inside, area) => {
                 those(among, |it| area.contains(Area::between(ends(scan, it).1)))
             }

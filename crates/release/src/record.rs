@@ -4,6 +4,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use loft_exchange::Imprint;
 use loft_layout::{Layout, ShapeView};
 use loft_piping::{LayoutPiping, Problem};
 use loft_query::Query;
@@ -40,6 +41,13 @@ pub struct Release {
     /// The first of its problems, all of which its maker accepted by name.
     #[serde(default)]
     pub accepted: Vec<Accepted>,
+}
+
+impl Release {
+    /// What its exports say of it.
+    pub fn imprint(&self) -> Imprint {
+        Imprint { name: self.name.clone(), digest: self.contents.digest.to_string() }
+    }
 }
 
 /// What is left of a deleted release. It does not read as a [`Release`], so lists and backups pass over it.

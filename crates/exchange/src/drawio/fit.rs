@@ -184,7 +184,8 @@ fn rename_mounts(shape: &mut Request, renamed: &FxHashMap<String, String>) {
 /// Those of a page's pipes that have fewer connections than an export of its shapes from `layout` would give them.
 fn disconnected(connections: &[[usize; 2]], names: &[String], layout: &Layout) -> Vec<usize> {
     let pieces: FxHashMap<&str, usize> = names.iter().map(|name| &**name).zip(0..).collect();
-    let (mut sheet, mut counts) = (Sheet::new(layout, None), vec![0; names.len()]);
+    let options = crate::ExportOptions::default();
+    let (mut sheet, mut counts) = (Sheet::new(layout, None, &options), vec![0; names.len()]);
     sheet.prints.retain(|print| pieces.contains_key(&*print.shape.name()));
     connections.iter().for_each(|&[pipe, _]| counts[pipe] += 1);
     let slots = sheet.by_slot();

@@ -17,6 +17,7 @@ use crate::Area;
 
 /// DXF measures a font by its capitals.
 const CAPITAL_HEIGHT: f64 = 0.7;
+const COMMENT: u16 = 999;
 const MOST_NAME_CHARS: usize = 60;
 
 enum Entity<'a> {
@@ -40,6 +41,7 @@ enum Entity<'a> {
 pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
     let (layers, mut groups) = (sheet.layers(), Groups::default());
     let names = layer_names(&layers);
+    sheet.options.release.iter().for_each(|release| _ = groups.put(COMMENT, release));
     let frame = Frame::open(sheet, &layers, &names, &mut groups);
     for (layer, name) in layers.iter().zip(&names) {
         for print in &layer.prints {

@@ -7,12 +7,15 @@ pub(crate) mod drawio;
 mod dxf;
 mod dxf_frame;
 mod dxf_groups;
+pub(crate) mod imprint;
 pub(crate) mod parts;
+pub(crate) mod pdf;
 pub(crate) mod sheet;
 mod svg;
 mod symbols;
 pub(crate) mod xml;
 
+use std::fmt;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::str::FromStr;
@@ -20,6 +23,9 @@ use std::str::FromStr;
 use loft_layout::Layout;
 use loft_query::Query;
 
+use self::imprint::Imprint;
+use self::parts::Columns;
+use self::pdf::tiles::{Paper, Reduction};
 use self::sheet::Sheet;
 
 /// A format that a layout can be written in.
@@ -37,11 +43,14 @@ pub enum Format {
     Drawio,
     /// A list of parts and pipe lengths.
     Csv,
+    /// Sheets to scale.
+    Pdf,
 }
 
 impl Format {
     /// Every format.
-    pub const ALL: [Format; 5] = [Format::Jsonl, Format::Svg, Format::Dxf, Format::Drawio, Format::Csv];
+    pub const ALL: [Format; 6] =
+        [Format::Jsonl, Format::Svg, Format::Dxf, Format::Drawio, Format::Csv, Format::Pdf];
 
     /// Its name, which is also its files' extension.
     pub fn name(self) -> &'static str {
@@ -51,6 +60,7 @@ impl Format {
             Format::Dxf => "dxf",
             Format::Drawio => "drawio",
             Format::Csv => "csv",
+            Format::Pdf => "pdf",
         }
     }
 
@@ -62,6 +72,7 @@ impl Format {
             Format::Dxf => "image/vnd.dxf",
             Format::Drawio => "application/vnd.jgraph.mxfile",
             Format::Csv => "text/csv; charset=utf-8",
+            Format::Pdf => "application/pdf",
         }
     }
 
@@ -87,6 +98,58 @@ pub struct Exported {
     pub shapes: usize,
     /// The ids of the shapes that a drawing leaves out, since their place or size is an error.
     pub left_out: Vec<String>,
+    /// What else it lacks.
+    pub shortfall: Option<Shortfall>,
+}
+
+/// Something that a file lacks. It prints as a sentence in ASCII, which a header can hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// So many rows of a bill have no length.
+    Unmeasured(usize),
+    /// So many attributes have no column.
+    Columns(usize),
+    /// No font has this character.
+    Font(char),
+}
+
+impl Shortfall {
+    /// The HTTP header that has it.
+    pub const HEADER: &str = "loft-shortfall";
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Unmeasured(rows) => write!(
+                formatter,
+                "the length is #error in {rows} of the rows, since a pipe's place is an error"
+            ),
+            Self::Font(char) => write!(
+                formatter,
+                "some letters, such as U+{:04X}, show as boxes: install a font that has them where the file is made",
+                u32::from(*char)
+            ),
+            Self::Columns(count) => {
+                write!(formatter, "the list has no room for {count} of the rarest attributes")
+            }
+        }
+    }
+}
+
+/// What an export says besides its shapes.
+#[derive(Clone, Debug, Default)]
+pub struct ExportOptions {
+    /// The release that it is of. A layout file cannot name that, since the digest is its hash.
+    pub release: Option<Imprint>,
+    /// Which attributes a list has.
+    pub columns: Columns,
+    /// The first line of a sheet's title block.
+    pub title: String,
+    /// The size of sheets.
+    pub paper: Paper,
+    /// Their scale, unless it is to be chosen.
+    pub scale: Option<Reduction>,
 }
 
 /// Writes a layout, or the shapes that match a query and the constraints and checks among them.
@@ -96,19 +159,31 @@ pub fn export(
     query: Option<&Query>,
     output: impl Write,
 ) -> io::Result<Exported> {
+    export_with(layout, format, query, &ExportOptions::default(), output)
+}
+
+/// The same, with options.
+pub fn export_with(
+    layout: &Layout,
+    format: Format,
+    query: Option<&Query>,
+    options: &ExportOptions,
+    output: impl Write,
+) -> io::Result<Exported> {
     let output = &mut BufWriter::with_capacity(1 << 16, output);
-    let write = match format {
+    let write: fn(&Sheet, &mut BufWriter<_>) -> io::Result<Option<Shortfall>> = match format {
         Format::Jsonl | Format::ShownJsonl => return layout_file(layout, format, query, output),
-        Format::Svg => svg::write,
-        Format::Dxf => dxf::write,
-        Format::Drawio => drawio::write,
+        Format::Svg => |sheet, output| svg::write(sheet, output).map(|()| None),
+        Format::Dxf => |sheet, output| dxf::write(sheet, output).map(|()| None),
+        Format::Drawio => |sheet, output| drawio::write(sheet, output).map(|()| None),
         Format::Csv => parts::write,
+        Format::Pdf => pdf::write,
     };
-    let mut sheet = Sheet::new(layout, query);
+    let mut sheet = Sheet::new(layout, query, options);
     let left_out = if format == Format::Csv { Vec::new() } else { sheet.drop_broken() };
-    write(&sheet, output)?;
+    let shortfall = write(&sheet, output)?;
     output.flush()?;
-    Ok(Exported { shapes: sheet.prints.len(), left_out })
+    Ok(Exported { shapes: sheet.prints.len(), left_out, shortfall })
 }
 
 fn layout_file(
@@ -127,5 +202,5 @@ fn layout_file(
         format == Format::Jsonl,
         output,
     )?;
-    Ok(Exported { shapes, left_out: Vec::new() })
+    Ok(Exported { shapes, ..Exported::default() })
 }

@@ -1,17 +1,20 @@
 //! A list of parts and pipe lengths: CSV with a byte order mark and CRLF, which every spreadsheet opens as UTF-8.
 
+use std::cmp::Reverse;
 use std::io::{self, Write};
 
 use loft_editor::print::Print;
-use loft_layout::{Value, WrittenBy, format_mm};
+use loft_layout::{Field, Value, WrittenBy, format_mm};
+use rustc_hash::FxHashMap;
 
 use super::sheet::{Sheet, write_each};
-use crate::Area;
 use crate::parts::merge::as_text;
-use crate::parts::stamp::{MARKED, Mark, NUL, STAMP, Stamp};
+use crate::parts::stamp::{MARKED, Mark, NUL, REST, STAMP, Stamp};
+use crate::parts::table::heading_of;
 use crate::plan::file_writer;
+use crate::{Area, Shortfall};
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 11] = [
     "id",
     "kind",
     "system",
@@ -23,22 +26,68 @@ const COLUMNS: [&str; 12] = [
     "y_mm",
     "width_mm",
     "height_mm",
-    STAMP,
 ];
+/// The heading of the column that names a release.
+pub const SOURCE: &str = "exported_from";
+/// The most columns of further attributes.
+pub const MOST_FURTHER: usize = 256;
 /// The columns that an import cannot change.
 pub const FIXED: [&str; 6] = ["kind", "length_mm", "x_mm", "y_mm", "width_mm", "height_mm"];
 /// What stands for a value that is an error.
 pub const ERROR: &str = "#error";
 
-pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
-    output.write_all("\u{feff}".as_bytes())?;
-    write_rows([COLUMNS], output)?;
-    let pages = Vec::from_iter(sheet.prints.chunks(16));
-    write_each(&pages, output, |page, output| write_rows(page.iter().map(row), output))
+/// Which attributes a list has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Columns {
+    /// All that its shapes have.
+    #[default]
+    All,
+    /// Only those that every list has, as before 0.4.0.
+    Standard,
 }
 
-fn write_rows<T: AsRef<[u8]>>(
-    rows: impl IntoIterator<Item = [T; 12]>,
+impl Columns {
+    /// Those that an exported list has.
+    pub fn of(file: &str) -> Self {
+        let standard = format!("{},{STAMP}", COLUMNS.join(","));
+        if file.lines().next().is_some_and(|line| line.ends_with(&standard)) {
+            Self::Standard
+        } else {
+            Self::All
+        }
+    }
+}
+
+pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortfall>> {
+    let mut further = if sheet.options.columns == Columns::All { further_names(sheet) } else { Vec::new() };
+    let dropped = further.drain(MOST_FURTHER.min(further.len())..).count();
+    further.sort();
+    let source = sheet.options.release.as_ref().map(ToString::to_string);
+    let headings = COLUMNS.map(String::from).into_iter().chain(further.iter().map(|name| heading_of(name)));
+    output.write_all("\u{feff}".as_bytes())?;
+    write_rows([headings.chain(source.iter().map(|_| SOURCE.into())).chain([STAMP.into()])], output)?;
+    let pages = Vec::from_iter(sheet.prints.chunks(16));
+    let row = |print: &Print| row(print, &further, source.as_deref());
+    write_each(&pages, output, |page, output| write_rows(page.iter().map(row), output))?;
+    Ok((dropped > 0).then_some(Shortfall::Columns(dropped)))
+}
+
+/// The attributes that have no standard column, the commonest first.
+fn further_names(sheet: &Sheet) -> Vec<String> {
+    let mut counts = FxHashMap::<_, usize>::default();
+    for Print { shape, .. } in &sheet.prints {
+        for (name, _) in shape.values().into_iter().skip(Field::standard(shape.kind()).len()) {
+            *counts.entry(name).or_default() += 1;
+        }
+    }
+    counts.retain(|name, _| !matches!(&**name, "system" | "bore"));
+    let mut names = Vec::from_iter(counts.into_iter().map(|(name, count)| (Reverse(count), name)));
+    names.sort();
+    names.into_iter().map(|(_, name)| name.into()).collect()
+}
+
+pub fn write_rows(
+    rows: impl IntoIterator<Item: IntoIterator<Item: AsRef<[u8]>>>,
     output: &mut impl Write,
 ) -> io::Result<()> {
     let mut table = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
@@ -46,7 +95,7 @@ fn write_rows<T: AsRef<[u8]>>(
     table.flush()
 }
 
-fn row(print: &Print) -> [String; 12] {
+fn row(print: &Print, further: &[String], source: Option<&str>) -> Vec<String> {
     let shape = print.shape;
     let cell = |field: &str| match shape.value(field) {
         Some(Value::Text(text)) => guarded(&text),
@@ -59,12 +108,13 @@ fn row(print: &Print) -> [String; 12] {
         _ => [String::new(), cell("x"), cell("y"), cell("w"), cell("h")],
     };
     let marks = MARKED.map(|field| match field {
-        "rest" => Mark::of(&shape.name(), &[shape.kind().trim(), &length, &x, &y, &width, &height].join(" ")),
+        REST => Mark::of(&shape.name(), &[shape.kind().trim(), &length, &x, &y, &width, &height].join(" ")),
         _ => Mark::of(&shape.name(), &as_text(shape.value(field).as_ref())),
     });
     let origin = Some(shape.origin()).filter(|origin| origin.writer() != file_writer());
-    let stamp = Stamp::new(&shape.name(), marks, origin);
-    [
+    let mut stamp = Stamp::new(&shape.name(), marks, origin);
+    further.iter().for_each(|name| stamp.add(&shape.name(), name, &as_text(shape.value(name).as_ref())));
+    let mut row = vec![
         id,
         kind,
         cell("system"),
@@ -76,12 +126,15 @@ fn row(print: &Print) -> [String; 12] {
         y,
         width,
         height,
-        stamp.to_string(),
-    ]
+    ];
+    row.extend(
+        further.iter().map(|name| cell(name)).chain(source.map(Into::into)).chain([stamp.to_string()]),
+    );
+    row
 }
 
 /// To the nearest micrometre.
-fn length(pipe: &Print) -> i64 {
+pub fn length(pipe: &Print) -> i64 {
     let squared: i128 =
         Area::between(pipe.ends()).size().into_iter().map(|side| i128::from(side).pow(2)).sum();
     (((squared * 4).isqrt() + 1) / 2) as i64
@@ -100,7 +153,7 @@ fn needs_guard(piece: &str, is_first: bool) -> bool {
 }
 
 /// An apostrophe in front keeps a cell as text.
-fn guarded(text: &str) -> String {
+pub fn guarded(text: &str) -> String {
     let text = text.replace('\0', NUL);
     pieces(&text)
         .flat_map(|(piece, is_first)| [if needs_guard(piece, is_first) { "'" } else { "" }, piece])

@@ -8,7 +8,7 @@ use loft_formats::{check_line, constraint_line};
 use loft_layout::{ConstraintView, Crew, Layout, ShapeView};
 use loft_query::{Matcher, Query};
 
-use crate::Area;
+use crate::{Area, ExportOptions};
 
 /// The system whose boxes are outlines, and whose layer is lowest.
 pub const HULL: &str = "hull";
@@ -16,6 +16,9 @@ pub const HULL: &str = "hull";
 pub const NO_SYSTEM: &str = "no system";
 /// The part of its bore that a pipe is drawn with, so that what sits on it shows.
 pub const PIPE_WIDTH: f64 = 0.6;
+/// A frame's dashes and gaps, in line weights.
+pub const CHAIN: [f64; 4] = [14.0, 4.0, 2.0, 4.0];
+pub const CHAIN_OPACITY: f64 = 0.55;
 const HEAVIEST_LINE_MM: f64 = 13.0;
 const JOB_LENGTH: usize = 512;
 /// Drawing a shape is that much more work than reading one.
@@ -23,7 +26,8 @@ const JOB_ITEMS_PER_SHAPE: usize = 10;
 
 pub struct Sheet<'a> {
     layout: &'a Layout,
-    region: Option<Area>,
+    pub query: Option<&'a Query>,
+    pub options: &'a ExportOptions,
     /// Oldest first.
     pub prints: Vec<Print<'a>>,
 }
@@ -42,14 +46,10 @@ impl Layer<'_> {
 }
 
 impl<'a> Sheet<'a> {
-    pub fn new(layout: &'a Layout, query: Option<&Query>) -> Self {
+    pub fn new(layout: &'a Layout, query: Option<&'a Query>, options: &'a ExportOptions) -> Self {
         let mut matcher = query.map(|query| Matcher::new(query, layout));
         let wanted = |print: &Print| matcher.as_mut().is_none_or(|it| it.matches(print.shape.slot()));
-        Sheet {
-            layout,
-            region: query.and_then(Query::region),
-            prints: prints(layout).filter(wanted).collect(),
-        }
+        Sheet { layout, options, query, prints: prints(layout).filter(wanted).collect() }
     }
 
     /// Takes out the shapes that cannot be drawn, and returns their ids.
@@ -103,17 +103,8 @@ impl<'a> Sheet<'a> {
 
     /// The region, or else all that is drawn, with a margin.
     pub fn extent(&self) -> Area {
-        let with_label = |print: &Print| {
-            print.label().iter().fold(Area::between(print.ends()).grown(print.bore() / 2), |area, line| {
-                let half =
-                    [(line.text.chars().count() as f64 * line.font * 0.3).min(line.room / 2.0), line.font];
-                let corner =
-                    |sign: f64| [0, 1].map(|axis| ((line.centre[axis] + sign * half[axis]) * 1e3) as i64);
-                area.union(Area::between([corner(-1.0), corner(1.0)]))
-            })
-        };
-        self.region.unwrap_or_else(|| {
-            let all = self.prints.iter().map(with_label).reduce(Area::union).unwrap_or_default();
+        self.query.and_then(Query::region).unwrap_or_else(|| {
+            let all = self.prints.iter().map(reach).reduce(Area::union).unwrap_or_default();
             all.grown((all.size()[0].max(all.size()[1]) / 100).max(10_000))
         })
     }
@@ -127,6 +118,15 @@ impl<'a> Sheet<'a> {
         let median = if sides.is_empty() { 25_000 } else { *sides.select_nth_unstable(middle).1 };
         (mm(median) / 18.0).clamp(0.01, HEAVIEST_LINE_MM)
     }
+}
+
+/// The bounds of a shape with its label.
+pub fn reach(print: &Print) -> Area {
+    print.label().iter().fold(Area::between(print.ends()).grown(print.bore() / 2), |area, line| {
+        let half = [(line.text.chars().count() as f64 * line.font * 0.3).min(line.room / 2.0), line.font];
+        let corner = |sign: f64| [0, 1].map(|axis| ((line.centre[axis] + sign * half[axis]) * 1e3) as i64);
+        area.union(Area::between([corner(-1.0), corner(1.0)]))
+    })
 }
 
 /// Writes what `write` makes of each of some shapes, in order. Many are shared among threads.
@@ -150,10 +150,13 @@ pub fn mm(micrometres: i64) -> f64 {
 }
 
 /// Red, green and blue. It prints as `#rrggbb`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Colour(pub [u8; 3]);
 
 impl Colour {
+    pub const BLACK: Colour = Colour([0; 3]);
+    pub const WHITE: Colour = Colour([255; 3]);
+
     /// One of the editor's colours, in its light theme.
     pub fn named(name: &str) -> Colour {
         Colour(loft_editor::look::light_colour(name).expect("exports name only colours of the table"))

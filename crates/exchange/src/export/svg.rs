@@ -4,8 +4,8 @@ use std::io::{self, Write};
 
 use loft_editor::print::Print;
 
-use super::sheet::{Colour, HULL, Layer, PIPE_WIDTH, Sheet, mm, write_each};
-use super::symbols::{Fill, Form, Stroke, strokes};
+use super::sheet::{CHAIN, CHAIN_OPACITY, Colour, Layer, PIPE_WIDTH, Sheet, mm, write_each};
+use super::symbols::{Form, Stroke, strokes};
 use super::xml::{Mm, escaped};
 use crate::Area;
 
@@ -18,6 +18,9 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<()> {
         r#"<svg xmlns="http://www.w3.org/2000/svg" xmlns:inkscape="http://www.inkscape.org/namespaces/inkscape" width="{width}mm" height="{height}mm" viewBox="{x} {y} {width} {height}" style="max-width:100vw;max-height:100vh" stroke-width="{}" stroke-linejoin="round" font-family="Helvetica, Arial, 'Liberation Sans', 'DejaVu Sans', sans-serif" text-anchor="middle">"#,
         Mm(weight)
     )?;
+    if let Some(release) = &sheet.options.release {
+        writeln!(output, "<title>{}</title>", escaped(&release.to_string()))?;
+    }
     writeln!(output, r#"<rect x="{x}" y="{y}" width="{width}" height="{height}" fill="white"/>"#)?;
     let mut numbers = 0..;
     let mut open_layer = |layer: &Layer, output: &mut dyn Write| {
@@ -69,7 +72,7 @@ fn symbol(print: &Print, layer: &Layer, weight: f64, output: &mut impl Write) ->
             )
         }
         "frame" => {
-            let dashes = [14.0, 4.0, 2.0, 4.0].map(|length| Mm(length * weight).to_string()).join(" ");
+            let dashes = CHAIN.map(|length| Mm(length * weight).to_string()).join(" ");
             let close = if Area::between(print.ends()).size().contains(&0) {
                 String::new()
             } else {
@@ -77,21 +80,17 @@ fn symbol(print: &Print, layer: &Layer, weight: f64, output: &mut impl Write) ->
             };
             write!(
                 output,
-                r#"<path d="M{x1} {y1}H{x2}V{y2}{close}" stroke-opacity="0.55" stroke-dasharray="{dashes}"/>"#
+                r#"<path d="M{x1} {y1}H{x2}V{y2}{close}" stroke-opacity="{CHAIN_OPACITY}" stroke-dasharray="{dashes}"/>"#
             )
         }
-        kind => strokes(print).try_for_each(|stroke| {
+        _ => strokes(print).try_for_each(|stroke| {
             outline(&stroke, output)?;
-            match stroke.part.fill {
-                // A box or a tank can lie over another layer's shapes, which must show through it.
-                Some(Fill::Tint) if kind == "box" && layer.system == HULL => Ok(()),
-                Some(Fill::Paper) if print.encloses() => Ok(()),
-                Some(Fill::Tint) if print.encloses() => {
-                    write!(output, r#" fill="{}" fill-opacity="0.11""#, layer.ink)
+            match stroke.filling(print, layer.ink) {
+                Some((colour, opacity @ ..1.0)) => {
+                    write!(output, r#" fill="{colour}" fill-opacity="{opacity}""#)
                 }
-                Some(Fill::Tint) => write!(output, r#" fill="{}""#, layer.ink.tint()),
-                Some(Fill::Ink) => write!(output, r#" fill="{}""#, layer.ink),
-                Some(Fill::Paper) => write!(output, r#" fill="white""#),
+                Some((Colour::WHITE, _)) => write!(output, r#" fill="white""#),
+                Some((colour, _)) => write!(output, r#" fill="{colour}""#),
                 None => Ok(()),
             }?;
             write!(output, "{}/>", if stroke.part.stroke { "" } else { r#" stroke="none""# })

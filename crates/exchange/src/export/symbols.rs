@@ -7,7 +7,7 @@ use loft_editor::print::Print;
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 
-use super::sheet::mm;
+use super::sheet::{Colour, HULL, mm};
 use crate::Area;
 
 pub type Point = [f64; 2];
@@ -55,6 +55,20 @@ pub struct Stroke {
     pub part: &'static Part,
     pub points: Vec<Point>,
     pub radius: f64,
+}
+
+impl Stroke {
+    /// The colour and opacity of its inside. A box or a tank can lie over another layer's shapes, which must show through it.
+    pub fn filling(&self, print: &Print, ink: Colour) -> Option<(Colour, f64)> {
+        match self.part.fill? {
+            Fill::Tint if print.symbol() == "box" && print.system() == HULL => None,
+            Fill::Paper if print.encloses() => None,
+            Fill::Tint if print.encloses() => Some((ink, 0.11)),
+            Fill::Tint => Some((ink.tint(), 1.0)),
+            Fill::Ink => Some((ink, 1.0)),
+            Fill::Paper => Some((Colour::WHITE, 1.0)),
+        }
+    }
 }
 
 /// The strokes of any shape but a pipe or a frame, which are lines.

@@ -7,8 +7,9 @@ use crate::report::shown;
 
 const MARKS: [char; 2] = ['.', ','];
 
-/// What a list's bores have shown of their decimal mark.
-pub struct Bores {
+/// What a list's bores, or another column's numbers, have shown of their decimal mark.
+pub struct Bores<'a> {
+    attribute: &'a str,
     /// The mark that goes with the list's separator. Tabs and bars go with either.
     usual: Option<char>,
     /// For each mark, whether some bore has it where it can only be decimal.
@@ -17,10 +18,10 @@ pub struct Bores {
     doubtful: [Option<(String, usize)>; 2],
 }
 
-impl Bores {
-    pub fn new(separator: u8) -> Self {
+impl<'a> Bores<'a> {
+    pub fn new(attribute: &'a str, separator: u8) -> Self {
         let usual = [(b',', '.'), (b';', ',')].into_iter().find(|it| it.0 == separator).map(|it| it.1);
-        Bores { usual, is_decimal: [false; 2], doubtful: [None, None] }
+        Bores { attribute, usual, is_decimal: [false; 2], doubtful: [None, None] }
     }
 
     /// Takes a doubtful mark for a decimal one, until the list is [checked](Self::check).
@@ -45,7 +46,10 @@ impl Bores {
             if let Some((cell, line)) =
                 self.doubtful[mark].as_ref().filter(|_| !is_shown || self.is_decimal[1 - mark])
             {
-                let cause = format!("the bore {cell} could have a decimal {name} or a thousands {name}");
+                let cause = format!(
+                    "the {} {cell} could have a decimal {name} or a thousands {name}",
+                    self.attribute
+                );
                 return Err(FormatError::new(cause).on_line(*line));
             }
         }

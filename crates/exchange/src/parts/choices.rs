@@ -3,22 +3,26 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use serde::Serialize;
 
-use super::stamp::MARKED;
 use crate::report::shown;
 
+/// What a list of names cannot hold as it is.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b',').add(b' ').add(b'%');
+
 /// A cell of a list. As text it is its line and attribute: `12.part`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CellName {
     pub(crate) line: usize,
-    pub(crate) field: &'static str,
+    pub(crate) field: Arc<str>,
 }
 
 impl fmt::Display for CellName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}", self.line, self.field)
+        write!(formatter, "{}.{}", self.line, utf8_percent_encode(&self.field, ESCAPED))
     }
 }
 
@@ -38,7 +42,10 @@ impl FromStr for Cells {
     fn from_str(text: &str) -> Result<Self, String> {
         let name = |text: &str| {
             let (line, field) = text.split_once('.')?;
-            Some(CellName { line: line.parse().ok()?, field: MARKED.into_iter().find(|it| *it == field)? })
+            Some(CellName {
+                line: line.parse().ok()?,
+                field: percent_decode_str(field).decode_utf8().ok()?.into(),
+            })
         };
         let wrong = |text| format!("{} is not a cell's line and attribute, such as 12.part", shown(text));
         let names = text.split(',').map(str::trim).filter(|it| !it.is_empty());

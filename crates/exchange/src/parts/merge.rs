@@ -7,9 +7,11 @@
 use std::collections::hash_map::Entry;
 
 use loft_formats::FormatError;
+use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
 use rustc_hash::FxHashMap;
 
+use super::further::holds_number;
 use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
 use super::stamp::{MARKED, Mark, Stamp};
 use super::{Cell, PartList, Row, trial};
@@ -40,17 +42,17 @@ pub(super) struct Claim<'a> {
     pub is_clash: bool,
 }
 
-impl Claim<'_> {
-    pub fn field(&self) -> &'static str {
-        self.cell.field
+impl<'a> Claim<'a> {
+    pub fn field(&self) -> &'a str {
+        &self.cell.field
     }
 
-    pub fn key(&self) -> (u32, &'static str) {
-        (self.shape.slot(), self.cell.field)
+    pub fn key(&self) -> (u32, &'a str) {
+        (self.shape.slot(), self.field())
     }
 
     fn name(&self) -> CellName {
-        CellName { line: self.row.line, field: self.cell.field }
+        CellName { line: self.row.line, field: self.cell.field.clone() }
     }
 
     pub fn holds(&self) -> bool {
@@ -66,18 +68,18 @@ impl Claim<'_> {
     }
 
     pub fn request(&self) -> Request {
-        let attribute = attribute_name(&self.shape.name(), self.cell.field);
+        let attribute = attribute_name(&self.shape.name(), self.field());
         Request::Set { values: vec![(attribute, self.cell.value.clone())] }
     }
 
     fn change(&self) -> Change {
-        let attribute = attribute_name(&self.shape.name(), self.cell.field);
+        let attribute = attribute_name(&self.shape.name(), self.field());
         let [from, to] = [self.old.as_ref(), Some(&self.cell.value)].map(as_text);
         Change { attribute, line: self.row.line, cell: self.name(), from, to }
     }
 
     pub fn note(&self, text: &'static str, report: &mut Report) {
-        let name = attribute_name(&self.shape.name(), self.cell.field);
+        let name = attribute_name(&self.shape.name(), self.field());
         report.note(text, format_args!("{name} on line {}", self.row.line));
     }
 
@@ -91,15 +93,22 @@ impl Claim<'_> {
     fn trouble(&self) -> Option<&'static str> {
         Some(match (&self.old, &self.cell.value) {
             _ if self.shape.is_frozen() => "left as they are, since their shapes are frozen",
-            _ if self.shape.attribute(self.cell.field).is_some_and(|it| it.is_locked()) => {
+            _ if self.shape.attribute(self.field()).is_some_and(|it| it.is_locked()) => {
                 "left as they are, since a constraint computes them"
             }
             (_, Value::Text(new)) if new.is_empty() && !self.cell.is_untouched => {
                 "left as they are, since an emptied cell changes nothing"
             }
-            (_, Value::Text(new)) if self.cell.field == "bore" || self.cell.is_untouched && new == ERROR => {
+            (_, Value::Text(new)) if self.field() == "bore" || self.cell.is_untouched && new == ERROR => {
                 self.doubt().map_or(MADE_NUMBER, |(note, _)| note)
             }
+            (_, Value::Text(_)) if holds_number(self.shape, self.field()) == Some(true) => {
+                "left as they are, since their attributes hold numbers"
+            }
+            _ if matches!(self.field(), "w" | "h") && self.shape.kind() != PIPE_KIND => {
+                "left as they are, since a list cannot change a size"
+            }
+            _ if self.field() != "bore" => return None,
             (None, Value::Number(_)) => "left out, since only a pipe has a bore",
             (_, Value::Number(..=0)) => "left as they are, since a bore must be more than 0",
             _ => return None,
@@ -156,9 +165,14 @@ pub(super) fn leave_unseen(claims: &mut [Claim], preview: Option<&Shown>, report
 
 impl Row {
     /// The shape that was exported, whatever its id is now. In another layout, or with no stamp, the one with that id.
-    fn shape<'a>(&self, layout: &'a Layout) -> Result<ShapeView<'a>, &'static str> {
+    pub(super) fn shape<'a>(&self, layout: &'a Layout) -> Result<ShapeView<'a>, &'static str> {
         let by_id = shape_named(layout, &self.id).ok_or("ids that the layout does not have");
-        match self.stamp.and_then(|stamp| stamp.origin(&self.id)).filter(|&origin| layout.has_seen(origin)) {
+        match self
+            .stamp
+            .as_ref()
+            .and_then(|stamp| stamp.origin(&self.id))
+            .filter(|&origin| layout.has_seen(origin))
+        {
             Some(origin) if by_id.is_ok_and(|shape| shape.origin() == origin) => by_id,
             Some(origin) => layout.shape_of_origin(origin).map_or_else(|| by_id.and(Err(GONE)), Ok),
             None => match by_id? {
@@ -171,11 +185,11 @@ impl Row {
 
     /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
     fn is_of_another(&self, shape: ShapeView) -> bool {
-        let fits = |stamp: Stamp, field| {
-            stamp.mark(field) == Mark::of(&self.id, &as_text(shape.value(field).as_ref()))
+        let fits = |stamp: &Stamp, field| {
+            stamp.mark(&self.id, field) == Mark::of(&self.id, &as_text(shape.value(field).as_ref()))
         };
         !self.cells.iter().any(|cell| cell.is_untouched)
-            && self.stamp.is_some_and(|stamp| !MARKED.iter().any(|field| fits(stamp, field)))
+            && self.stamp.as_ref().is_some_and(|stamp| !MARKED.iter().any(|field| fits(stamp, field)))
     }
 }
 
@@ -186,19 +200,20 @@ fn shape_named<'a>(layout: &'a Layout, id: &str) -> Option<ShapeView<'a>> {
 impl PartList {
     /// A `set` for each value that changes, and its line.
     pub fn fit(
-        self,
+        mut self,
         layout: &Layout,
         preview: Option<&Shown>,
         Choices { take, leave }: &Choices,
         report: &mut Report,
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
+        self.read_further(layout, report)?;
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let mut kept = Vec::new();
         let mut chosen = &take.0 | &leave.0;
         for row in &self.rows {
             row.cells
                 .iter()
-                .for_each(|cell| _ = chosen.remove(&CellName { line: row.line, field: cell.field }));
+                .for_each(|cell| _ = chosen.remove(&CellName { line: row.line, field: cell.field.clone() }));
         }
         if let Some(CellName { line, field }) = chosen.first() {
             return Err(
@@ -218,7 +233,7 @@ impl PartList {
                 continue;
             };
             for cell in cells {
-                let mut claim = Claim { shape, row, cell, old: shape.value(cell.field), is_clash: false };
+                let mut claim = Claim { shape, row, cell, old: shape.value(&cell.field), is_clash: false };
                 let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
                 let is_newer = cell.exported.is_some() && !was_exported(&as_text(claim.old.as_ref()));
                 let is_taken = take.0.contains(&claim.name());
@@ -229,7 +244,7 @@ impl PartList {
                     kept.extend(is_newer.then_some(claim));
                     continue;
                 }
-                match given.entry((shape.slot(), cell.field)) {
+                match given.entry((shape.slot(), &cell.field)) {
                     Entry::Vacant(entry) => _ = entry.insert((line, &cell.value)),
                     Entry::Occupied(first) if *first.get().1 == cell.value => continue,
                     Entry::Occupied(first) => {

@@ -1,34 +1,40 @@
-//! Part lists: CSV files that update the labels, part numbers, systems and bores of shapes that exist.
+//! Part lists: CSV files that update the attributes of shapes that exist.
 //!
 //! An empty cell leaves its attribute alone. A row that cannot be trusted stops the whole import.
 
 mod bores;
 pub(crate) mod choices;
+mod further;
 mod mangled;
 pub(crate) mod merge;
 pub(crate) mod stamp;
-mod table;
+pub(crate) mod table;
 mod trial;
 
 use std::io::Read;
+use std::sync::Arc;
 
 use csv::StringRecord;
 use loft_formats::FormatError;
 use loft_layout::{MAX_TEXT_BYTES, Value, format_mm};
 
 use self::bores::{Bores, length};
+use self::further::Further;
 use self::mangled::{is_date, is_ditto, is_formula_error};
-use self::stamp::{Mark, STAMP, Stamp};
+use self::stamp::{MARKED, Mark, REST, STAMP, Stamp};
 use self::table::Table;
 use crate::export::parts::{ERROR, unguarded};
 use crate::{ImportOptions, Report, text};
 
 const MAX_FILE_BYTES: usize = 128 << 20;
 const MAX_ROWS: usize = 1_000_000;
+const MAX_CELLS: usize = 8_000_000;
 
 pub struct PartList {
     rows: Vec<Row>,
     overwrite: bool,
+    further: Vec<Further>,
+    separator: u8,
 }
 
 struct Row {
@@ -43,7 +49,7 @@ struct Row {
 }
 
 struct Cell {
-    field: &'static str,
+    field: Arc<str>,
     value: Value,
     /// What it held when it was exported, if its row has a stamp.
     exported: Option<Mark>,
@@ -64,28 +70,35 @@ impl PartList {
             report.note(table::why_unread(heading), heading);
         }
         let (mut rows, mut record) = (Vec::new(), StringRecord::new());
-        let mut bores = Bores::new(table.separator);
+        let mut bores = Bores::new("bore", table.separator);
+        let mut cells = 0;
         while let Some(line) = table.next_row(&mut record)? {
             if record == table.headings {
                 continue;
             }
             let row = read_row(&table, &record, line, &mut bores, report)
                 .map_err(|cause| FormatError::new(cause).on_line(line))?;
+            cells += row.cells.len();
             match row {
                 _ if row.cells.is_empty() => {}
                 _ if row.id.trim().is_empty() => {
                     report.note("rows that have no id", format_args!("line {line}"))
                 }
-                _ if rows.len() == MAX_ROWS => {
+                _ if rows.len() == MAX_ROWS || cells > MAX_CELLS => {
                     return Err(FormatError::new(format!(
-                        "the list has more than the limit of {MAX_ROWS} rows"
+                        "the list has more than the limit of {MAX_ROWS} rows or {MAX_CELLS} cells"
                     )));
                 }
                 row => rows.push(row),
             }
         }
         bores.check()?;
-        Ok(PartList { rows, overwrite: options.overwrite })
+        Ok(PartList {
+            rows,
+            overwrite: options.overwrite,
+            further: table.further,
+            separator: table.separator,
+        })
     }
 }
 
@@ -109,11 +122,13 @@ fn read_row(
             "a second table starts here, with other headings: import it from a file of its own".into()
         );
     }
-    let mut cells = Vec::with_capacity(table.fields.len());
-    for &(field, column) in &table.fields {
-        let (text, exported) = (&*at(column), stamp.map(|stamp| stamp.mark(field)));
+    let mut cells = Vec::new();
+    for (name, column) in &table.fields {
+        let field = &**name;
+        let (text, exported) = (&*at(*column), stamp.as_ref().map(|stamp| stamp.mark(id, field)));
         let is_exported = |text: &str| exported.is_some_and(|mark| mark == Mark::of(id, text));
         let (value, is_untouched) = match text {
+            "" if !MARKED.contains(&field) && is_exported("") => continue,
             _ if is_exported(text) => {
                 let bore = length(text).filter(|_| field == "bore").map(Value::Number);
                 (bore.unwrap_or_else(|| Value::Text(text.replace("\r\n", "\n"))), true)
@@ -133,13 +148,15 @@ fn read_row(
             }
             _ => (Value::Text(text.replace("\r\n", "\n")), false),
         };
-        cells.push(Cell { field, value, exported, is_untouched });
+        cells.push(Cell { field: name.clone(), value, exported, is_untouched });
     }
     let mut exported_kind = None;
-    if let Some((stamp, [kind, lengths @ ..])) = stamp.zip(table.fixed.map(|columns| columns.map(at))) {
+    if let Some((stamp, [kind, lengths @ ..])) =
+        stamp.as_ref().zip(table.fixed.map(|columns| columns.map(at)))
+    {
         let tidied = lengths.each_ref().map(|text| length(text).map_or(text.clone(), format_mm));
         let forms = [lengths.join(" "), tidied.join(" ")];
-        if forms.iter().any(|form| stamp.mark("rest") == Mark::of(id, &format!("{kind} {form}"))) {
+        if forms.iter().any(|form| stamp.mark(id, REST) == Mark::of(id, &format!("{kind} {form}"))) {
             exported_kind = Some(kind);
         } else {
             let text = "rows whose id, kind, length, place or size was edited, which a list cannot change";

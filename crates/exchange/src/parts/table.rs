@@ -1,12 +1,15 @@
 //! Finding the table in a CSV file: its separator, its row of headings, and the columns that Loft knows.
 
 use std::io::{Read, Take};
+use std::sync::Arc;
 
 use csv::{Reader, ReaderBuilder, StringRecord};
 use loft_formats::FormatError;
+use loft_layout::Field;
 
-use super::stamp::STAMP;
-use crate::export::parts::FIXED;
+use super::further::Further;
+use super::stamp::{MARKED, STAMP};
+use crate::export::parts::{FIXED, MOST_FURTHER, SOURCE, guarded, unguarded};
 use crate::report::shown;
 
 /// The headings must be within this many rows, and bytes, of the top.
@@ -26,6 +29,10 @@ const FIELDS: [(&str, &[&str]); 4] = [
     ("bore", &["bore", "boremm"]),
 ];
 
+/// A heading that starts with this names an attribute exactly, whatever else it looks like.
+const EXACT: &str = "attribute:";
+pub const UNREAD: &str = "columns that were not read (to make one an attribute, head it `attribute:NAME`)";
+
 pub struct Table<'a> {
     text: &'a str,
     reader: Reader<Take<&'a [u8]>>,
@@ -35,7 +42,9 @@ pub struct Table<'a> {
     pub headings: StringRecord,
     pub id: usize,
     /// Each attribute that has a column, and that column.
-    pub fields: Vec<(&'static str, usize)>,
+    pub fields: Vec<(Arc<str>, usize)>,
+    /// Those of them that are not Loft's own.
+    pub further: Vec<Further>,
     pub stamp: Option<usize>,
     /// The columns of an export that an import cannot change, if it has them all.
     pub fixed: Option<[usize; FIXED.len()]>,
@@ -79,7 +88,35 @@ fn doubt(heading: &str) -> Option<&'static str> {
 }
 
 pub fn why_unread(heading: &str) -> &'static str {
-    doubt(heading).unwrap_or("columns that were not read")
+    doubt(heading).unwrap_or(UNREAD)
+}
+
+/// Whether a heading has a meaning of its own in a list.
+fn is_reserved(heading: &str) -> bool {
+    let mut known = FIELDS.iter().flat_map(|it| it.1).chain(ID).chain(&FIXED).chain(&[STAMP, SOURCE]);
+    doubt(heading).is_some() || known.any(|known| plain(known) == plain(heading))
+}
+
+/// The heading that is read as a further attribute.
+pub fn heading_of(name: &str) -> String {
+    let is_plain = !is_reserved(name) && !name.starts_with(EXACT) && guarded(name.trim()) == name;
+    if is_plain { name.into() } else { guarded(&format!("{EXACT}{name}")) }
+}
+
+/// What a heading may name.
+fn further(heading: &str, column: usize, is_meant: bool) -> Option<Further> {
+    let heading = unguarded(heading);
+    let (name, is_meant) = match heading.trim_start().strip_prefix(EXACT) {
+        Some(name) => (name, true),
+        None if is_reserved(&heading) => return None,
+        None => (heading.trim(), is_meant),
+    };
+    let field = Field::named(name, true);
+    (field.can_be_added() && !field.is_hidden() && !MARKED.contains(&name)).then(|| Further {
+        name: name.into(),
+        column,
+        is_meant,
+    })
 }
 
 /// The columns with the best heading that the row has.
@@ -94,6 +131,11 @@ fn is_headings(row: &StringRecord) -> bool {
     !columns(row, ID).is_empty() && (has_field() || row.iter().any(|cell| doubt(cell).is_some()))
 }
 
+/// A list that has only further attributes must have been written for Loft.
+fn is_further_headings(row: &StringRecord) -> bool {
+    row.iter().any(|cell| cell.trim() == ID[0]) && row.iter().any(|cell| further(cell, 0, true).is_some())
+}
+
 impl<'a> Table<'a> {
     /// Reads up to the headings.
     pub fn open(text: &'a str) -> Result<Self, FormatError> {
@@ -101,13 +143,16 @@ impl<'a> Table<'a> {
         let stated = top.trim_start_matches('"').strip_prefix("sep=").and_then(|rest| rest.bytes().next());
         let rows = |separator| reader(top, separator).into_records().flatten().take(MOST_TITLE_ROWS);
         let separators = || stated.filter(u8::is_ascii).into_iter().chain(SEPARATORS);
-        let found = separators().filter_map(|it| Some((rows(it).position(|row| is_headings(&row))?, it)));
-        let Some((title_rows, separator)) = found.min_by_key(|&(title_rows, _)| title_rows) else {
+        let find = |is_headings: fn(&StringRecord) -> bool| {
+            let found = separators().filter_map(|it| Some((rows(it).position(|row| is_headings(&row))?, it)));
+            found.min_by_key(|&(title_rows, _)| title_rows)
+        };
+        let Some((title_rows, separator)) = find(is_headings).or_else(|| find(is_further_headings)) else {
             let widest = separators()
                 .flat_map(rows)
                 .reduce(|best, row| if row.len() > best.len() { row } else { best });
             return Err(FormatError::new(format!(
-                "a part list needs a row of headings with `id` and one of `label`, `part`, `system` or `bore`; the \
+                "a part list needs a row of headings with `id` and an attribute, such as `part` or `material`; the \
                  likeliest row here is: {}",
                 shown(&widest.unwrap_or_default().iter().take(20).collect::<Vec<_>>().join(" | "))
             )));
@@ -121,6 +166,7 @@ impl<'a> Table<'a> {
             headings,
             id: 0,
             fields: Vec::new(),
+            further: Vec::new(),
             stamp: None,
             fixed: None,
             raw: "",
@@ -138,12 +184,27 @@ impl<'a> Table<'a> {
         };
         table.id = only(ID)?.unwrap_or(0);
         for (field, names) in FIELDS {
-            table.fields.extend(only(names)?.map(|column| (field, column)));
+            table.fields.extend(only(names)?.map(|column| (field.into(), column)));
         }
         table.stamp = only(&[&plain(STAMP)])?;
         let fixed =
             FIXED.iter().filter_map(|name| headings.iter().position(|heading| heading.trim() == *name));
         table.fixed = Vec::from_iter(fixed).try_into().ok();
+        // Another firm's list has columns such as `Price`, which must not become attributes.
+        let (is_export, is_own) = (table.fixed.is_some(), !is_headings(&headings));
+        let is_meant = |heading: &str| is_export || is_own && !heading.contains(char::is_uppercase);
+        let named = headings.iter().enumerate().filter_map(|(column, it)| further(it, column, is_meant(it)));
+        for it in named.take(MOST_FURTHER) {
+            if table.further.iter().all(|other| other.name != it.name) {
+                table.fields.push((it.name.clone(), it.column));
+                table.further.push(it);
+            } else if it.is_meant {
+                return Err(FormatError {
+                    line,
+                    cause: format!("two columns are headed {}", shown(&it.name)),
+                });
+            }
+        }
         Ok(Table { headings, ..table })
     }
 
@@ -153,7 +214,8 @@ impl<'a> Table<'a> {
             column == self.id || Some(column) == self.stamp || self.fields.iter().any(|it| it.1 == column)
         };
         let headings = self.headings.iter().enumerate().filter(move |&(column, _)| !is_read(column));
-        let is_exported = |heading: &&str| self.fixed.is_some() && FIXED.contains(heading);
+        let is_exported =
+            |heading: &&str| *heading == SOURCE || self.fixed.is_some() && FIXED.contains(heading);
         headings.map(|(_, heading)| heading.trim()).filter(move |it| !it.is_empty() && !is_exported(it))
     }
 

@@ -1,5 +1,7 @@
 //! Trying a list's changes on a copy of the layout, since only the solved result shows whether tied cells agree.
 
+use std::collections::BTreeSet;
+
 use loft_authoring::Authoring;
 use loft_layout::{AttributeView, Layout, Request, Value, Writer, attribute_name};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -20,7 +22,8 @@ pub fn sift<'a>(
     claims: &mut Vec<Claim<'a>>,
     preview: Option<&Shown>,
     report: &mut Report,
-) -> FxHashSet<(u32, &'static str)> {
+) -> FxHashSet<(u32, &'a str)> {
+    let fields = BTreeSet::from_iter(claims.iter().map(Claim::field).filter(|it| !MARKED.contains(it)));
     let is_tied = |claim: &Claim| claim.shape.constraints().next().is_some();
     while claims.iter().any(|claim| !claim.holds() && is_tied(claim)) {
         let mut tried = layout.clone();
@@ -40,7 +43,10 @@ pub fn sift<'a>(
         let pairs =
             layout.shapes().zip(tried.shapes()).filter(|(shape, _)| shape.constraints().next().is_some());
         let cells = pairs.flat_map(|(shape, tried)| {
-            MARKED.map(|field| Some((shape, field, shape.value(field)?, tried.value(field)?)))
+            MARKED
+                .into_iter()
+                .chain(fields.iter().copied())
+                .map(move |field| Some((shape, field, shape.value(field)?, tried.value(field)?)))
         });
         let mut changed: Vec<_> = cells.flatten().filter(|(.., before, after)| before != after).collect();
         let ruined = changed.iter().filter(|(_, field, _, after)| {
@@ -60,6 +66,7 @@ pub fn sift<'a>(
                 let text = match shape.attribute(field) {
                     _ if *field == "bore" => "other bores that follow the changes",
                     Some(it) if it.is_locked() => continue,
+                    _ if matches!(after, Value::Number(_)) => "other numbers that follow the changes",
                     _ => "other texts that follow the changes",
                 };
                 let [before, after] = [before, after].map(|value| as_text(Some(value)));

@@ -142,8 +142,8 @@ fn a_drawing_with_any_values_is_imported_whole() {
         }
         Format::ALL
             .into_iter()
-            .filter(|_| seed % 10 < 2)
-            .for_each(|format| _ = export(&layout, format, None));
+            .filter(|&format| if format == Format::Pdf { seed < 20 } else { seed % 10 < 2 })
+            .for_each(|format| _ = export_bytes(&layout, format, None));
         for shape in layout.shapes().map(|shape| shape.name().into_owned()).collect::<Vec<_>>() {
             if random.random() {
                 layout.author(Writer::from_random(2), 0, &Request::Delete { shape }).unwrap();

@@ -75,7 +75,7 @@ fn a_layout_file_gives_the_same_exports_as_its_layout_whichever_way_the_constrai
         shift(&mut layout, moved, [50, 10]);
         let (back, _) = open("back.jsonl", export(&layout, Format::Jsonl, None));
         for format in Format::ALL {
-            assert_eq!(export(&back, format, None), export(&layout, format, None), "{moved}");
+            assert_eq!(export_bytes(&back, format, None), export_bytes(&layout, format, None), "{moved}");
         }
     }
 }
@@ -120,25 +120,30 @@ fn a_csv_export_holds_no_formula_and_restores_every_text() {
     let (mut layout, _) = open("sample.jsonl", SAMPLE);
     let file = export(&layout, Format::Csv, None);
     assert!(
-        file.contains("\r\nP2,pipe,fuel,,,25,500,-300,-400,,,L") && file.contains("'=HYPERLINK("),
+        file.contains("\r\nP2,pipe,fuel,,,25,500,-300,-400,,,,,L") && file.contains("'=HYPERLINK("),
         "{file}"
     );
     for row in csv::Reader::from_reader(file.as_bytes()).records() {
         let row = row.unwrap();
-        assert_eq!(row.len(), 12);
+        assert_eq!(row.len(), 14);
         assert!(
             row.iter()
                 .take(5)
-                .chain([&row[11]])
+                .chain(row.iter().skip(12))
                 .all(|cell| !cell.trim_start().starts_with(['=', '+', '-', '@']))
         );
     }
     let report = import(&mut layout, "parts.csv", &file).unwrap();
     assert_eq!((report.updated, report.notes), (Some(0), vec![]));
 
-    let blank = SAMPLE.replace("\"label\"", "\"was\"").replace("\"part\"", "\"part was\"");
-    let (mut blank, _) = open("blank.jsonl", blank);
-    import(&mut blank, "parts.csv", file.replace("as_exported", "unstamped")).unwrap();
+    let blank = SAMPLE.lines().map(|line| {
+        let mut line: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
+        line.retain(|name, _| !matches!(&**name, "label" | "part" | "my note"));
+        serde_json::to_string(&line).unwrap() + "\n"
+    });
+    let (mut blank, _) = open("blank.jsonl", String::from_iter(blank));
+    // No attribute can be named `op`, so that column is not read.
+    import(&mut blank, "parts.csv", file.replace("as_exported", "op")).unwrap();
     assert_eq!(export(&blank, Format::Csv, None), file);
 }
 
@@ -176,8 +181,8 @@ fn other_readers_see_exact_millimetres_layers_and_text() {
     let (layout, _) = open("sample.jsonl", SAMPLE);
     let folder = tempfile::tempdir().unwrap();
     for format in Format::ALL {
-        let file = export(&layout, format, None);
-        assert_eq!(export(&layout, format, None), file);
+        let file = export_bytes(&layout, format, None);
+        assert_eq!(export_bytes(&layout, format, None), file);
         std::fs::write(folder.path().join(format!("sample.{}", format.name())), file).unwrap();
     }
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/files/read_back.py");

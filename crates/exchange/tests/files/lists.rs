@@ -97,7 +97,7 @@ fn what_is_passed_over_is_reported() {
     let examples: Vec<String> = report.notes.iter().map(|note| note.examples.join(", ")).collect();
     assert_eq!(
         examples,
-        ["price", "line 6", "V1.part on line 2, Tag.part on line 5", "V2 on line 4", "Tag.label on line 5"]
+        ["line 6", "price", "V1.part on line 2, Tag.part on line 5", "V2 on line 4", "Tag.label on line 5"]
     );
 }
 

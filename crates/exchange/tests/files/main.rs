@@ -1,5 +1,7 @@
 //! Imports and exports, from bytes to a layout and back.
 
+mod attributes;
+mod bills;
 mod choices;
 mod damage;
 mod drawings;
@@ -44,10 +46,14 @@ fn refusal(name: &str, file: impl AsRef<[u8]>) -> String {
 }
 
 fn export(layout: &Layout, format: Format, region: Option<&str>) -> String {
+    String::from_utf8(export_bytes(layout, format, region)).unwrap()
+}
+
+fn export_bytes(layout: &Layout, format: Format, region: Option<&str>) -> Vec<u8> {
     let mut file = Vec::new();
     let query = region.map(|region| loft_query::Query::touching(region.parse().unwrap()));
     loft_exchange::export(layout, format, query.as_ref(), &mut file).unwrap();
-    String::from_utf8(file).unwrap()
+    file
 }
 
 fn model(cells: &str) -> String {

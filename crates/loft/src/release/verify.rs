@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use loft_exchange::{Format, without_origin};
+use loft_exchange::{Columns, ExportOptions, Format, Imprint, without_origin};
 use loft_release::{Digest, digest_of_file};
 
 use crate::export::{Part, layout_from};
@@ -32,6 +32,10 @@ pub struct Args {
 pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
     let (format, name) = (Format::of_path(file).unwrap_or(Format::Jsonl), file.display());
     ensure!(
+        format != Format::Pdf,
+        "a PDF cannot be checked, since it depends on the fonts of the machine that made it"
+    );
+    ensure!(
         format == Format::Jsonl || layout.is_some(),
         "a .{} file is checked through the release's layout file: name that with --layout",
         format.name()
@@ -47,13 +51,21 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
     ensure!(found == *digest, "{} does NOT match: its digest is {found}", whole.display());
     if layout.is_some() {
         let mut expected = Vec::new();
-        loft_exchange::export(
+        let bytes = std::fs::read(file).with_context(|| format!("cannot read {name}"))?;
+        let text = String::from_utf8_lossy(&bytes);
+        let options = ExportOptions {
+            release: Imprint::find(&text, &digest.to_string()),
+            columns: Columns::of(&text),
+            ..ExportOptions::default()
+        };
+        loft_exchange::export_with(
             &layout_from(std::slice::from_ref(whole))?,
             format,
             query.as_ref(),
+            &options,
             &mut expected,
         )?;
-        if let Some(line) = first_difference(&expected, open(file)?, format)? {
+        if let Some(line) = first_difference(&expected, &bytes[..], format)? {
             let export =
                 if query.is_some() { "export of that part" } else { "export with no --region or --where" };
             bail!("{name} does NOT match: at line {line} it differs from the release's {export}");

@@ -58,7 +58,7 @@ fn a_cluster_and_a_file_take_the_same_imports_and_give_the_same_exports() {
         assert_eq!((status, text.trim_start_matches('\u{feff}')), (200, file.trim_start_matches('\u{feff}')));
     }
     assert!(
-        failure_of(&mut command("export --from plant.jsonl --output plant.pdf")).contains("jsonl, svg, dxf")
+        failure_of(&mut command("export --from plant.jsonl --output plant.png")).contains("jsonl, svg, dxf")
     );
     assert!(api.expect(400, "export?region=1,2", None)["message"].as_str().unwrap().contains("X1,Y1,X2,Y2"));
 

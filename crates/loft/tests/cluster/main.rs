@@ -19,6 +19,7 @@ mod harness;
 mod inbox;
 mod levels;
 mod load;
+mod papers;
 mod past;
 mod presence;
 mod provider;

@@ -6,6 +6,7 @@
 mod activity;
 mod aside;
 mod backup;
+mod bills;
 mod cabinet;
 mod history;
 mod making;
@@ -163,7 +164,7 @@ pub(crate) fn start(node: &Arc<Node>) -> Router {
     tokio::spawn(upkeep::keep_history(node.clone()));
     tokio::spawn(upkeep::keep_releases(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(writers::routes());
-    routes.merge(activity::routes()).merge(plans::routes()).with_state(node.clone())
+    routes.merge(activity::routes()).merge(plans::routes()).merge(bills::routes()).with_state(node.clone())
 }
 
 /// Waits for what a read's `after` and `sync` ask for.

@@ -12,8 +12,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
 use loft_access::Role;
-use loft_api::{Call, Download, Problem, ProblemListing};
-use loft_exchange::Format;
+use loft_api::{Call, Download, Problem, ProblemListing, take_export_options};
+use loft_exchange::{ExportOptions, Format};
 use loft_layout::Layout;
 use loft_query::Query;
 use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, check_part, key_of, utc};
@@ -215,21 +215,31 @@ async fn snapshot(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
     Ok(Snapshot::of(&node, find(&node, &name).await?.contents.state).await?.0)
 }
 
-async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
+async fn export(
+    mut call: Call,
+    State(node): Asked,
+    Path((layout, name)): Named,
+) -> Result<Response, Problem> {
     let format =
         call.take_text("format")?.map_or(Ok(Format::Jsonl), |it| it.parse()).map_err(Problem::malformed)?;
-    let query = call.take_part()?;
+    let (query, options) = (call.take_part()?, take_export_options(&mut call, layout)?);
     catch_up(&node, &mut call).await?;
     let release = find(&node, &name).await?;
     let turn = layout_turn(&node).await;
     let snapshot = Snapshot::of(&node, release.contents.state).await?;
+    let options = ExportOptions { release: Some(release.imprint()), ..options };
     let (digest, query) = (release.contents.digest, Query::of_part(release.part.clone(), query));
     let written = aside::light(move || {
         let _turn = turn;
         let mut layout = snapshot.load()?;
         release.part.inspect(|part| _ = digest.open_part(&mut layout, part));
         let is_shown_only = format == Format::Jsonl && digest.is_of_shown_only(&layout);
-        Download::of(&layout, if is_shown_only { Format::ShownJsonl } else { format }, query.as_ref())
+        Download::of(
+            &layout,
+            if is_shown_only { Format::ShownJsonl } else { format },
+            query.as_ref(),
+            &options,
+        )
     });
     Ok(written.await?.send(&release.name))
 }

@@ -15,11 +15,24 @@ import { toast } from "./toasts";
 
 const FORMATS = {
   svg: "SVG picture",
+  pdf: "PDF sheets, to scale",
   dxf: "DXF drawing, for CAD",
   drawio: "draw.io diagram",
-  csv: "CSV list of parts and pipe lengths",
+  bom: "Bill of materials",
+  cuts: "Cut list",
+  csv: "CSV list of shapes and their attributes",
   jsonl: "Loft layout file, with every constraint",
 };
+/** A parameter of the request that only some formats have. */
+type Setting = { formats: string[]; name: string; label: string; placeholder: string };
+const BILLS = ["bom", "cuts"];
+const SETTINGS: Setting[] = [
+  { formats: BILLS, name: "by", label: "Group by attributes", placeholder: "such as system" },
+  { formats: ["bom"], name: "since", label: "Difference from release", placeholder: "none" },
+  { formats: ["pdf"], name: "paper", label: "Paper, A0 to A4", placeholder: "A3" },
+  { formats: ["pdf"], name: "scale", label: "Scale", placeholder: "to fit, or 1:50" },
+  { formats: ["pdf"], name: "title", label: "Title", placeholder: layout },
+];
 const CORNERS = ["Left", "Top", "Right", "Bottom"];
 const SYNC_WAIT_MS = 5000;
 
@@ -29,14 +42,21 @@ export function isSynced(): Promise<boolean> {
   return Promise.race([ask("sync").then(() => true), late]);
 }
 
-/** `path` and `name` are given to export something other than the live layout. */
-export function showExport(path = "export", name = layout): void {
+/** `path` and `release` are given to export a release. */
+export function showExport(path = "export", release?: string): void {
   const option = ([value, label]: [string, string]) => h("option", { value }, label);
   const format = h(
     "select",
-    { testid: "export-format", autofocus: true },
+    { testid: "export-format", autofocus: true, on: { change: () => showSettings() } },
     ...Object.entries(FORMATS).map(option),
   );
+  const settings = h("div", { class: "fields", hidden: true });
+  const showSettings = () => {
+    const field = ({ name, label, placeholder }: Setting) =>
+      h("label", {}, label, h("input", { type: "text", name, placeholder, testid: `export-${name}` }));
+    settings.replaceChildren(...SETTINGS.filter((it) => it.formats.includes(format.value)).map(field));
+    settings.hidden = settings.childElementCount === 0;
+  };
   const corners = CORNERS.map((corner) => numberBox(`export-${corner.toLowerCase()}`));
   const region = h(
     "div",
@@ -66,7 +86,12 @@ export function showExport(path = "export", name = layout): void {
 
   let waits = path === "export";
   async function write(): Promise<void> {
-    const query = new URLSearchParams({ format: format.value });
+    const [chosen, name] = [format.value, release ?? layout];
+    const isBill = BILLS.includes(chosen);
+    const query = new URLSearchParams(isBill ? { cuts: String(chosen === "cuts") } : { format: chosen });
+    if (isBill && release) query.set("release", release);
+    for (const input of settings.querySelectorAll("input"))
+      if (input.value.trim()) query.set(input.name, input.value.trim());
     if (new FormData(form).get("scope") !== "all")
       query.set("region", (await Promise.all(corners.map(numberIn))).join());
     if (where && filtered.checked) query.set("where", where);
@@ -76,12 +101,14 @@ export function showExport(path = "export", name = layout): void {
       throw new Error("not every site has answered, so the file may lack recent edits, yours among them");
     }
     query.set("sync", String(waits));
-    const answer = await request(`${path}?${query}`);
+    const answer = await request(`${isBill ? "bom" : path}?${query}`);
     if (answer.headers.get("loft-shapes") === "0") throw new Error("there are no shapes there");
-    download(`${name}.${format.value}`, await answer.blob());
+    download(isBill ? `${name}-${chosen}.csv` : `${name}.${chosen}`, await answer.blob());
     const leftOut = Number(answer.headers.get("loft-left-out"));
     const text = `The file leaves out ${count(leftOut, "shape")} whose place or size is an error.`;
     if (leftOut > 0) toast({ key: "export", tone: "warning", text });
+    const shortfall = answer.headers.get("loft-shortfall");
+    if (shortfall) toast({ key: "shortfall", tone: "warning", text: `The file is not whole: ${shortfall}.` });
     dialog.close();
   }
   const submit = async (event: Event) => {
@@ -94,6 +121,7 @@ export function showExport(path = "export", name = layout): void {
     "form",
     { on: { submit } },
     h("label", {}, "Format", format),
+    settings,
     scope("all", "The whole layout", view),
     scope("view", "What is in view", view),
     scope(

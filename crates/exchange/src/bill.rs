@@ -1,0 +1,260 @@
+//! Bills of materials, cut lists, and the difference between two bills. `docs/papers.md` has the rules.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, Write};
+
+use loft_layout::raw::PIPE_KIND;
+use loft_layout::{Field, Layout, ShapeView, Value, format_mm};
+use loft_piping::Fittings;
+use loft_query::{Matcher, Query};
+
+use crate::export::parts::{ERROR, guarded, write_rows};
+use crate::{Exported, Imprint, Shortfall};
+
+const KEYS: [&str; 3] = ["kind", "part", "bore"];
+const TOTALS: [&str; 2] = ["quantity", "length_mm"];
+const SIDES: [&str; 4] = ["quantity_before", "length_mm_before", "quantity_after", "length_mm_after"];
+const CUTS: [&str; 5] = ["id", "piece", "length_mm", "from_fitting", "to_fitting"];
+const IMPRINTS: [[&str; 2]; 2] = [["release_name", "release_digest"], ["since_name", "since_digest"]];
+const MOST_GROUPINGS: usize = 16;
+
+/// What is asked for.
+#[derive(Clone)]
+pub struct Bill {
+    query: Option<Query>,
+    /// The attributes that tell rows apart, in the order of sorting.
+    keys: Vec<String>,
+    listing: Listing,
+    /// Whether it is written as JSON, and not as CSV.
+    pub is_json: bool,
+}
+
+/// What a bill's rows are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Listing {
+    /// The total of each kind, part and bore.
+    Totals,
+    /// Each piece of pipe.
+    Cuts,
+}
+
+/// A layout to be counted.
+pub struct Stock<'a> {
+    /// All of it, since a pipe's fittings need not be among what is counted.
+    pub layout: &'a Layout,
+    /// The release that it is.
+    pub release: Option<Imprint>,
+    /// The part that was released.
+    pub part: Option<&'a Query>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Cell {
+    Empty,
+    Count(i64),
+    Length(i64),
+    Text(String),
+    Error,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Total {
+    quantity: i64,
+    /// Of its pipes, unless that cannot be known.
+    length: Option<i64>,
+}
+
+const NOTHING: Total = Total { quantity: 0, length: Some(0) };
+
+impl Bill {
+    /// `by` names the attributes to group by, with commas between.
+    pub fn new(query: Option<Query>, by: &str, listing: Listing, is_json: bool) -> Result<Self, String> {
+        let by = Vec::from_iter(by.split(',').map(str::trim).filter(|name| !name.is_empty()));
+        if by.len() > MOST_GROUPINGS {
+            return Err(format!("a bill is grouped by at most {MOST_GROUPINGS} attributes"));
+        }
+        let (own, taken) = match listing {
+            Listing::Totals => (&KEYS[..], [&TOTALS[..], &SIDES, IMPRINTS.as_flattened()].concat()),
+            Listing::Cuts => (&KEYS[1..], [&CUTS, IMPRINTS.as_flattened()].concat()),
+        };
+        let mut keys = Vec::<String>::new();
+        for &name in by.iter().chain(own) {
+            if taken.contains(&name) {
+                return Err(format!("cannot group by {name}, which is one of the list's own columns"));
+            }
+            keys.extend(keys.iter().all(|key| key != name).then(|| name.into()));
+        }
+        Ok(Bill { query, keys, listing, is_json })
+    }
+
+    /// Writes it. With `since`, totals are differences from that one's, and a cut list is refused.
+    pub fn write(&self, stock: &Stock, since: Option<&Stock>, output: impl Write) -> io::Result<Exported> {
+        let refuse = |cause: String| Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+        let sides = [Some(stock), since];
+        let is_known = |name: &str| {
+            ["id", "kind"].contains(&name)
+                || ["box", PIPE_KIND].into_iter().flat_map(Field::standard).any(|it| it.name() == name)
+                || sides
+                    .iter()
+                    .flatten()
+                    .any(|it| it.layout.shapes().any(|shape| shape.value(name).is_some()))
+        };
+        if let Some(name) = self.keys.iter().find(|name| !is_known(name)) {
+            return refuse(format!("cannot group by {name:.80}, which no shape has"));
+        }
+        // A whole layout is compared with a released part in that part alone.
+        let shapes = self.shapes(stock.layout, stock.part.or(since.and_then(|it| it.part)));
+        let mut counted = shapes.len();
+        let (own, mut rows) = match (self.listing, since) {
+            (Listing::Cuts, Some(_)) => return refuse("a cut list cannot be a difference".into()),
+            (Listing::Cuts, None) => (CUTS.to_vec(), self.cuts(stock.layout, &shapes)),
+            (Listing::Totals, None) => {
+                let totals = self.totals(stock.layout, &shapes).into_iter();
+                (TOTALS.to_vec(), totals.map(|(key, total)| self.row(key, &[total])).collect())
+            }
+            (Listing::Totals, Some(since)) => {
+                let earlier = self.shapes(since.layout, since.part.or(stock.part));
+                counted += earlier.len();
+                let rows =
+                    self.differences(self.totals(since.layout, &earlier), self.totals(stock.layout, &shapes));
+                ([&TOTALS[..], &SIDES].concat(), rows)
+            }
+        };
+        let mut columns = Vec::from_iter(self.keys.iter().map(String::as_str).chain(own));
+        let unmeasured = rows.iter().filter(|row| row[self.keys.len()..].contains(&Cell::Error)).count();
+        for (side, names) in sides.into_iter().zip(IMPRINTS) {
+            if let Some(Imprint { name, digest }) = side.and_then(|it| it.release.as_ref()) {
+                columns.extend(names);
+                rows.iter_mut().for_each(|row| row.extend([name, digest].map(|it| Cell::Text(it.clone()))));
+            }
+        }
+        let output = &mut BufWriter::new(output);
+        if self.is_json { write_json(&columns, &rows, output) } else { write_csv(&columns, &rows, output) }?;
+        output.flush()?;
+        let shortfall = (unmeasured > 0).then_some(Shortfall::Unmeasured(unmeasured));
+        Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall })
+    }
+
+    fn shapes<'a>(&self, layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {
+        let by_middles = part.into_iter().chain(&self.query).map(|query| Matcher::by_middles(query, layout));
+        let mut matchers = Vec::from_iter(by_middles.chain(part.map(|part| Matcher::new(part, layout))));
+        let is_material = |shape: &ShapeView| {
+            !matches!(shape.kind(), "text" | "frame") || Cell::from(shape.value("part")) != Cell::Empty
+        };
+        let wanted = |shape: &ShapeView| matchers.iter_mut().all(|it| it.matches(shape.slot()));
+        layout.shapes().filter(is_material).filter(wanted).collect()
+    }
+
+    fn key(&self, shape: ShapeView) -> Vec<Cell> {
+        let cell = |name: &String| match &**name {
+            "id" => Cell::Text(shape.name().into()),
+            "kind" => Cell::Text(shape.kind().into()),
+            name => shape.value(name).into(),
+        };
+        self.keys.iter().map(cell).collect()
+    }
+
+    fn totals(&self, layout: &Layout, shapes: &[ShapeView]) -> BTreeMap<Vec<Cell>, Total> {
+        let (fittings, mut totals) = (Fittings::of(layout), BTreeMap::new());
+        for &shape in shapes {
+            let total = totals.entry(self.key(shape)).or_insert(NOTHING);
+            total.quantity += 1;
+            if shape.kind() == PIPE_KIND {
+                let add =
+                    |sum: i64| sum.checked_add(fittings.pieces(shape)?.iter().map(|it| it.length).sum());
+                total.length = total.length.and_then(add);
+            }
+        }
+        totals
+    }
+
+    fn row(&self, mut key: Vec<Cell>, totals: &[Total]) -> Vec<Cell> {
+        let pipe = Cell::Text(PIPE_KIND.into());
+        let is_pipe = self.keys.iter().zip(&key).any(|(name, cell)| name == "kind" && *cell == pipe);
+        for total in totals {
+            let length = if is_pipe { total.length.map_or(Cell::Error, Cell::Length) } else { Cell::Empty };
+            key.extend([Cell::Count(total.quantity), length]);
+        }
+        key
+    }
+
+    fn differences(
+        &self,
+        before: BTreeMap<Vec<Cell>, Total>,
+        mut after: BTreeMap<Vec<Cell>, Total>,
+    ) -> Vec<Vec<Cell>> {
+        before.keys().for_each(|key| _ = after.entry(key.clone()).or_insert(NOTHING));
+        let row = |(key, new): (Vec<Cell>, Total)| {
+            let old = before.get(&key).copied().unwrap_or(NOTHING);
+            let length = new.length.zip(old.length).map(|(new, old)| new - old);
+            let change = Total { quantity: new.quantity - old.quantity, length };
+            (change != NOTHING).then(|| self.row(key, &[change, old, new]))
+        };
+        after.into_iter().filter_map(row).collect()
+    }
+
+    fn cuts(&self, layout: &Layout, shapes: &[ShapeView]) -> Vec<Vec<Cell>> {
+        let (fittings, mut groups) = (Fittings::of(layout), BTreeMap::<_, Vec<_>>::new());
+        for &pipe in shapes.iter().filter(|shape| shape.kind() == PIPE_KIND) {
+            groups.entry(self.key(pipe)).or_default().push(pipe);
+        }
+        let id = |shape: Option<ShapeView>| shape.map_or(Cell::Empty, |it| Cell::Text(it.name().into()));
+        let mut rows = Vec::new();
+        for (key, pipe) in groups.iter().flat_map(|(key, pipes)| pipes.iter().map(move |&pipe| (key, pipe))) {
+            let mut add = |cells: [Cell; 4]| rows.push([&key[..], &[id(Some(pipe))], &cells].concat());
+            let Some(pieces) = fittings.pieces(pipe) else {
+                add([Cell::Empty, Cell::Error, Cell::Empty, Cell::Empty]);
+                continue;
+            };
+            for (number, piece) in (1..).zip(pieces) {
+                let [from, to] = piece.between.map(id);
+                add([Cell::Count(number), Cell::Length(piece.length), from, to]);
+            }
+        }
+        rows
+    }
+}
+
+impl From<Option<Value>> for Cell {
+    fn from(value: Option<Value>) -> Self {
+        match value {
+            Some(Value::Text(text)) if !text.is_empty() => Cell::Text(text),
+            Some(Value::Number(number)) => Cell::Length(number),
+            Some(Value::Error) => Cell::Error,
+            _ => Cell::Empty,
+        }
+    }
+}
+
+impl Cell {
+    fn written(&self, empty: &str, quote: impl Fn(&str) -> String) -> String {
+        match self {
+            Cell::Empty => empty.into(),
+            Cell::Count(count) => count.to_string(),
+            Cell::Length(length) => format_mm(*length),
+            Cell::Text(text) => quote(text),
+            Cell::Error => quote(ERROR),
+        }
+    }
+}
+
+fn write_csv(columns: &[&str], rows: &[Vec<Cell>], output: &mut impl Write) -> io::Result<()> {
+    // A spreadsheet needs the mark only for such text, and a script would take it for part of the first heading.
+    let is_foreign = |cell: &Cell| matches!(cell, Cell::Text(text) if !text.is_ascii());
+    if !columns.concat().is_ascii() || rows.iter().flatten().any(is_foreign) {
+        output.write_all("\u{feff}".as_bytes())?;
+    }
+    write_rows([columns.iter().map(|name| guarded(name))], output)?;
+    write_rows(rows.iter().map(|row| row.iter().map(|cell| cell.written("", guarded))), output)
+}
+
+fn write_json(columns: &[&str], rows: &[Vec<Cell>], output: &mut impl Write) -> io::Result<()> {
+    let quote = |text: &str| serde_json::Value::from(text).to_string();
+    write!(output, r#"{{"rows":["#)?;
+    for (index, row) in rows.iter().enumerate() {
+        let fields =
+            columns.iter().zip(row).map(|(name, cell)| quote(name) + ":" + &cell.written("null", quote));
+        write!(output, "{}{{{}}}", if index == 0 { "" } else { "," }, Vec::from_iter(fields).join(","))?;
+    }
+    writeln!(output, "]}}")
+}

@@ -1,0 +1,154 @@
+//! PDF sheets to scale. If there are several, a key plan comes first.
+
+mod border;
+mod figures;
+mod lettering;
+mod pen;
+pub mod tiles;
+
+use std::io::{self, Write};
+
+use krilla::Document;
+use krilla::geom::Transform;
+use krilla::graphic::Graphic;
+use krilla::metadata::Metadata;
+use krilla::page::PageSettings;
+use rstar::RTree;
+
+use self::border::LIGHT;
+use self::figures::Figure;
+use self::lettering::Lettering;
+use self::pen::{Pen, fill, rectangle};
+use self::tiles::{Reduction, Tile, Tiles, View};
+use super::sheet::{Colour, Sheet, reach};
+use crate::{Area, Shortfall};
+
+const POINTS_PER_MM: f64 = 72.0 / 25.4;
+/// The widths of outlines that print well.
+const THINNEST: f64 = 0.05;
+const THICKEST: f64 = 0.7;
+/// The key plan has so many of the largest shapes, and their labels of at least this size.
+const KEY_SHAPES: usize = 5_000;
+const KEY_FONT: f64 = 1.0;
+const KEY_INK: Colour = Colour([200, 30, 30]);
+
+struct Set<'a> {
+    sheet: &'a Sheet<'a>,
+    /// In the order of drawing.
+    figures: Vec<Figure<'a>>,
+    tiles: Tiles,
+    weight_mm: f64,
+}
+
+pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortfall>> {
+    let (options, layers) = (sheet.options, sheet.layers_by(|print| print.tier()));
+    let figures =
+        layers.iter().flat_map(|layer| layer.prints.iter().map(|print| Figure { print, ink: layer.ink }));
+    let figures = Vec::from_iter(figures);
+    let areas = Vec::from_iter(figures.iter().map(|figure| reach(figure.print)));
+    let tiles = Tiles::new(sheet.extent(), &areas, options.paper, options.scale)?;
+    let set = Set { sheet, figures, tiles, weight_mm: sheet.line_weight_mm() };
+
+    let (mut document, mut lettering) = (Document::new(), Lettering::new());
+    let release = options.release.as_ref().map(ToString::to_string).unwrap_or_default();
+    document.set_metadata(
+        Metadata::new().creator("Loft".into()).title(options.title.clone()).description(release),
+    );
+    let [width, height] = options.paper.size().map(|side| (side * POINTS_PER_MM) as f32);
+    let mut add_page = |draw: &mut dyn FnMut(&mut Pen)| {
+        let mut page =
+            document.start_page_with(PageSettings::from_wh(width, height).expect("paper has a size"));
+        let mut surface = page.surface();
+        surface.push_transform(&Transform::from_scale(POINTS_PER_MM as f32, POINTS_PER_MM as f32));
+        draw(&mut Pen { surface: &mut surface, lettering: &mut lettering });
+        surface.pop();
+    };
+    if set.tiles.filled.len() > 1 {
+        add_page(&mut |pen| set.key_plan(pen));
+    }
+    let mut key = None;
+    for index in 0..set.tiles.filled.len() {
+        add_page(&mut |pen| {
+            let key = key.get_or_insert_with(|| set.small_key(pen));
+            set.tile(pen, index, key);
+        });
+    }
+    output.write_all(&document.finish().map_err(|error| io::Error::other(error.to_string()))?)?;
+    Ok(lettering.missing.map(Shortfall::Font))
+}
+
+impl Set<'_> {
+    fn outline(&self, tile: Tile, view: View) -> krilla::geom::PathBuilder {
+        rectangle(self.tiles.corners(tile).map(|corner| view.at(corner)))
+    }
+
+    fn key_plan(&self, pen: &mut Pen) {
+        let (paper, [middle, size]) = (self.sheet.options.paper, self.tiles.span());
+        let least = (size[0] / paper.frame()[0]).max(size[1] / paper.frame()[1]);
+        let unit =
+            Reduction::usual().map(|it| f64::from(it.0)).find(|unit| unit * 20.0 > least).unwrap_or(1.0);
+        let frame @ [low, high] = border::frame(paper);
+        let centre = [0, 1].map(|axis| low[axis].midpoint(high[axis]));
+        let view = View::putting(middle, centre, (least / unit + 0.5).ceil() * unit);
+
+        let mut largest = Vec::from_iter(0..self.figures.len());
+        largest.sort_by_cached_key(|&it| {
+            -Area::between(self.figures[it].print.ends()).size().iter().sum::<i64>()
+        });
+        largest.truncate(KEY_SHAPES);
+        largest.sort_unstable();
+        pen.within(frame, |pen| {
+            largest.iter().for_each(|&it| self.figures[it].draw(pen, view, THINNEST));
+            largest.iter().for_each(|&it| self.figures[it].label(pen, view, KEY_FONT));
+        });
+        for (number, &(tile, _)) in (1..).zip(&self.tiles.filled) {
+            let [[left, top], [right, bottom]] = self.tiles.corners(tile).map(|corner| view.at(corner));
+            let (centre, font) =
+                ([left.midpoint(right), top.midpoint(bottom)], ((bottom - top) / 2.0).min(8.0));
+            pen.rule(self.outline(tile, view), LIGHT);
+            pen.write(&format!("{number}"), centre, font, KEY_INK);
+        }
+        border::coordinates(pen, paper, view);
+        border::title_block(pen, self.sheet, view, "Key plan");
+    }
+
+    /// The outlines of all the tiles, which every title block shares.
+    fn small_key(&self, pen: &mut Pen) -> Graphic {
+        let (view, mut stream) =
+            (border::key_view(self.sheet.options.paper, &self.tiles), pen.surface.stream_builder());
+        let mut surface = stream.surface();
+        let mut pen = Pen { surface: &mut surface, lettering: pen.lettering };
+        self.tiles.filled.iter().for_each(|&(tile, _)| pen.rule(self.outline(tile, view), THINNEST));
+        surface.finish();
+        Graphic::new(stream.finish(), false)
+    }
+
+    fn tile(&self, pen: &mut Pen, index: usize, key: &Graphic) {
+        let (paper, &(tile, ref shapes)) = (self.sheet.options.paper, &self.tiles.filled[index]);
+        let (view, frame) = (self.tiles.view(tile), border::frame(paper));
+        let figures = || shapes.iter().map(|&it| &self.figures[it]);
+        let taken = RTree::bulk_load(figures().filter_map(|figure| figure.footprint(view)).collect());
+        let weight = (self.weight_mm / view.times).clamp(THINNEST, THICKEST);
+        pen.within(frame, |pen| {
+            figures().for_each(|figure| figure.draw(pen, view, weight));
+            figures().for_each(|figure| figure.dimension(pen, view, frame, &taken));
+            figures().for_each(|figure| figure.label(pen, view, 0.0));
+        });
+        border::coordinates(pen, paper, view);
+        border::neighbours(pen, paper, &self.tiles, tile);
+        border::title_block(
+            pen,
+            self.sheet,
+            view,
+            &format!("Sheet {} of {}", index + 1, self.tiles.filled.len()),
+        );
+        if self.tiles.filled.len() > 1 {
+            pen.draw(
+                self.outline(tile, border::key_view(paper, &self.tiles)),
+                Some(fill(KEY_INK, 1.0)),
+                None,
+            );
+            pen.surface.draw_graphic(key.clone());
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Bills of a layout that is worked out by hand.
+//!
+//! | pipe | drawn | taken off | left |
+//! |---|---|---|---|
+//! | P1 | 800 | a valve from 265 to 535, and a flange on to 585 | 265 + 215 = 480 |
+//! | P2 | 2,200 | a tee from 1,135 to 1,265, and a flange from 1,250 to 1,300 | 1,135 + 900 = 2,035 |
+//! | P3 | 1,000 | half of the tee, to which only P2 is tied | 935 |
+//! | P4 | 600 by 800, so 1,000 | the last 200 of its 800 are in a pump | 750 |
+//! | X | 1,000 | nothing: it only crosses the valve | 1,000 |
+
+use loft_exchange::{Bill, Imprint, Listing, Shortfall, Stock};
+
+use super::*;
+
+const SPOOL: &str = include_str!("spool.jsonl");
+
+fn live(layout: &Layout) -> Stock<'_> {
+    Stock { layout, release: None, part: None }
+}
+
+fn rows(
+    stock: &Stock,
+    since: Option<&Stock>,
+    query: Option<&str>,
+    by: &str,
+    listing: Listing,
+) -> Vec<String> {
+    let mut file = Vec::new();
+    let bill = Bill::new(query.map(|it| it.parse().unwrap()), by, listing, false).unwrap();
+    bill.write(stock, since, &mut file).unwrap();
+    String::from_utf8(file).unwrap().lines().map(Into::into).collect()
+}
+
+#[test]
+fn totals_and_pieces_are_as_worked_out_by_hand() {
+    let (layout, _) = open("spool.jsonl", SPOOL);
+    assert_eq!(
+        rows(&live(&layout), None, None, "", Listing::Totals),
+        [
+            "kind,part,bore,quantity,length_mm",
+            "flange,FL,,2,",
+            "pipe,ST-25,25,2,1685",
+            "pipe,ST-50,50,3,3515",
+            "pump,PU,,1,",
+            "tee,TE,,1,",
+            "valve,'=V,,1,"
+        ]
+    );
+    assert_eq!(
+        rows(&live(&layout), None, None, "system", Listing::Cuts),
+        [
+            "system,part,bore,id,piece,length_mm,from_fitting,to_fitting",
+            "ballast,ST-50,50,P1,1,265,,V1",
+            "ballast,ST-50,50,P1,2,215,F1,",
+            "ballast,ST-50,50,P2,1,1135,,T1",
+            "ballast,ST-50,50,P2,2,900,F2,",
+            "bilge,ST-25,25,P3,1,935,T1,",
+            "bilge,ST-25,25,P4,1,750,,PU",
+            "fuel,ST-50,50,X,1,1000,,"
+        ]
+    );
+}
+
+#[test]
+fn two_regions_or_released_parts_count_everything_once_wherever_they_meet() {
+    let (layout, _) = open("spool.jsonl", SPOOL);
+    let whole = rows(&live(&layout), None, None, "id", Listing::Totals).split_off(1);
+    for border in (0..=3000).step_by(50) {
+        let halves = [-9000, 9000].map(|far| format!("touches({far},-9000,{border},9000)"));
+        let asked = |half: &String| rows(&live(&layout), None, Some(half), "id", Listing::Totals);
+        let released = |half: &String| {
+            rows(
+                &Stock { part: Some(&half.parse().unwrap()), ..live(&layout) },
+                None,
+                None,
+                "id",
+                Listing::Totals,
+            )
+        };
+        for bills in [halves.each_ref().map(asked), halves.each_ref().map(released)] {
+            let mut both = bills.map(|mut rows| rows.split_off(1)).concat();
+            both.sort();
+            assert_eq!(both, whole, "{border}");
+        }
+    }
+}
+
+#[test]
+fn a_difference_has_only_what_changed_and_names_both_releases() {
+    let (old, _) = open("spool.jsonl", SPOOL);
+    let (new, _) = open("spool.jsonl", SPOOL.replace("3000", "2900").replace(r#""TE""#, r#""TF""#));
+    let named = |layout, name: &str| Stock {
+        release: Some(Imprint { name: name.into(), digest: name.repeat(2) }),
+        ..live(layout)
+    };
+    assert_eq!(
+        rows(&named(&new, "b"), Some(&named(&old, "a")), None, "", Listing::Totals)[1..],
+        [
+            "pipe,ST-50,50,0,-100,3,3515,3,3415,b,bb,a,aa",
+            "tee,TE,,-1,,1,,0,,b,bb,a,aa",
+            "tee,TF,,1,,0,,1,,b,bb,a,aa"
+        ]
+    );
+}
+
+#[test]
+fn a_length_that_cannot_be_known_is_no_number() {
+    let (layout, _) = open("spool.jsonl", SPOOL.replace("-500", "null"));
+    let (bill, mut file) = (Bill::new(None, "", Listing::Totals, true).unwrap(), Vec::new());
+    assert_eq!(
+        bill.write(&live(&layout), None, &mut file).unwrap().shortfall,
+        Some(Shortfall::Unmeasured(1))
+    );
+    assert_eq!(
+        serde_json::from_slice::<serde_json::Value>(&file).unwrap()["rows"][2],
+        serde_json::json!({"kind": "pipe", "part": "ST-50", "bore": 50, "quantity": 3, "length_mm": "#error"})
+    );
+}

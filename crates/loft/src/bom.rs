@@ -1,0 +1,91 @@
+//! `loft bom`: bills of materials and cut lists.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, anyhow};
+use loft_exchange::{Bill, Listing, Shortfall, Stock};
+
+use crate::export::{Part, layout_from, write_to};
+use crate::release::parse_name;
+use crate::remote::{Target, advising};
+use crate::terminal::exit_status;
+
+/// Write the bill of materials or the cut list as CSV. A pipe's length is less the fittings that sit on it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Count this release [default: the live layout]
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    release: Option<String>,
+    /// Give the difference in quantities from this release
+    #[arg(long, value_name = "NAME", value_parser = parse_name, conflicts_with = "cuts")]
+    since: Option<String>,
+    /// List each piece of pipe, in place of totals
+    #[arg(long)]
+    cuts: bool,
+    /// Group by these attributes first, such as system,material
+    #[arg(long, value_name = "ATTRIBUTES")]
+    by: Vec<String>,
+    #[command(flatten)]
+    part: Part,
+    /// Use no cluster, and take the layout from any file that `loft import` reads
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "site", "release", "since", "no_sync"])]
+    from: Vec<PathBuf>,
+    /// Count what this site has now, without waiting for other sites
+    #[arg(long)]
+    no_sync: bool,
+    /// Write JSON
+    #[arg(long)]
+    json: bool,
+    /// The file to write [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+struct Written {
+    file: Vec<u8>,
+    is_empty: bool,
+    shortfall: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Written { file, is_empty, shortfall } =
+        if args.from.is_empty() { fetch(&args) } else { count(&args) }?;
+    write_to(args.output.as_deref(), |output: &mut dyn Write| output.write_all(&file))?;
+    if is_empty {
+        eprintln!("loft: there is nothing to count there");
+    }
+    Ok(exit_status(shortfall.inspect(|it| eprintln!("loft: {it}")).is_none()))
+}
+
+fn count(args: &Args) -> Result<Written> {
+    let listing = if args.cuts { Listing::Cuts } else { Listing::Totals };
+    let bill =
+        Bill::new(args.part.query(), &args.by.join(","), listing, args.json).map_err(anyhow::Error::msg)?;
+    let (stock, mut file) =
+        (Stock { layout: &layout_from(&args.from)?, release: None, part: None }, Vec::new());
+    let exported = bill.write(&stock, None, &mut file)?;
+    Ok(Written {
+        file,
+        is_empty: exported.shapes == 0,
+        shortfall: exported.shortfall.map(|it| it.to_string()),
+    })
+}
+
+#[tokio::main]
+async fn fetch(args: &Args) -> Result<Written> {
+    let flags = [("cuts", args.cuts), ("json", args.json), ("sync", !args.no_sync && args.release.is_none())];
+    let mut asked = flags.map(|(name, is_set)| (name, is_set.to_string())).to_vec();
+    asked.extend((!args.by.is_empty()).then(|| ("by", args.by.join(","))));
+    asked.extend(args.part.query().map(|query| ("where", query.to_string())));
+    asked.extend(args.release.clone().map(|name| ("release", name)));
+    asked.extend(args.since.clone().map(|name| ("since", name)));
+    let answer = args.target.clone().open().await?.call(|node| node.get("bom").query(&asked)).await;
+    let answer = answer.map_err(|error| anyhow!(advising(&error, Some("--no-sync"))))?;
+    let header = |name: &str| Some(answer.headers().get(name)?.to_str().ok()?.to_owned());
+    let (is_empty, shortfall) = (header("loft-shapes").as_deref() == Some("0"), header(Shortfall::HEADER));
+    Ok(Written { file: answer.bytes().await?.into(), is_empty, shortfall })
+}

@@ -1,0 +1,58 @@
+//! Papers for the shop, by the commands and by the API.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Cluster, loft};
+
+const SPOOL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../exchange/tests/files/spool.jsonl");
+
+#[test]
+fn the_command_and_the_api_give_the_same_papers_and_each_names_its_release() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let bytes = |args: &[&str]| {
+        let output = loft().args(args).arg("--cluster").arg(cluster.path()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    };
+    let run = |line: &str| String::from_utf8_lossy(&bytes(&Vec::from_iter(line.split(' ')))).into_owned();
+    let release = |name: &str| {
+        let problems = cluster.dir().join("problems.json");
+        let listed = loft().args(["problems", "--json", "--cluster"]).arg(cluster.path()).output().unwrap();
+        std::fs::write(&problems, listed.stdout).unwrap();
+        let made =
+            bytes(&["release", "create", name, "--json", "--accept-listed", problems.to_str().unwrap()]);
+        serde_json::from_slice::<Value>(&made).unwrap()["digest"].as_str().unwrap().to_owned()
+    };
+    bytes(&["import", SPOOL]);
+    let (api, bill) = (Api::at(&cluster, "a-1"), run("bom"));
+    assert!(bill.contains("\r\npipe,ST-50,50,3,3515\r\n"), "{bill}");
+    assert_eq!(loft().args(["bom", "--from", SPOOL]).output().unwrap().stdout, bill.as_bytes());
+    assert_eq!(api.text("bom?cuts=true&by=system", None), (200, run("bom --cuts --by system")));
+
+    let first = release("r1");
+    cluster.copy("a").sync().save(json!({"op": "set", "values": {"X.y2": 600}}));
+    let second = release("r2");
+    assert!(
+        run("bom --release r1 --where id=X").ends_with(&format!("\r\npipe,ST-50,50,1,1000,r1,{first}\r\n"))
+    );
+    let change = format!("since_digest\r\npipe,ST-50,50,0,100,3,3515,3,3615,r2,{second},r1,{first}\r\n");
+    assert!(run("bom --release r2 --since r1").ends_with(&change));
+    assert_eq!(api.get("bom?since=r1&json=true")["rows"][0]["length_mm"], 100);
+    for format in ["svg", "dxf", "drawio", "csv", "pdf"] {
+        let imprint = format!("release r1 digest {first}");
+        assert!(run(&format!("release export r1 --format {format}")).contains(&imprint), "{format}");
+    }
+    let sheets = run("release export r1 --format pdf --paper A4 --scale 1:10");
+    assert!(sheets.contains("/Count 5"), "a key plan and four sheets");
+    assert_eq!(api.text("releases/r1/export?format=pdf&paper=A4&scale=1:10", None), (200, sheets));
+    for wrong in [
+        "export?format=pdf&paper=B5",
+        "export?format=pdf&scale=0",
+        "bom?by=sytsem",
+        "bom?by=quantity",
+        "bom?cuts=true&since=r1",
+    ] {
+        api.expect(400, wrong, None);
+    }
+    api.expect(404, "bom?release=r3", None);
+}

@@ -1,0 +1,75 @@
+//! The route for bills of materials and cut lists, of the live layout or of releases.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::response::Response;
+use axum::routing::get;
+use loft_api::{Call, Download, Problem, layout_for_export};
+use loft_exchange::{Bill, Listing, Stock};
+use loft_layout::Layout;
+use loft_release::Release;
+
+use super::releases::{Snapshot, find, layout_turn};
+use super::{aside, catch_up};
+use crate::process::Node;
+
+pub(super) fn routes() -> Router<Arc<Node>> {
+    Router::new().route("/layouts/{layout}/bom", get(bom))
+}
+
+enum Source {
+    Live(Box<Layout>),
+    Released(Box<Release>, Snapshot),
+}
+
+impl Source {
+    async fn released(node: &Node, name: &str) -> Result<Self, Problem> {
+        let release = find(node, name).await?;
+        let snapshot = Snapshot::of(node, release.contents.state).await?;
+        Ok(Self::Released(release.into(), snapshot))
+    }
+
+    fn load(self) -> Result<(Layout, Option<Release>), Problem> {
+        match self {
+            Self::Live(layout) => Ok((*layout, None)),
+            Self::Released(release, snapshot) => Ok((snapshot.load()?, Some(*release))),
+        }
+    }
+}
+
+fn stock((layout, release): &(Layout, Option<Release>)) -> Stock<'_> {
+    let release = release.as_ref();
+    Stock { layout, release: release.map(Release::imprint), part: release.and_then(|it| it.part.as_ref()) }
+}
+
+async fn bom(mut call: Call, State(node): State<Arc<Node>>) -> Result<Response, Problem> {
+    let (release, since) = (call.take_text("release")?, call.take_text("since")?);
+    let (listing, stem) =
+        if call.take_flag("cuts")? { (Listing::Cuts, "cuts") } else { (Listing::Totals, "bom") };
+    let by = call.take_text("by")?.unwrap_or_default();
+    let bill =
+        Bill::new(call.take_part()?, &by, listing, call.take_flag("json")?).map_err(Problem::malformed)?;
+    let (source, turn) = match &release {
+        Some(name) => {
+            catch_up(&node, &mut call).await?;
+            let turn = layout_turn(&node).await;
+            (Source::released(&node, name).await?, turn)
+        }
+        None => {
+            let layout = layout_for_export(&crate::live::of(&node), &mut call, std::mem::take).await?;
+            (Source::Live(layout.into()), layout_turn(&node).await)
+        }
+    };
+    let since = match since {
+        Some(name) => Some(Source::released(&node, &name).await?),
+        None => None,
+    };
+    let written = aside::light(move || {
+        let _turn = turn;
+        let (now, since) = (source.load()?, since.map(Source::load).transpose()?);
+        Download::of_bill(&bill, &stock(&now), since.as_ref().map(stock).as_ref())
+    });
+    Ok(written.await?.send(stem))
+}
