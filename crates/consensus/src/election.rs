@@ -51,7 +51,7 @@ pub(crate) struct ElectionTimer {
     /// The silence up to which a rival is waited for. That is allowed once a timeout: one that can send but not hear
     /// must not hold us off.
     courtesy_ticks: Option<usize>,
-    /// The longest silence that the leader has lately come back from, as on a loaded machine or a full line.
+    /// The longest silence that a leader has lately come back from, as on a loaded machine or a full line.
     lapse_ticks: usize,
 }
 
@@ -92,8 +92,11 @@ impl ElectionTimer {
         self.patience = (self.patience + 1).min(MAX_PATIENCE);
     }
 
-    pub fn leader_heard(&mut self, lapse_ticks: usize) {
+    pub fn note_lapse(&mut self, lapse_ticks: usize) {
         self.lapse_ticks = self.lapse_ticks.max(lapse_ticks);
+    }
+
+    pub fn leader_heard(&mut self) {
         if self.patience > 1 || self.courtesy_ticks.is_some() {
             self.patience = 1;
             self.restart();

@@ -102,6 +102,10 @@ impl Replica {
         self.node.raft.election_elapsed
     }
 
+    pub fn end_silence(&mut self) {
+        self.node.raft.election_elapsed = 0;
+    }
+
     pub fn tick(&mut self) {
         self.node.raft.election_elapsed = self.silent_ticks().min(NEVER_TICKS / 2);
         self.node.tick();
@@ -110,7 +114,7 @@ impl Replica {
 
     /// Starts a pre-vote. All records must be on disk.
     pub fn campaign(&mut self) {
-        self.node.raft.election_elapsed = 0;
+        self.end_silence();
         self.node.advance_apply();
         self.node.campaign().expect("a campaign is never refused");
         self.drain();

@@ -12,7 +12,6 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::rejoining::Phase;
-use self::standing::Heard;
 use crate::durable::Durable;
 use crate::election::{ElectionTimer, TICK_US};
 use crate::log::EntryId;
@@ -41,7 +40,10 @@ pub struct Consensus {
     ticked_us: u64,
     ticks: u64,
     next_ask_tick: u64,
-    heard: Option<Heard>,
+    /// The last word from any leader.
+    heard_tick: Option<u64>,
+    /// The last word from each server, if it led then.
+    led_ticks: Vec<Option<u64>>,
     /// The servers whose trial votes have yet to be counted, each with its term.
     backers: BTreeMap<usize, u64>,
     is_fit: bool,
@@ -80,6 +82,7 @@ impl Consensus {
         let mut consensus = Consensus {
             me,
             holders: vec![EntryId::default(); sites.len()],
+            led_ticks: vec![None; sites.len()],
             sites,
             replica: Replica::new(me, durable),
             timer: ElectionTimer::new(rng.next_u64()),
@@ -90,7 +93,7 @@ impl Consensus {
             ticked_us: now_us,
             ticks: 0,
             next_ask_tick: 0,
-            heard: None,
+            heard_tick: None,
             backers: BTreeMap::new(),
             is_fit: true,
             disk_tick: 0,
@@ -112,6 +115,10 @@ impl Consensus {
         self.learn(&message.incarnations);
         let known = &self.replica.header().incarnations;
         let is_current = [from, self.me].iter().all(|&server| message.incarnations[server] == known[server]);
+        // One that has restarted was not merely silent.
+        if matches!(message.body, Body::Ask { .. }) {
+            self.led_ticks[from] = None;
+        }
         match message.body {
             Body::Outdated => {}
             _ if !is_current => self.replica.send(from, Body::Outdated),
@@ -124,6 +131,7 @@ impl Consensus {
             Body::Raft { term, call } => self.step(from, term, call),
             Body::Holds(last) => self.note_holder(from, last),
         }
+        self.note_word(from);
         self.advance_phase();
         self.count_holders();
     }
@@ -235,9 +243,7 @@ impl Consensus {
                 self.backers.insert(from, term);
                 return self.count_backers();
             }
-            (_, Call::Append { .. } | Call::Heartbeat { .. }) if term >= self.term() => {
-                self.hear_leader(term)
-            }
+            (_, Call::Append { .. } | Call::Heartbeat { .. }) if term >= self.term() => self.hear_leader(),
             _ => {}
         }
         self.replica.step(from, term, call);

@@ -14,13 +14,6 @@ const MAKING_WAY_TICKS: u64 = 200;
 /// One that is unfit stands only after this much silence, since it may have the only log that can win.
 const UNFIT_TICKS: usize = 200;
 
-/// The last word from a leader.
-#[derive(Clone, Copy)]
-pub(super) struct Heard {
-    term: u64,
-    tick: u64,
-}
-
 impl Consensus {
     /// Stops leading, and leaves the next few elections to the others.
     pub fn make_way(&mut self) {
@@ -46,11 +39,18 @@ impl Consensus {
         self.leader().is_some_and(|leader| leader == self.me || is_leased)
     }
 
-    pub(super) fn hear_leader(&mut self, term: u64) {
-        let last = self.heard.replace(Heard { term, tick: self.ticks }).filter(|last| last.term == term);
-        let lapse_ticks = last.map(|last| (self.ticks - last.tick) as usize);
+    pub(super) fn hear_leader(&mut self) {
+        self.heard_tick = Some(self.ticks);
+        self.timer.leader_heard();
+    }
+
+    /// Learns how long a leader can be silent and yet alive, even from one that has been replaced meanwhile.
+    pub(super) fn note_word(&mut self, from: usize) {
+        let now = (self.leader() == Some(from)).then_some(self.ticks);
+        let last = std::mem::replace(&mut self.led_ticks[from], now);
+        let lapse_ticks = last.map(|last| (self.ticks - last) as usize);
         // A longer one was a cut, which says nothing of the next silence.
-        self.timer.leader_heard(lapse_ticks.filter(|&it| it <= QUORUM_TICKS).unwrap_or(0));
+        self.timer.note_lapse(lapse_ticks.filter(|&it| it <= QUORUM_TICKS).unwrap_or(0));
     }
 
     /// Avoids split votes: of those that time out together, only the best log, then the lowest number, goes on.
@@ -65,7 +65,7 @@ impl Consensus {
 
     /// Counts the trial votes that have come, unless the leader may only have stalled.
     pub(super) fn count_backers(&mut self) {
-        if self.heard.is_none_or(|heard| self.ticks - heard.tick >= self.timer.stall_ticks() as u64) {
+        if self.heard_tick.is_none_or(|tick| self.ticks - tick >= self.timer.stall_ticks() as u64) {
             for (backer, term) in std::mem::take(&mut self.backers) {
                 self.replica.step(backer, term, Call::Vote { trial: true, granted: true });
             }
@@ -84,6 +84,10 @@ impl Consensus {
                 self.replica.stand_down();
             }
             return;
+        }
+        // A vote leaves only once it is on disk, so the wait for its result begins then.
+        if !is_synced && self.leader().is_none() {
+            self.replica.end_silence();
         }
         let silent_ticks = self.replica.silent_ticks();
         let is_due = self.sites.len() == 1

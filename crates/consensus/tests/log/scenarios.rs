@@ -68,6 +68,33 @@ fn stalls_that_grow_as_on_a_loaded_machine_never_change_the_leader() {
 }
 
 #[test]
+fn a_leader_that_is_replaced_and_comes_back_teaches_the_others_to_wait() {
+    for seed in 0..20 {
+        let (mut cluster, _) = settled(&[3, 3, 3], seed);
+        for _ in 0..10 {
+            let leader = cluster.leader().unwrap();
+            cluster.servers[leader].paused_until_ms = cluster.now_ms + 700;
+            cluster.run(3000);
+        }
+        // The first to stall has not seen that happen, so it may replace the second.
+        assert!(cluster.leaders.len() <= 3, "seed {seed}: {:?}", cluster.leaders);
+    }
+}
+
+#[test]
+fn voters_with_slow_disks_give_their_candidate_time_to_win() {
+    let terms = (0..20).map(|seed| {
+        let (mut cluster, leader) = settled(&[3, 3, 3], seed);
+        cluster.weather.extra_sync_ms = 1500;
+        cluster.crash(leader);
+        cluster.run_until(|cluster| cluster.leader().is_some()).unwrap();
+        cluster.leaders.keys().max().unwrap() - cluster.leaders.keys().min().unwrap()
+    });
+    let terms: Vec<u64> = terms.collect();
+    assert!(terms.iter().sum::<u64>() <= 4 * 20, "{terms:?}");
+}
+
+#[test]
 fn a_line_that_holds_everything_up_now_and_then_never_changes_the_leader() {
     for least_ms in [10, 40, 150] {
         let (mut cluster, _) = settled(&[3, 3, 3], least_ms);
