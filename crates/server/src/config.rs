@@ -46,7 +46,7 @@ pub struct Config {
     pub join_wait_us: u64,
     /// How long without an arbiter before copies are told that the site is cut off.
     pub cut_off_us: u64,
-    /// How long a change to the register waits for its ruling.
+    /// How long a change to the register waits for its ruling with no majority in reach.
     pub change_timeout_us: u64,
     /// How long an edit may take to reach a server and still be settled in priority order.
     pub grace_us: u64,

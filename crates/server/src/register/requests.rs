@@ -9,10 +9,14 @@ use crate::message::Message;
 use crate::{Action, Notice};
 
 const MAX_WAITING: usize = 64;
+/// Where a ruling can be expected, a change outwaits elections and slow disks for this many timeouts.
+const HOPEFUL_TIMEOUTS: u64 = 3;
 
 struct Waiting {
     change: Change,
     since_us: u64,
+    /// When a ruling could last be expected, or else when it was asked for.
+    hopeful_us: u64,
     /// The arbiter that was known when it was last sent, and when that was.
     sent: Option<(Option<usize>, u64)>,
 }
@@ -30,15 +34,19 @@ impl Requests {
         {
             answer(cx, change.id, Err(RegisterError::Unavailable));
         } else {
-            self.0.push(Waiting { change, since_us: cx.now_us(), sent: None });
+            self.0.push(Waiting { change, since_us: cx.now_us(), hopeful_us: cx.now_us(), sent: None });
         }
     }
 
     /// Returns the changes for this server's own office, if it is the arbiter.
     pub fn poll(&mut self, cx: &mut Context, arbiter: Option<usize>) -> Vec<Change> {
         let mut own = Vec::new();
-        self.0.retain_mut(|Waiting { change, since_us, sent }| {
-            let is_late = cx.since(*since_us) >= cx.config.change_timeout_us;
+        self.0.retain_mut(|Waiting { change, since_us, hopeful_us, sent }| {
+            if can_expect_ruling(cx) {
+                *hopeful_us = cx.now_us();
+            }
+            let is_late = cx.since(*hopeful_us) >= cx.config.change_timeout_us
+                || cx.since(*since_us) >= HOPEFUL_TIMEOUTS * cx.config.change_timeout_us;
             let outcome = cx.replica.ledger().rulings.register.outcome(change.id);
             if let Some(outcome) = outcome.or(is_late.then_some(Err(RegisterError::NoArbiter))) {
                 answer(cx, change.id, outcome);
@@ -56,6 +64,13 @@ impl Requests {
         });
         own
     }
+}
+
+/// Whether it reaches a majority of the voters, and could log what they rule.
+fn can_expect_ruling(cx: &Context) -> bool {
+    let voters = &cx.panel().voters;
+    let reached = voters.iter().filter(|&&voter| voter == cx.config.me || cx.reaches(voter));
+    !cx.cannot_log() && 2 * reached.count() > voters.len()
 }
 
 /// A server that does not vote may not know the arbiter, and so asks every peer. Only the one in office takes it.

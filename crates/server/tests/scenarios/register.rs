@@ -41,6 +41,22 @@ fn a_change_outlives_its_arbiter_and_reaches_an_empty_disk() {
 }
 
 #[test]
+fn a_change_outwaits_slow_disks_and_an_election_on_them() {
+    for size in [1, 3] {
+        let mut cluster = Cluster::new(size, size);
+        let arbiter = cluster.arbiter().unwrap();
+        cluster.nodes.iter_mut().for_each(|node| node.stalled = Some(loft_server::Lane::Log));
+        if size > 1 {
+            cluster.crash(arbiter);
+        }
+        let id = cluster.ask((arbiter + 3) % (size * size), create("a/x", "1"));
+        cluster.run(7 * SECOND);
+        cluster.nodes.iter_mut().for_each(|node| node.stalled = None);
+        assert_eq!(cluster.outcome(id), Ok(1));
+    }
+}
+
+#[test]
 fn a_site_that_is_cut_off_is_told_that_there_is_no_arbiter() {
     let mut cluster = Cluster::new(3, 3);
     cluster.isolate(&[0, 1, 2]);
