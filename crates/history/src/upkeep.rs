@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 
 use loft_layout::Id;
 
@@ -20,6 +20,8 @@ const WHOLE_SHARE: u64 = 4;
 const MAX_MERGED: usize = 32;
 
 type Numbered = (u64, Arc<Segment>);
+/// Some segments to rewrite, and as what.
+type Chore = (Detail, Vec<Numbered>);
 
 impl History {
     /// Does what its limits call for at this time. Call it every few seconds.
@@ -39,9 +41,30 @@ impl History {
         // One a call, so that an upgrade holds nothing up.
         let is_outdated =
             |(_, it): &&Numbered| it.footer.has_format_1() && it.footer.detail != Detail::Remains;
-        let mut upgrade =
+        let upgrade =
             state.segments.iter().rfind(is_outdated).map(|it| (it.1.footer.detail, vec![it.clone()]));
-        while let Some((detail, sources)) = upgrade.take().or_else(|| self.next_chore(&mut state, now_us)) {
+        self.do_chores(state, upgrade, Some(now_us))
+    }
+
+    /// Waits until it is within its budget. Call it before adding more of the past, which can come faster than it is tidied.
+    pub fn make_room(&self) -> io::Result<()> {
+        // One segment too many is usual between two tidyings, and fits in the reserve.
+        let held_bytes = self.lock().segment_bytes();
+        if !self.limits.is_full(held_bytes.saturating_sub(self.limits.recent_bytes())) {
+            return Ok(());
+        }
+        let _upkeep = self.upkeep.lock().expect("a panic ends the process");
+        self.do_chores(self.lock(), None, None)
+    }
+
+    /// Without the time, it does only what the budget calls for.
+    fn do_chores<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        mut first: Option<Chore>,
+        now_us: Option<u64>,
+    ) -> io::Result<()> {
+        while let Some((detail, sources)) = first.take().or_else(|| self.next_chore(&mut state, now_us)) {
             drop(state);
             let mut rewrite = Rewrite::default();
             let failure = sources.iter().find_map(|(number, segment)| {
@@ -51,7 +74,10 @@ impl History {
                 }
                 rewrite.take(*number, segment, detail).err().map(|error| (*number, error))
             });
-            if detail == Detail::Whole && rewrite.rows.newest_us == 0 {
+            if detail == Detail::Whole
+                && rewrite.rows.newest_us == 0
+                && let Some(now_us) = now_us
+            {
                 rewrite.rows.newest_us = now_us.max(1);
             }
             let file = rewrite.finish(detail)?;
@@ -64,10 +90,11 @@ impl History {
         Ok(())
     }
 
-    /// The segments to rewrite next, and as what.
-    fn next_chore(&self, state: &mut State, now_us: u64) -> Option<(Detail, Vec<Numbered>)> {
+    fn next_chore(&self, state: &mut State, now_us: Option<u64>) -> Option<Chore> {
         // Rulings have no time, so a segment of nothing else is given today's.
-        if let Some(undated) = state.with_detail(Detail::Whole).find(|(_, it)| it.footer.newest_us == 0) {
+        if now_us.is_some()
+            && let Some(undated) = state.with_detail(Detail::Whole).find(|(_, it)| it.footer.newest_us == 0)
+        {
             return Some((Detail::Whole, vec![undated.clone()]));
         }
         let limits = self.limits;
@@ -88,7 +115,7 @@ impl History {
             state.crowded_out.join(&oldest.1.footer.coverage.with_all_before());
             state.wanted_back = state.wanted_back.without(&state.crowded_out);
         }
-        let is_due = is_full || limits.has_expired(oldest.1.footer.newest_us, now_us);
+        let is_due = is_full || now_us.is_some_and(|it| limits.has_expired(oldest.1.footer.newest_us, it));
         is_due
             .then(|| (Detail::Remains, state.with_detail(Detail::Remains).chain([oldest]).cloned().collect()))
     }

@@ -369,6 +369,19 @@ fn short_of_room_drags_are_thinned_before_anything_is_forgotten() {
 }
 
 #[test]
+fn a_past_that_comes_all_at_once_keeps_to_the_budget_with_no_tidying() {
+    let (past, (_folder, history)) = (Past::of_drags(500), recorded(&[], 1 << 16));
+    for some in past.items.chunks(7) {
+        history.make_room().unwrap();
+        history.record(some).unwrap();
+        assert!(history.size_bytes() <= 1 << 16);
+    }
+    let answer = history.ask(&Question { fold: true, ..about("S3") }).unwrap();
+    assert_eq!((answer.changes.len(), answer.forgotten_us), (51, None));
+    assert!(answer.thinned_us.is_some() && history.missing(&past.vector).is_empty());
+}
+
+#[test]
 fn a_shape_made_before_the_retention_is_found_for_as_long_as_its_deletion_is_remembered() {
     let (mut past, year_us) = (Past::default(), Limits::within(0).retention_us);
     past.edit(1, SECOND, create("A"));

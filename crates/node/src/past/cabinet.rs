@@ -138,6 +138,7 @@ impl Cabinet for Files {
     }
 
     fn record(&mut self, items: &[Arc<Item>]) -> io::Result<()> {
+        self.stores.history.make_room()?;
         self.stores.history.record(items)
     }
 
@@ -159,7 +160,10 @@ impl Cabinet for Files {
                 history.want_back(&serde_json::from_slice::<Vec<_>>(file)?, self.now_us);
                 Ok(())
             }
-            FileKind::History => history.adopt(file).and_then(|()| history.tidy(self.now_us)),
+            FileKind::History => {
+                history.make_room()?;
+                history.adopt(file).and_then(|()| history.tidy(self.now_us))
+            }
         }
     }
 }
