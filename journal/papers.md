@@ -51,3 +51,6 @@ The ship of 250,000 shapes, in a development build on a loaded machine, from sin
 | cut list | 0.7 | 5.3 MB |
 | 1,051 sheets of A3 at 1:50, with dimensions at a fixed distance | 5.6 | 18 MB |
 | the same with ids, each in its clearest place | 7.4, which took 4.7 by the clock | 18 MB |
+
+Whole commands against one server, by the clock, at a load of about 100 on 32 cores: the live bill 4.1 s, a release's cut list 2.3 s, a difference 5.1 s, and a release's sheets 7.4 s.
+A million shapes have not been timed.
