@@ -110,6 +110,7 @@ pub fn serve_behind(
         max_connections,
         shortcut::no_shortcuts(),
     ));
+    let router = crate::lingering::lingering(router);
     let converse = async move |mut stream: UnixStream| {
         check_peer(&stream, parent)?;
         let mut text = vec![0; stream.read_u32().await? as usize];

@@ -7,6 +7,7 @@ mod authority;
 mod behind;
 mod connector;
 mod early;
+mod lingering;
 mod listener;
 mod outside;
 mod places;

@@ -170,7 +170,7 @@ pub(crate) async fn serve_each(
     shortcuts: Shortcuts,
 ) {
     let (room, spare_room) = (Room::new(max_connections), Room::new(SPARE_CONNECTIONS));
-    let turns = Arc::new(Semaphore::new(1));
+    let (turns, router) = (Arc::new(Semaphore::new(1)), crate::lingering::lingering(router));
     for number in 0.. {
         let (stream, address) = match poll_fn(&mut accept).await {
             Ok(accepted) => accepted,

@@ -223,3 +223,18 @@ fn the_limit_on_a_requests_head_is_exact_however_it_arrives() {
         }
     }
 }
+
+#[test]
+fn a_caller_that_reads_only_after_sending_a_large_body_hears_an_early_refusal() {
+    let (cluster, body) = (Cluster::start(&ONE_SERVER), vec![b' '; 16 << 20]);
+    let made = loft().args(["layout", "create", "side", "--cluster"]).arg(cluster.path()).output().unwrap();
+    assert!(made.status.success(), "{made:?}");
+    let (address, secret) = (&cluster.node("a-1").address, &cluster.file.secret);
+    for route in ["main/import", "main/edits", "side/import", "side/edits"] {
+        let (mut stream, size) = (connect(address), body.len());
+        let head = format!("POST /layouts/{route}?timeout_ms=soon HTTP/1.1\r\nHost: {address}\r\n");
+        write!(stream, "{head}Authorization: Bearer {secret}\r\nContent-Length: {size}\r\n\r\n").unwrap();
+        stream.write_all(&body).expect(route);
+        assert_eq!(status_from(stream), 400, "{route}");
+    }
+}
