@@ -3,7 +3,6 @@
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use futures_util::{FutureExt, TryStreamExt};
 use loft_access::Role;
 use loft_difference::{Deed, Did, Difference, Plan, Question};
 use loft_formats::ObjectWriter;
@@ -76,13 +75,9 @@ impl Planning {
                 (false, _) => ("ready", self.form),
             };
             let answer = describe(&plan, outcome, self.limit);
-            let request = Request::Batch(plan.requests);
             Ok(match form {
-                Form::Draft => (Some(request), answer),
-                Form::Request => (
-                    None,
-                    answer.field("request", &serde_json::to_string(&request).expect("it is plain data")),
-                ),
+                Form::Draft => (Some(Request::Batch(plan.requests)), answer),
+                Form::Request => (None, answer.field("request", &for_editor(layout, plan.requests))),
                 Form::Withheld => (None, answer),
             })
         });
@@ -94,6 +89,14 @@ impl Planning {
             sealed => Ok(Json(answer.optional("draft", sealed))),
         }
     }
+}
+
+/// The edit, and what each attribute that it writes is now. The editor makes it only while those are the same.
+fn for_editor(layout: &Layout, items: Vec<Request>) -> String {
+    let sets =
+        items.iter().filter_map(|it| if let Request::Set { values } = it { Some(values) } else { None });
+    let found = Vec::from_iter(sets.flatten().map(|(name, _)| (name.clone(), layout.get(name))));
+    serde_json::to_string(&(Request::Batch(items), found)).expect("it is plain data")
 }
 
 fn describe(plan: &Plan, outcome: &str, limit: usize) -> ObjectWriter {
@@ -137,15 +140,7 @@ pub async fn apply(
     mut call: Call,
     body: Body,
 ) -> Answer {
-    let planning = match Planning::asked_in(&mut call, seal) {
-        Ok(planning) => planning,
-        Err(refusal) => {
-            // A sender that is cut short would not hear why.
-            let draining = body.into_data_stream().try_for_each(async |_| Ok(()));
-            _ = call.in_time("the request's body", draining.map(Ok)).await;
-            return Err(refusal);
-        }
-    };
+    let planning = Planning::asked_in(&mut call, seal)?;
     call.allow_for_layout(&live).await?;
     let text = call.text(body, MAX_PLAN_BYTES).await?;
     call.allow_for(text.len() as u64);

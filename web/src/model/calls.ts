@@ -270,7 +270,7 @@ export type Calls = {
   paste: [{ text: string; at: Point }, boolean];
   duplicate: [None, boolean];
   selectedNames: [Record<string, never>, string[]];
-  carryOut: [{ label: string; request: string; deeds: Deed[] }, boolean];
+  carryOut: [{ label: string; request: string; deeds: Deed[] }, "done" | "outdated" | "refused"];
   import: [{ text: string }, boolean];
   constrain: [{ recipe: Recipe; gap: string }, boolean];
   define: [{ eq: string }, boolean];

@@ -575,3 +575,18 @@ fn so_does_their_undo_of_a_drag_of_several_linked_shapes() {
     ana.receive(&[]);
     assert_eq!((ana.run("undo"), ana.mm(["A.x", "C.x"])), (Json::Null, [0.0, 600.0]));
 }
+
+#[test]
+fn a_servers_plan_is_outdated_only_by_a_change_to_what_it_writes() {
+    let (mut ana, _) = pair(&["C.x := A.x + B.x"]);
+    let set = loft_layout::Request::Set { values: vec![("A.x".into(), Value::Number(7_000))] };
+    let request = json!([set, [["A.x", Value::Number(0)]]]).to_string();
+    let deed = |shape, x| json!({"shape": shape, "did": "alter", "before": {"x": x}, "after": {"x": x + 7}});
+    let plan = json!({"label": "Take back", "request": request, "deeds": [deed("A", 0), deed("C", 300)]});
+    ana.set("A", "x", "1");
+    assert_eq!(ana.call("carryOut", plan.clone()), "outdated");
+    ana.set("A", "x", "0");
+    ana.set("B", "x", "310");
+    assert_eq!(ana.call("carryOut", plan), "done");
+    assert_eq!(ana.mm(["C.x"]), [317.0]);
+}
