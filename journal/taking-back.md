@@ -34,7 +34,9 @@ A mismatch asks. One wrong outset in 65,536 passes. A shift's row lists all that
 **A shift is not idempotent.** A draft makes a resend safe, but a person who runs the command again would move the block twice. So the edit names its change. A flag "taken back" would be wrong
 after an undo, a take-back of the take-back, or a freeze that held a part. So distances are summed over the change's family, for each attribute. An undo names nothing, and is matched to its
 writer's latest change that went as far the other way. Two people at once write the same values, so the second has no distance. An unsettled one is seen in the live value. If that has been
-nudged as well, as may happen in a cut, it asks, and "yes" does move it twice.
+nudged as well, as may happen in a cut, the value says nothing, and at first "yes" moved it twice. Now the history, which has each edit as soon as it is saved, is asked whether an unsettled edit
+takes back a member of the family, or is an undo by one's writer. If so, values that differ from the settled ones are left out. Leaving out every such value would have let any nudge block a
+take-back for the whole cut. Settling a scratch copy for each question would also list a cut's own changes, but its cost grows with the cut, and it was not built.
 
 ## Found on the way
 
@@ -42,6 +44,10 @@ nudged as well, as may happen in a cut, it asks, and "yes" does move it twice.
 - Listing an import's shapes from the rewound layout missed one of 30,000 that had been deleted and brought back, since a narrow rewind skips such steps. They are now found by origin in the live layout.
 - Half of the refusals of a large difference never reached the caller, since the server closed before the body had passed the machine's door. It now reads to the end first.
 - I first asserted that no shape ever moves to anywhere but its replayed place. That is false with sums of several shapes, in the model too. Without the change, a later edit moves another term.
+  Those cases do not ask, since each value keeps exactly the distance that the colleague saw it move. The test holds every unasked case to that, and only the comparison with a replay to a share.
+- On a busy ship the editor's confirmation could not get through: it wanted every question and all 40,000 values as they were seconds before. It now compares the kinds of question, and only the
+  values that it writes, and works the edit out again until those stand still.
+- Taking back the paste of a block that had since been frozen spared its shapes and removed all their constraints.
 
 ## Sisters
 

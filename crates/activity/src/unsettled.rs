@@ -22,6 +22,11 @@ impl Settled {
         self.0.values().copied().max()
     }
 
+    /// Whether an edit is among them.
+    pub fn has(&self, edit: Priority) -> bool {
+        self.0.get(&edit.writer()).is_some_and(|&time_us| edit.time() <= time_us)
+    }
+
     /// Each writer's last edit of those in a live layout that are not settled, the newest first. For a shape, only the writes
     /// count that its values now come from.
     pub fn lacks(&self, live: &Layout, shape: Option<&str>) -> Vec<Priority> {
@@ -39,7 +44,7 @@ impl Settled {
                     .collect()
             }
         };
-        edits.retain(|edit| edit.time() > self.0.get(&edit.writer()).copied().unwrap_or_default());
+        edits.retain(|&edit| !self.has(edit));
         edits.sort_unstable();
         let mut last =
             Vec::from_iter(BTreeMap::from_iter(edits.into_iter().map(|it| (it.writer(), it))).into_values());

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Fit, Refitter};
-use loft_layout::{Field, Id, Layout, Request, Value, attribute_name};
+use loft_layout::{Field, Id, Layout, Piece, Request, Value, attribute_name};
 use rustc_hash::FxHashSet;
 
 use crate::plan::in_words;
@@ -77,9 +77,15 @@ impl Difference {
         trial.make(&Vec::from_iter(deletions));
 
         let (layout, mut fitter) = (&trial.layout, Refitter::new(&trial.layout));
-        let ties = BTreeSet::from_iter(
-            self.untie.iter().filter_map(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id))),
-        );
+        let mut ties = BTreeSet::new();
+        for tie in &self.untie {
+            let Some(id) = fitter.find_tie(tie) else { continue };
+            fitter.drop(id);
+            match frozen_with(layout, tie, |shape| doomed.contains_key(&Reverse(shape))) {
+                Some(question) => trial.questions.push(question),
+                None => _ = ties.insert(id),
+            }
+        }
         let removal = |id| match layout.raw().find_constraint(id) {
             Some(con) => Some(Request::Remove { constraint: layout.raw().constraint_name(con).into() }),
             None => Some(Request::Uncheck { check: layout.check_with(id)?.name().into() }),
@@ -141,6 +147,16 @@ impl Difference {
         targets.extend(places.filter_map(|place| value_at(now, &place).map(|value| target(place, value))));
         (targets, count)
     }
+}
+
+/// A tie stays if all its shapes are frozen, or if it was to go with a shape that a freeze has spared.
+fn frozen_with(layout: &Layout, tie: &Piece, is_doomed: impl Fn(Id) -> bool) -> Option<Question> {
+    let shapes = Vec::from_iter(tie.shapes().iter().filter_map(|it| layout.shape_by(it.1)));
+    let are_all_frozen = shapes.iter().all(|it| it.freeze().is_some());
+    let freeze =
+        shapes.iter().filter(|it| are_all_frozen || is_doomed(it.id())).find_map(|it| it.freeze())?;
+    let what = format!("{} stays: it ties a shape in", tie.request().stated()?.0);
+    Some(Question { doubt: Doubt::Frozen, message: freeze.refusal(&what).message })
 }
 
 /// Writes each target that is missed, at most once. Returns whether all are then met.

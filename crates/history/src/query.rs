@@ -178,6 +178,18 @@ impl History {
         Ok(Answer { is_known, changes, has_more, forgotten_us, thinned_us, may_lack_ends, unended })
     }
 
+    /// The edits that may have reversed one of some changes, in order: each that takes one back, and each undo or redo of
+    /// their writers.
+    pub fn reversals_of(&self, changes: &BTreeSet<Priority>) -> io::Result<BTreeSet<Priority>> {
+        let rows = self.lock().find_all(changes.iter().map(|it| Key::Roles(it.writer_number())).collect())?;
+        let reverses = |row: &Row| match &row.fact {
+            Fact::TakesBack(change) => changes.contains(change),
+            Fact::Role(Some(gesture)) => matches!(gesture.role, Role::Undo | Role::Redo),
+            _ => false,
+        };
+        Ok(rows.into_iter().filter(reverses).map(|row| row.at).collect())
+    }
+
     /// For the last write of an attribute that now follows a constraint. `ties` has the other adjustable attributes of
     /// each constraint that could move it when it was written.
     pub fn sighting_of(&self, write: Priority, ties: &[Vec<(Id, Field)>]) -> io::Result<Sighting> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use loft_layout::{
-    Edit, Field, Gesture, Id, Layout, Op, Priority, Role, Ruling, Value, Verdicts, parse_identity,
+    Edit, Field, Gesture, Id, Intent, Layout, Op, Priority, Role, Ruling, Value, Verdicts, parse_identity,
 };
 use loft_server::Item;
 use loft_settlement::lost;
@@ -24,7 +24,7 @@ pub(crate) enum Key {
     Writes(Id),
     /// The time of a write that later edits say they had seen.
     Seen(u64),
-    /// A writer whose edits say what they are for.
+    /// A writer whose edits say what they are for, or have been taken back.
     Roles(u64),
     /// An origin, or a shape that has another than itself.
     Line(Id),
@@ -72,6 +72,8 @@ pub(crate) enum Fact {
     Role(Option<Gesture>),
     /// The shape made at the row's priority has this origin.
     Returns(Id),
+    /// The edit at the row's priority takes back the change that began with this one.
+    TakesBack(Priority),
 }
 
 /// The constraint or check made at the row's priority, which names the shape.
@@ -323,6 +325,9 @@ impl Rows {
                 }
                 &Op::Close { key: lost::Key::Work(write), closing: lost::Closing::Restored } => {
                     self.add_run(here, write, write, true)
+                }
+                &Op::Intent(Intent::TakeBack(change)) => {
+                    self.push(Key::Roles(change.writer_number()), here, &Fact::TakesBack(change))
                 }
                 Op::Template(_)
                 | Op::Heard { .. }

@@ -4,11 +4,13 @@
 mod inverse;
 mod since;
 
+use std::collections::BTreeSet;
+
 use loft_difference::{Difference, Doubt, Plan, Question, ties_on, value_of};
 use loft_layout::{Field, Layout, Priority, Request, ShapeView, Value};
 
 use self::inverse::{Gathering, Inverse};
-use self::since::{Fate, Since};
+use self::since::{Fate, Sequel, Since};
 use crate::catalogue::Subject;
 use crate::rewind::is_first;
 use crate::{ChangeId, Error, Past, Rewind};
@@ -17,8 +19,7 @@ use crate::{ChangeId, Error, Past, Rewind};
 pub struct TakeBack {
     change: ChangeId,
     inverse: Inverse,
-    /// One for each of its aims.
-    fates: Vec<Fate>,
+    sequel: Sequel,
 }
 
 impl Past<'_> {
@@ -26,18 +27,18 @@ impl Past<'_> {
     pub fn take_back(&mut self, change: ChangeId) -> Result<TakeBack, Error> {
         let mut known = Inverse::default();
         // What to watch for on the way back is known only at its end, so it is gone again.
-        let fates = self.attempt(Some(&|_| false), |rewind| {
-            let (inverse, fates) = go_back(rewind, change, &known)?;
+        let sequel = self.attempt(Some(&|_| false), |rewind| {
+            let (inverse, sequel) = go_back(rewind, change, &known)?;
             let was_watched =
                 inverse.difference.aims == known.difference.aims && inverse.distances == known.distances;
             known = inverse;
-            Ok(was_watched.then_some(fates))
+            Ok(was_watched.then_some(sequel))
         })?;
-        Ok(TakeBack { change, inverse: known, fates })
+        Ok(TakeBack { change, inverse: known, sequel })
     }
 }
 
-fn go_back(rewind: &mut Rewind, change: ChangeId, known: &Inverse) -> Result<(Inverse, Vec<Fate>), Error> {
+fn go_back(rewind: &mut Rewind, change: ChangeId, known: &Inverse) -> Result<(Inverse, Sequel), Error> {
     rewind.need([Subject::edit(change.0)]);
     let (mut since, mut gathering) = (Since::new(rewind, change, known), None);
     while let Some(step) = rewind.next_step()?.filter(|step| step.cut_us >= change.0.time()) {
@@ -50,13 +51,21 @@ fn go_back(rewind: &mut Rewind, change: ChangeId, known: &Inverse) -> Result<(In
             break;
         }
     }
-    Ok((gathering.ok_or(Error::UnknownChange(change))?.finish(rewind.layout()), since.fates()))
+    Ok((gathering.ok_or(Error::UnknownChange(change))?.finish(rewind.layout()), since.finish()))
 }
 
 impl TakeBack {
+    /// The first edits of the change, and of all that has taken it back, undone it or redone it.
+    pub fn family(&self) -> &BTreeSet<Priority> {
+        &self.sequel.family
+    }
+
     /// Works out the edit for the live layout. `name_of` gives a writer's user.
-    pub fn plan(self, now: &Layout, name_of: impl Fn(u64) -> String) -> Plan {
-        let Self { change, inverse: Inverse { mut difference, imports, last_edit, .. }, fates } = self;
+    ///
+    /// `reversal` is an edit that may be of its [family](Self::family), and is not settled. How far that went is not known
+    /// yet, so only the values that are still as settled can be moved.
+    pub fn plan(self, now: &Layout, reversal: Option<Priority>, name_of: impl Fn(u64) -> String) -> Plan {
+        let Self { change, inverse: Inverse { mut difference, imports, last_edit, .. }, sequel } = self;
         for import in imports {
             let shapes = now.shapes().filter(|it| import.covers(it.id()) || import.covers(it.origin()));
             difference.delete.extend(shapes.map(|it| (it.name().into(), it.handle())));
@@ -70,7 +79,7 @@ impl TakeBack {
                 ))
             }));
         }
-        aim_from_now(&mut difference, fates, now, &name_of, &mut questions);
+        aim_from_now(&mut difference, sequel.fates, reversal, now, &name_of, &mut questions);
         let mut plan = difference.fit(now, questions);
         if !plan.requests.is_empty() {
             plan.requests.push(Request::TakeBack { change: change.0 });
@@ -88,6 +97,7 @@ fn work_on(shape: ShapeView, after: Priority) -> Option<Priority> {
 fn aim_from_now(
     difference: &mut Difference,
     fates: Vec<Fate>,
+    reversal: Option<Priority>,
     now: &Layout,
     name_of: impl Fn(u64) -> String,
     questions: &mut Vec<Question>,
@@ -108,6 +118,12 @@ fn aim_from_now(
                 if placed_by.is_none() || !matches!(aim.field, Field::Bore | Field::Number(_)) =>
             {
                 if distance == 0 || live == settled.saturating_sub(distance) {
+                    return false;
+                } else if let Some(edit) = reversal.filter(|_| live != settled) {
+                    let user = name_of(edit.writer_number());
+                    ask(&format!(
+                        "is left out until {user}'s take-back or undo is settled: that may have moved it back"
+                    ));
                     return false;
                 } else if let Some(user) = placer() {
                     ask(&format!("has since been set or tied by {user}, and would move from there"));

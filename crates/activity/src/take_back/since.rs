@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Attr, Field, Id, Intent, Layout, Outset, Role, Value};
+use loft_layout::{Attr, Field, Id, Intent, Layout, Outset, Priority, Role, Value};
 use loft_record::Step;
 use loft_settlement::lost::Replaced;
 use rustc_hash::FxHashMap;
@@ -23,6 +23,14 @@ pub(super) struct Fate {
     pub distance: i64,
     /// A later change that has set or tied it, and not merely shifted it.
     pub placed_by: Option<ChangeId>,
+}
+
+/// What has become of a change.
+pub(super) struct Sequel {
+    /// One for each of its aims.
+    pub fates: Vec<Fate>,
+    /// The first edits of its family.
+    pub family: BTreeSet<Priority>,
 }
 
 /// One change. Values go by their places among the aims.
@@ -120,13 +128,15 @@ impl<'a> Since<'a> {
         }
     }
 
-    pub fn fates(self) -> Vec<Fate> {
+    pub fn finish(self) -> Sequel {
         let mut fates = Vec::from_iter(self.settled.into_iter().map(|settled| Fate {
             settled,
             distance: 0,
             placed_by: None,
         }));
-        for (head, members) in families(&self.changes) {
+        let mut family = BTreeSet::new();
+        for (head, ids) in families(&self.changes) {
+            let members = Vec::from_iter(ids.iter().map(|id| &self.changes[id]));
             let mut left = BTreeMap::new();
             members
                 .iter()
@@ -134,13 +144,14 @@ impl<'a> Since<'a> {
                 .for_each(|(&at, &distance)| add(&mut left, at, distance));
             if head == self.change {
                 left.into_iter().for_each(|(at, distance)| fates[at].distance = distance);
+                family.extend(ids.iter().map(|id| id.0));
                 continue;
             }
             let is_reversed = members.len() % 2 == 0 || members[0].role == Role::Cancel;
             let stands = |at: &&usize| !is_reversed || left.get(*at).is_some_and(|&it| it != 0);
             members[0].placed.iter().filter(stands).for_each(|&at| fates[at].placed_by = Some(head));
         }
-        fates
+        Sequel { fates, family }
     }
 }
 
@@ -155,7 +166,7 @@ fn add(distances: &mut BTreeMap<usize, i64>, at: usize, distance: i64) {
 
 /// Each family by its first change, which is its first member. An undo does not say what it undoes: that is its writer's
 /// latest change that went just as far the other way.
-fn families(changes: &BTreeMap<ChangeId, Later>) -> BTreeMap<ChangeId, Vec<&Later>> {
+fn families(changes: &BTreeMap<ChangeId, Later>) -> BTreeMap<ChangeId, Vec<ChangeId>> {
     let (mut heads, mut families) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let mut undoable = BTreeMap::<u64, Vec<ChangeId>>::new();
     for (&id, later) in changes {
@@ -168,7 +179,7 @@ fn families(changes: &BTreeMap<ChangeId, Later>) -> BTreeMap<ChangeId, Vec<&Late
         own.push(id);
         let head = later.takes_back.or(undone).and_then(|it| heads.get(&it).copied()).unwrap_or(id);
         heads.insert(id, head);
-        families.entry(head).or_default().push(later);
+        families.entry(head).or_default().push(id);
     }
     families
 }

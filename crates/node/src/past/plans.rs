@@ -15,7 +15,7 @@ use loft_query::Query;
 
 use super::releases::{Snapshot, find, layout_turn};
 use super::rewinding::with_past;
-use super::{aside, catch_up, unknown};
+use super::{aside, catch_up, disk_problem, unknown};
 use crate::process::Node;
 
 /// Room for the ids of some 500,000 shapes.
@@ -42,8 +42,15 @@ async fn take_back(
     settle(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let looking = with_past(&node, move |past| past.take_back(change));
-    let (found, _) = call.in_time("the change to be worked out", looking).await?;
-    planning.answer(&live, &call, move |now| Ok(found.plan(now, |it| node.gate.name_of_writer(it)))).await
+    let (found, settled) = call.in_time("the change to be worked out", looking).await?;
+    let stores = node.past.stores()?;
+    let plan = move |now: &Layout| {
+        node.past.shown.empty_into(&stores.history).map_err(disk_problem)?;
+        let reversals = stores.history.reversals_of(found.family()).map_err(disk_problem)?;
+        let reversal = reversals.into_iter().rfind(|&edit| !settled.has(edit));
+        Ok(found.plan(now, reversal, |it| node.gate.name_of_writer(it)))
+    };
+    planning.answer(&live, &call, plan).await
 }
 
 async fn restore(

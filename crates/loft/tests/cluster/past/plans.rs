@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{beside, command, copy_for, json_of, offline, output_of, run};
-use crate::harness::{Api, Cluster, failure_of};
+use crate::harness::{Api, Cluster, eventually, failure_of};
 
 /// The first thousand shapes are a chain.
 fn ship(options: &[&str], size: usize) -> Cluster {
@@ -90,4 +90,37 @@ fn a_block_is_restored_and_a_fix_goes_to_a_sister_for_whoever_has_a_role_on_both
     }
     assert!(output_of(as_ann(apply)).contains("saved as one edit (shapes altered: 1000, shapes deleted: 1"));
     assert_eq!(json_of(&cluster, apply)["outcome"], "nothing");
+}
+
+#[test]
+fn during_a_cut_what_has_been_taken_back_or_undone_and_then_nudged_is_not_moved_again() {
+    let cluster = ship(&["--sites", "3", "--servers", "1", "--allow-faults"], 1_002);
+    let mut ann = copy_for(&cluster, "ann");
+    let shift = |shape: &str, dx: i32| json!({"op": "move", "shapes": [shape], "dx": dx});
+    let [taken, nudged, undone] = ["S0", "S1000", "S1001"].map(|shape| {
+        ann.edit(shift(shape, 450));
+        last_change(&cluster)
+    });
+    cluster.cut(&[("c", "a"), ("a", "c"), ("c", "b"), ("b", "c")]);
+    let api = Api::at(&cluster, "a-1");
+    eventually("the cut", || api.text("changes?sync=true&timeout_ms=300", None).0 == 504);
+    let take_back = |change: &str| api.post(&format!("activity/{change}/take-back?yes=true"), &json!({}));
+    let nudge = |shape| api.post("edits", &api.post("drafts", &shift(shape, 5)));
+
+    api.post("edits", &take_back(&taken));
+    nudge("S0");
+    assert_eq!(take_back(&taken)["outcome"], "blocked");
+    nudge("S1000");
+    api.post("edits", &take_back(&nudged));
+    let undo = json!({"op": "gesture", "gesture": 1, "role": "undo"});
+    ann.edit(json!({"op": "batch", "edits": [{"op": "set", "values": {"S1001.x": 1_001}}, undo]}));
+    eventually("the undo", || api.get("values?attr=S1001.x")["values"]["S1001.x"] == 1_001);
+    nudge("S1001");
+    assert_eq!(take_back(&undone)["outcome"], "blocked");
+
+    cluster.cut(&[]);
+    assert_eq!([ann.sync().get("S0.x"), ann.get("S1000.x"), ann.get("S1001.x")], [5, 1_005, 1_006]);
+    for change in [taken, nudged, undone] {
+        assert_eq!(json_of(&cluster, &format!("take-back {change}"))["outcome"], "nothing");
+    }
 }
