@@ -1276,7 +1276,7 @@ components:
       required: [kind, entries]
       properties:
         kind: { enum: [overridden, overwrote, rejected, renamed, breach] }
-        freeze: { type: string, description: "For a breach, the caller's freeze. It has no `entries`: draft `restore` to mend it." }
+        freeze: { type: string, description: "The caller's freeze that is rejected or in breach. A breach has no `entries`: draft `restore` to mend it." }
         owner: { type: string }
         note: { type: string }
         shapes: { type: array, items: { type: string }, description: The shapes in breach. }

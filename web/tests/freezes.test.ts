@@ -61,6 +61,7 @@ scenario("a laptop's deletion is a breach, which one click mends", { layout }, a
   await ann.wasTold(/B was deleted from admin's freeze ballast/);
   await ann.says("problem-count", /1 problem/);
   await bob.has({ "A.y": 150 });
+  await bob.wasTold(/Your change to A gave way\. It is held by admin's freeze ballast/);
   await ann.choose("freezes");
   await ann.says("freeze", /deleted/);
   await ann.press("Escape");
@@ -72,4 +73,17 @@ scenario("a laptop's deletion is a breach, which one click mends", { layout }, a
   await bob.choose("freezes");
   await bob.the("freeze-select").click();
   await becomes(async () => (await bob.selection()).sort(), ["A", "B"]);
+});
+
+scenario("a rejected freeze stays in its owner's inbox", { layout }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.select("A", "B");
+  await ann.the("freeze-open").click();
+  await ann.enter("freeze-name", "aft");
+  await bob.select("B");
+  await bob.press("Delete");
+  await bob.sync();
+  await ann.setOnline(true);
+  await ann.the("losses-open").click();
+  await ann.says("loss", /aft was not frozen/);
 });

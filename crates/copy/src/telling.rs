@@ -167,7 +167,7 @@ impl LocalCopy {
         let notices = due.iter().filter_map(|&half| self.inbox.get(&self.layout, half));
         let mut reports = Report::gather(notices, &self.layout);
         // A rejection is told by its verdict.
-        reports.retain(|it| !matches!(it.matter, Matter::Rejected { .. }));
+        reports.retain(|it| !matches!(it.matter, Matter::Rejected { .. } | Matter::Unfrozen(_)));
         self.add_earlier_work(&mut reports);
         for report in reports {
             let tickets = &self.telling.tickets;

@@ -120,6 +120,7 @@ fn parsed(entries: &[Box<RawValue>]) -> Result<Vec<Value>> {
 fn describe(entry: &Value) -> [String; 3] {
     let what = match entry["kind"].as_str() {
         Some("breach") => format!("{}. `loft mend` repairs it", text(&entry["message"])),
+        Some("rejected") if entry["eq"].is_null() => text(&entry["message"]),
         Some("rejected") => format!("{}: {}", text(&entry["eq"]), text(&entry["message"])),
         Some("renamed") => {
             let given = ["shape", "constraint", "check"].map(|thing| text(&entry[thing])).concat();

@@ -53,6 +53,8 @@ pub enum Matter {
         /// Its equation, with the ids that its shapes show.
         eq: String,
     },
+    /// A freeze was rejected.
+    Unfrozen(Rejection),
     /// Something shows another id than its author gave it, since an earlier one has that id too.
     Renamed {
         /// Its kind.
@@ -104,7 +106,7 @@ impl Report {
         match (&self.matter, self.side) {
             (Matter::Lost { .. }, Side::Loser) => "overridden",
             (Matter::Lost { .. }, Side::Winner) => "overwrote",
-            (Matter::Rejected { .. }, _) => "rejected",
+            (Matter::Rejected { .. } | Matter::Unfrozen(_), _) => "rejected",
             (Matter::Renamed { .. }, _) => "renamed",
         }
     }
@@ -127,6 +129,7 @@ impl Report {
                 object.field("constraint", &rejection.constraint).field("eq", eq),
                 rejection,
             ),
+            Matter::Unfrozen(it) => event::with_rejection(object.field("freeze", &it.constraint), it),
             Matter::Renamed { thing, from, to } => {
                 let word = match thing {
                     Thing::Shape => "shape",
@@ -169,6 +172,7 @@ impl Report {
             Work::Rejected { rejection, piece } => {
                 Matter::Rejected { rejection: rejection.clone(), eq: text(piece) }
             }
+            Work::Unfrozen(rejection) => Matter::Unfrozen(rejection.clone()),
             Work::Renamed { thing, from, to } => {
                 Matter::Renamed { thing: *thing, from: from.clone(), to: to.clone() }
             }

@@ -169,6 +169,7 @@ fn describe(entry: &Entry) -> String {
         Work::Write { .. } => unreachable!("only numbers are written"),
         Work::Tie { shape, .. } => format!("{} with {}", text(), shape.name),
         Work::Rejected { rejection, .. } => format!("{} as a {}", text(), rejection.reason.as_str()),
+        Work::Unfrozen(rejection) => rejection.message(),
         Work::Renamed { thing, from, to } => {
             assert!(to.starts_with(&format!("{from}~")));
             format!("{thing:?} {from}")

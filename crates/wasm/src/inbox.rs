@@ -51,7 +51,9 @@ fn describe(copy: &LocalCopy, report: &Report) -> Json {
     let mut described = match &report.matter {
         Matter::Lost { shape, deleted, values, ties } => {
             let value = |(field, value): &(String, Value)| json!({"field": field, "attribute": attribute_name(shape, field), "value": json_of(value)});
+            let holder = |(field, _): &(String, _)| copy.layout().shape(shape)?.attribute(field)?.held_by();
             json!({
+                "heldBy": values.iter().find_map(holder).map(|it| it.sign().to_string()),
                 "shape": shape,
                 "deleted": deleted,
                 "values": Vec::from_iter(values.iter().map(value)),
@@ -63,6 +65,7 @@ fn describe(copy: &LocalCopy, report: &Report) -> Json {
             })
         }
         Matter::Rejected { rejection, eq } => json!({"reason": rejection.reason.as_str(), "eq": eq}),
+        Matter::Unfrozen(rejection) => json!({"message": rejection.message()}),
         Matter::Renamed { thing, from, to } => {
             json!({"thing": format!("{thing:?}").to_lowercase(), "from": from, "to": to})
         }

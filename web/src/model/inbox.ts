@@ -15,13 +15,16 @@ export type Loss = {
   isOwnWriter: boolean;
   sure: boolean;
   canRestore: boolean;
+  /** The freeze that now holds one of the values, in words. */
+  heldBy?: string | null;
 };
 
 export type Rejected = { kind: "rejected"; reason: string; eq: string };
+export type Unfrozen = { kind: "rejected"; message: string };
 export type Renamed = { kind: "renamed"; thing: "shape" | "constraint" | "check"; from: string; to: string };
 
 /** A provisional one is this tab's own finding, which the servers have yet to confirm. */
-export type Report = (Loss | Rejected | Renamed) & {
+export type Report = (Loss | Rejected | Unfrozen | Renamed) & {
   entries: string[];
   timeMs: number;
   provisional: boolean;

@@ -216,8 +216,9 @@ fn add_values(
             let is_text = after.attribute(name).map(|it| it.field().is_text());
             let name = attribute_name(&shape, &beside(&field, value, is_text));
             let shows = after.get(&name).as_ref() == Some(value);
-            if !shows && after.attribute(&name).is_some_and(|it| it.is_locked()) {
-                back.left_out.push(format!("{name} is held by a constraint"));
+            if !shows && let Some(locked) = after.attribute(&name).filter(|it| it.is_locked()) {
+                let holder = locked.held_by().map_or("a constraint".into(), |it| it.sign().to_string());
+                back.left_out.push(format!("{name} is held by {holder}"));
                 continue;
             }
             entries.extend(*entry);

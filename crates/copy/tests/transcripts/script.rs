@@ -424,6 +424,7 @@ fn describe(event: Event) -> Option<String> {
                     if *deleted { lost + ", deleted" } else { lost }
                 }
                 Matter::Rejected { eq: what, .. } | Matter::Renamed { from: what, .. } => what.clone(),
+                Matter::Unfrozen(rejection) => rejection.message(),
             };
             format!("{}{ticket} {what}{}", report.kind(), if report.is_provisional { "?" } else { "" })
         }

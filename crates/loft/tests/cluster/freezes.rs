@@ -151,3 +151,22 @@ fn a_freeze_survives_a_restart_and_a_backup_and_a_sister_has_none() {
     assert_eq!(listed(&restored.path(), "freezes", "freezes"), before);
     assert_eq!(restored.copy("a").ask(json!({"op": "delete", "shape": "A"}), "refused")["reason"], "frozen");
 }
+
+#[test]
+fn a_rejected_freeze_is_in_its_owners_inbox() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let ann = add(&cluster, "ann", "editor").0;
+    let [mut desk, mut laptop] = [cluster.copy("a"), Copy::open(&ann, "a")];
+    lay_out(&mut desk);
+    laptop.sync().ask(json!({"op": "offline"}), "offline");
+    laptop.edit(json!({"op": "freeze", "freeze": "aft", "shapes": ["A", "B"]}));
+    desk.save(json!({"op": "delete", "shape": "B"}));
+    desk.sync();
+    laptop.ask(json!({"op": "online"}), "online");
+    laptop.sync();
+    let told = &listed(&ann, "inbox", "entries")[0];
+    assert_eq!([&told["kind"], &told["freeze"], &told["reason"]], ["rejected", "aft", "missing"]);
+    assert!(run(&ann, &["inbox"]).contains("aft was not frozen"));
+    run(&ann, &["inbox", "--dismiss", told["entries"][0].as_str().unwrap()]);
+    assert_eq!(listed(&ann, "inbox", "entries"), json!([]));
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use loft_layout::{
-    Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Template, Writer, WrittenBy,
+    Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Subject, Template, Writer, WrittenBy,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,10 @@ impl Recorder {
     /// Takes in a rejection, before its constraint is dropped.
     pub fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
         self.rows.push(Row::Rejected(rejection.clone().into()));
+        if rejection.subject == Subject::Freeze {
+            let work = Work::Unfrozen(rejection.clone());
+            return self.lose(Entry { id: rejection.id, work, winner: None, sure: true });
+        }
         layout.solve();
         match layout.constraint_with(rejection.id) {
             Some(constraint) => self.reject(rejection.clone(), constraint.piece(None), true),

@@ -72,6 +72,8 @@ pub enum Work {
     Rejected { rejection: Rejection, piece: Piece },
     /// The id that its author gave something, which shows another because an earlier one has that id too.
     Renamed { thing: Thing, from: String, to: String },
+    /// A freeze that was rejected, so that its shapes can move.
+    Unfrozen(Rejection),
 }
 
 /// The kinds of thing that have ids.
@@ -98,7 +100,7 @@ impl Entry {
     pub fn shape(&self) -> Option<&Shape> {
         match &self.work {
             Work::Write { shape, .. } | Work::Tie { shape, .. } => Some(shape),
-            Work::Rejected { .. } | Work::Renamed { .. } => None,
+            Work::Rejected { .. } | Work::Renamed { .. } | Work::Unfrozen(_) => None,
         }
     }
 
@@ -109,7 +111,7 @@ impl Entry {
             Work::Tie { piece, .. } | Work::Rejected { piece, .. } => {
                 piece.shapes().iter().map(|(_, handle)| handle.shape).collect()
             }
-            Work::Renamed { .. } => Vec::new(),
+            Work::Renamed { .. } | Work::Unfrozen(_) => Vec::new(),
         }
     }
 
@@ -120,7 +122,7 @@ impl Entry {
                 Piece::write(&shape.name, shape.handle, field.name(), value.clone())
             }
             Work::Tie { piece, .. } | Work::Rejected { piece, .. } => piece.clone(),
-            Work::Renamed { .. } => return None,
+            Work::Renamed { .. } | Work::Unfrozen(_) => return None,
         };
         Some(piece.for_entry(self.key()))
     }
@@ -153,7 +155,7 @@ impl Entry {
             Work::Renamed { thing, to, .. } => {
                 reading::ids_of(layout, *thing, self.id).is_none_or(|(_, shown)| shown != *to)
             }
-            Work::Tie { .. } | Work::Rejected { .. } => false,
+            Work::Tie { .. } | Work::Rejected { .. } | Work::Unfrozen(_) => false,
         }
     }
 }

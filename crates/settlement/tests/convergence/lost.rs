@@ -162,10 +162,13 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
             kinds[match entry.work {
                 Work::Write { .. } => 0,
                 Work::Tie { .. } => 1,
-                Work::Rejected { .. } => 2,
+                Work::Rejected { .. } | Work::Unfrozen(_) => 2,
                 Work::Renamed { .. } => 3,
             }] += 1;
-            assert!(entry.winner.is_some() || matches!(entry.work, Work::Rejected { .. }), "{entry:?}");
+            assert!(
+                entry.winner.is_some() || matches!(entry.work, Work::Rejected { .. } | Work::Unfrozen(_)),
+                "{entry:?}"
+            );
             assert!(entry.shape().is_none_or(|shape| shape.name.starts_with('S')), "{entry:?}");
             assert!(entry.sure || run.retention.total_bytes < u64::MAX, "{entry:?}");
         }

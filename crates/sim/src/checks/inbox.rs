@@ -78,7 +78,7 @@ impl Shown {
         );
         for open @ OpenEntry { side, entry, .. } in at_rest {
             let is_caused = match (&entry.work, entry.winner.and_then(op)) {
-                (Work::Rejected { .. }, _) => true,
+                (Work::Rejected { .. } | Work::Unfrozen(_), _) => true,
                 (_, Some((_, Op::Delete { .. }))) => true,
                 (
                     Work::Write { shape, field, .. },

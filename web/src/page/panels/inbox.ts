@@ -17,9 +17,13 @@ const LISTED = 50;
 /** How often an open list reads the present values. */
 const VALUES_MS = 500;
 
-function lossSentence({ kind, deleted, sure, shape }: Loss, who: string): string {
+function lossSentence({ kind, deleted, sure, shape, heldBy }: Loss, who: string): string {
   const name = shape ?? "a shape";
   const whose = who.replace(/^A(?= colleague$|nother tab)/, "a");
+  if (heldBy && !deleted) {
+    const change = kind === "overwrote" ? `A change by ${whose}` : "Your change";
+    return `${change} to ${name} gave way. It is held by ${heldBy}.`;
+  }
   if (kind === "overwrote") {
     return deleted
       ? `You deleted ${name} while ${whose} was working on it.`
@@ -33,6 +37,7 @@ function lossSentence({ kind, deleted, sure, shape }: Loss, who: string): string
 function sentence(report: Report, who = "A colleague"): string {
   if (report.kind === "renamed")
     return `A colleague made a ${report.thing} ${report.from} just before you did, so yours is now ${report.to}.`;
+  if ("message" in report) return `${report.message}.`;
   if (report.kind === "rejected")
     return `Your constraint was rejected: it ${report.reason === "cycle" ? "closes a loop" : "competes with a lock"}.`;
   return lossSentence(report, report.isOwnWriter ? "Another tab of yours" : who);
@@ -122,6 +127,7 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
     const showing = (shape: string) =>
       button("Show", () => send("goTo", shape, true), { testid: "loss-show" });
     if (report.kind === "renamed") return [[], [report.thing === "shape" && showing(report.to)]];
+    if ("message" in report) return [[], []];
     if (report.kind === "rejected") {
       const explain = button("Show why", () => send("explain", report.entries[0]), { testid: "loss-show" });
       return [[h("code", {}, report.eq)], [explain]];
