@@ -60,3 +60,11 @@ Seed 352 found that the kept reach counted a length which only a colleague had m
 
 Nothing is settled, so nothing new can be listed. Listing from the history would have needed a second logic with no ripples. The answer compares the live layout with the settled one instead, and names
 who has edited since, or for a shape whose unsettled writes it now follows.
+
+## Freezes
+
+A freeze from a cut-off site puts back whatever was moved meanwhile. Its row listed no attribute, so it measured as nothing, and a follower that had read the moved shapes never read them again.
+Measuring every pin would cost each question a million values. Settlement now compares the pins once, and the row lists only those that differed.
+
+A thaw writes every pinned value. After three freezes and thaws of 53,000 shapes, one shape's list took about 8 s of processor time. A thaw that is settled in its turn moves nothing, so
+it is now passed and not measured. Its row must still be read and taken back.

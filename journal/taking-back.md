@@ -44,8 +44,8 @@ take-back for the whole cut. Settling a scratch copy for each question would als
 - Listing an import's shapes from the rewound layout missed one of 30,000 that had been deleted and brought back, since a narrow rewind skips such steps. They are now found by origin in the live layout.
 - Half of the refusals of a large difference never reached the caller, since the server closed before the body had passed the machine's door. It now reads to the end first.
 - I first asserted that no shape ever moves to anywhere but its replayed place. That is false with sums of several shapes, in the model too. Without the change, a later edit moves another term.
-  Those cases do not ask, since each value keeps exactly the distance that the colleague saw it move. The test holds every unasked case to that, and only the comparison with a replay to a share.
-- On a busy ship the editor's confirmation could not get through: it wanted every question and all 40,000 values as they were seconds before. It now compares the kinds of question, and only the
+  Those cases do not ask, since each value keeps exactly the distance that the colleague saw it move. The test holds every case that differs from the replay to that.
+- On a busy ship the editor's confirmation got through only by luck: it wanted every question and all 40,000 values as they were seconds before. It now compares the kinds of question, and only the
   values that it writes, and works the edit out again until those stand still.
 - Taking back the paste of a block that had since been frozen spared its shapes and removed all their constraints.
 

@@ -216,9 +216,14 @@ impl<'a> Rewind<'a> {
         }
     }
 
-    /// Gets ready to measure a step, and gives its reach, unless nobody saw it.
+    /// Gets ready to measure a step, and gives its reach. One that nobody saw has none, and is passed.
     fn approach(&mut self, row: &Replaced) -> Option<Reach> {
         if is_unseen(self.layout(), row) {
+            return None;
+        } else if row.only_thaws {
+            row.rewind(&mut self.layout);
+            self.layout.solve();
+            self.follow(row);
             return None;
         }
         self.need(Subject::all_of(row).chain(row.made().map(Subject::end_of)));

@@ -382,3 +382,22 @@ fn a_cursor_is_refused_once_what_follows_it_is_not_all_kept() {
     work(&mut yard);
     assert!(is_refused(&mut yard, after_backup), "after a restore");
 }
+
+#[test]
+fn a_freeze_that_puts_unseen_work_back_is_a_change_and_its_thaw_is_none() {
+    let mut yard = two_boxes();
+    let (mut laptop, time_us) = (yard.live.clone(), yard.tick());
+    let sign = loft_layout::Sign { name: "block".into(), owner: "ann".into(), note: String::new() };
+    let freeze = Request::Freeze { sign: sign.into(), shapes: vec!["A".into()] };
+    let freeze = laptop.author(Writer::from_random(3), time_us, &freeze).unwrap().edit;
+    let work = yard.play(2, r#"{"op":"set","values":{"B.x":900,"A.paint":"red"}}"#);
+    let (cursor, frozen) = (Cursor::at_end(&yard.record.changes()), ChangeId(freeze.priority()));
+    yard.take(freeze);
+    yard.cut();
+    yard.edit(4, &Request::Thaw { freeze: "block".into() }).unwrap();
+    yard.cut();
+    assert!(yard.ask(|past| past.rewind().unwrap().next_step().unwrap().unwrap().row.only_thaws));
+    assert_eq!(Vec::from_iter(yard.ask(|past| past.feed(cursor, 9)).unwrap().shapes), ["A", "B"]);
+    let changes = yard.changes_to("A");
+    assert_eq!((&ids(&changes)[..2], changes[1].shifts.len()), (&[work, frozen][..], 2));
+}

@@ -11,7 +11,7 @@ use crate::Error;
 use crate::series::{Filed, Run, Series};
 
 /// What a stored row reads as if it ends before its last fields: each is empty.
-const ADDED_FIELDS: [u8; 4] = [0; 4];
+const ADDED_FIELDS: [u8; 5] = [0; 5];
 
 /// What gestures have replaced, as of one cut.
 #[derive(Clone, Debug)]

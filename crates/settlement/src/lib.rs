@@ -373,7 +373,11 @@ impl Trailing {
         let mut watch = self.watch.recorder().map(|recorder| {
             let deleted = Vec::from_iter(edit.deletions().filter_map(|(_, id)| layout.raw().find_shape(id)));
             deleted.iter().for_each(|&shape| deferred.make_for_shape(layout, shape));
-            if !deleted.is_empty() {
+            let freezes = edit.ops.iter().any(|op| matches!(op, loft_layout::Op::Freeze(_)));
+            if freezes {
+                deferred.make_all(layout);
+            }
+            if freezes || !deleted.is_empty() {
                 layout.solve();
             }
             recorder.note_replaced(layout, edit, is_overdue, |attr| deferred.written(layout, attr));

@@ -79,6 +79,26 @@ impl Freeze {
         all.into_iter().map(|it| it.1).collect()
     }
 
+    /// The attributes that show otherwise in a solved layout, since the `edit` that carries it had not seen some work.
+    pub fn overrules(&self, layout: &Layout, edit: crate::Priority) -> Vec<(Id, Field)> {
+        let slots = Vec::from_iter(self.shapes.iter().map(|it| layout.shapes.find(it.resolve(edit))));
+        let (mut listed, mut differing) = (rustc_hash::FxHashSet::default(), Vec::new());
+        self.visit(|index, field, _, value| {
+            let Some(shape) = slots[index] else { return };
+            let attr = layout.attr(shape, field);
+            listed.extend(attr);
+            if attr.is_none_or(|it| Pinned::of(layout, it) != value) {
+                differing.push((layout.shapes.id(shape), field.clone()));
+            }
+        });
+        for &shape in slots[..self.frozen].iter().flatten() {
+            let added =
+                layout.further_attrs(shape).filter(|(field, it)| !field.is_hidden() && !listed.contains(it));
+            differing.extend(added.map(|(field, _)| (layout.shapes.id(shape), field.clone())));
+        }
+        differing
+    }
+
     /// Visits the pins in the order of their shapes, each with its shape's index and its place.
     pub(super) fn visit(&self, mut visit: impl FnMut(usize, &Field, u32, Pinned)) {
         let outcome = self.pins.read(self.shapes.len(), |shape, field, place, value| {

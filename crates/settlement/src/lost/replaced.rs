@@ -34,7 +34,7 @@ pub struct Replaced {
     pub edit: Priority,
     /// What its gesture is for, as of this edit.
     pub role: Role,
-    /// The write that each attribute had, if it had one.
+    /// The write that each attribute had, if it had one. Those that a freeze put back are among them.
     pub writes: Vec<(Id, Field, Option<Write>)>,
     /// The keep slots of the attributes that its removals may have kept.
     pub keeps: Vec<(Id, Field, Option<Slot>)>,
@@ -53,6 +53,8 @@ pub struct Replaced {
     pub freezes: bool,
     /// The freezes that it ended.
     pub thawed: Vec<(Id, Arc<Freeze>)>,
+    /// Whether it did nothing else, and was not overdue. Then it has moved nothing, however much it wrote.
+    pub only_thaws: bool,
 }
 
 /// What was behind a curtain as that was raised.
@@ -128,6 +130,10 @@ impl Gestures {
         self.overdue.extend(is_overdue.then_some((here, (change, role))));
         let mut row = Replaced { made, ..Replaced::nothing(change, here, role) };
         let (mut ended, mut rewritten) = (FxHashSet::default(), smallvec::SmallVec::<[_; 4]>::new());
+        let with_write = |(shape, field): Place| {
+            let attr = layout.raw().attr_of(shape, &field).filter(|&it| !layout.raw().is_unwritten(it));
+            (shape, field, attr.map(|attr| (written(attr).1, layout.raw().typed(attr, written(attr).0))))
+        };
         for (priority, op) in edit.parts() {
             match op {
                 Op::Write { shape, field, .. } => {
@@ -144,14 +150,13 @@ impl Gestures {
                         rewritten.push((shape, field, old));
                     }
                 }
-                Op::Freeze(_) => row.freezes = true,
+                Op::Freeze(freeze) => {
+                    row.freezes = true;
+                    row.writes.extend(freeze.overrules(layout, here).into_iter().map(with_write));
+                }
                 Op::Thaw(thaw) => {
                     let raw = layout.raw();
-                    for (shape, field, _) in raw.thawed_values(thaw) {
-                        let attr = raw.attr_of(shape, &field).filter(|&it| !raw.is_unwritten(it));
-                        let old = attr.map(|attr| (written(attr).1, raw.typed(attr, written(attr).0)));
-                        row.writes.push((shape, field, old));
-                    }
+                    row.writes.extend(raw.thawed_values(thaw).into_iter().map(|it| with_write((it.0, it.1))));
                     let ended = raw.freezes().filter(|(id, _)| thaw.ended().any(|it| it == *id));
                     row.thawed.extend(ended.map(|(id, freeze)| (id, freeze.clone())));
                 }
@@ -187,6 +192,15 @@ impl Gestures {
         if !ended.is_empty() || edit.removals().next().is_some() {
             row.note_passing_ties(layout, edit);
         }
+        let is_remark = |op: &Op| {
+            matches!(
+                op,
+                Op::Start { .. } | Op::Heard { .. } | Op::Gesture(_) | Op::Names(_) | Op::Close { .. }
+            )
+        };
+        row.only_thaws = !row.thawed.is_empty()
+            && !is_overdue
+            && edit.ops.iter().all(|op| matches!(op, Op::Thaw(_)) || is_remark(op));
         let replaces_nothing = row.writes.is_empty() && row.keeps.is_empty() && ended.is_empty();
         (has_turned || row.made.is_some() || !replaces_nothing).then_some(row)
     }
@@ -246,6 +260,7 @@ impl Replaced {
             intent,
             freezes,
             thawed,
+            only_thaws: false,
         }
     }
 
