@@ -67,4 +67,4 @@ A freeze from a cut-off site puts back whatever was moved meanwhile. Its row lis
 Measuring every pin would cost each question a million values. Settlement now compares the pins once, and the row lists only those that differed.
 
 A thaw writes every pinned value. After three freezes and thaws of 53,000 shapes, one shape's list took about 8 s of processor time. A thaw that is settled in its turn moves nothing, so
-it is now passed and not measured. Its row must still be read and taken back.
+it is now passed and not measured. Its row must still be read and taken back, and a list past three of them still takes seconds.
