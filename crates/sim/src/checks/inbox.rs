@@ -168,7 +168,11 @@ pub fn follow_the_rule(
         let mut own = edits.iter().filter(|edit| user_of(edit.writer) == user).flat_map(|edit| &edit.ops);
         own.any(|op| matches!(*op, Op::Close { key: it, closing: how } if (it, how) == (key, closing)))
     };
-    let lost = lost_work(&edits, at_rest);
+    let mut lost = lost_work(&edits, at_rest);
+    let rejections = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected);
+    lost.extend(
+        rejections.filter(|it| it.subject == loft_layout::Subject::Freeze).map(|it| Key::Work(it.id)),
+    );
     let is_open =
         |key: &Key| !is_dismissed(*key, Closing::DismissedByLoser, user_of(key.priority().writer()));
     let due = BTreeSet::from_iter(lost.iter().copied().filter(is_one_edits).filter(is_open));
