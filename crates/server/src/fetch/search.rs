@@ -132,7 +132,7 @@ impl Search {
         let peers = Vec::from_iter(cx.reachable().filter(|peer| has_room && !it.asked.contains(peer)));
         match cx.choose(self.purpose, &peers) {
             Choice::Later => it.has_waited = true,
-            Choice::Peer(_) if std::mem::take(&mut it.has_waited) => {
+            Choice::Peer(_) | Choice::Nobody if std::mem::take(&mut it.has_waited) => {
                 it.asked.retain(|&peer| !cx.config.is_near(peer) || !it.denied.remove(&peer))
             }
             Choice::Peer(peer) => {
