@@ -116,6 +116,39 @@ fn a_disk_that_is_smaller_than_its_budget_is_not_filled_at_the_heal() {
     heal(flooded_during_a_cut(past_the_small_disks));
 }
 
+/// A known issue: it takes over a neighbour's trailing copy, and keeps its own volumes until it has all of that one's.
+#[test]
+#[should_panic(expected = "its folder grew")]
+fn a_server_that_falls_behind_in_the_cut_of_a_heal_keeps_to_its_budget() {
+    let mut cluster = Cluster::tuned(3, 3, in_short_steps);
+    let (west, east) = link(&mut cluster, 0, 6);
+    cluster.isolate(&[6, 7, 8]);
+    cluster.step_us = SECOND / 10;
+    for (step, copy) in (0..360).zip([west, west, east].into_iter().cycle()) {
+        let values = vec![("C.label".into(), Value::Text(format!("{step:>8000}")))];
+        cluster.save(copy, Request::Set { values });
+    }
+    cluster.step_us = STEP_US;
+    let size = |cluster: &Cluster| -> u64 {
+        let files = std::fs::read_dir(cluster.nodes[7].dir.path()).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    };
+    let before = size(&cluster);
+    cluster.cut.clear();
+    cluster.until("it has volumes of its own", |it| size(it) > before + 500 * KB);
+    cluster.nodes[7].stalled = Some(loft_server::Lane::Trailing);
+    cluster.run(20 * SECOND);
+    cluster.nodes[7].stalled = None;
+    let mut largest = 0;
+    for _ in 0..10 * SECOND / STEP_US {
+        cluster.run(STEP_US);
+        largest = largest.max(size(&cluster));
+    }
+    assert_all_settle(&mut cluster, west);
+    // Its log, and one set of volumes, which is half the budget.
+    assert!(largest < before + 950 * KB, "its folder grew from {before} to {largest}");
+}
+
 #[test]
 fn status_names_the_server_that_shortens_the_reach_even_while_it_is_away() {
     let mut cluster = Cluster::tuned(1, 3, past_the_small_disks);
