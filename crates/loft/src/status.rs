@@ -12,6 +12,7 @@ use anyhow::Result;
 use loft_cluster::ClusterFile;
 use loft_node::StatusClient;
 use loft_wire::{Claims, Role};
+use tokio::sync::Semaphore;
 
 use self::health::{Depth, Health, Survey};
 pub use self::health::{is_serving, unready};
@@ -19,6 +20,8 @@ pub use self::health::{is_serving, unready};
 /// While every node serves, anything else must last this many more surveys to count.
 const SECOND_LOOKS: usize = 3;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// Digests cost machines processor time and memory, so only this many layouts take them at once.
+static DIGESTING: Semaphore = Semaphore::const_new(12);
 
 const EXIT_STATUSES: &str = "Exit status:
   0  Every node serves and has caught up, there is an arbiter, no digests differ, and no client has forked for an hour
@@ -62,7 +65,12 @@ async fn examine<T>(
 ) -> Result<(Health, T)> {
     let ask = async |cluster: &ClusterFile| {
         let client = StatusClient::new(cluster)?;
-        anyhow::Ok(if args.no_digests { client.all().await } else { client.all_with_digests().await })
+        let answers = client.all().await;
+        if args.no_digests || answers.iter().flatten().all(|it| it.is_resting) {
+            return Ok(answers);
+        }
+        let _turn = DIGESTING.acquire().await?;
+        anyhow::Ok(client.with_digests(answers).await)
     };
     cluster = cluster.without_missing();
     let mut answers = ask(&cluster).await?;

@@ -102,7 +102,7 @@ pub(crate) async fn watch(node: Arc<Node>) {
             tracing::error!(
                 "the live layout differs from the settled one, so the other servers are asked for theirs"
             );
-            client.all_with_digests().await;
+            client.with_digests(client.all().await).await;
             sleep(mending_pause).await;
             mending_pause = (2 * mending_pause).min(MAX_MENDING_PAUSE);
         }

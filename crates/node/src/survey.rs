@@ -19,8 +19,6 @@ use crate::digest::PATIENCE;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// When no server has answered, it may be this machine that stood still.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
-/// Descriptors for all else that the process has open.
-const SPARE_DESCRIPTORS: u64 = 256;
 
 /// Asks a cluster's nodes for their status.
 pub struct StatusClient<'a> {
@@ -29,9 +27,9 @@ pub struct StatusClient<'a> {
 }
 
 impl<'a> StatusClient<'a> {
-    /// Raises the limit on descriptors as far as the cluster's size needs.
+    /// Raises the limit on descriptors as far as it goes, since many layouts' nodes may be asked at once.
     pub fn new(cluster: &'a ClusterFile) -> Result<Self> {
-        rlimit::increase_nofile_limit(cluster.nodes.len() as u64 + SPARE_DESCRIPTORS)?;
+        rlimit::increase_nofile_limit(u64::MAX)?;
         Ok(Self { cluster, connector: Connector::new(cluster)? })
     }
 
@@ -40,10 +38,9 @@ impl<'a> StatusClient<'a> {
         join_all(self.cluster.nodes.iter().map(|node| self.one(node, None))).await
     }
 
-    /// The same, with the digest of each server that serves, at the first cut that covers all edits so far,
+    /// Adds to [those](Self::all) the digest of each server that serves, at the first cut that covers all edits so far,
     /// and a checkup of its live layout.
-    pub async fn all_with_digests(&self) -> Vec<Result<NodeStatus>> {
-        let mut answers = self.all().await;
+    pub async fn with_digests(&self, mut answers: Vec<Result<NodeStatus>>) -> Vec<Result<NodeStatus>> {
         let nodes = self.cluster.nodes.iter().zip(&mut answers).filter(|(node, _)| node.role == Role::Server);
         let serving: Vec<(&Node, &mut NodeStatus)> = nodes
             .filter_map(|(node, answer)| {

@@ -14,7 +14,7 @@ use super::health::Health;
 use super::{Args, examine, show};
 use crate::chosen::Chosen;
 
-const SURVEYS_AT_ONCE: usize = 12;
+const SURVEYS_AT_ONCE: usize = 96;
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let listed: ListedLayouts = ask_any(&ClusterFile::read(&args.cluster.cluster)?, "/layouts").await??;
@@ -25,8 +25,9 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         let (health, summary) = found.unwrap_or_else(|error| (Health::Failing, format!("{error:#}")));
         (name, health, summary)
     };
-    let surveys = stream::iter(listed.layouts).map(|layout| survey(layout.name));
-    let found: Vec<_> = surveys.buffered(SURVEYS_AT_ONCE).collect().await;
+    let surveys = stream::iter(&listed.layouts).map(|layout| survey(layout.name.clone()));
+    let mut found: Vec<_> = surveys.buffer_unordered(SURVEYS_AT_ONCE).collect().await;
+    found.sort_by_cached_key(|(name, ..)| listed.layouts.iter().position(|it| it.name == *name));
     let directory = if listed.complete { Health::Healthy } else { Health::Degraded };
     let worst = found.iter().map(|(_, health, _)| *health as u8).fold(directory as u8, u8::max);
     if args.json {
