@@ -21,6 +21,9 @@ const MAX_DOUBLINGS: usize = 6;
 const FORGIVE_US: u64 = 10_000_000;
 const FIRST_BACKOFF_US: u64 = 20_000;
 const MAX_BACKOFF_US: u64 = 400_000;
+/// Each round of nothing but refusals adds this much between attempts.
+const REFUSAL_STEP_US: u64 = 100_000;
+const MAX_REFUSAL_STEPS: usize = 20;
 const RELAYS_PER_ROUND: usize = 3;
 /// The end of a connection that worked for this long starts a new round. If a shorter one did, relays that
 /// welcome a copy and then fail it could keep it from the servers.
@@ -54,6 +57,8 @@ pub struct Dialer {
     failing_us: Option<u64>,
     /// Attempts since a connection last worked.
     attempts: usize,
+    /// How many of the last of those were refused for good.
+    refusals: usize,
     /// Timeouts that have not been made up for.
     timeouts: usize,
     /// Timeouts since a connection last worked.
@@ -89,6 +94,7 @@ impl Dialer {
             failing_us: None,
             current: 0,
             attempts: 0,
+            refusals: 0,
             timeouts: 0,
             forgiven_us: 0,
             settled_us: None,
@@ -188,7 +194,7 @@ impl Dialer {
 
     /// The connection works: it is live, and has just saved an edit or has none to save.
     pub fn succeed(&mut self, now_us: u64) {
-        (self.attempts, self.stalls) = (0, 0);
+        (self.attempts, self.refusals, self.stalls) = (0, 0, 0);
         self.settled_us.get_or_insert(now_us);
         if now_us >= self.forgiven_us + FORGIVE_US {
             self.forgiven_us = now_us;
@@ -241,6 +247,13 @@ impl Dialer {
             let backoff_us = (FIRST_BACKOFF_US << rounds).min(MAX_BACKOFF_US);
             self.retry_us += random.random_range(backoff_us / 2..=backoff_us);
         }
+    }
+
+    /// Notes whether the last [failure](Self::fail) was a refusal for good. A tab may stay open for weeks after its
+    /// layout or its role has gone, and a machine asks the directory before each such refusal.
+    pub(crate) fn note_refusal(&mut self, is_refused: bool) {
+        self.refusals = if is_refused { self.refusals + 1 } else { 0 };
+        self.retry_us += REFUSAL_STEP_US * (self.refusals / self.round).min(MAX_REFUSAL_STEPS) as u64;
     }
 
     /// When to look at a deadline next.

@@ -108,8 +108,9 @@ impl LocalCopy {
         let was_live = self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live);
         let pause_us = if was_live && failure.permanent { REFUSED_PAUSE_US } else { 0 };
         self.note_unserved(now_us, &failure);
-        self.disconnect(failure);
         self.dialer.fail(now_us, &mut self.random);
+        self.dialer.note_refusal(failure.permanent);
+        self.disconnect(failure);
         self.dialer.retry_us += pause_us;
     }
 

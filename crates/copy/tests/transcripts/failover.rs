@@ -110,6 +110,23 @@ fn a_wrong_secret_is_reported_as_permanent() {
 }
 
 #[test]
+fn a_copy_that_every_server_turns_away_comes_to_ask_seldom_but_goes_on_asking() {
+    let mut script = Script::dialling(|_| {});
+    let mut pause_us = |kind| {
+        script.receive([ToCopy::Error { kind, message: "no".into() }]);
+        let start_us = script.now_us;
+        while !script.take_transcript().iter().any(|line| line.starts_with("dial")) {
+            script.wait_ms(10);
+        }
+        script.now_us - start_us
+    };
+    let pauses_us = Vec::from_iter((0..90).map(|_| pause_us(ErrorKind::Layout)));
+    assert_eq!(pauses_us[..2], [0, 0]);
+    assert!(pauses_us[60..].iter().all(|it| (2_000_000..=2_400_000).contains(it)), "{pauses_us:?}");
+    assert_eq!(pause_us(ErrorKind::Unavailable), 0);
+}
+
+#[test]
 fn copies_spread_over_the_servers() {
     let mut copies = [0; 3];
     for seed in 0..300 {
