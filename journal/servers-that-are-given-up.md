@@ -53,3 +53,10 @@ Four sites of eight machines, 80 ms apart, as processes of a `dev` build at a lo
 
 So 200 ms is missed at a site that loses its majority. Its copies try it for 250 ms, and then need several round trips to open a connection to another. A standing third connection would
 send every copy the feed across the wide link. Five servers at a site make the case three times rarer.
+
+## Founders
+
+A new layout opened once most of each site's founders had made their folders. Killing two of one site's during a restore left it `creating` until they came back, and `loft machine drain` waited with it.
+Deleting it worked, but uses its name up. Placing it afresh is unsafe, since the other founders' folders hold the first roster.
+So a founder that is gone no longer holds it up, if the rest could give that one up. It opens, and is rebuilt like any other.
+A bare majority was not enough: four fresh servers of six took edits but chose no arbiter, since each must hear a majority beside itself before it votes. Such a layout goes on waiting.

@@ -10,7 +10,7 @@ use crate::health::{Health, is_majority};
 use crate::moves::{self, Case, Step};
 use crate::placing::Loads;
 use crate::relays::Relays;
-use crate::{Directory, Layout, Life, Placement, Receipt, Report, Wanted};
+use crate::{Directory, Life, Placement, Receipt, Report, Wanted};
 
 /// How long a layout that most founders are ready for waits for the rest, which must otherwise copy it from those.
 const FOUNDING_GRACE_MS: u64 = 3_000;
@@ -172,7 +172,10 @@ impl Planner {
 
     fn calls_for(&self, directory: &Directory) -> BTreeMap<String, BTreeSet<String>> {
         let mut witnesses = BTreeMap::<&str, Vec<&str>>::new();
-        for Placement { roster, .. } in directory.layouts.values().filter_map(Layout::placement) {
+        for layout in directory.layouts.values() {
+            let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &layout.life else {
+                continue;
+            };
             let servers =
                 roster.servers(|stage| stage.is_old() || stage.is_new()).map(|it| &roster.seats[it]);
             let servers = servers.map(|it| (machine_of(&it.name), &roster.sites[it.site]));
@@ -223,9 +226,18 @@ impl Planner {
         let ready = directory.layouts.iter().filter(|(id, layout)| {
             let Life::Founding(roster, _) = &layout.life else { return false };
             let has_founded = |machine: &str| self.has_founded(machine, id);
-            roster
-                .serving_sites()
-                .all(|site| is_majority(roster, roster.set(site, Stage::is_old), has_founded))
+            let at_each_site = |passes: &dyn Fn(&str) -> bool| {
+                roster
+                    .serving_sites()
+                    .all(|site| is_majority(roster, roster.set(site, Stage::is_old), passes))
+            };
+            // Founders that are gone are given up once it is open, if the rest can do that. Each of those votes only
+            // once a majority beside itself has answered it.
+            let founded = roster.seats.iter().filter(|seat| has_founded(&seat.name));
+            let can_give_up = founded.clone().count() > roster.seats.len() / 2 + 1
+                && BTreeSet::from_iter(founded.map(|seat| seat.site)).len() > 1;
+            at_each_site(&has_founded)
+                || can_give_up && at_each_site(&|it| has_founded(it) || self.health.is_gone(directory, it))
         });
         ready.map(|(id, _)| (id.clone(), self.ready_since_ms.get(id).copied().unwrap_or(now_ms))).collect()
     }

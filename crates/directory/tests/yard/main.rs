@@ -350,3 +350,35 @@ fn senseless_changes_are_refused_and_change_nothing() {
         }
     }
 }
+
+#[test]
+fn a_new_layout_opens_without_founders_that_have_died_but_waits_for_a_site_that_is_cut_off() {
+    for dead in [0, 2, 3] {
+        let mut world = yard(3, 3, 30, 1);
+        world.create("late");
+        world.run(1_000);
+        let founders =
+            world.directory.layouts["late"].machines().into_iter().filter(|it| it.starts_with("s1"));
+        for name in Vec::from_iter(founders.take(dead).map(String::from)) {
+            world.machine(&name).down_until_ms = u64::MAX;
+        }
+        world.cut_until_ms.insert("s1".into(), world.now_ms + 10 * MINUTE_MS);
+        world.run(9 * MINUTE_MS);
+        assert!(world.directory.layouts["late"].placement().is_none());
+        world.run_until_whole(6 * MINUTE_MS);
+    }
+}
+
+#[test]
+fn a_new_layout_does_not_open_with_too_few_founders_to_choose_an_arbiter() {
+    let mut world = yard(3, 3, 30, 1);
+    world.sites_each = 2;
+    world.create("late");
+    world.run(1_000);
+    let founders = world.directory.layouts["late"].machines();
+    for name in Vec::from_iter(founders.into_iter().take(2).map(String::from)) {
+        world.machine(&name).down_until_ms = u64::MAX;
+    }
+    world.run(9 * MINUTE_MS);
+    assert!(world.directory.layouts["late"].placement().is_none());
+}

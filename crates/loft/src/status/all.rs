@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use loft_client::ask_any;
 use loft_cluster::ClusterFile;
-use loft_node::ListedLayouts;
+use loft_node::{ListedLayout, ListedLayouts};
 use serde_json::json;
 
 use super::health::Health;
@@ -18,14 +18,19 @@ const SURVEYS_AT_ONCE: usize = 96;
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let listed: ListedLayouts = ask_any(&ClusterFile::read(&args.cluster.cluster)?, "/layouts").await??;
-    let survey = async |name: String| {
+    let survey = async |ListedLayout { name, state, .. }: &ListedLayout| {
+        let name = name.clone();
+        if state == "creating" {
+            let summary = "It is being created. If its restore was interrupted, run that again.";
+            return (name, Health::Degraded, summary.into());
+        }
         let chosen = Chosen { cluster: args.cluster.cluster.clone(), layout: Some(name.clone()) };
         let found =
             async { examine(args, chosen.find().await?, |it| show::summary(it).join(" ")).await }.await;
         let (health, summary) = found.unwrap_or_else(|error| (Health::Failing, format!("{error:#}")));
         (name, health, summary)
     };
-    let surveys = stream::iter(&listed.layouts).map(|layout| survey(layout.name.clone()));
+    let surveys = stream::iter(&listed.layouts).map(survey);
     let mut found: Vec<_> = surveys.buffer_unordered(SURVEYS_AT_ONCE).collect().await;
     found.sort_by_cached_key(|(name, ..)| listed.layouts.iter().position(|it| it.name == *name));
     let directory = if listed.complete { Health::Healthy } else { Health::Degraded };

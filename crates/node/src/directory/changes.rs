@@ -151,6 +151,7 @@ async fn until_open(node: &Node, id: &str) -> Result<(), Problem> {
         let directory = node.directory_in(&*node.register.read().map_err(|it| Failure::from(it).0)?)?;
         directory.find(id).ok_or_else(|| refused(Refusal::Rule(format!("{id} has been deleted"))))?;
         let Some(file) = file_of(&node.cluster, &directory, id) else { continue };
+        let file = file.without_missing();
         let answers = StatusClient::new(&file).map_err(malformed)?.all().await;
         let is_ready = |it: &NodeStatus| {
             let has_rested = it.is_resting && it.settled_digest.is_some();
