@@ -278,7 +278,15 @@ impl World<'_> {
             }
         }
         self.check_nothing_shows_early(copy)?;
-        if let Some(running) = self.desks[copy].copy.as_ref().filter(|it| it.layout().has_freezes()) {
+        // Until a fork is mended, a contested identity may stand for another shape here. The layout at rest is checked in any case.
+        if let Some(running) = self.desks[copy].copy.as_ref().filter(|it| it.layout().has_freezes())
+            && (self.history.forkers.is_empty()
+                || !running
+                    .layout()
+                    .freezes()
+                    .flat_map(|it| it.shapes())
+                    .any(|it| self.history.is_contested(it.id())))
+        {
             crate::freezes::hold(
                 &format!("c{copy}"),
                 running.layout(),

@@ -146,6 +146,12 @@ impl History {
         self.is_fork(&self.saved)
     }
 
+    /// Whether two edits that make something claim this identity.
+    pub fn is_contested(&self, id: loft_layout::Id) -> bool {
+        let makers = self.edits.iter().map(|made| &made.edit).filter(|edit| edit.makes_something());
+        makers.filter(|edit| edit.priority() == id.with_part(0)).count() > 1
+    }
+
     /// An edit as it takes effect beside those saved so far, which may claim the same identities.
     pub fn placed(&self, index: usize) -> Edit {
         let edit = &self.edits[index].edit;
