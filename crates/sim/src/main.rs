@@ -65,6 +65,7 @@ fn planted(name: &str) -> Result<loft_server::Planted, String> {
         SyncInDoubt,
         DropRecord,
         SyncBeforeRecord,
+        WholeWithoutFiles,
     ];
     all.into_iter().find(|fault| format!("{fault:?}") == name).ok_or(format!("expected one of {all:?}"))
 }
