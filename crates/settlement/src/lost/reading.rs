@@ -56,7 +56,8 @@ fn given(layout: &Layout, thing: Thing, name: &str) -> SmallVec<[Id; 2]> {
 pub(super) fn is_nobodys(layout: &Layout, entry: &Entry) -> bool {
     let is_lock =
         |piece: &Piece| piece.request().stated().is_some_and(|(id, _)| loft_layout::is_reserved(id));
-    layout.is_hidden(entry.id)
+    // A freeze's verdict comes ahead of its cut, when an earlier curtain of its writer's may still be down.
+    layout.is_hidden(entry.id) && !matches!(entry.work, Work::Unfrozen(_))
         || matches!(&entry.work, Work::Tie { piece, .. } | Work::Rejected { piece, .. } if is_lock(piece))
 }
 
@@ -137,4 +138,21 @@ pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
     let wish = layout.raw().attr_of(identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
     let winner = wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer());
     Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_authoring::Authoring;
+    use loft_layout::{ImportStep, Priority, Rejection, Request, Writer};
+
+    use super::*;
+
+    #[test]
+    fn a_rejected_freeze_is_told_though_its_owners_import_is_not_settled_yet() {
+        let (mut layout, writer) = (Layout::new(), Writer::from_random(1));
+        layout.author(writer, 1, &Request::Import(ImportStep::Lower)).unwrap();
+        let id = Priority::new(9, writer.get(), 0);
+        let work = Work::Unfrozen(Rejection::forgotten(id, "aft".into()));
+        assert!(layout.is_hidden(id) && !is_nobodys(&layout, &Entry { id, work, winner: None, sure: true }));
+    }
 }
