@@ -197,11 +197,12 @@ impl Context {
         self.requests.turns.insert(purpose.turn(), Turn::Claimed { used_us: self.now_us() });
     }
 
-    /// A request fails if its peer is lost, or its deadline passes.
+    /// A request fails if its peer or its answer is lost, or its deadline passes.
     pub fn tick_requests(&mut self) {
         let mut requests = std::mem::take(&mut self.requests.requests);
         for request in requests.values_mut().filter(|it| it.stage != Stage::Failed) {
-            let is_lost = !self.reaches(request.peer);
+            let is_lost = !self.reaches(request.peer)
+                || matches!(request.stage, Stage::Arriving { transfer } if !self.transfers.is_kept(request.peer, transfer));
             if is_lost || self.now_us() >= request.deadline_us {
                 request.stage = Stage::Failed;
                 self.requests.lenders.retain(|_, lender| *lender != request.peer);

@@ -123,6 +123,10 @@ impl Transfers {
             + self.incoming.values().filter(|it| !matches!(it.stage, Stage::Ended)).count()
     }
 
+    pub(super) fn is_kept(&self, from: usize, transfer: u64) -> bool {
+        self.incoming.contains_key(&(from, transfer))
+    }
+
     /// Drops those of a peer that has started again.
     pub fn forget(&mut self, peer: usize) {
         self.outgoing.remove(&peer);

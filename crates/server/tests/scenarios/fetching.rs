@@ -106,6 +106,23 @@ fn a_push_or_an_answer_that_a_cut_breaks_off_goes_on_from_where_it_was() {
 }
 
 #[test]
+fn an_answer_that_both_ends_have_dropped_is_not_waited_for_however_many_were_missed_before() {
+    let mut cluster = thin(2, 1, |_| {});
+    let copies = [0, 1].map(|server| cluster.open(server));
+    cluster.is_lost = |message| is_a("Piece", message);
+    cluster.save(copies[0], import(5_000));
+    cluster.run(30 * SECOND);
+    cluster.is_lost = |message| is_a("Receipt", message);
+    cluster.fetched_bytes[1] = 0;
+    cluster.until("an answer begins", |it| it.fetched_bytes[1] > 0);
+    cluster.run(SECOND);
+    cluster.is_lost = |message| is_a("Piece", message);
+    cluster.run(12 * SECOND);
+    cluster.is_lost = |_| false;
+    cluster.until("it has crossed", |it| it.copies[copies[1]].get("Last.x").is_some());
+}
+
+#[test]
 fn edits_of_any_size_cross_a_slow_line_once_as_a_push_or_as_a_gap() {
     for (shapes, is_gap) in [(1_000, false), (1_000, true), (5_000, false), (5_000, true), (20_000, true)] {
         let mut cluster = thin(2, 1, |_| {});
