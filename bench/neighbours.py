@@ -15,6 +15,7 @@ import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 SHAPES = "--shapes 1000"
 
@@ -24,7 +25,7 @@ class Yard:
         self.program, self.folder, self.port = os.path.abspath(program), folder, port
         self.file = folder / "cluster.json"
 
-    def start(self, words: str, **options: object) -> subprocess.Popen[bytes]:
+    def start(self, words: str, **options: Any) -> subprocess.Popen[bytes]:
         command = [self.program, *words.split()]
         return subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, **options)
 
