@@ -73,12 +73,22 @@ impl<'a> Session<'a> {
 
     /// Makes an edit, waits until it is saved, and says whether that was at its own site.
     pub fn save(&mut self, action: Action) -> Result<bool> {
+        Ok(self.edit_until_saved_or(action, |_| false)?["elsewhere"] != true)
+    }
+
+    /// Makes an edit, and waits until it is saved, or the copy says that it has seen more than any server in reach has.
+    pub fn save_unless_stranded(&mut self, action: Action) -> Result<()> {
+        self.edit_until_saved_or(action, |line| line["event"] == "stranded").map(drop)
+    }
+
+    fn edit_until_saved_or(&mut self, action: Action, is_excuse: fn(&Value) -> bool) -> Result<Value> {
         let (request, json) = self.next_edit(action);
         let answer = self.ask(request, json)?;
         ensure!(answer["event"] == "applied", "run {} answered {answer}", self.run);
         self.edits += 1;
-        let saved = self.client.wait_for(|line| line["event"] == "saved" && line["id"] == answer["id"]);
-        Ok(saved.with_context(|| format!("run {} saved nothing", self.run))?["elsewhere"] != true)
+        let is_saved = |line: &Value| line["event"] == "saved" && line["id"] == answer["id"];
+        let ending = self.client.wait_for(|line| is_saved(line) || is_excuse(line));
+        ending.with_context(|| format!("run {} saved nothing", self.run))
     }
 
     /// Defines a constraint, and waits for its verdict.

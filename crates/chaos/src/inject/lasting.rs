@@ -21,6 +21,8 @@ use crate::workload::Action;
 
 /// Progress counts only after this long: once servers have noticed the fault, and what was under way has drained.
 const ONSET_MS: u64 = 3000;
+/// A `sync` that cannot end is given this long.
+const SHORT_SYNC_MS: u64 = 500;
 
 impl Injector<'_> {
     /// Gives each lasting kind of fault one turn, if the cluster has three sites of three servers.
@@ -81,6 +83,10 @@ impl Injector<'_> {
         let jobs = copies.iter_mut().flat_map(|(site, copy)| [(&*site, Some(copy)), (&*site, None)]);
         in_parallel(jobs, |(site, running)| {
             match running {
+                // Its site may have died between showing an edit and sending it across. The copy must save after the heal.
+                Some(copy) if outage.not_saving.contains(&site.as_str()) && !outage.can_sync => {
+                    copy.save_unless_stranded(Action::Mark).and_then(|()| copy.sync(Some(SHORT_SYNC_MS)))
+                }
                 Some(copy) => self.work_on(outage, site, copy),
                 None => self
                     .work_on(outage, site, &mut Session::open(self.stage, &Seat::at(site))?)
@@ -104,7 +110,7 @@ impl Injector<'_> {
         if !outage.without_verdicts.contains(&site) {
             copy.have_judged()?;
         }
-        copy.sync((!outage.can_sync).then_some(500))
+        copy.sync((!outage.can_sync).then_some(SHORT_SYNC_MS))
     }
 
     /// Waits until `loft status` tells the truth.
