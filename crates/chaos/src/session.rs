@@ -177,7 +177,8 @@ impl<'a> Session<'a> {
 
     fn ask(&mut self, request: Request, json: Value) -> Result<Value> {
         let json = self.announce(request, json);
-        self.client.unclaimed.clear();
+        // A copy says only once that it is stranded.
+        self.client.unclaimed.retain(|line| line["event"] == "stranded");
         self.client.ask(&json).with_context(|| format!("run {}", self.run))
     }
 }

@@ -79,12 +79,16 @@ impl Injector<'_> {
 
     fn see_progress(&self, outage: &Outage, copies: &mut [(String, Session)], seed: u64) -> Result<()> {
         self.see_status(outage)?;
+        let roster = self.cluster.present();
+        let is_dead = |site: &str| {
+            roster.servers_at(site).iter().all(|it| names(&outage.down).contains(&it.name.as_str()))
+        };
         // At each site, a copy that has been running and one that opens now.
         let jobs = copies.iter_mut().flat_map(|(site, copy)| [(&*site, Some(copy)), (&*site, None)]);
         in_parallel(jobs, |(site, running)| {
             match running {
                 // Its site may have died between showing an edit and sending it across. The copy must save after the heal.
-                Some(copy) if outage.not_saving.contains(&site.as_str()) && !outage.can_sync => {
+                Some(copy) if is_dead(site) => {
                     copy.save_unless_stranded(Action::Mark).and_then(|()| copy.sync(Some(SHORT_SYNC_MS)))
                 }
                 Some(copy) => self.work_on(outage, site, copy),
