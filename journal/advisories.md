@@ -50,7 +50,7 @@ encoding, since those would end the argument above.
 ## Checking for new ones
 
 `cargo audit` fetches its database from GitHub. Our CI reaches only package registries, so it cannot have that database, and a step that passed without one
-would check nothing. A maintainer therefore runs [the command](../docs/fuzzing.md#advisories) before a release.
+would check nothing. A maintainer therefore runs [the command](../docs/testing.md#fuzzing) before a release.
 
 **That command has not been run on this tree.** The other dependencies have not been compared with the database, so there may be more than these two.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The published time to the last copy was between native clients, and nothing timed a browser. So the measurement came first:
-[`npm run hand`](../docs/browser-tests.md#from-hand-to-screen). At working zoom, on release 0.1.0:
+[`npm run hand`](figures-of-earlier-builds.md#browser-tests-from-hand-to-screen). At working zoom, on release 0.1.0:
 
 | ms | p50 | p99 | updates a second |
 |---|--:|--:|--:|

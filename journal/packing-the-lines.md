@@ -24,7 +24,7 @@ Letting a light load's bundles go at once, and its handouts ride with other mess
 
 ## Giving way
 
-A sender that queues what the line cannot take would have been a second mechanism beside [fetching](../docs/replication.md#gaps). So the last degree pushes nothing, and the far site asks.
+A sender that queues what the line cannot take would have been a second mechanism beside [fetching](../docs/replication.md#gaps-and-fetching). So the last degree pushes nothing, and the far site asks.
 We go by the queue on the way out, since loss comes only once a deep queue is full.
 
 What went wrong, in the order found. All but the last showed in the simulator:

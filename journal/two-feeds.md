@@ -11,7 +11,7 @@ A server that was steadily late was never left at all.
 
 The machine was at load averages of 55 to 195. In two runs of real processes on it, the released program's calm median was 43 ms and its median
 under stalls 83, mostly because the load had changed. So I wrote `loft-sim delays`, which runs the real state machines in virtual time
-([method](../docs/simulation.md#delays)). Its floor is about 44.7 ms. Its TCP is a model: a lost packet comes again three hops after the
+([method](../docs/simulation.md)). Its floor is about 44.7 ms. Its TCP is a model: a lost packet comes again three hops after the
 next is sent, or after 200 ms. Processors take no time in it, so it counts packets and bytes in their place.
 
 A run with 400 copies was too slow on that machine. Most figures here are for 45 copies at 3,000 edits a second for 3 s, with the interval for each copy

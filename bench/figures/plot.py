@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the two tables beside this file. Needs matplotlib."""
+"""Draws the plots of scaling out from the two tables beside this file. Needs matplotlib."""
 
 import csv
 from pathlib import Path
@@ -21,13 +21,13 @@ def draw(axes: Axes, table: str, across: str, series: list[str], unit: str) -> N
 
 
 def main() -> None:
-    """Writes docs/images/performance.png."""
+    """Writes performance.png."""
     figure, ((rate, latency), (processor, bandwidth)) = pyplot.subplots(2, 2, figsize=(10, 7), layout="constrained")
     draw(rate, "by-rate.csv", "edits a second", ["p50", "p99"], "ms to the last of 400 copies")
     draw(latency, "by-size.csv", "copies behind relays", ["p50", "p99"], "ms to the last copy")
     draw(processor, "by-size.csv", "copies behind relays", ["server %", "relay %"], "% of a core, each node")
     draw(bandwidth, "by-size.csv", "copies behind relays", ["server MB/s", "relay MB/s"], "MB/s sent, each node")
-    figure.savefig(HERE / "../../docs/images/performance.png", dpi=80)
+    figure.savefig(HERE / "performance.png", dpi=80)
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@
 //! assert!(relay.status().problem.is_some());
 //! ```
 //!
-//! `docs/relays.md` describes the protocol.
+//! `journal/relays.md` has the reasons for this design.
 
 mod config;
 mod desk;

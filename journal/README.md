@@ -1,0 +1,434 @@
+# The journal
+
+Each entry tells how things stood when it was written, and a later one may overturn it. [The manual](../README.md#documentation) describes the present.
+Start with the [design decisions](#design-decisions). [Measurements, proofs and reviews](#measurements-proofs-and-reviews) follow, and then the [bug notes](#bug-notes).
+
+## Design decisions
+
+### What moves, and the solver
+
+- [Order-free wishes, or a history log](wishes-or-a-history-log.md)
+- [What a removal carries](keeps.md)
+- [A base plus offsets, or an eager plan](offsets-or-an-eager-plan.md)
+- [Planning incrementally](planning-incrementally.md)
+- [Planning by parts](planning-by-parts.md)
+- [Cutting a large group](cutting-a-large-group.md)
+- [Room in the order](room-in-the-order.md)
+- [Convoys: what a ripple really costs](convoys.md)
+- [Pages of compiled lines](pages-of-compiled-lines.md)
+- [Flat lines in place of pages](flat-lines.md)
+- [Captions with holes](captions-with-holes.md)
+- [Finding the worst case](finding-the-worst-case.md)
+- [Loops through accepted links](loops-through-accepted-links.md)
+- [Bounding rejections](bounding-rejections.md)
+- [Checks that cost an edit nothing](checks-that-cost-an-edit-nothing.md)
+- [Freezes](freezes.md)
+
+### The layout, and its size
+
+- [The state, and three crates above it](the-state-and-three-crates-above-it.md)
+- [A smaller copy, opened in a few passes](a-smaller-copy.md)
+- [Attributes by column, and opening a real ship](attributes-by-column.md)
+- [Patches](patches.md)
+- [Large edits](large-edits.md)
+- [What wide edits cost](what-wide-edits-cost.md)
+- [Moves without a record](moves-without-a-record.md)
+- [An import behind a curtain](an-import-behind-a-curtain.md)
+- [A stored copy](a-stored-copy.md)
+
+### The path of an edit
+
+- [Leaderless streams, or a consensus log at each site](streams-or-a-log-at-each-site.md)
+- [Three paths between sites](three-paths-between-sites.md)
+- [Two feeds for each copy](two-feeds.md)
+- [Packing the feed](packing-the-feed.md)
+- [Packing the lines between sites](packing-the-lines.md)
+- [Congestion control](congestion-control.md)
+- [The node: one engine thread, and links that may lose messages](the-node-process.md)
+- [One thread for an edit](one-thread-for-an-edit.md)
+- [One beat for a crowded machine](one-beat.md)
+- [Small edits behind large ones](small-edits-behind-large-ones.md)
+- [A share for bulk](a-share-for-bulk.md)
+- [Floods: slow a backlog down, refuse the rest](floods.md)
+- [Relays](relays.md)
+- [How a copy leaves a server](client-failover.md)
+- [Unsaved edits across restarts and reloads](client-unsaved-edits.md)
+- [Edits that are set aside](edits-that-are-set-aside.md)
+- [From hand to screen](from-hand-to-screen.md)
+
+### The arbiter, and settlement
+
+- [raft-rs for the arbiter's log](raft-rs-for-the-arbiters-log.md)
+- [Rejoining without a membership change](rejoining-without-a-membership-change.md)
+- [Verdicts in one round trip](verdicts-in-one-round-trip.md)
+- [An arbiter in half a second](an-arbiter-in-half-a-second.md)
+- [Cuts without a clock](cuts-without-a-clock.md)
+- [Taking settlement up again](taking-settlement-up-again.md)
+- [Healing a long partition](healing-a-long-partition.md)
+- [Settling a long cut](settling-a-long-cut.md)
+- [One way to fetch](one-way-to-fetch.md)
+- [Routes below the protocol](routes-below-the-protocol.md)
+
+### Disks, clocks and forks
+
+- [Telling damage from a torn tail, and a restore from a restart](telling-damage-from-a-torn-tail.md)
+- [The scrub](the-scrub.md)
+- [Room for the cut that ends a wait](room-for-the-cut.md)
+- [The smallest disk sets the reach](the-smallest-disk-sets-the-reach.md)
+- [History outside the log](history-outside-the-log.md)
+- [Restoring by seeding folders](restoring-by-seeding.md)
+- [A backup that destroys nothing](a-backup-that-destroys-nothing.md)
+- [No edit from the future](no-edit-from-the-future.md)
+- [Dates that no site can push](dates-that-no-site-can-push.md)
+- [Two edits under one writer and number](forks.md)
+- [Keeping the edits of both clones](keeping-both-clones.md)
+- [Never reissuing an edit](never-reissuing.md)
+- [Identities that clones cannot share](identities-that-clones-cannot-share.md)
+- [An identity for neither](an-identity-for-neither.md)
+
+### Lost work, undo and taking back
+
+- [One rule for lost work](one-rule-for-lost-work.md)
+- [A record that travels with settlement](a-record-that-travels-with-settlement.md)
+- [An inbox in every copy](an-inbox-in-every-copy.md)
+- [Edits say which gesture they belong to](gestures-in-edits.md)
+- [Undo among colleagues](undo-among-colleagues.md)
+- [Undo and Bring it back go by origin](undo-by-origin.md)
+- [What an undo promises](what-an-undo-promises.md)
+- [Who moved it: activity by going back](activity.md)
+- [Taking a change back, restoring shapes, and sisters](taking-back.md)
+
+### Clusters, and many layouts
+
+- [Changing servers under a quorum that has no leader](changing-servers-under-a-leaderless-quorum.md)
+- [Withdrawn before retired](withdrawn-before-retired.md)
+- [Servers that are given up](servers-that-are-given-up.md)
+- [Levels: upgrading node by node](levels.md)
+- [Many layouts on one cluster](many-layouts.md)
+- [Rest](rest.md)
+- [Neighbours on a machine](neighbours-on-a-machine.md)
+- [Relays as copies come](relays-as-copies-come.md)
+- [A writer names its user](a-writer-names-its-user.md)
+- [Only an invitation links a person](only-an-invitation-links.md)
+- [The provider's word](the-providers-word.md)
+
+### The editor, files and the API
+
+- [Drawing 250,000 shapes while they ripple](drawing-250000-shapes.md)
+- [A screen that is never stale](a-screen-that-is-never-stale.md)
+- [Bringing a tab within its memory and its frame](a-tab-within-its-budget.md)
+- [Presence: differences from state, on its own socket](presence.md)
+- [Piping that cannot break in silence](piping-that-cannot-break-in-silence.md)
+- [Open ends, by the present state](open-ends-by-the-present-state.md)
+- [One query for every interface](one-query.md)
+- [A release while edits flow](a-release-while-edits-flow.md)
+- [Importing drawings](importing-drawings.md)
+- [What a part list may change](what-a-list-may-change.md)
+- [Papers for the shop](papers.md)
+- [An API without a copy](an-api-without-a-copy.md)
+
+### Testing and measuring
+
+- [The simulator, and what it found](the-simulator.md)
+- [Checking the promises from outside](checking-from-outside.md)
+- [Testing and timing the editor from outside](testing-the-editor-from-outside.md)
+- [Tests in lanes](tests-in-lanes.md)
+- [The generated ship and its traffic](generated-workloads.md)
+- [Habits to measure by](habits-to-measure-by.md)
+- [Measuring the time to the last copy](measuring-the-last-copy.md)
+- [The baseline](baseline.md)
+- [Comparing fairly](comparing-fairly.md)
+
+## Measurements, proofs and reviews
+
+- [Figures of earlier builds](figures-of-earlier-builds.md)
+- [A group of yards, on separate machines](a-group-of-yards.md)
+- [What the record cost the main job](what-the-record-cost-the-main-job.md)
+- [What grew in a server](what-grew-in-a-server.md)
+- [Three things that a server cannot know](three-things-a-server-cannot-know.md)
+- [Limits that no fix removes](limits-that-no-fix-removes.md)
+- [Three notices that were wrong](three-notices-that-were-wrong.md)
+- [What the checkers still allow](what-the-checkers-still-allow.md)
+- [Checking the API, releases, backups and changes of servers from outside](checking-the-second-round.md)
+- [Checking mended forks, large edits and deleted releases from outside](checking-the-third-round.md)
+- [Checking exact settlement, second connections and QUIC from outside](checking-the-fourth-round.md)
+- [Clients' records through thin lines, heals and an upgrade](records-through-thin-lines.md)
+- [Trying to break a ring](trying-to-break-a-ring.md)
+- [Reading Loft against what it relies on](reading-against-our-dependencies.md)
+- [Where the documents disagreed](where-the-documents-disagreed.md)
+- [Two advisories that come with raft-rs](advisories.md)
+
+## Bug notes
+
+- [A backup of nothing](a-backup-of-nothing.md)
+- [A backup through a neighbour](a-backup-through-a-neighbour.md)
+- [A backup whose layout went on](a-backup-whose-layout-went-on.md)
+- [A bad sector](a-bad-sector.md)
+- [A belated author who was not told](a-belated-author-who-was-not-told.md)
+- [A belated edit that took its twin's back](a-belated-twin.md)
+- [A bend that changed a bore](a-bend-that-changed-a-bore.md)
+- [A change that could not end](a-change-that-could-not-end.md)
+- [A check on an attribute that is not there](a-check-on-an-attribute-that-is-not-there.md)
+- [A checkpoint ahead of the history](a-checkpoint-ahead-of-the-history.md)
+- [A clash that a tied cell moved](a-clash-that-a-tied-cell-moved.md)
+- [A client that forgot its site](a-client-that-forgot-its-site.md)
+- [A clock behind its certificate](a-clock-behind-its-certificate.md)
+- [A clock that stood still](a-clock-that-stood-still.md)
+- [A clock that was reset](a-clock-that-was-reset.md)
+- [A clone that was blamed for its original](a-clone-blamed-for-its-original.md)
+- [A colleague who looked like a problem](a-colleague-who-looked-like-a-problem.md)
+- [A command that chose a full server](a-command-that-chose-a-full-server.md)
+- [A command whose server froze](a-command-whose-server-froze.md)
+- [A comparison that did not wait](a-comparison-that-did-not-wait.md)
+- [A connection that only answers](a-connection-that-only-answers.md)
+- [A constraint that was taken back](a-constraint-that-was-taken-back.md)
+- [A copy of an open end](a-copy-of-an-open-end.md)
+- [A copy that stayed away](a-copy-that-stayed-away.md)
+- [A date that jumped after a restart](a-date-that-jumped-after-a-restart.md)
+- [A date that jumped for a moment](a-date-that-jumped-for-a-moment.md)
+- [A deaf site that kept winning](a-deaf-site-that-kept-winning.md)
+- [A deletion that became permanent](a-deletion-that-became-permanent.md)
+- [A deletion that let a definition in](a-deletion-that-let-a-definition-in.md)
+- [A double that had been edited](a-double-that-had-been-edited.md)
+- [A download without the edits that were set aside](a-download-without-set-aside-edits.md)
+- [A drag that deleted a shape](a-drag-that-deleted-a-shape.md)
+- [A false notice and a missed one](a-false-notice-and-a-missed-one.md)
+- [A fix after an undone deletion](a-fix-after-an-undone-deletion.md)
+- [A folder taken for old twice](a-folder-taken-for-old-twice.md)
+- [A forker's definition without a verdict](a-forkers-definition-without-a-verdict.md)
+- [A full disk and a restart, and a disk that stayed slow](a-full-disk-and-a-restart.md)
+- [A full node that looked dead](a-full-node-that-looked-dead.md)
+- [A heal that filled a disk](a-heal-that-filled-a-disk.md)
+- [A hello that cost the whole feed](a-hello-that-cost-the-whole-feed.md)
+- [A hello with a new field](a-hello-with-a-new-field.md)
+- [A history that was one site's, and did not say so](a-history-of-one-site.md)
+- [A history that claimed too much](a-history-that-claimed-too-much.md)
+- [A history that was forgotten too soon](a-history-that-was-forgotten-too-soon.md)
+- [A history with one side of a fork](a-history-with-one-side.md)
+- [A hung neighbour](a-hung-neighbour.md)
+- [A label that lost its line breaks](a-label-that-lost-its-line-breaks.md)
+- [A laptop that slept](a-laptop-that-slept.md)
+- [A late rejection lost in a patch](a-late-rejection-lost-in-a-patch.md)
+- [A late twin in the wrong cut](a-late-twin-in-the-wrong-cut.md)
+- [A layout that can always be opened](a-layout-that-can-always-be-opened.md)
+- [A list and a colleague at once](a-list-and-a-colleague-at-once.md)
+- [A list that dropped lost work](a-list-that-dropped-lost-work.md)
+- [A list that lost, and said nothing](a-list-that-lost-and-said-nothing.md)
+- [A list that was refused every time](a-list-that-was-refused-every-time.md)
+- [A load that never finished](a-load-that-never-finished.md)
+- [A lock that won unheard](a-lock-that-won-unheard.md)
+- [A lone server's old folder](a-lone-servers-old-folder.md)
+- [A loss with no shape](a-loss-with-no-shape.md)
+- [A name that was used again](a-name-that-was-used-again.md)
+- [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
+- [A namesake that arrived](a-namesake-that-arrived.md)
+- [A new gap after a reload](a-new-gap-after-a-reload.md)
+- [A new id that another tie had](a-new-id-that-another-tie-had.md)
+- [A newcomer out of the arbiter's reach](a-newcomer-out-of-the-arbiters-reach.md)
+- [A note with no time](a-note-with-no-time.md)
+- [A notice that died with its run](a-notice-that-died-with-its-run.md)
+- [A number behind a null](a-number-behind-a-null.md)
+- [A number that came back by chance](a-number-that-came-back-by-chance.md)
+- [A partition too narrow for a patch](a-partition-too-narrow-for-a-patch.md)
+- [A patch across a colleague's fork](a-patch-across-a-colleagues-fork.md)
+- [A patch that was shown too soon](a-patch-that-was-shown-too-soon.md)
+- [A pause or a jump](a-pause-or-a-jump.md)
+- [A pause that was taken for a jump](a-pause-that-was-taken-for-a-jump.md)
+- [A recall that came too late](a-recall-that-came-too-late.md)
+- [A refused export that destroyed a file](a-refused-export-that-destroyed-a-file.md)
+- [A rejected formula's hidden write](a-rejected-formulas-hidden-write.md)
+- [A rejection that came before its edit](a-rejection-before-its-edit.md)
+- [A rejection that a twin used up](a-rejection-that-a-twin-used-up.md)
+- [A rejection that the twin had heard](a-rejection-that-the-twin-had-heard.md)
+- [A rejection told twice, or never](a-rejection-told-twice-or-never.md)
+- [A relay that forgot its answer](a-relay-that-forgot-its-answer.md)
+- [A relay's name after 128](a-relays-name-after-128.md)
+- [A release at the end of a line](a-release-at-the-end-of-a-line.md)
+- [A release that the browser repeated](a-release-that-the-browser-repeated.md)
+- [A release through the third site](a-release-through-the-third-site.md)
+- [A reload just after a drag](a-reload-just-after-a-drag.md)
+- [A repeat after a deletion](a-repeat-after-a-deletion.md)
+- [A repeated import that hid a rejection](a-repeat-that-hid-a-rejection.md)
+- [A request that outlived its place](a-request-that-outlived-its-place.md)
+- [A restore that did harm](a-restore-that-did-harm.md)
+- [A restore that was refused whole](a-restore-that-was-refused-whole.md)
+- [A retirement that was not on disk](a-retirement-that-was-not-on-disk.md)
+- [A ring of four sites](a-ring-of-four-sites.md)
+- [A ruling on the other twin](a-ruling-on-the-other-twin.md)
+- [A ruling that only the retired held](a-ruling-that-only-the-retired-held.md)
+- [A run that was drawn in two goes](a-run-drawn-in-two-goes.md)
+- [A run that was missing from the inspector](a-run-missing-from-the-inspector.md)
+- [A run that doubled back](a-run-that-doubled-back.md)
+- [A run that overwrote its own folder](a-run-that-overwrote-its-own-folder.md)
+- [A run that two people made apart](a-run-that-two-people-made.md)
+- [A scale without its comma, and a row that stayed](a-scale-without-its-comma.md)
+- [A sealed stream that a sync forgot](a-sealed-stream-that-a-sync-forgot.md)
+- [A sealed stream that looked lost](a-sealed-stream-that-looked-lost.md)
+- [A second cluster of retired servers](a-second-cluster-of-retired-servers.md)
+- [A secret from before the upgrade](a-secret-from-before-the-upgrade.md)
+- [A seed that no ruling named](a-seed-that-no-ruling-named.md)
+- [A server that woke in the past](a-server-that-woke-in-the-past.md)
+- [A server two hops away](a-server-two-hops-away.md)
+- [A shape as it was deleted](a-shape-as-it-was-deleted.md)
+- [A clone's shape that came too late](a-shape-that-came-too-late.md)
+- [A shape that the history forgot](a-shape-that-the-history-forgot.md)
+- [A sign-in that lasted the old time](a-sign-in-that-lasted-the-old-time.md)
+- [A site with no majority to ask](a-site-with-no-majority-to-ask.md)
+- [A slope that changed its length](a-slope-that-changed-its-length.md)
+- [A small edit with a large cost](a-small-edit-with-a-large-cost.md)
+- [A tab that has seen more than its cluster](a-stranded-tab.md)
+- [A sync after a rollback that leaves no trace](a-sync-after-an-unseen-rollback.md)
+- [A sync that missed a new site](a-sync-that-missed-a-new-site.md)
+- [A sync that waited for an unsaved batch](a-sync-that-waited-for-an-unsaved-batch.md)
+- [A sync without one side of a fork](a-sync-without-one-side.md)
+- [Whose tab is it?](a-tab-and-its-user.md)
+- [A test that trusted two clocks](a-test-that-trusted-two-clocks.md)
+- [A thin link full of repeats](a-thin-link-full-of-repeats.md)
+- [A tie that moved a colleague's shape](a-tie-that-moved-a-colleagues-shape.md)
+- [A time that stood still](a-time-that-stood-still.md)
+- [A time that was read late](a-time-that-was-read-late.md)
+- [A timeout that forgot the import](a-timeout-that-forgot-the-import.md)
+- [A verdict on a shape whose deletion was unsaved](a-verdict-on-a-deleted-shape.md)
+- [A verdict that came back](a-verdict-that-came-back.md)
+- [A voter that was retired first](a-voter-that-was-retired-first.md)
+- [A wait, or another culprit](a-wait-or-another-culprit.md)
+- [A winner past the end of the list](a-winner-past-the-end-of-the-list.md)
+- [A winner who reopened twice](a-winner-who-reopened-twice.md)
+- [A word that outlived its disk](a-word-that-outlived-its-disk.md)
+- [A worse backup over a better one](a-worse-backup-over-a-better.md)
+- [A write that a later deletion took](a-write-that-a-later-deletion-took.md)
+- [A write that followed from the first](a-write-that-followed-from-the-first.md)
+- [A writer who was forgotten](a-writer-who-was-forgotten.md)
+- [Abandoning one of two sites](abandoning-one-of-two-sites.md)
+- [Advice for another interface](advice-for-another-interface.md)
+- [Advice that needed an arbiter](advice-that-needed-an-arbiter.md)
+- [Advice to empty a running site](advice-to-empty-a-running-site.md)
+- [Advice to restore a running cluster](advice-to-restore-a-running-cluster.md)
+- [An API that was weaker than its manual](an-api-weaker-than-its-manual.md)
+- [An arbiter that a hung server remembered](an-arbiter-that-a-hung-server-remembered.md)
+- [An arbiter that made way for nothing](an-arbiter-that-made-way-for-nothing.md)
+- [An eighth server on an empty folder](an-eighth-server-on-an-empty-folder.md)
+- [An empty folder that looked copied](an-empty-folder-that-looked-copied.md)
+- [An end that was mended by drawing](an-end-that-was-mended-by-drawing.md)
+- [An end that was tied during a deletion](an-end-that-was-tied-during-a-deletion.md)
+- [An export that asked one server for ever](an-export-that-asked-one-server-for-ever.md)
+- [An export with too many attributes](an-export-with-too-many-attributes.md)
+- [An import that claimed to have seen](an-import-that-claimed-to-have-seen.md)
+- [An import that died with its server, and one whose answer was lost](an-import-that-died-with-its-server.md)
+- [An import that the browser repeated](an-import-that-the-browser-repeated.md)
+- [An import that was repeated](an-import-that-was-repeated.md)
+- [An import that was repeated without a key](an-import-without-a-key.md)
+- [An old cut by a new rule](an-old-cut-by-a-new-rule.md)
+- [An old edit in a form that nodes refuse](an-old-edit-in-a-form-that-nodes-refuse.md)
+- [An old seed before the first ruling](an-old-seed-before-the-first-ruling.md)
+- [An old tab that was told to sign in](an-old-tab-that-was-told-to-sign-in.md)
+- [An overlap that an import hid](an-overlap-that-an-import-hid.md)
+- [An undo that was on no path](an-undo-on-no-path.md)
+- [An undo that went to a namesake](an-undo-that-went-to-a-namesake.md)
+- [Anchors that stay or go](anchors-that-stay-or-go.md)
+- [Caught up means everything](caught-up-means-everything.md)
+- [Which shape a row is for, and who decides a doubt](choosing-a-lists-cells.md)
+- [Commands that asked the first server](commands-that-asked-the-first-server.md)
+- [Copies that had seen more than their site had written](copies-that-had-seen-too-much.md)
+- [Damage that waited for a person](damage-that-waited-for-a-person.md)
+- [Deleted before the lists, or beyond them](deleted-before-the-lists.md)
+- [Deleting a long run](deleting-a-long-run.md)
+- [Disks of unequal size](disks-of-unequal-size.md)
+- [Disks that ailed in silence](disks-that-ailed-in-silence.md)
+- [Ends that a script opened](ends-that-a-script-opened.md)
+- [Reading what people type](equations-as-they-were-meant.md)
+- [Error values that an edit could not hold](error-values-in-an-edit.md)
+- [Every server waited to hear of a seed](every-server-waited-to-hear-of-a-seed.md)
+- [Exports from a damaged layout](exports-from-a-damaged-layout.md)
+- [Exports that did not come back](exports-that-did-not-come-back.md)
+- [Faults that were healed before the judging](faults-that-were-healed-before-the-judging.md)
+- [Losses that were found and never told](found-and-never-told.md)
+- [Guards that were weaker than the manual](guards-weaker-than-the-manual.md)
+- [Hung and slow disks that stopped settlement](hung-and-slow-disks.md)
+- [Joints that two undos lost](joints-that-two-undos-lost.md)
+- [Judged twice after a patch](judged-twice-after-a-patch.md)
+- [Keys that imports forgot](keys-that-imports-forget.md)
+- [Looking at every state of the editor](looking-at-every-state.md)
+- [Loops that meet at a heal](loops-that-meet-at-a-heal.md)
+- [Losses that two edits cause together](losses-that-two-edits-cause-together.md)
+- [Marks after an upgrade](marks-after-an-upgrade.md)
+- [More that a revised export hid](more-that-a-revised-export-hid.md)
+- [Edits that name what their author cannot have seen](naming-the-unseen.md)
+- [Nine seeds in a hundred thousand](nine-seeds-in-a-hundred-thousand.md)
+- [No arbiter through the third site](no-arbiter-through-the-third-site.md)
+- [Notices after a reload](notices-after-a-reload.md)
+- [Notices at a reopening](notices-at-a-reopening.md)
+- [Notices beside a removal](notices-beside-a-removal.md)
+- [Notices that came twice, or named an old value](notices-that-came-twice-or-named-an-old-value.md)
+- [One checkpoint after another](one-checkpoint-after-another.md)
+- [One name for life](one-name-for-life.md)
+- [Only the loser is told](only-the-loser-is-told.md)
+- [Operations that stopped](operations-that-stopped.md)
+- [Part lists that wrote what nobody typed](part-lists-that-wrote-what-nobody-typed.md)
+- [Pictures that hid things](pictures-that-hid-things.md)
+- [Rejections that a backup left out](rejections-that-a-backup-leaves-out.md)
+- [A release while a site's servers change](releases-while-servers-change.md)
+- [Rights where the change is made](rights-where-the-change-is-made.md)
+- [Rulings from 1970](rulings-from-1970.md)
+- [Saved because it changed nothing](saved-because-it-changed-nothing.md)
+- [Saved before its turn](saved-before-its-turn.md)
+- [Saved by the wrong edit](saved-by-the-wrong-edit.md)
+- [Saved, while another tab's edit waits](saved-while-another-tab-waits.md)
+- [Settlement that gave up](settlement-that-gave-up.md)
+- [Signing out at every address](signing-out-at-every-address.md)
+- [Signing out beside another tab's edits](signing-out-beside-another-tab.md)
+- [Six servers that cannot rule](six-servers-that-cannot-rule.md)
+- [Small untruths of the solver](small-untruths-of-the-solver.md)
+- [Squares in ordinary layouts](squares-in-ordinary-layouts.md)
+- [Stale clocks that outvoted live ones](stale-clocks-that-outvoted-live-ones.md)
+- [Strangers at a user's address, and their handshakes](strangers-at-a-users-address.md)
+- [Strangers who took every connection](strangers-who-took-every-connection.md)
+- [Texts added like lengths](texts-added-like-lengths.md)
+- [The editor's rare states, and four small bugs](the-editors-rare-states.md)
+- [The first clocks that a server hears](the-first-clocks-that-a-server-hears.md)
+- [The last of a run of edits](the-last-of-a-run-of-edits.md)
+- [Three faults of the latest fixes](three-faults-of-the-latest-fixes.md)
+- [Three fork seeds in 25,000](three-fork-seeds-in-twenty-five-thousand.md)
+- [Three scripts that could no longer run](three-scripts-that-could-no-longer-run.md)
+- [Three seeds in a hundred thousand](three-seeds-in-a-hundred-thousand.md)
+- [Three slips of the page](three-slips-of-the-page.md)
+- [Three small untruths, and a list that is refused](three-small-untruths.md)
+- [Three wrong clocks of five](three-wrong-clocks-of-five.md)
+- [Ties that did not come back](ties-that-did-not-come-back.md)
+- [Who won, and when an entry is over](tracing-and-closing-entries.md)
+- [Trimming taken for a patch](trimming-taken-for-a-patch.md)
+- [Trying an undo out](trying-an-undo-out.md)
+- [Two backups beside an empty site](two-backups-beside-an-empty-site.md)
+- [Two checks that misread forks](two-checks-that-misread-forks.md)
+- [Two counts that overflow](two-counts-that-overflow.md)
+- [Two shapes with one identity in one equation](two-shapes-with-one-identity-in-one-equation.md)
+- [Two shapes with one identity](two-shapes-with-one-identity.md)
+- [Typing after the news](typing-after-the-news.md)
+- [Upgrades under load](upgrades-under-load.md)
+- [Values that were not as typed](values-that-were-not-as-typed.md)
+- [Verdicts after five seconds in doubt](verdicts-after-five-seconds-in-doubt.md)
+- [Verdicts at a copy during a fork](verdicts-at-a-copy-during-a-fork.md)
+- [Verdicts on one side of a fork](verdicts-on-one-side.md)
+- [Well while `sync` hangs](well-while-sync-hangs.md)
+- [What a browser's crash took, and other finds in the editor](what-a-browsers-crash-took.md)
+- [What a closed tab leaves](what-a-closed-tab-leaves.md)
+- [Two shapes that an exported drawing did not bring back](what-a-drawing-did-not-bring-back.md)
+- [What a drawing says, and Loft drops](what-a-drawing-says-and-loft-drops.md)
+- [What a folder rests on](what-a-folder-rests-on.md)
+- [What a history left out](what-a-history-left-out.md)
+- [What a server showed as it stopped serving](what-a-server-showed-as-it-stopped.md)
+- [What an old folder cannot know](what-an-old-folder-cannot-know.md)
+- [What backups and damage still hid](what-backups-and-damage-still-hid.md)
+- [What fuzzing found](what-fuzzing-found.md)
+- [What imports still kept quiet](what-imports-still-kept-quiet.md)
+- [What only the provider or the browser knows](what-only-the-provider-knows.md)
+- [What the editor showed or stored wrongly](what-the-editor-showed-wrongly.md)
+- [What the operator's commands took on trust](what-the-operators-commands-took-on-trust.md)
+- [What the simulator found in the server](what-the-simulator-found-in-the-server.md)
+- [What undo could not know or say](what-undo-could-not-know.md)
+- [Which shape came back](which-shape-came-back.md)
+- [Who had seen what](who-had-seen-what.md)
+- [Who somebody is at the provider](who-somebody-is-at-the-provider.md)
+- [Whose value it is](whose-value-it-is.md)
+- [Work that was lost while somebody was away](work-lost-while-away.md)
+- [Work that had yet to arrive](work-that-had-yet-to-arrive.md)
