@@ -274,11 +274,3 @@ fn seeds_that_blend_features_keep_every_promise() {
     let summary = run_many(seeds, &Options::default(), |_, _| {});
     assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
 }
-
-/// The cause is not known. If this passes only because the run has changed, the known issue is still open.
-#[test]
-#[should_panic(expected = "no inbox has")]
-fn a_lost_write_has_an_entry_though_its_author_then_deletes_the_returned_shape() {
-    let summary = run_many(3_400_130_285..3_400_130_286, &Options::default(), |_, _| {});
-    assert!(summary.violations.is_empty(), "{:?}", summary.violations);
-}

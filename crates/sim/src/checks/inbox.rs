@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::LocalCopy;
-use loft_layout::{Edit, Field, Id, Layout, Op, Priority, Value, Writer, WrittenBy};
+use loft_layout::{Edit, Field, Handle, Id, Layout, Op, Priority, Value, Writer, WrittenBy, identity_in};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
 use loft_settlement::lost::{Closing, Entry, Key, Work};
@@ -236,12 +236,16 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
 fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
     let mut last_writes = BTreeMap::<_, (Priority, &Value, bool)>::new();
     let (mut ties, mut removed, mut lost) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let mut origins = BTreeMap::new();
     for edit in edits {
         let here = edit.priority();
         // Whoever shares the cluster's secret is a person for each writer.
         let person = (user_of(edit.writer), (user_of(edit.writer) == Author::SECRET).then_some(edit.writer));
         for (id, op) in edit.parts() {
             match op {
+                Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
+                    origins.extend(identity_in(&format!("~{origin}")).map(|it| (shape.resolve(here), it)))
+                }
                 Op::Write { shape, field, value } if shape.resolve(here).with_part(0) != here => {
                     let write = (id, value, edit.has_names());
                     let last = last_writes.entry((person, shape.resolve(here), field)).or_insert(write);
@@ -258,6 +262,7 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
         }
     }
     for ((_, shape, field), (id, value, is_watched)) in last_writes {
+        let shape = Handle { origin: origins.get(&shape).copied().unwrap_or(shape), shape };
         lost.extend((is_watched && !shows(at_rest, shape, field, value)).then_some(id));
     }
     let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
@@ -266,8 +271,9 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
     lost.into_iter().map(Key::Work).chain(renamed(edits, at_rest).map(Key::Name)).collect()
 }
 
-fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
-    layout.shape_of_origin(shape).is_some_and(|shape| {
+/// A deleted shape's value shows on whichever stands for its line.
+fn shows(layout: &Layout, shape: Handle, field: &Field, value: &Value) -> bool {
+    layout.shape_by(shape).is_some_and(|shape| {
         let shown = shape.attributes().find(|it| it.field() == field).map(|it| it.value());
         shown.unwrap_or(Value::empty(field)) == value.or_empty(field).shown()
     })
@@ -284,4 +290,42 @@ fn renamed<'a>(edits: &'a [&Edit], layout: &'a Layout) -> impl Iterator<Item = I
         };
         (**given != shown).then_some(id)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_authoring::Authoring;
+    use loft_layout::Request;
+    use loft_settlement::lost::Row;
+    use loft_settlement::{Retention, Trailing};
+
+    use super::*;
+
+    #[test]
+    fn a_write_to_a_shape_that_had_come_back_is_lost_unless_the_next_of_its_line_shows_it() {
+        let set = |y| Request::Set { values: vec![("A.y".into(), Value::Number(y))] };
+        let create = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        let delete = Request::Delete { shape: "A".into() };
+        let [ann, ben] = [1, 2].map(|user| Writer::from_random(Author(user).writer(1)));
+        for (next_y, is_lost) in [(None, true), (Some(6), true), (Some(5), false)] {
+            let mut layout = Layout::new();
+            let mut edits = vec![layout.author(ben, 1, &create).unwrap().edit];
+            let origin = Request::Origin { shape: "A".into(), origin: layout.shape("A").unwrap().id() };
+            let back = |y| Request::Batch(vec![create.clone(), origin.clone(), set(y)]);
+            edits.extend([delete.clone(), back(0)].map(|it| layout.author(ben, 2, &it).unwrap().edit));
+            let unseen = layout.clone().author(ann, 10, &set(5)).unwrap().edit;
+            let ending = [delete.clone()].into_iter().chain(next_y.map(back));
+            edits.extend(ending.map(|it| layout.author(ben, 20, &it).unwrap().edit).chain([unseen]));
+
+            let mut trailing = Trailing::new();
+            edits.iter().for_each(|edit| trailing.add(edit.clone()));
+            let rows = trailing.cut(30, Some(Retention::ALL), &mut BTreeMap::new()).unwrap().rows;
+            let told = BTreeSet::from_iter(rows.iter().filter_map(|row| match row {
+                Row::Lost(entry) if !entry.is_moot(trailing.layout()) => Some(entry.key()),
+                _ => None,
+            }));
+            assert_eq!(told.len(), usize::from(is_lost));
+            assert_eq!(lost_work(&Vec::from_iter(&edits), trailing.layout()), told);
+        }
+    }
 }
