@@ -69,6 +69,8 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::TakeBack { .. }
         | Request::Freeze { .. }
         | Request::Thaw { .. }
+        | Request::Post { .. }
+        | Request::Unpost { .. }
         | Request::Mend { .. }
         | Request::Close { .. } => Vec::new(),
         Request::Place { .. } => unreachable!("a script names shapes by id"),

@@ -38,6 +38,12 @@ impl User {
         (*role >= needed).then_some(()).ok_or_else(problem)
     }
 
+    /// Checks that the user may make an edit. One that only comments needs no more than a layout that is not archived.
+    pub fn require_for_edit(&self, only_comments: impl FnOnce() -> bool) -> Result<(), Denied> {
+        self.require(Role::Editor)
+            .or_else(|it| if !self.is_archived && only_comments() { Ok(()) } else { Err(it) })
+    }
+
     /// What the user may freeze and thaw in a cluster at some level.
     pub fn permit(&self, level: loft_wire::Level) -> loft_wire::Permit {
         let is_administrator = self.role == Role::Administrator;

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use loft_access::{Author, Role};
 use loft_formats::{Object, ObjectWriter, event};
+use loft_layout::{Op, Request};
 
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
@@ -27,9 +28,10 @@ pub async fn draft(
     mut call: Call,
     body: Body,
 ) -> Answer {
-    call.user.require(Role::Editor)?;
     let text = call.text(body, MAX_EDIT_BYTES).await?;
-    let request = loft_formats::parse_edit(&text)?;
+    let request = loft_formats::parse_edit(&text);
+    call.user.require_for_edit(|| request.as_ref().is_ok_and(Request::only_comments))?;
+    let request = request?;
     catch_up(&live, &mut call).await?;
     let drafting = async {
         let permit = live.permit(&call.user);
@@ -61,20 +63,23 @@ pub async fn save(
     mut call: Call,
     body: Body,
 ) -> Answer {
-    call.user.require(Role::Editor)?;
     let wants_verdicts = call.take_flag("verdicts")?;
     call.finish_query()?;
-    let draft = seal.open(&draft_in(&call.text(body, plans::MAX_PLAN_BYTES + ENVELOPE_BYTES).await?)?)?;
+    let most_bytes = if call.user.role >= Role::Editor { plans::MAX_PLAN_BYTES } else { MAX_DRAFT_BYTES };
+    let draft = draft_in(&call.text(body, most_bytes + ENVELOPE_BYTES).await?).and_then(|it| seal.open(&it));
+    call.user.require_for_edit(|| draft.as_ref().is_ok_and(|it| it.decode().only_comments()))?;
+    let draft = draft?;
     if Author::of_writer(draft.id.writer.get()) != Some(call.user.author) {
         return Err(Problem::new(StatusCode::FORBIDDEN, "forbidden", "the draft is another user's"));
     }
     // Its user may have ceased to be an administrator since.
-    for op in draft.decode().ops {
-        if let loft_layout::Op::Thaw(thaw) = op {
-            let allowed = live.permit(&call.user).check_thaw(&thaw.name, thaw.freeze().writer_number());
-            allowed.map_err(loft_access::Denied::Forbidden)?;
-        }
-    }
+    let permit = live.permit(&call.user);
+    let check = |op: &Op| match op {
+        Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
+        Op::Post(_) => permit.check_level(),
+        _ => op.ended_comment().map_or(Ok(()), |it| permit.check_uncomment(it.writer_number())),
+    };
+    draft.decode().ops.iter().try_for_each(check).map_err(loft_access::Denied::Forbidden)?;
     call.in_time("the edit to be saved. It may yet be: send the same draft again", live.save(&draft)).await?;
     let saved = event::plain("saved", None).field("edit", &draft.id.text());
     if !wants_verdicts {

@@ -1,12 +1,12 @@
-//! Freezes and thaws, which need more than the right to edit.
+//! Freezes, thaws and posts, which need more than the right to edit.
 //!
 //! The copy goes by the last [permit](loft_wire::Permit) that a node gave it. If that was out of date, the node forbids the
 //! edit, and the copy hands it back.
 
 use std::borrow::Cow;
 
-use loft_layout::{Priority, Refusal, Request};
-use loft_wire::Permit;
+use loft_layout::{Priority, Reason, Refusal, Request};
+use loft_wire::{Author, Claims, Level, Permit, Role};
 
 use crate::connection::Failure;
 use crate::{Event, LocalCopy};
@@ -18,6 +18,9 @@ impl LocalCopy {
     }
 
     pub(crate) fn signed<'a>(&self, request: &'a Request) -> Result<Cow<'a, Request>, Refusal> {
+        if request.has_posts() {
+            self.check_posts(request).map_err(|why| Refusal::new(Reason::Forbidden, why))?;
+        }
         let permit = || {
             let permit = self.permit.clone().map(|it| Permit { level: self.level, ..it });
             permit.ok_or("a copy that has not reached a server since it was opened cannot freeze or thaw")
@@ -26,6 +29,25 @@ impl LocalCopy {
         loft_authoring::signed(&self.layout, request, &owner, &|name, writer| {
             permit()?.check_thaw(name, writer)
         })
+    }
+
+    /// A copy that was opened offline has no permit. It goes by its sign-in, and takes it that no upgrade is under way.
+    fn check_posts(&self, request: &Request) -> Result<(), String> {
+        let permit = self.permit.clone().map(|it| Permit { level: self.level, ..it }).unwrap_or_else(|| {
+            let secret = &self.config.secret;
+            let is_administrator = Claims::read(secret).is_none_or(|(it, _)| it.role == Role::Administrator);
+            Permit {
+                author: Author::of_secret(secret),
+                name: String::new(),
+                is_administrator,
+                level: Level::own(),
+            }
+        });
+        permit.check_level()?;
+        self.layout
+            .comments_ended_by(request)
+            .iter()
+            .try_for_each(|it| permit.check_uncomment(it.writer_number()))
     }
 
     /// Takes the node's word that it will never save an edit.

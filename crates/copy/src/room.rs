@@ -13,7 +13,9 @@ impl LocalCopy {
         if !self.ready {
             return refuse(Reason::Unknown, "the layout is not open yet".into());
         }
-        if Claims::read(&self.config.secret).is_some_and(|(claims, _)| claims.role == Role::Viewer) {
+        if Claims::read(&self.config.secret).is_some_and(|(claims, _)| claims.role == Role::Viewer)
+            && !request.only_comments()
+        {
             return refuse(Reason::ReadOnly, "you can only view this layout".into());
         }
         if self.unsaved() >= max_unsaved_edits || self.outbox.bytes() >= max_unsaved_bytes {

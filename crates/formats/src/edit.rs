@@ -58,6 +58,11 @@ fn read_nested(mut object: Object, depth: usize) -> Result<Request, FormatError>
         },
         "thaw" => Request::Thaw { freeze: object.require("freeze", Object::take_str)? },
         "mend" => Request::Mend { freeze: object.require("freeze", Object::take_str)? },
+        "post" => Request::Post {
+            name: object.require("name", Object::take_str)?,
+            body: object.require("body", Object::take_str)?.into(),
+        },
+        "unpost" => Request::Unpost { name: object.require("name", Object::take_str)? },
         "shift" => Request::Shift,
         "takes_back" => Request::TakeBack {
             change: parse_identity(&object.require("edit", Object::take_str)?)
@@ -224,6 +229,8 @@ pub fn edit_json(request: &Request) -> String {
         }
         Request::Thaw { freeze } => op("thaw").field("freeze", freeze),
         Request::Mend { freeze } => op("mend").field("freeze", freeze),
+        Request::Post { name, body } => op("post").field("name", name).field("body", &&**body),
+        Request::Unpost { name } => op("unpost").field("name", name),
         Request::Shift => op("shift"),
         Request::TakeBack { change } => op("takes_back").field("edit", &format!("{change:?}")),
         Request::Incidental => op("incidental"),

@@ -338,6 +338,8 @@ impl Rows {
                 | Op::Names(_)
                 | Op::Close { .. }
                 | Op::Given { .. }
+                | Op::Post(_)
+                | Op::Unpost { .. }
                 | Op::Freeze(_)
                 | Op::Thaw(_) => {}
             }

@@ -261,6 +261,8 @@ impl Layout {
                 }
             }
             Op::Uncheck { check } => self.remove_check(check.resolve(edit)),
+            Op::Post(post) => self.add_post(priority, post.clone()),
+            Op::Unpost { post, name } => self.remove_post(post.resolve(edit), name),
             Op::Freeze(freeze) => {
                 self.await_verdict(context, priority);
                 self.add_freeze(priority, freeze.clone());

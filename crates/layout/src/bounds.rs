@@ -107,6 +107,8 @@ impl Op {
                 }
                 Self::Template(template) => equation(template),
                 Self::Names(runs) => size_of_val(&**runs),
+                Self::Post(post) => post.size_bytes(),
+                Self::Unpost { name, .. } => name.len(),
                 Self::Freeze(freeze) => freeze.size_bytes(),
                 Self::Thaw(thaw) => size_of_val(&*thaw.ended) + size_of_val(&*thaw.strays),
                 Self::Define { name, shapes, .. } => listed(name, &**shapes),

@@ -87,16 +87,17 @@ fn widened(raw: i32) -> i64 {
 type Section = ([Values; PLACES], u64);
 
 impl Layout {
-    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks, freezes and solved values.
+    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks, freezes, posts and solved values.
     pub fn digest(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
         self.pour(&mut hasher);
         // A layout with no checks has the digest that it had in version 1.
         let checks = (self.checks.len() > 0).then(|| self.check_columns(|_| true));
         checks.iter().flatten().for_each(|column| hasher.column(&[&column.bytes]));
-        let mut freezes = Column::default();
-        self.put_freezes(&mut freezes, |_| true);
-        hasher.update(&freezes.bytes);
+        let mut rest = Column::default();
+        self.put_freezes(&mut rest, |_| true);
+        self.put_posts(&mut rest, |_| true);
+        hasher.update(&rest.bytes);
         hasher.finalize().into()
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{Bounds, MAX_DECODED_BYTES, clipped, is_light, take};
 use crate::{
-    Closing, Field, Freeze, Gesture, Id, Key, Priority, Run, Subject, Template, Thaw, Value, Writer,
+    Closing, Field, Freeze, Gesture, Id, Key, Post, Priority, Run, Subject, Template, Thaw, Value, Writer,
 };
 
 /// The largest encoded edit. An import is one edit.
@@ -147,6 +147,10 @@ pub enum Op {
     Thaw(Arc<Thaw>),
     /// Says what its author meant by the edit.
     Intent(crate::Intent),
+    /// Makes a post.
+    Post(Post),
+    /// Ends a post, if it has that name.
+    Unpost { post: Ref, name: Arc<str> },
 }
 
 /// Whether just one of some ops changes a layout.
@@ -190,6 +194,8 @@ impl Op {
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),
+            Self::Post(post) => post.is_valid(),
+            Self::Unpost { post, name } => past(post) && is_name(name),
             Self::Define { name, shapes, gap, .. } | Self::Check { name, shapes, gap, .. } => {
                 is_name(name) && shapes.iter().all(past) && loft_solver::in_range(*gap)
             }
@@ -261,6 +267,7 @@ impl Edit {
                 Op::Write { shape: one, .. }
                 | Op::Delete { shape: one }
                 | Op::Uncheck { check: one }
+                | Op::Unpost { post: one, .. }
                 | Op::Given { by: one, .. } => (Some(one), &[]),
                 Op::Define { shapes, .. } | Op::Check { shapes, .. } => (None, shapes),
                 Op::Freeze(freeze) => (freeze.whole.as_ref(), &freeze.shapes),
@@ -269,6 +276,7 @@ impl Edit {
                     (keep.as_ref().map(|keep| &keep.shape), std::slice::from_ref(constraint))
                 }
                 Op::Create { .. }
+                | Op::Post(_)
                 | Op::Template(_)
                 | Op::Heard { .. }
                 | Op::Saw { .. }

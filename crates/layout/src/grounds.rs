@@ -22,6 +22,7 @@ impl Layout {
                 || self.find_constraint(id).is_some()
                 || self.checks.find(id).is_some()
                 || self.freezes.has(id)
+                || self.posts.get(id).is_some()
         };
         edit.names().filter(move |&id| !is_known(id)).map(WrittenBy::writer)
     }

@@ -1,4 +1,4 @@
-//! One copy's state: shapes, constraints, checks, freezes, keeps and verdicts, as a function of the set of edits.
+//! One copy's state: shapes, constraints, checks, freezes, posts, keeps and verdicts, as a function of the set of edits.
 //!
 //! An author turns a [`Request`] into an [`Edit`], which every other copy applies in any causal order. The
 //! arbiter's [`Ruling`]s make definitions final, and the trailing copy settles what removals keep.
@@ -44,6 +44,7 @@ mod packed;
 mod parallel;
 mod patch;
 mod piece;
+mod posts;
 pub mod raw;
 mod records;
 mod registry;
@@ -92,6 +93,7 @@ pub use overheard::Overheard;
 pub use parallel::Crew;
 pub use patch::Base;
 pub use piece::Piece;
+pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView};
 pub use registry::{identity_in, parse_identity};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
@@ -126,6 +128,8 @@ pub struct Layout {
     gears: BTreeMap<Id, loft_solver::Con>,
     checks: checks::Checks,
     freezes: freezes::Freezes,
+    /// Clones share them until one changes any.
+    posts: std::sync::Arc<posts::Posts>,
     /// Constraints that do not fit, each with active ones, ahead of it in order, that keep it out.
     waiting: waiting::Waiting,
     /// The definitions of each edit that has no verdicts yet, in order.
@@ -142,7 +146,7 @@ pub struct Layout {
 }
 
 loft_solver::in_pieces! {
-    Layout: solver; shapes, constraints, forms, gears, freezes, waiting, unjudged, rejections, slot_versions,
+    Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, rejections, slot_versions,
     writers, forgotten, latest_time, removed, curtain_calls; checks
 }
 

@@ -12,7 +12,7 @@ use loft_solver::{Pin, Rank, Texts, Tier, reference};
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};
 use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
-use crate::{Belated, Edit, Field, Freeze, Id, Layout, Op, Priority, Ruling, Value};
+use crate::{Belated, Edit, Field, Freeze, Id, Layout, Op, Post, Priority, Ruling, Value};
 
 /// More keeps than one edit of a test makes.
 const PARTS_PER_EDIT: u32 = 1 << 10;
@@ -29,6 +29,8 @@ pub struct Picture {
     pub computes: BTreeMap<Id, Place>,
     /// The shapes that each check names.
     pub checks: BTreeMap<Id, Vec<Id>>,
+    /// Every post.
+    pub posts: BTreeMap<Id, Post>,
 }
 
 /// What a solved layout shows.
@@ -50,6 +52,10 @@ pub fn observe(layout: &Layout) -> Picture {
     Picture {
         values: attrs.map(|(_, attr)| (place(attr), layout.shown(attr))).collect(),
         computes: active.map(|con| (layout.solver.priority(con), place(layout.solver.output(con)))).collect(),
+        posts: layout
+            .all_posts_under("")
+            .map(|it| (it.id, Post { name: it.name.into(), body: it.body.into() }))
+            .collect(),
         checks: layout
             .checks()
             .map(|check| (check.id(), check.shapes().map(|it| it.id()).collect()))
@@ -101,6 +107,7 @@ struct Model {
     keeps: BTreeMap<Place, (Rank, Value)>,
     constraints: BTreeMap<Id, (Form, Vec<Id>, i64)>,
     checks: BTreeMap<Id, Vec<Id>>,
+    posts: BTreeMap<Id, Post>,
 }
 
 struct Solved {
@@ -113,7 +120,8 @@ struct Solved {
 impl Model {
     /// Takes a layout with no pending definition as settled.
     fn of(layout: &Layout) -> Self {
-        let mut model = Self { checks: observe(layout).checks, ..Self::default() };
+        let Picture { checks, posts, .. } = observe(layout);
+        let mut model = Self { checks, posts, ..Self::default() };
         model.freezes.extend(layout.freezes.iter().map(|(id, freeze)| (id, freeze.clone())));
         for shape in layout.shapes.slots() {
             let id = layout.shapes.id(shape);
@@ -320,6 +328,10 @@ impl Model {
                         self.checks.insert(priority, shapes);
                     }
                 }
+                Op::Post(post) => drop(self.posts.insert(priority, post.clone())),
+                Op::Unpost { post, name } => {
+                    self.posts.retain(|&id, it| id != post.resolve(base) || it.name != *name)
+                }
                 Op::Uncheck { check } => drop(self.checks.remove(&check.resolve(base))),
                 Op::Delete { shape } => {
                     let shape = shape.resolve(base);
@@ -446,5 +458,6 @@ pub fn replay_placing<'a>(
         values: values.into_iter().map(|(place, value)| (place, value.shown())).collect(),
         computes: outputs.into_iter().map(|(id, (place, _))| (id, place)).collect(),
         checks: model.checks,
+        posts: model.posts,
     }
 }

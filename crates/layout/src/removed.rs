@@ -36,6 +36,7 @@ impl Layout {
         let (Op::Delete { shape: target }
         | Op::Remove { constraint: target, .. }
         | Op::Uncheck { check: target }
+        | Op::Unpost { post: target, .. }
         | Op::Heard { constraint: target }) = op
         else {
             return;
@@ -43,6 +44,7 @@ impl Layout {
         let id = target.resolve(edit);
         let is_here = || match op {
             Op::Delete { .. } => self.shapes.find(id).is_some(),
+            Op::Unpost { name, .. } => self.posts.has(id, name),
             _ => {
                 self.has_constraint(id)
                     || self.checks.find(id).is_some()

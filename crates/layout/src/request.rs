@@ -49,6 +49,10 @@ pub enum Request {
     Shift,
     /// Says that its batch takes back the change that began with this edit.
     TakeBack { change: Id },
+    /// Makes a [post](crate::Post), and ends those that have its name.
+    Post { name: String, body: std::sync::Arc<str> },
+    /// Ends the posts that have a name, if any do.
+    Unpost { name: String },
 }
 
 /// A shape's identity, one of its fields, and a length in micrometres.

@@ -56,6 +56,9 @@ impl Layout {
             out.put(&(self.is_unjudged(id), self.solver.is_active(con)));
             self.shapes_of(con).for_each(|shape| out.put(&self.shapes.id(shape)));
         }
+        if !self.posts.is_empty() {
+            out.put(&self.posts_version());
+        }
         blake3::hash(&out.bytes).into()
     }
 }

@@ -61,17 +61,23 @@ impl Request {
                     | Self::Freeze { .. }
                     | Self::Thaw { .. }
                     | Self::Mend { .. }
+                    | Self::Post { .. }
             ),
         }
     }
 }
 
 impl Op {
-    /// Whether it makes a shape, a constraint, a check, a freeze or a thaw.
+    /// Whether it makes a shape, a constraint, a check, a freeze, a thaw or a post.
     pub fn makes_something(&self) -> bool {
         matches!(
             self,
-            Self::Create { .. } | Self::Define { .. } | Self::Check { .. } | Self::Freeze(_) | Self::Thaw(_)
+            Self::Create { .. }
+                | Self::Define { .. }
+                | Self::Check { .. }
+                | Self::Freeze(_)
+                | Self::Thaw(_)
+                | Self::Post(_)
         )
     }
 }
@@ -159,6 +165,9 @@ impl Layout {
             | Op::Close { .. }
             | Op::Incidental
             | Op::Given { .. } => Trace::Outranked,
+            _ if let Some(held) = self.posts.get(priority) => {
+                found_if(matches!(op, Op::Post(it) if it == held))
+            }
             Op::Check { name, shapes, .. } if shape.is_none() && constraint.is_none() => match check {
                 Some(check) => found_if(self.checks.given_name(check) == &**name),
                 None => gone_from(shapes),
@@ -204,6 +213,8 @@ impl Layout {
             Op::Delete { shape } => lacking_if(self.shapes.find(shape.resolve(edit)).is_some()),
             Op::Uncheck { check } => lacking_if(self.checks.find(check.resolve(edit)).is_some()),
             Op::Template(_) => Trace::Outranked,
+            Op::Post(_) => Trace::Gone,
+            Op::Unpost { post, name } => lacking_if(self.posts.has(post.resolve(edit), name)),
         }
     }
 
@@ -271,6 +282,7 @@ impl Edit {
         let ending = |(id, op): (Id, &Op)| match op {
             Op::Define { .. } => Some(Op::Remove { constraint: own(id), keep: None }),
             Op::Check { .. } => Some(Op::Uncheck { check: own(id) }),
+            Op::Post(post) => Some(Op::Unpost { post: own(id), name: post.name.clone() }),
             Op::Create { .. } => Some(Op::Delete { shape: own(id) }),
             _ => None,
         };
@@ -302,6 +314,7 @@ impl Edit {
             match op {
                 Op::Write { shape: one, .. }
                 | Op::Uncheck { check: one }
+                | Op::Unpost { post: one, .. }
                 | Op::Delete { shape: one }
                 | Op::Heard { constraint: one } => rename(one),
                 Op::Define { shapes, .. } | Op::Check { shapes, .. } => {
@@ -323,6 +336,7 @@ impl Edit {
                     own.for_each(|run| rename(&mut run.first));
                 }
                 Op::Create { .. }
+                | Op::Post(_)
                 | Op::Template(_)
                 | Op::Saw { .. }
                 | Op::Start { .. }

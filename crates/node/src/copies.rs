@@ -1,5 +1,5 @@
 //! One connection from a copy. The server hears of it only once its version, sign-in, layout and writers
-//! are right. No edit passes from a viewer, and the connection ends with its sign-in.
+//! are right. Only comments pass from a viewer, and the connection ends with its sign-in.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -3,7 +3,7 @@
 use crate::changes::{FIRST_CHANGING_SEED, reseats};
 use crate::dice::Dice;
 use crate::forker::FIRST_FORKING_SEED;
-use crate::{freezes, imports, lines, missing, rest, rings};
+use crate::{freezes, imports, lines, missing, posts, rest, rings};
 
 /// Within each [`FIRST_CHANGING_SEED`] seeds, ten million from here on draw each feature at random.
 pub const FIRST_BLENDED_SEED: u64 = 400_000_000;
@@ -26,13 +26,14 @@ pub struct Blend {
     pub has_imports: bool,
     pub has_freezes: bool,
     pub has_rest: bool,
+    pub has_posts: bool,
 }
 
 impl Blend {
     pub fn of(seed: u64) -> Self {
         let is_changing = seed % FIRST_FORKING_SEED >= FIRST_CHANGING_SEED;
         if (FIRST_BLENDED_SEED..FIRST_BLENDED_SEED + BLENDED_SEEDS).contains(&(seed % FIRST_CHANGING_SEED)) {
-            return Self::draw(&mut Dice::new(!seed), is_changing);
+            return Self::draw(&mut Dice::new(!seed), is_changing, posts::has_posts(seed));
         }
         Self {
             changes: match is_changing {
@@ -46,10 +47,11 @@ impl Blend {
             has_imports: imports::has_imports(seed),
             has_freezes: freezes::has_freezes(seed),
             has_rest: rest::has_rest(seed),
+            has_posts: posts::has_posts(seed),
         }
     }
 
-    fn draw(dice: &mut Dice, is_changing: bool) -> Self {
+    fn draw(dice: &mut Dice, is_changing: bool, has_posts: bool) -> Self {
         let changes = dice.pick(&[Changes::Any, Changes::GivingUp, Changes::Reseating]);
         Self {
             changes: if is_changing { changes } else { Changes::None },
@@ -58,6 +60,7 @@ impl Blend {
             has_imports: dice.percent(50),
             has_freezes: dice.percent(50),
             has_rest: dice.percent(50),
+            has_posts,
         }
     }
 }

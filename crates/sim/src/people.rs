@@ -42,6 +42,7 @@ impl World<'_> {
             .has_freezes
             .then(|| crate::freezes::request(&mut self.dice, self.desks[copy].copy().layout()));
         let request = freezing.flatten().unwrap_or(request);
+        let request = if self.has_posts { self.with_posting(copy, request) } else { request };
         if !self.is_twin(copy) {
             return self.edit(copy, &request);
         }

@@ -4,7 +4,8 @@ use std::process::Command;
 
 use loft_sim::{
     Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_FREEZING_SEED, FIRST_IMPORTING_SEED,
-    FIRST_RELAYED_SEED, FIRST_RING_SEED, Options, Section, fault_names, has_relays, run, run_many,
+    FIRST_POSTING_SEED, FIRST_RELAYED_SEED, FIRST_RING_SEED, Options, Section, fault_names, has_relays, run,
+    run_many,
 };
 
 const SEEDS: u64 = 3_000;
@@ -129,6 +130,18 @@ fn nothing_in_an_accepted_freeze_changes_unless_a_breach_is_reported() {
         "a thaw was rejected",
         "a mending was rejected",
     ] {
+        assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
+    }
+}
+
+#[test]
+fn posts_end_as_the_model_says_through_faults_changes_and_forks() {
+    let families = [0, FIRST_CHANGING_SEED, FIRST_FORKING_SEED].map(|it| it + FIRST_POSTING_SEED);
+    let summary = run_many(families.into_iter().flat_map(|it| it..it + 100), &Options::default(), |_, _| {});
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
+    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    for path in ["concurrent posts had one name", "a copy merged a patch", "a copy reloaded from a snapshot"]
+    {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
 }

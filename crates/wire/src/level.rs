@@ -21,7 +21,7 @@ pub struct Level(pub u32);
 impl Level {
     /// This release's.
     pub const NEWEST: Self = Self(6);
-    /// The first that has freezes.
+    /// The first that has freezes and posts.
     pub const FREEZES: Self = Self(6);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);

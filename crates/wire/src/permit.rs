@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Author, Level};
 
-/// The node checks each freeze and thaw against it, and tells the copy, which then makes none that would fail.
+/// The node checks each freeze, thaw and post against it, and tells the copy, which then makes none that would fail.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
     /// The user's number.
@@ -18,12 +18,12 @@ pub struct Permit {
 }
 
 impl Permit {
-    /// Checks that the cluster has freezes.
+    /// Checks that the cluster has freezes and posts.
     pub fn check_level(&self) -> Result<(), String> {
         let (level, needed) = (self.level, Level::FREEZES);
         (level >= needed).then_some(()).ok_or_else(|| {
             format!(
-                "freezes need protocol level {needed}, and the cluster is at level {level}: \
+                "comments, branches and freezes need protocol level {needed}, and the cluster is at level {level}: \
                  an administrator must finish its upgrade first"
             )
         })
@@ -31,7 +31,19 @@ impl Permit {
 
     /// Checks that the user may thaw the freeze with a name, which a writer made.
     pub fn check_thaw(&self, name: &str, writer: u64) -> Result<(), String> {
-        let is_allowed = self.is_administrator || Author::of_writer(writer) == Some(self.author);
-        is_allowed.then_some(()).ok_or_else(|| format!("only its owner or an administrator may thaw {name}"))
+        self.may_end(writer)
+            .then_some(())
+            .ok_or_else(|| format!("only its owner or an administrator may thaw {name}"))
+    }
+
+    /// Checks that the user may end a comment that a writer made.
+    pub fn check_uncomment(&self, writer: u64) -> Result<(), String> {
+        self.may_end(writer)
+            .then_some(())
+            .ok_or_else(|| "only its author or an administrator may delete a comment".into())
+    }
+
+    fn may_end(&self, writer: u64) -> bool {
+        self.is_administrator || Author::of_writer(writer) == Some(self.author)
     }
 }

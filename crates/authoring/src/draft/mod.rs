@@ -9,6 +9,7 @@ mod define;
 mod freeze;
 mod naming;
 mod origin;
+mod post;
 mod removals;
 mod steady;
 mod undo;
@@ -241,6 +242,8 @@ impl Draft<'_> {
             Request::Freeze { sign, shapes } => self.freeze(sign, shapes),
             Request::Thaw { freeze } => self.thaw(freeze),
             Request::Mend { freeze } => self.mend(freeze),
+            Request::Post { name, body } => self.post(name, body),
+            Request::Unpost { name } => self.unpost(name),
             Request::Shift => Ok(()),
             &Request::TakeBack { change } => self.push(Op::Intent(Intent::TakeBack(change))),
             Request::Incidental => self.push(Op::Incidental),

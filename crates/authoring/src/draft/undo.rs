@@ -1,7 +1,7 @@
 //! Taking back the ops of an edit that is refused part-way.
 
 use loft_layout::raw::{AttrRecord, CheckRecord, ConstraintRecord, ShapeRecord};
-use loft_layout::{Field, Id, Op, Priority};
+use loft_layout::{Field, Id, Op, Post, Priority};
 
 use super::Draft;
 
@@ -12,6 +12,8 @@ pub(super) enum Undo {
     DropUnheld(Id, Box<Field>),
     DropCheck(Id),
     DropFreeze(Id),
+    DropPost(Id, Box<Post>),
+    RestorePost(Id, Box<Post>),
     RestoreCheck(Box<CheckRecord>),
     RestoreAttr(Id, Box<AttrRecord>),
     /// The write that the op with this index replaced.
@@ -59,6 +61,8 @@ impl Draft<'_> {
                     .extend(shape.map(|shape| Undo::RestoreShape(layout.raw().shape_record(shape).into())));
             }
             Op::Template(_)
+            | Op::Post(_)
+            | Op::Unpost { .. }
             | Op::Heard { .. }
             | Op::Saw { .. }
             | Op::Start { .. }
@@ -97,6 +101,8 @@ impl Draft<'_> {
                 Undo::DropConstraint(id) => layout.raw_mut().remove(id, None),
                 Undo::DropCheck(id) => layout.raw_mut().remove_check(id),
                 Undo::DropFreeze(id) => layout.raw_mut().drop_freeze(id),
+                Undo::DropPost(id, post) => layout.raw_mut().remove_post(id, &post.name),
+                Undo::RestorePost(id, post) => layout.raw_mut().add_post(id, *post),
                 Undo::RestoreCheck(record) => drop(layout.raw_mut().add_check(*record)),
                 Undo::DropFurther(id, field) => {
                     let shape = layout.raw().find_shape(id).expect("restored");

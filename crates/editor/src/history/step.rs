@@ -155,6 +155,8 @@ impl Step {
                 | Request::Freeze { .. }
                 | Request::Thaw { .. }
                 | Request::Mend { .. }
+                | Request::Post { .. }
+                | Request::Unpost { .. }
                 | Request::Close { .. } => {}
                 Request::Move { .. } | Request::Place { .. } | Request::Batch(_) | Request::Import(_) => {
                     unreachable!("the editor makes flat batches of sets")

@@ -1,4 +1,4 @@
-//! Freezes in snapshots and patches. They end a column, and take no bytes at all in a layout that has none.
+//! Freezes in snapshots and patches. They and the posts end a column, and take no bytes in a layout that has neither.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub(crate) struct StoredFreezes {
 
 impl Layout {
     pub(crate) fn put_freezes(&self, column: &mut Column, is_new: impl Fn(Id) -> bool) {
-        if !self.freezes.is_empty() {
+        if !self.freezes.is_empty() || !self.posts.is_empty() {
             let all =
                 self.freezes.iter().map(|(id, freeze)| (id, is_new(id).then(|| freeze.clone()))).collect();
             column.put(&StoredFreezes { all, thaws: self.freezes.thaws.clone() });

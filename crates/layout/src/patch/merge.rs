@@ -145,6 +145,7 @@ impl<'a> Merger<'_, 'a> {
         (0..constraints.1).try_for_each(|_| self.merge_constraint())?;
         let (column, other) = (&mut self.columns[Col::Gaps as usize], &self.other);
         self.layout.merge_freezes(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
+        self.layout.merge_posts(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.update_pins();
         self.merge_checks()
     }

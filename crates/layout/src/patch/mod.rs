@@ -65,7 +65,7 @@ enum Col {
     Slots,
     Templates,
     Shapes,
-    /// And then the freezes.
+    /// And then the freezes and the posts.
     Gaps,
 }
 
@@ -176,6 +176,7 @@ impl Layout {
             maker.column(Col::Gaps).put(&gap);
         }
         self.put_freezes(maker.column(Col::Gaps), |id| { news }.is_new(id));
+        self.put_posts(maker.column(Col::Gaps), |id| { news }.is_new(id));
         let header = Header {
             base,
             writers: self.writer_table(),

@@ -101,6 +101,10 @@ impl RawMut<'_> {
         fn add_freeze(id: Id, freeze: std::sync::Arc<crate::Freeze>) = add_freeze;
         /// Takes away a freeze or a pending thaw, as if it had never been made.
         fn drop_freeze(id: Id) = drop_freeze;
+        /// Adds a post unless it is here.
+        fn add_post(id: Id, post: crate::Post) = add_post;
+        /// Removes a post if it is here, with that name.
+        fn remove_post(id: Id, name: &str) = remove_post;
         /// Removes a check if it is here.
         fn remove_check(id: Id) = remove_check;
         /// Deletes a shape if it is here, with its constraints and checks. That leaves no keep.

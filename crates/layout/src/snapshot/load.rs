@@ -119,6 +119,7 @@ impl Loader {
             let counts: Counts;
             (counts, self.layout.unjudged) = columns[0].take()?;
             self.layout.merge_freezes(&mut columns[0], |_| false, |_, id| self.lasts.checked(id).is_ok())?;
+            self.layout.merge_posts(&mut columns[0], |_| false, |_, _| true)?;
             Ok(counts)
         })?;
         let shapes = Sections::take(&mut rest, SHAPE_COLUMNS, SECTION_SHAPES, counts.shapes)?;

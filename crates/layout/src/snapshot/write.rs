@@ -56,6 +56,7 @@ impl Layout {
         let mut first: [Column; FIRST_COLUMNS] = Default::default();
         first[COUNTS].put(&(counts, &self.unjudged));
         self.put_freezes(&mut first[COUNTS], |_| true);
+        self.put_posts(&mut first[COUNTS], |_| true);
         let places = self.slot_versions.keys().map(|&attr| (self.place(attr), attr));
         let mut slots =
             Vec::from_iter(places.map(|((shape, field), attr)| (positions[shape as usize], field, attr)));

@@ -96,6 +96,10 @@ impl Layout {
                     shapes: freeze.frozen().iter().filter_map(name_of).collect(),
                 })),
                 Op::Thaw(thaw) => Some(Ok(Request::Thaw { freeze: thaw.name.clone() })),
+                Op::Post(post) => {
+                    Some(Ok(Request::Post { name: post.name.to_string(), body: post.body.clone() }))
+                }
+                Op::Unpost { name, .. } => Some(Ok(Request::Unpost { name: name.to_string() })),
                 Op::Heard { .. }
                 | Op::Saw { .. }
                 | Op::Start { .. }

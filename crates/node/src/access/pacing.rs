@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use anyhow::Result;
 use axum::extract::ws::WebSocket;
 use futures_util::stream::SplitStream;
-use loft_access::{Denied, Pass, Role};
+use loft_access::{Denied, Pass};
 use loft_server::CopyId;
 use loft_wire::{MAX_FRAME_BYTES, ToServer, WINDOW_BYTES};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -81,6 +81,12 @@ fn flood(pass: &Pass) -> Denied {
     ))
 }
 
+/// No more than a window of them is read here.
+fn only_comment(edits: &[bytes::Bytes]) -> bool {
+    (1..=MAX_WAITING_BYTES).contains(&edits.iter().map(|it| it.len()).sum())
+        && edits.iter().all(|it| loft_layout::Edit::decode_new(it).is_ok_and(|edit| edit.only_comments()))
+}
+
 async fn pass_one(
     node: &Node,
     copy: CopyId,
@@ -93,7 +99,7 @@ async fn pass_one(
         node.send(Input::FromCopy(copy, message, share));
         return Ok(());
     };
-    pass.user.require(Role::Editor)?;
+    pass.user.require_for_edit(|| only_comment(&edits))?;
     let mut rest = edits.into_iter();
     loop {
         let piece: Vec<_> = rest.by_ref().take(EDITS_PER_PIECE).collect();

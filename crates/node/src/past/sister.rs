@@ -13,7 +13,7 @@ use loft_store::{Folder, Store};
 
 use crate::members::identity;
 
-/// The folder of one server. It has the release's state, and no freezes, history, releases or inboxes.
+/// The folder of one server. It has the release's state, and no freezes, comments, branches, history, releases or inboxes.
 pub fn create_folder_from(snapshot: &[u8], cluster: &ClusterFile, name: &str, dir: &Path) -> Result<()> {
     let layout = thawed(Layout::load(snapshot)?);
     let id = u64::from_le_bytes(*layout.digest().first_chunk().expect("a digest is longer")).max(1);
@@ -27,6 +27,7 @@ pub fn create_folder_from(snapshot: &[u8], cluster: &ClusterFile, name: &str, di
 
 /// None of a sister's blocks has gone to fabrication. Every server comes to the same state.
 fn thawed(mut layout: Layout) -> Layout {
+    layout.clear_posts();
     let writer = Writer::from_random(1);
     for thaw in Vec::from_iter(layout.freezes().map(|it| it.thaw())) {
         let (seq, time) = (layout.last_seq(writer) + 1, layout.latest_time() + 1);

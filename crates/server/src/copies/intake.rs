@@ -27,8 +27,8 @@ pub struct Vetted {
     pub time_us: u64,
     /// See [`Edit::named_edits`].
     pub(super) named: Vec<(Writer, u64)>,
-    /// Its freezes and thaws, which need a permit.
-    pub(super) freezing: Vec<Op>,
+    /// Its freezes, thaws and changes of posts, which need a permit.
+    pub(super) guarded: Vec<Op>,
     settles: bool,
 }
 
@@ -38,11 +38,15 @@ pub fn vet(edits: Vec<Bytes>) -> Result<Vec<Vetted>, String> {
         let edit = Edit::decode_new(&bytes)
             .map_err(|error| format!("edit {} of a message is malformed: {error}", index + 1))?;
         let entry = Entry { writer: edit.writer.get(), seq: edit.seq, bytes };
-        let freezing =
-            edit.ops.iter().filter(|op| matches!(op, Op::Freeze(_) | Op::Thaw(_))).cloned().collect();
+        let guarded = edit
+            .ops
+            .iter()
+            .filter(|op| matches!(op, Op::Freeze(_) | Op::Thaw(_) | Op::Post(_) | Op::Unpost { .. }))
+            .cloned()
+            .collect();
         Ok(Vetted {
             entry,
-            freezing,
+            guarded,
             time_us: edit.time,
             named: edit.named_edits(),
             settles: edit.needs_settling(),

@@ -327,7 +327,7 @@ impl Session {
                 "edit {seq} of writer {writer} names something that its author cannot have seen"
             ));
         } else if self.is_first_sight(&edit.entry, taken) {
-            edit.freezing.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
+            edit.guarded.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
             self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: 0 });
             host.save(edit);
         }
@@ -340,6 +340,7 @@ impl Session {
         permit.check_level()?;
         let outcome = match op {
             Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
+            _ if let Some(comment) = op.ended_comment() => permit.check_uncomment(comment.writer_number()),
             Op::Freeze(it) if it.mends().is_none() && it.sign.owner != permit.name => {
                 Err(format!("{} cannot freeze in another user's name", permit.name))
             }

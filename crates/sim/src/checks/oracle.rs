@@ -168,6 +168,7 @@ fn compare(found: &Picture, expected: &Picture) -> String {
         picture.values.iter().for_each(|(place, value)| _ = writeln!(text, "{place:?} = {value:?}"));
         picture.computes.iter().for_each(|(id, place)| _ = writeln!(text, "{id:?} computes {place:?}"));
         picture.checks.iter().for_each(|(id, shapes)| _ = writeln!(text, "{id:?} checks {shapes:?}"));
+        picture.posts.iter().for_each(|(id, post)| _ = writeln!(text, "{id:?} is {post:?}"));
         text
     };
     difference(&lines(found), &lines(expected))
