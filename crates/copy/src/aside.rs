@@ -13,6 +13,7 @@ use loft_wire::{Last, ToServer, Vector};
 
 use crate::connection::Failure;
 use crate::outbox::Fate;
+use crate::state::Staleness;
 use crate::{Event, LocalCopy};
 
 const STRANDED_AFTER_US: u64 = 10_000_000;
@@ -26,6 +27,10 @@ pub(crate) struct Trial {
 }
 
 impl Trial {
+    pub(crate) fn is_on(&self) -> bool {
+        self.makers.is_some()
+    }
+
     /// Those to ask a server about.
     pub(crate) fn makers(&self) -> impl Iterator<Item = Writer> {
         self.makers.iter().flatten().map(|(&writer, _)| writer)
@@ -52,7 +57,7 @@ impl LocalCopy {
         }
         self.stranding = None;
         self.dialer.forgive();
-        if !self.ready && !self.outbox.edits().is_empty() {
+        if !self.state.is_open() && !self.outbox.edits().is_empty() {
             let needs = std::mem::take(&mut self.needs);
             self.set_aside(needs);
         } else {
@@ -100,9 +105,8 @@ impl LocalCopy {
             makers.extend(self.layout.unknown_makers(&edit).map(|writer| (writer, 0)));
         }
         self.syncs.put_off(self.outbox.last_ticket());
-        self.wants_snapshot = true;
         self.events.push_back(Event::TakenUp);
-        Failure::own("the copy is taking up the edits that it had set aside")
+        self.state.become_stale(Staleness::TakenUp)
     }
 
     /// Call it on a freshly loaded layout. No server would take an edit that names something which the cluster has lost.

@@ -6,6 +6,7 @@ use loft_wire::{Decoder, FeedItem, Last, MAX_MESSAGE_BYTES, ToCopy, ToServer, Un
 
 use crate::copy::joined;
 use crate::pair::Arrears;
+use crate::state::State;
 use crate::wait::{Phase, Wait};
 use crate::{Action, Config, Link};
 
@@ -213,10 +214,10 @@ impl Connection {
         &self,
         config: &Config,
         (patience, slowness): (u64, u64),
-        wants_snapshot: bool,
+        state: &State,
         in_flight_bytes: usize,
     ) -> (u64, &'static str) {
-        let loading = wants_snapshot || self.held_from.is_some();
+        let loading = !state.is_following() || self.held_from.is_some();
         let patience = match (loading, self.phase) {
             (true, Phase::CatchingUp) => SNAPSHOT_PATIENCE.max(patience * LOADING_PATIENCE),
             (true, _) => patience * LOADING_PATIENCE,

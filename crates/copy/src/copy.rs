@@ -18,7 +18,8 @@ use crate::inbox::Inbox;
 use crate::outbox::{Fate, Outbox, Unsaved};
 use crate::own::Own;
 use crate::pair::Redial;
-use crate::stored::{Keeper, Opening};
+use crate::state::{Online, State};
+use crate::stored::Keeper;
 use crate::syncs::Syncs;
 use crate::telling::Telling;
 use crate::twins::Parting;
@@ -40,9 +41,7 @@ pub struct LocalCopy {
     pub(crate) vector: Vector,
     /// What the layout, or a restored edit, rests on beyond `vector`.
     pub(crate) needs: Vector,
-    pub(crate) ready: bool,
-    /// The layout is missing or not to be trusted, so the next hello asks for a snapshot.
-    pub(crate) wants_snapshot: bool,
+    pub(crate) state: State,
     pub(crate) writer: Writer,
     pub(crate) last_seq: u64,
     pub(crate) outbox: Outbox,
@@ -53,8 +52,6 @@ pub struct LocalCopy {
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     pub(crate) trial: Trial,
-    /// The time of an [early](crate::early) edit that has waited in vain.
-    pub(crate) too_early_us: Option<u64>,
     /// The edits that were reported as unconfirmed, each with the last ticket by then. So is one up to that which names
     /// what they make. A later one can name only what the layout has.
     pub(crate) unconfirmed: BTreeMap<Priority, u64>,
@@ -75,23 +72,18 @@ pub struct LocalCopy {
     /// The highest that a node has said the cluster is at.
     pub(crate) level: loft_wire::Level,
     pub(crate) permit: Option<loft_wire::Permit>,
-    /// An edit that a node has [forbidden](crate::permit).
-    pub(crate) forbidden: Option<Priority>,
     /// The [losses](loft_layout::FreezeView::losses) of its user's freezes, as it last looked.
     pub(crate) freeze_losses: BTreeMap<Priority, usize>,
     /// From when the whole digest is to be checked.
     pub(crate) check_us: u64,
     pub(crate) keeper: Option<Keeper>,
     pub(crate) may_keep: bool,
-    pub(crate) opening: Option<Box<Opening>>,
     pub(crate) date_us: u64,
     pub(crate) events: VecDeque<Event>,
     /// Empty between calls; kept for its allocation.
     pub(crate) messages: Vec<ToCopy>,
     pub(crate) actions: VecDeque<Action>,
-    pub(crate) online: bool,
-    /// It is online only to fetch the layout.
-    opens_offline: bool,
+    online: Online,
     pub(crate) links: u64,
     /// From when the journal may be emptied.
     tidy_us: u64,
@@ -121,8 +113,7 @@ impl LocalCopy {
             overheard: Default::default(),
             vector: Vector::default(),
             needs,
-            ready: false,
-            wants_snapshot: true,
+            state: State::Empty,
             writer: config.writer(random.random()),
             last_seq: 0,
             own: Own::new(outbox.writers()),
@@ -133,9 +124,7 @@ impl LocalCopy {
             syncs: Syncs::default(),
             parting: Parting::No,
             trial: Trial::default(),
-            too_early_us: None,
             permit: None,
-            forbidden: None,
             freeze_losses: BTreeMap::new(),
             unconfirmed: BTreeMap::new(),
             dialer: Dialer::new(config.servers, config.relays, config.far, &mut random),
@@ -152,13 +141,11 @@ impl LocalCopy {
             check_us: now_us,
             keeper: None,
             may_keep: true,
-            opening: None,
             date_us: 0,
             events: VecDeque::new(),
             messages: Vec::new(),
             actions: VecDeque::new(),
-            online: true,
-            opens_offline: false,
+            online: Online::Yes,
             links: 0,
             tidy_us: now_us + TIDY_AFTER_US,
             clock: Clock::default(),
@@ -211,7 +198,7 @@ impl LocalCopy {
 
     /// Offline, a copy has no connection and goes on taking edits.
     pub fn set_online(&mut self, online: bool) {
-        (self.online, self.opens_offline) = (online, false);
+        self.online = if online { Online::Yes } else { Online::No };
         if !online {
             self.disconnect("the copy went offline".into());
         }
@@ -219,7 +206,13 @@ impl LocalCopy {
 
     /// Has the copy go offline as soon as the layout is open, before it sends any restored edit.
     pub fn open_offline(&mut self) {
-        self.opens_offline = true;
+        if self.is_online() {
+            self.online = Online::UntilOpen;
+        }
+    }
+
+    pub(crate) fn is_online(&self) -> bool {
+        self.online != Online::No
     }
 
     /// Chooses among these nodes from now on, by the driver's indices. A list without a server is ignored.
@@ -280,6 +273,7 @@ impl LocalCopy {
 
     /// Merges all that is queued, solves once, and works out what to send. Call it after any input.
     pub fn advance(&mut self, now_us: u64) {
+        let before = cfg!(debug_assertions).then(|| self.vector.clone());
         self.clock.watch(now_us);
         match self.receive(now_us) {
             Err(failure) if failure.is_own => self.disconnect(failure),
@@ -289,15 +283,15 @@ impl LocalCopy {
         if let Some(failure) = self.connection.as_mut().and_then(|it| it.failure.take()) {
             self.lose_first(now_us, failure);
         }
-        self.tend_opening(now_us, self.opens_offline || !self.online);
-        if self.ready && self.layout.last_seq(self.writer) != self.last_seq {
+        self.tend_opening(now_us, self.online != Online::Yes);
+        if self.state.is_open() && self.layout.last_seq(self.writer) != self.last_seq {
             // The writer was retired while idle, or a twin has used it.
             self.become_new_writer(now_us);
         }
         if self.connection.as_ref().is_some_and(|connection| !connection.names(self.writer)) {
             self.disconnect("the copy has a new writer to introduce".into());
         }
-        if self.ready && self.opens_offline {
+        if self.state.is_open() && self.online == Online::UntilOpen {
             self.set_online(false);
         }
         self.tend_second(now_us);
@@ -307,15 +301,18 @@ impl LocalCopy {
         self.store(now_us, now_us >= self.tidy_us);
         if self.connection.is_some() {
             self.send(now_us);
-        } else if self.online && now_us >= self.dialer.retry_us {
+        } else if self.is_online() && now_us >= self.dialer.retry_us {
             self.connection = Some(self.dial(now_us, self.dialer.server(), false));
+        }
+        if let Some(before) = before {
+            self.assert_invariants(&before);
         }
     }
 
     /// Whether the next [`advance`](Self::advance) loads a snapshot, merges an import or a patch, or takes a
     /// digest, and so should not run where it would hold up other work.
     pub fn has_heavy_work(&self, now_us: u64) -> bool {
-        self.opening.is_some()
+        self.state.stored().is_some()
             || self.connection.iter().chain(&self.second).any(|it| it.is_heavy(self.check_is_due(now_us)))
     }
 
@@ -323,9 +320,9 @@ impl LocalCopy {
     pub fn next_timer(&self) -> Option<u64> {
         let network_us = match self.deadline() {
             Some((deadline_us, _)) => Some(self.dialer.timer(deadline_us)),
-            None => self.online.then_some(self.dialer.retry_us),
+            None => self.is_online().then_some(self.dialer.retry_us),
         };
-        let clock_us = self.ready.then(|| self.clock.timer_us());
+        let clock_us = self.state.is_open().then(|| self.clock.timer_us());
         [network_us, clock_us, self.opening_timer(), self.keeping_timer()].into_iter().flatten().min()
     }
 
@@ -369,7 +366,7 @@ impl LocalCopy {
 
     /// Whether the layout has been opened.
     pub fn is_ready(&self) -> bool {
-        self.ready
+        self.state.is_open()
     }
 
     /// How many own edits are not yet saved, with any that are set aside.

@@ -28,7 +28,8 @@ impl LocalCopy {
 
     /// How many more definitions it would take now.
     pub fn room_for_definitions(&self) -> usize {
-        let most = if self.cut_off || !self.online { self.config.max_pending_cut_off } else { usize::MAX };
+        let most =
+            if self.cut_off || !self.is_online() { self.config.max_pending_cut_off } else { usize::MAX };
         most.saturating_sub(self.layout.unjudged_count())
     }
 

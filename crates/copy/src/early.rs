@@ -5,8 +5,9 @@
 
 use crate::LocalCopy;
 use crate::connection::Failure;
+use crate::state::Staleness;
 
-const CAUSE: &str = "an edit is dated ahead of the cluster's time, so a clock is wrong";
+pub(crate) const CAUSE: &str = "an edit is dated ahead of the cluster's time, so a clock is wrong";
 
 impl LocalCopy {
     /// Takes the node's word that an edit of this time is early. An error ends the connection, and with it the node's hold.
@@ -16,16 +17,13 @@ impl LocalCopy {
         if waited_us < self.config.early_wait_us {
             return Ok(());
         }
-        (self.too_early_us, self.wants_snapshot) = (Some(time_us), true);
-        Err(Failure::own(CAUSE))
+        Err(self.state.become_stale(Staleness::Early { time_us }))
     }
 
     /// Call it on a freshly loaded layout. Until there is one, every new edit counts on from the early one.
-    pub(crate) fn give_up_early(&mut self, now_us: u64) {
+    pub(crate) fn give_up_early(&mut self, now_us: u64, time_us: u64) {
         let due_us = self.server_time(now_us).saturating_add(loft_wire::MAX_AHEAD_US);
-        if let Some(time_us) = self.too_early_us.take()
-            && time_us > due_us.max(self.layout.latest_time() + 1)
-        {
+        if time_us > due_us.max(self.layout.latest_time() + 1) {
             self.give_up(now_us, |_, edit, _| edit.time >= time_us);
         }
     }

@@ -29,8 +29,8 @@ impl LocalCopy {
     pub(crate) fn watch_holdup(&mut self, now_us: u64) {
         let saved_ticket = self.outbox.saved_ticket();
         if self.outbox.edits().is_empty()
-            || !self.online
-            || !self.ready
+            || !self.is_online()
+            || !self.state.is_open()
             || saved_ticket != self.holdup.saved_ticket
         {
             self.holdup = Holdup { saved_ticket, ..Holdup::default() };

@@ -4,7 +4,7 @@
 //! what happened (`handle_*`, [`edit`](LocalCopy::edit)), call [`advance`](LocalCopy::advance), then
 //! carry out its [`Action`]s in order and pass its [`Event`]s on.
 //!
-//! Invariants:
+//! Invariants (`state.rs` has its states, and those that debug builds assert at every step):
 //! - Between calls the layout is solved, and holds everything fed so far plus every unsaved edit that is not
 //!   [set aside](Event::SetAside).
 //! - An edit is reported as saved only on evidence that servers have that very edit, and never for its number.
@@ -43,6 +43,7 @@ mod room;
 mod saving;
 mod second;
 mod send;
+mod state;
 mod stored;
 mod syncs;
 mod telling;

@@ -370,6 +370,19 @@ impl Outbox {
         Some(ticket)
     }
 
+    pub(crate) fn assert_invariants(&self, is_live: bool) {
+        let ends = self.queue.front().zip(self.queue.back()).map(|(first, last)| (first.ticket, last.ticket));
+        assert!(
+            ends.is_none_or(|it| it == (self.saved_ticket() + 1, self.last_ticket)),
+            "tickets have a gap"
+        );
+        assert!(self.spare_ticket <= self.sent_ticket && self.sent_ticket <= self.last_ticket);
+        assert!(self.journal.iter().all(|journal| journal.stored_ticket <= self.last_ticket));
+        assert!(self.in_flight_bytes <= self.bytes && (self.bytes == 0) == self.queue.is_empty());
+        assert_eq!(self.in_flight_bytes == 0, self.sent_ticket <= self.saved_ticket());
+        assert!(is_live || self.sent_ticket == 0, "edits are in flight without a live connection");
+    }
+
     fn index_after(&self, ticket: u64) -> usize {
         ticket.saturating_sub(self.saved_ticket()) as usize
     }

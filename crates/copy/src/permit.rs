@@ -9,6 +9,7 @@ use loft_layout::{Priority, Reason, Refusal, Request};
 use loft_wire::{Author, Claims, Level, Permit, Role};
 
 use crate::connection::Failure;
+use crate::state::Staleness;
 use crate::{Event, LocalCopy};
 
 impl LocalCopy {
@@ -52,15 +53,7 @@ impl LocalCopy {
 
     /// Takes the node's word that it will never save an edit.
     pub(crate) fn hear_forbidden(&mut self, edit: Priority, cause: String) -> Result<(), Failure> {
-        (self.forbidden, self.wants_snapshot) = (Some(edit), true);
         self.events.push_back(Event::NotSaving { cause });
-        Err(Failure::own("an edit was forbidden"))
-    }
-
-    /// Call it on a freshly loaded layout. The writer's later edits count on from that one.
-    pub(crate) fn give_up_forbidden(&mut self, now_us: u64) {
-        if let Some(first) = self.forbidden.take() {
-            self.give_up(now_us, |_, edit, _| edit.priority() == first);
-        }
+        Err(self.state.become_stale(Staleness::Forbidden(edit)))
     }
 }

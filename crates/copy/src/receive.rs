@@ -14,6 +14,7 @@ use crate::connection::{Connection, Failure};
 use crate::copy::joined;
 use crate::inbox::Inbox;
 use crate::outbox::Unsaved;
+use crate::state::Staleness;
 use crate::stored::Source;
 use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
@@ -104,7 +105,7 @@ impl LocalCopy {
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
-                self.opening = None;
+                self.state.drop_stored();
                 let layout = Layout::load(&snapshot).map_err(|error| format!("bad snapshot: {error}"))?;
                 self.close_second();
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
@@ -155,7 +156,7 @@ impl LocalCopy {
                     self.become_new_writer(now_us);
                 }
             }
-            ToCopy::Feed(_) if self.wants_snapshot => return Err("the server sent no snapshot".into()),
+            ToCopy::Feed(_) if !self.state.is_following() => return Err("the server sent no snapshot".into()),
             ToCopy::Feed(mut items) => {
                 self.sift(now_us, &mut items);
                 self.merge_feed(now_us, &items)?
@@ -167,14 +168,11 @@ impl LocalCopy {
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
             ToCopy::Early { time_us, waited_us, .. } => self.wait_for_time(now_us, time_us, waited_us)?,
             ToCopy::Synced { id: PARTING_SYNC, mended_upto } if self.parting == Parting::Waiting => {
-                (self.parting, self.wants_snapshot) = (Parting::Settled { mended_upto }, true);
-                return Err(Failure::own(
-                    "the copy is finding out which of its edits its clone has displaced",
-                ));
+                self.parting = Parting::Settled { mended_upto };
+                return Err(self.state.become_stale(Staleness::Parted));
             }
             ToCopy::Synced { mended_upto, .. } if self.syncs.mended_upto < mended_upto => {
-                self.wants_snapshot = true;
-                return Err(Failure::own("the copy may lack one side of a fork"));
+                return Err(self.state.become_stale(Staleness::Unmended));
             }
             ToCopy::Synced { id: PARTING_SYNC, .. } => {}
             ToCopy::Synced { .. } if !self.outbox.aside().is_empty() => self.ask_about_aside(),
@@ -204,8 +202,7 @@ impl LocalCopy {
                 if let Some((_, own)) = self.connection().marked.take_if(|(marked, _)| *marked == id) {
                     self.events.push_back(Event::Checked { matched: own == digest });
                     if own != digest {
-                        self.wants_snapshot = true;
-                        return Err("this copy's digest differs from the server's".into());
+                        return Err(self.state.become_stale(Staleness::Diverged));
                     }
                 }
             }
@@ -274,7 +271,7 @@ impl LocalCopy {
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
         merge(&mut self.layout, None, &mut self.vector, item, Vec::new(), |_| {})
-            .inspect_err(|_| self.wants_snapshot = true)?;
+            .map_err(|failure| self.state.become_stale(Staleness::BadPatch(failure)))?;
         self.has_retired = true;
         self.keep_item(now_us, item);
         let writers = self.connection().writers.clone();
@@ -290,7 +287,7 @@ impl LocalCopy {
     }
 
     fn become_live(&mut self, now_us: u64, mut reload: Option<Reload>) -> Result<(), Failure> {
-        if self.wants_snapshot && reload.is_none() {
+        if !self.state.is_following() && reload.is_none() {
             return Err("the server sent no snapshot".into());
         }
         let first = self.connection();
@@ -298,8 +295,7 @@ impl LocalCopy {
         if was_live
             && reload.as_ref().is_some_and(|it| !it.vector.covers(&joined(arrears.owed(), &self.needs)))
         {
-            self.wants_snapshot = true;
-            return Err(Failure::own("the snapshot lacks something that another server has sent"));
+            return Err(self.state.become_stale(Staleness::OldSnapshot));
         }
         let writers = self.connection().writers.clone();
         reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));
@@ -323,7 +319,7 @@ impl LocalCopy {
         writers: Vec<(Writer, Last)>,
     ) -> Result<(), Failure> {
         let mut verdicts = reload.verdicts;
-        if self.ready {
+        if self.state.is_open() {
             let fed = BTreeSet::from_iter(verdicts.iter().map(|it| it.id));
             let mut standings = self.layout.standings();
             self.outbox.edits().iter().for_each(|edit| standings.note_removals(&edit.decode()));
@@ -332,20 +328,22 @@ impl LocalCopy {
         }
         (self.layout, self.vector) = (reload.layout, reload.vector);
         self.syncs.mended_upto = reload.mended_upto;
-        (self.wants_snapshot, self.opening) = (false, None);
+        self.state.drop_stored();
+        let staleness = self.state.become_fresh();
         let result = reload.deferred.into_iter().try_for_each(|message| self.act(now_us, message));
 
-        let examined = self.examine_unsaved(now_us, writers);
+        let examined = self.examine_unsaved(now_us, writers, staleness);
 
         let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
         let (edits, tickets): (Vec<Edit>, Vec<u64>) = open.map(|edit| (edit.decode(), edit.ticket)).unzip();
-        if std::mem::replace(&mut self.ready, true) {
+        if self.state.is_open() {
             self.events.push_back(Event::Reloaded);
             for verdict in verdicts {
                 self.own.report(verdict, &mut self.events);
             }
             self.recover_verdicts(0);
         } else {
+            self.state.become_open();
             self.events.push_back(Event::Ready);
         }
         self.report_finished(now_us);

@@ -10,7 +10,7 @@ impl LocalCopy {
         let refuse = |reason, message: String| Err(Refusal::new(reason, message));
         let Config { max_unsaved_edits, max_unsaved_bytes, max_edits_ahead, max_pending_cut_off, .. } =
             self.config;
-        if !self.ready {
+        if !self.state.is_open() {
             return refuse(Reason::Unknown, "the layout is not open yet".into());
         }
         if Claims::read(&self.config.secret).is_some_and(|(claims, _)| claims.role == Role::Viewer)

@@ -10,6 +10,7 @@ use loft_wire::{Evidence, Last, Position, Proof, Sent};
 
 use crate::connection::Failure;
 use crate::outbox::{Fate, Unsaved};
+use crate::state::Staleness;
 use crate::twins::Parting;
 use crate::{Event, LocalCopy};
 
@@ -32,8 +33,7 @@ impl LocalCopy {
                 Some((ticket, false)) => {
                     self.outbox.set_fate(ticket, Fate::Displaced);
                     self.own.note_twin(writer);
-                    outcome = self
-                        .reload_to_examine("a clone of this client has used the number of an edit made here");
+                    outcome = self.reload_to_examine(Staleness::Displaced);
                 }
                 None => {}
             }
@@ -58,7 +58,7 @@ impl LocalCopy {
         let covered: Vec<_> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(own) = covered.last() else { return Ok(()) };
         if !own.is_saved_by(Evidence::Reached(last)) || covered.iter().any(|it| it.fate != Fate::Open) {
-            return self.reload_to_examine("the server has other edits of this client's writer");
+            return self.reload_to_examine(Staleness::Overtaken);
         }
         let tickets: Vec<u64> = covered.iter().map(|edit| edit.ticket).collect();
         self.save(now_us, tickets);
@@ -75,7 +75,7 @@ impl LocalCopy {
 
     /// Reports the edits whose turn has come. An unconfirmed one waits for the layout to be open.
     pub(crate) fn report_finished(&mut self, now_us: u64) {
-        while self.outbox.edits().front().is_some_and(|edit| self.ready || edit.fate == Fate::Saved)
+        while self.outbox.edits().front().is_some_and(|edit| self.state.is_open() || edit.fate == Fate::Saved)
             && let Some(edit) = self.outbox.take_finished()
         {
             self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
@@ -96,11 +96,10 @@ impl LocalCopy {
         }
     }
 
-    fn reload_to_examine(&mut self, cause: &str) -> Result<(), Failure> {
+    fn reload_to_examine(&mut self, staleness: Staleness) -> Result<(), Failure> {
         if self.parting == Parting::Waiting {
             return Ok(());
         }
-        self.wants_snapshot = true;
-        Err(Failure::own(cause))
+        Err(self.state.become_stale(staleness))
     }
 }

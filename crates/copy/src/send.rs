@@ -21,7 +21,7 @@ impl LocalCopy {
         let connection = self.connection.as_ref()?;
         let patience = self.dialer.patience() << u8::from(has_second);
         let (limits, in_flight_bytes) = ((patience, self.dialer.slowness()), self.outbox.in_flight_bytes());
-        let deadline = connection.deadline(&self.config, limits, self.wants_snapshot, in_flight_bytes);
+        let deadline = connection.deadline(&self.config, limits, &self.state, in_flight_bytes);
         // A node that has answered needs no allowance for distance or a snapshot, and another may have what it lacks.
         let answered_us = connection.answered_us.filter(|_| connection.phase == Phase::Greeting);
         let lacking_us = answered_us
@@ -40,15 +40,20 @@ impl LocalCopy {
         let earlier = self.own.writers().filter(|it| !definers.contains(it));
         let own = definers.iter().copied().chain(earlier).filter(|it| !writers.contains(it));
         let makers = self.trial.makers().chain(own);
+        let (have, needs) = if self.state.is_following() {
+            (Some(self.vector.clone()), self.needs.clone())
+        } else {
+            (self.offered().cloned(), joined(&self.vector, &self.needs))
+        };
         let hello = Hello {
             secret: self.config.secret.clone(),
             layout: self.config.layout.clone(),
             writers: writers.iter().map(|writer| writer.get()).collect(),
             makers: makers.map(Writer::get).take(MAX_HELLO_WRITERS).collect(),
             permit: None,
-            have: if self.wants_snapshot { self.offered().cloned() } else { Some(self.vector.clone()) },
-            needs: if self.wants_snapshot { joined(&self.vector, &self.needs) } else { self.needs.clone() },
-            purpose: match (is_second, self.ready) {
+            have,
+            needs,
+            purpose: match (is_second, self.state.is_open()) {
                 (true, _) => Dialled::Second,
                 (false, true) => Dialled::Returning,
                 (false, false) => Dialled::Opening,

@@ -132,8 +132,8 @@ impl LocalCopy {
             self.inbox.synced(id, self.outbox.edits().is_empty());
         }
         let pause_us = LOOK_EVERY_US + self.inbox.backlog() as u64 * LOOK_US_PER_NOTICE;
-        if self.ready && (synced.is_some() || now_us >= self.telling.looked_us + pause_us) {
-            self.tell(now_us, self.cut_off || !self.online);
+        if self.state.is_open() && (synced.is_some() || now_us >= self.telling.looked_us + pause_us) {
+            self.tell(now_us, self.cut_off || !self.is_online());
         }
         self.events.extend(synced.map(|id| Event::Synced { id }));
     }

@@ -24,6 +24,7 @@ use loft_wire::{Evidence, Last};
 use crate::LocalCopy;
 use crate::connection::Failure;
 use crate::outbox::{Fate, Unsaved};
+use crate::state::Staleness;
 
 /// The id of the sync that parting waits for. The user's start from 1.
 pub(crate) const PARTING_SYNC: u64 = 0;
@@ -54,6 +55,7 @@ impl LocalCopy {
         &mut self,
         now_us: u64,
         mut writers: Vec<(Writer, Last)>,
+        staleness: Option<Staleness>,
     ) -> Result<(), Failure> {
         if matches!(self.parting, Parting::Settled { mended_upto } if self.syncs.mended_upto < mended_upto) {
             self.parting = Parting::No;
@@ -64,7 +66,7 @@ impl LocalCopy {
         }
         let past_gaps: BTreeSet<_> =
             writers.iter().flat_map(|(it, last)| self.past_a_gap(*it, last.seq)).collect();
-        if !self.ready && !past_gaps.is_empty() {
+        if !self.state.is_open() && !past_gaps.is_empty() {
             // Another run may have saved the edits in the gap, at a site that this one has yet to hear from.
             self.set_aside(self.vector.clone());
             return Ok(());
@@ -83,8 +85,11 @@ impl LocalCopy {
             self.give_up(now_us, |_, edit, _| past_gaps.contains(&(edit.writer, edit.seq)));
         }
         self.end_trial(now_us);
-        self.give_up_early(now_us);
-        self.give_up_forbidden(now_us);
+        match staleness {
+            Some(Staleness::Early { time_us }) => self.give_up_early(now_us, time_us),
+            Some(Staleness::Forbidden(first)) => self.give_up(now_us, |_, edit, _| edit.priority() == first),
+            _ => {}
+        }
         self.report_finished(now_us);
         let has_lost = self.outbox.edits().iter().any(|it| it.is_open() && forked.contains(&it.writer));
         if forked.contains(&self.writer) {

@@ -160,7 +160,7 @@ impl LocalCopy {
     ) {
         let Some(keeper) = &mut self.keeper else { return };
         // The servers need not have what an earlier run stored.
-        keeper.tail.take_if(|_| !self.ready && snapshot.is_some());
+        keeper.tail.take_if(|_| !self.state.is_open() && snapshot.is_some());
         let tail = keeper.tail.get_or_insert_default();
         let Stretch { mut holds, items: merged, .. } = std::mem::take(&mut tail.unwritten);
         merged.iter().for_each(|item| _ = raise(&mut holds, item));
@@ -175,7 +175,7 @@ impl LocalCopy {
 
     /// Writes what is due, and what must come before this change to the journal.
     pub(crate) fn keep_before(&mut self, now_us: u64, store: Option<&Store>) {
-        if !self.ready || self.keeper.is_none() {
+        if !self.state.is_open() || self.keeper.is_none() {
             return;
         }
         if self.tail().is_none() && self.holds_only_the_feed() {

@@ -7,6 +7,7 @@ use super::{Keeper, Owner, StoredCopy};
 use crate::connection::Failure;
 use crate::copy::joined;
 use crate::receive::Reload;
+use crate::state::State;
 use crate::{Config, Event, LocalCopy, Record};
 
 /// The longest that a copy which could open apart waits for a node to answer.
@@ -35,34 +36,34 @@ impl LocalCopy {
         now_us: u64,
     ) -> Result<Self, DecodeError> {
         let keeper = Keeper::new(owner, stored.as_ref());
-        let opening = stored.map(|stored| {
+        let state = stored.map_or(State::Empty, |stored| {
             let holds = joined(&stored.feed.holds, &stored.needs());
             let records = restored.iter().rposition(|it| !holds.covers(&it.needs)).map_or(0, |last| last + 1);
             let beyond = restored[..records].iter().map(|it| it.edits.len()).sum();
-            Box::new(Opening {
+            State::Stored(Box::new(Opening {
                 stored,
                 is_offered: true,
                 beyond,
                 unserved_us: now_us,
                 failures: 0,
                 has_tried_all: false,
-            })
+            }))
         });
         let mut copy = Self::new(config, restored, now_us)?;
-        (copy.keeper, copy.opening) = (Some(keeper), opening);
+        (copy.keeper, copy.state) = (Some(keeper), state);
         Ok(copy)
     }
 
     /// What a hello says that the copy has, while that is only stored.
     pub(crate) fn offered(&self) -> Option<&Vector> {
-        self.opening.as_ref().filter(|it| it.is_offered).map(|it| &it.stored.feed.holds)
+        self.state.stored().filter(|it| it.is_offered).map(|it| &it.stored.feed.holds)
     }
 
     /// Loads what is stored, or else forgets it.
     pub(crate) fn load_stored(&mut self) -> Result<Reload, Failure> {
-        let loaded = self.opening.as_ref().expect("a copy is stored").stored.load();
+        let loaded = self.state.stored().expect("a copy is stored").stored.load();
         let mut reload = loaded.map_err(|failure| {
-            self.opening = None;
+            self.state.drop_stored();
             Failure::own(&format!("the stored copy cannot be used: {}", failure.cause))
         })?;
         reload.source.vector.clone_from(&reload.vector);
@@ -73,13 +74,13 @@ impl LocalCopy {
     /// When to stop waiting for a node that has not answered.
     pub(crate) fn opening_timer(&self) -> Option<u64> {
         let is_answered = self.connection.as_ref().is_some_and(|it| it.answered_us.is_some());
-        let opening = self.opening.as_ref().filter(|_| !is_answered && self.keeper.is_some())?;
+        let opening = self.state.stored().filter(|_| !is_answered && self.keeper.is_some())?;
         Some(opening.unserved_us + PATIENCE_US)
     }
 
     /// Takes the failure of a connection, before the dialer moves on.
     pub(crate) fn note_unserved(&mut self, now_us: u64, failure: &Failure) {
-        let Some(opening) = &mut self.opening else { return };
+        let State::Stored(opening) = &mut self.state else { return };
         if failure.permanent || failure.cause == LACKS_EDITS {
             (opening.unserved_us, opening.failures, opening.is_offered) = (now_us, 0, false);
             return;
@@ -91,7 +92,7 @@ impl LocalCopy {
 
     /// Opens the layout apart, if it is time to.
     pub(crate) fn tend_opening(&mut self, now_us: u64, is_offline: bool) {
-        let Some((opening, timer_us)) = self.opening.as_ref().zip(self.opening_timer()) else { return };
+        let Some((opening, timer_us)) = self.state.stored().zip(self.opening_timer()) else { return };
         if !(is_offline || opening.has_tried_all || now_us >= timer_us) {
             return;
         }
@@ -99,7 +100,7 @@ impl LocalCopy {
             self.fail_over(now_us, "the server has not answered".into());
         }
         let Ok(mut reload) = self.load_stored() else { return };
-        let Opening { stored, beyond, .. } = *self.opening.take().expect("it has just been loaded");
+        let Opening { stored, beyond, .. } = self.state.drop_stored().expect("it has just been loaded");
         for edit in stored.acknowledged().flat_map(|bytes| Edit::decode(bytes)) {
             if !matches!(reload.layout.trace(&edit), Trace::Found | Trace::Displaced) {
                 reload.layout.apply(&edit);
