@@ -10,6 +10,7 @@ pub const SYSTEM: &str = "system";
 
 /// The symbols, in the order that they are drawn. A kind that is not here is drawn as a box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Kind"))]
 #[serde(rename_all = "lowercase")]
 pub enum Symbol {
     Frame,
@@ -74,22 +75,19 @@ impl Symbol {
 pub const COLOURS: usize = 13;
 /// The colour of a frozen shape that is too small to draw as a symbol.
 pub const FROZEN: u8 = COLOURS as u8 - 1;
+/// The systems that have a colour of their own, in the order of the colours.
+pub const SYSTEMS: [&str; 8] =
+    ["", "hull", "fire main", "sea water", "ballast", "bilge", "fresh water", "fuel"];
 
 fn colour(system: &str) -> u8 {
-    match system {
-        "" => 0,
-        "hull" => 1,
-        "fire main" => 2,
-        "sea water" => 3,
-        "ballast" => 4,
-        "bilge" => 5,
-        "fresh water" => 6,
-        "fuel" => 7,
-        other => 8 + other.bytes().fold(0u8, |sum, byte| sum.wrapping_mul(31).wrapping_add(byte)) % 4,
+    match SYSTEMS.iter().position(|&known| known == system) {
+        Some(index) => index as u8,
+        None => 8 + system.bytes().fold(0u8, |sum, byte| sum.wrapping_mul(31).wrapping_add(byte)) % 4,
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Figure {
     pub symbol: Symbol,
     #[serde(skip)]

@@ -19,6 +19,7 @@ const MOST_VALUES: usize = 200;
 
 /// What becomes of the shapes that do not match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Rest {
     #[default]
@@ -38,6 +39,7 @@ pub struct Filter {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Filter"))]
 pub struct Shown {
     query: String,
     rest: Rest,
@@ -46,6 +48,7 @@ pub struct Shown {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Facet {
     attribute: &'static str,
     /// Each value, how many shapes have it, and whether the filter picks it.

@@ -9,8 +9,10 @@ use crate::{Editor, Host};
 
 /// A row of the list of freezes.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Freeze"))]
 #[serde(rename_all = "camelCase")]
 pub struct Listed {
+    #[cfg_attr(test, ts(type = "{ name: string, owner: string, note: string }"))]
     sign: Sign,
     shapes: usize,
     time_ms: u64,

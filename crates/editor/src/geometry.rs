@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const MM: i64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Axis {
     X,
@@ -29,6 +30,7 @@ impl Axis {
 
 /// A place along one axis of a shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Side {
     Low,
@@ -39,6 +41,7 @@ pub enum Side {
 pub const SIDES: [Side; 3] = [Side::Low, Side::Middle, Side::High];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(from = "[f64; 2]", into = "[f64; 2]")]
 pub struct Point(pub [i64; 2]);
 
@@ -112,6 +115,7 @@ impl Sub for Point {
 
 /// A rectangle with `min` nowhere above `max`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Rect {
     pub min: Point,
     pub max: Point,

@@ -16,6 +16,7 @@ const MOST_CONSTRAINTS: usize = 40;
 const MOST_NAMES: usize = 50;
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Panel<'a> {
     selected: usize,
     /// The ids of the first of the selected shapes.
@@ -33,6 +34,7 @@ pub struct Panel<'a> {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 struct Shape<'a> {
     /// It stays the same when the shape's id changes.
@@ -50,6 +52,7 @@ struct Shape<'a> {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 struct Attribute {
     /// Its full name.
     name: String,
@@ -61,6 +64,7 @@ struct Attribute {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 enum State {
     /// It shows what was last written to it.

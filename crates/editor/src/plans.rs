@@ -10,6 +10,7 @@ use crate::{Editor, Host};
 type Found = Vec<(String, Option<Value>)>;
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Outcome {
     Done,

@@ -15,6 +15,7 @@ const USUAL_GAP: i64 = 200 * MM;
 const MOST_SHAPES: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "kebab-case")]
 pub enum Recipe {
     RightOf,
@@ -41,6 +42,7 @@ type Placed<'a> = (ShapeView<'a>, Figure);
 
 /// What a recipe would do.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Preview {
     equations: Vec<String>,
     /// How many shapes would move.

@@ -15,6 +15,7 @@ const QUERY_SIGNS: [char; 6] = ['=', '<', '>', '~', '(', '"'];
 const MOST_COMPLETIONS: usize = 8;
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Found {
     pub name: String,
     #[serde(flatten)]
@@ -33,6 +34,7 @@ impl Found {
 }
 
 #[derive(Default, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Matches {
     found: Vec<Found>,
     total: usize,
@@ -114,6 +116,7 @@ pub fn search(layout: &Layout, typed: &str, skip: usize) -> Matches {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Completion {
     /// The whole text before the caret, with the completion made.
     text: String,

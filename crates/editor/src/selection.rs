@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 /// What picking shapes does to the selection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Mode {
     #[default]

@@ -1,5 +1,6 @@
 /** What a server says of the layout's activity. */
 
+import type { Deed } from "./calls";
 import type { Stamp } from "./past";
 
 type Values = Record<string, number | string | null>;
@@ -15,9 +16,6 @@ export type Activity = {
   unsettled: Stamp[];
   forgotten_until: string | null;
 };
-
-/** What a change did to one shape. */
-export type Deed = { shape: string; did: "create" | "alter" | "delete"; before?: Values; after?: Values };
 
 /** An edit that a server has worked out, what it would do, and why to ask first. */
 export type Plan = Record<

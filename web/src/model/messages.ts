@@ -1,7 +1,6 @@
 /** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
 
-import type { Deed } from "./activity";
-import type { Answer, Args, Filter, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
+import type { Answer, Args, Deed, Filter, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
 import type { Camera, Insets } from "./camera";
 import type { Arrival, Inbox } from "./inbox";
 

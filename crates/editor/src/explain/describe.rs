@@ -10,6 +10,7 @@ use crate::geometry::Axis;
 
 /// The family that a constraint belongs to, which decides its icon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Family {
     Lock,
@@ -24,6 +25,7 @@ pub enum Family {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Constraint"))]
 #[serde(rename_all = "camelCase")]
 pub struct Described {
     pub name: String,

@@ -19,6 +19,7 @@ const MOST_HIGHLIGHTED: usize = 300;
 const MOST_SHAPES: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Tone {
     Plain,
@@ -33,6 +34,7 @@ pub enum Tone {
 
 /// A constraint between two places. It is worked out rarely, and its places are read at every frame.
 #[derive(Clone, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "BareLink"))]
 pub struct Link {
     name: String,
     family: Family,
@@ -48,6 +50,7 @@ pub struct Link {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Link"))]
 struct Placed {
     #[serde(flatten)]
     link: Link,
@@ -58,12 +61,14 @@ struct Placed {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 struct PlacedHandle {
     handle: Handle,
     at: Point,
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Overlay {
     /// The selection's bounds, and how many shapes it has.
     bounds: Option<Rect>,

@@ -9,10 +9,11 @@ mod why;
 mod wrong;
 
 pub use self::describe::{Described, describe, eq_showing, noun};
+pub use self::links::Overlay;
 pub use self::problem::{Problem, Trouble};
-pub use self::survey::Survey;
-pub use self::trace::Deed;
-pub use self::why::why;
+pub use self::survey::{Survey, Tally};
+pub use self::trace::{Deed, Traced};
+pub use self::why::{Why, why};
 pub use self::wrong::{Watched, Wrong};
 
 /// What is being pointed out on the canvas.

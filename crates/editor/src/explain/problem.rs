@@ -21,6 +21,7 @@ const MOST_FIXES: usize = 3;
 const MOST_MARKED: usize = 300;
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Problem {
     reason: &'static str,
     title: String,
@@ -50,6 +51,7 @@ pub struct Problem {
 
 /// A constraint to remove, after which the edit is tried again.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 struct Fix {
     label: String,
     constraint: String,

@@ -51,6 +51,7 @@ pub struct Survey {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Tally {
     count: usize,
     /// Whether every part has been read.
@@ -59,6 +60,7 @@ pub struct Tally {
 }
 
 #[derive(Clone, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Mark {
     at: Point,
     /// Where it should be, if it has come off a pipe.

@@ -18,18 +18,23 @@ type Values = BTreeMap<String, Json>;
 
 /// What a change did to one shape, as the server tells it.
 #[derive(Debug, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Deed {
     pub shape: String,
     /// Only a deed that is yet to be done has it.
+    #[cfg_attr(test, ts(optional))]
     origin: Option<String>,
     did: Did,
     #[serde(default)]
+    #[cfg_attr(test, ts(optional, type = "Record<string, number | string | null>"))]
     before: Values,
     #[serde(default)]
+    #[cfg_attr(test, ts(optional, type = "Record<string, number | string | null>"))]
     after: Values,
 }
 
 #[derive(Debug, PartialEq, Eq, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 enum Did {
     Create,
@@ -41,6 +46,7 @@ enum Did {
 type Ends = [Point; 2];
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 struct Trace {
     is_pipe: bool,
@@ -51,6 +57,7 @@ struct Trace {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Traced {
     traces: Vec<Trace>,
     bounds: Option<Rect>,

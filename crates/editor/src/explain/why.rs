@@ -12,6 +12,7 @@ const STEPS_AT_EACH_END: usize = 4;
 const MOST_NAMES: usize = 300;
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Why {
     /// The constraints from the attribute towards its source. `skipped` more lie in the middle.
     steps: Vec<Described>,
@@ -24,6 +25,7 @@ pub struct Why {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 struct Source {
     attribute: String,
@@ -37,6 +39,7 @@ struct Source {
 }
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 enum How {
     Created,

@@ -20,6 +20,7 @@ const MOST_PIPES: usize = 128;
 
 /// An entry of the problem list.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Wrong {
     /// What a release accepts it by.
     name: String,
@@ -35,6 +36,7 @@ pub struct Wrong {
 
 /// What one click can do for a pipe's end or a fitting.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "camelCase")]
 struct End {
     /// Its declaration.
@@ -46,6 +48,7 @@ struct End {
 
 /// One of a shape's checks.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Check"))]
 pub struct Watched {
     name: String,
     rule: String,

@@ -20,6 +20,7 @@ pub use self::offset::offset_of;
 pub use self::ports::{Port, attachment};
 pub use self::resize::Handle;
 use self::resize::Resize;
+pub use self::route::Route;
 use self::snap::{Guide, Snapper};
 pub use self::translate::Translation;
 use crate::explain::Problem;
@@ -79,6 +80,7 @@ impl Motion {
 
 /// What to show of a drag.
 #[derive(Default, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Progress {
     guides: Vec<Guide>,
     /// How far it has gone.

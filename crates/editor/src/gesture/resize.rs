@@ -13,6 +13,7 @@ use crate::ties::{Tie, square_check};
 
 /// A handle's place on each axis. `Low` is at `x` or `y`, or a pipe's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Handle(pub [Side; 2]);
 
 impl Handle {

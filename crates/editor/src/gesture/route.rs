@@ -20,6 +20,7 @@ const BERTH_PX: f64 = 24.0;
 const MOST_NEIGHBOURS: usize = 2000;
 
 #[derive(Default, Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Route {
     /// The ends of its pipes, in order.
     corners: Vec<Point>,

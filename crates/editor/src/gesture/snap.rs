@@ -17,6 +17,7 @@ pub type Held = (Rect, [&'static [Side]; 2]);
 
 /// A line that shows two things to be in line.
 #[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Guide {
     from: Point,
     to: Point,

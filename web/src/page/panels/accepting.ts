@@ -47,7 +47,8 @@ export class Accepting {
     const own = new Map((await call("problems", {})).map((problem) => [problem.name, problem]));
     const ticked = [...this.rows.children].filter((row) => row.querySelector(":checked"));
     const others = problems.map(
-      ({ name, message, shapes }) => own.get(name) ?? { name, title: message, detail: null, shapes },
+      ({ name, message, shapes }) =>
+        own.get(name) ?? { name, title: message, detail: null, double: null, end: null, mend: null, shapes },
     );
     this.show(ticked, others, ticked.length + total);
   }

@@ -1,7 +1,7 @@
 /** Who changed what: a row for each gesture, which shows it on the canvas. The server is asked only while it is open. */
 
-import { type Activity, type Change, type Deed, WIDE_SHAPES } from "../../model/activity";
-import type { Rect } from "../../model/calls";
+import { type Activity, type Change, WIDE_SHAPES } from "../../model/activity";
+import type { Deed, Rect } from "../../model/calls";
 import { viewOf } from "../../model/camera";
 import { shown, when } from "../../model/words";
 import { canEdit } from "../access/session";

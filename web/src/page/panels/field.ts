@@ -6,7 +6,7 @@ import { h, type Options } from "../dom";
 import { call } from "../worker";
 
 /** Tells the editor that a box has stopped showing news, so that what is entered is not taken to have seen it. */
-export const beginTyping = (shape?: string) => call("beginTyping", { shape });
+export const beginTyping = (shape?: string) => call("beginTyping", { shape: shape ?? null });
 
 /** Stands for a line break, which a box would drop. */
 const BREAK = "↵";
