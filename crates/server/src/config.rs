@@ -121,7 +121,7 @@ pub struct Config {
 
 /// A deliberate fault, which the simulator's checkers must catch.
 #[cfg(feature = "planted")]
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
 pub enum Planted {
     /// A batch counts as held as soon as it is on its way to the disk.
     AckBeforeFsync,

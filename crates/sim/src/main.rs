@@ -52,22 +52,8 @@ enum Command {
 }
 
 #[cfg(feature = "planted")]
-fn planted(name: &str) -> Result<loft_server::Planted, String> {
-    use loft_server::Planted::*;
-    let all = [
-        AckBeforeFsync,
-        SkipDependency,
-        VoteOnOldDisk,
-        VoteWithoutBatches,
-        DropCorrection,
-        TrimTooEarly,
-        SkipAudit,
-        SyncInDoubt,
-        DropRecord,
-        SyncBeforeRecord,
-        WholeWithoutFiles,
-    ];
-    all.into_iter().find(|fault| format!("{fault:?}") == name).ok_or(format!("expected one of {all:?}"))
+fn planted(name: &str) -> Result<loft_server::Planted, serde::de::value::Error> {
+    serde::Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
 }
 
 /// Returns whether every edit reached every copy.
