@@ -62,7 +62,7 @@ impl Past<'_> {
     /// Answers a question.
     pub fn list(&mut self, question: &Question) -> Result<Listing, Error> {
         let attempt = |rewind: &mut Rewind| list(rewind, question).map(Some);
-        let Draft { mut listing, partial, line } = match question {
+        let FirstListing { mut listing, partial, line } = match question {
             // Whether a deleted shape matched takes all that was upstream of it, wherever it was.
             Question { place: Some(_), .. } | Question { shape: None, is_by: None, .. } => {
                 self.attempt(None, attempt)
@@ -91,7 +91,7 @@ impl Change {
     }
 }
 
-struct Draft {
+struct FirstListing {
     listing: Listing,
     /// The changes that count too little, since a later step had been passed before an earlier one showed that they are listed.
     partial: BTreeSet<ChangeId>,
@@ -99,7 +99,7 @@ struct Draft {
     line: Vec<Id>,
 }
 
-fn list(rewind: &mut Rewind, question: &Question) -> Result<Draft, Error> {
+fn list(rewind: &mut Rewind, question: &Question) -> Result<FirstListing, Error> {
     let mut passed = FxHashSet::default();
     let mut sought = Sought::new(rewind, question);
     let (mut open, mut found) = (BTreeMap::<ChangeId, Tally>::new(), BTreeMap::new());
@@ -146,7 +146,7 @@ fn list(rewind: &mut Rewind, question: &Question) -> Result<Draft, Error> {
     let changes = Vec::from_iter(found.into_values().rev().take(question.limit));
     let next = changes.last().map(|it| it.id).filter(|_| changes.len() == question.limit);
     let partial = changes.iter().map(|it| it.id).filter(|it| passed.contains(it)).collect();
-    Ok(Draft { listing: Listing { changes, next, forgotten_us }, partial, line: sought.line() })
+    Ok(FirstListing { listing: Listing { changes, next, forgotten_us }, partial, line: sought.line() })
 }
 
 fn judge(sought: &Sought, (id, tally): (ChangeId, Tally)) -> Option<(ChangeId, Change)> {

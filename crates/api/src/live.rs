@@ -14,7 +14,7 @@ use futures_util::future::try_join;
 use loft_access::User;
 use loft_authoring::{Authoring, Delivery};
 use loft_exchange::{Incoming, Report};
-use loft_layout::{Id, Layout, Refusal, Rejection, Request, Standing, Verdict, Writer};
+use loft_layout::{Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
     Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
@@ -277,35 +277,36 @@ impl Live {
         }
         // One ruling judges all the definitions of an edit.
         let Some(first) = verdicts.first().map(|verdict| verdict.id) else { return Ok(verdicts) };
-        let is_judged =
-            move |layout: &Layout| !matches!(layout.standing(first), Standing::Pending | Standing::Unknown);
+        let is_judged = move |layout: &Layout| {
+            !matches!(layout.verdict_state(first), VerdictState::Pending | VerdictState::Unknown)
+        };
         self.wait_until(is_judged).await?;
         let (edit, time_us) = (draft.id, draft.sent().time_us);
         let ids = Vec::from_iter(verdicts.iter().map(|verdict| verdict.id));
-        let standings = self.read(move |layout| {
+        let states = self.read(move |layout| {
             // A layout keeps a rejection for some weeks, or until its writer says that it has had it, which no draft does.
             let has_gone_on =
                 (layout.last_seq(edit.writer), layout.last_time(edit.writer)) != (edit.seq, time_us);
-            let standing = |id| match layout.standing(id) {
-                Standing::Accepted if has_gone_on && !layout.has_constraint(id) => Standing::Gone,
-                standing => standing,
+            let state = |id| match layout.verdict_state(id) {
+                VerdictState::Accepted if has_gone_on && !layout.has_constraint(id) => VerdictState::Gone,
+                state => state,
             };
-            Vec::from_iter(ids.into_iter().map(standing))
+            Vec::from_iter(ids.into_iter().map(state))
         });
-        let (standings, mut record) = (standings.await?, Inbox::new(Whose::Writers(Vec::new())));
-        if standings.contains(&Standing::Gone) {
+        let (states, mut record) = (states.await?, Inbox::new(Whose::Writers(Vec::new())));
+        if states.contains(&VerdictState::Gone) {
             record = self.recorded_of(edit.writer).await?;
         }
-        for (verdict, standing) in verdicts.iter_mut().zip(standings) {
-            verdict.rejection = match (standing, record.verdict_on(verdict.id)) {
-                (Standing::Rejected(rejection), _) => Some(rejection),
-                (Standing::Accepted, _) | (Standing::Gone, Finding::Accepted) => None,
-                (Standing::Gone, Finding::Rejected(rejection)) => Some(rejection.clone()),
-                (Standing::Gone, Finding::Unknown) => {
+        for (verdict, state) in verdicts.iter_mut().zip(states) {
+            verdict.rejection = match (state, record.verdict_on(verdict.id)) {
+                (VerdictState::Rejected(rejection), _) => Some(rejection),
+                (VerdictState::Accepted, _) | (VerdictState::Gone, Finding::Accepted) => None,
+                (VerdictState::Gone, Finding::Rejected(rejection)) => Some(rejection.clone()),
+                (VerdictState::Gone, Finding::Unknown) => {
                     Some(Rejection::forgotten(verdict.id, verdict.constraint.clone()))
                 }
                 // The server has started again from its disk.
-                (Standing::Pending | Standing::Unknown, _) => return Err(stopped()),
+                (VerdictState::Pending | VerdictState::Unknown, _) => return Err(stopped()),
             };
         }
         Ok(verdicts)

@@ -71,14 +71,14 @@ impl Duel {
     pub(crate) fn play(self, role: usize, names: &Names) -> Vec<Value> {
         let shape = |role| names.duel(self, role);
         let own = shape(role);
-        let witness = set(&shape(0), "y", role as i64 + 1);
+        let marker = set(&shape(0), "y", role as i64 + 1);
         match (self.game(), role) {
             (Game::Ring(roles), _) => vec![follow(&own, &own, &shape((role + roles - 1) % roles))],
             (Game::Locks, _) => vec![define(&own, format!("{own}.x := {}", TARGET * (role as i64 + 1)))],
             (Game::Vanish, 0) => vec![json!({"op": "delete", "shape": own})],
             (Game::Vanish, _) => vec![follow(&own, &own, &shape(0))],
-            (Game::Unlink(_), 0) => vec![json!({"op": "remove", "constraint": self.link(names)}), witness],
-            (Game::Unlink(dragged), _) => vec![set(&shape(dragged), "x", TARGET), witness],
+            (Game::Unlink(_), 0) => vec![json!({"op": "remove", "constraint": self.link(names)}), marker],
+            (Game::Unlink(dragged), _) => vec![set(&shape(dragged), "x", TARGET), marker],
         }
     }
 }

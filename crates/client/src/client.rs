@@ -14,7 +14,7 @@ use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_authoring::Restoration;
 use loft_cluster::{ClusterFile, Node};
-use loft_copy::{Action, Applied, Config, Event, LocalCopy, Owner, Report, Store, Witness};
+use loft_copy::{Action, Applied, Config, Event, LocalCopy, Owner, Report, SleepClock, Store};
 use loft_layout::{Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
 use loft_link::Connector;
 use loft_link::reqwest::{self, RequestBuilder, StatusCode};
@@ -171,7 +171,7 @@ impl Client {
     /// The same, with every id meaning whatever shows it now.
     pub fn edit_as_shown(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
-        self.copy.handle_witness(uptime());
+        self.copy.handle_sleep_clock(uptime());
         let applied = self.copy.edit(self.now_us(), request)?;
         self.memos.iter_mut().for_each(|memos| memos.note_edit(applied.ticket));
         Ok(applied)
@@ -435,7 +435,7 @@ impl Client {
             poll_fn(|context| self.poll_input(context)).await?;
         }
         if self.memos.is_some() {
-            self.copy.handle_witness(uptime());
+            self.copy.handle_sleep_clock(uptime());
             self.copy.handle_date(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
         }
         if self.copy.has_patch_waiting() {
@@ -492,7 +492,7 @@ impl Client {
                 self.has_input = true;
                 match frame {
                     Ok(frame) => {
-                        self.copy.handle_witness(uptime());
+                        self.copy.handle_sleep_clock(uptime());
                         self.copy.handle_frame(self.epoch.elapsed().as_micros() as u64, socket.link, &frame)
                     }
                     Err(error) => {
@@ -565,10 +565,10 @@ async fn fetch(request: RequestBuilder) -> Result<reqwest::Result<Vec<u8>>> {
 }
 
 /// The time since the machine started, with the sleep that [`Instant`] leaves out.
-fn uptime() -> Witness {
+fn uptime() -> SleepClock {
     #[cfg(target_os = "linux")]
     let now = clock_gettime(ClockId::Boottime);
     #[cfg(not(target_os = "linux"))]
     let now = clock_gettime(ClockId::Monotonic);
-    Witness::Uptime(Duration::try_from(now).unwrap_or_default().as_micros() as u64)
+    SleepClock::Uptime(Duration::try_from(now).unwrap_or_default().as_micros() as u64)
 }

@@ -4,7 +4,7 @@
 //! ahead of a time that a server has told it, nor fall behind while the machine sleeps:
 //! - By the monotonic clock it counts only time that it has watched pass. Of longer steps, which a jump cannot be
 //!   told from, it counts only as much as keeps it within [`UNWATCHED_US`] of what a server has borne out.
-//! - The rest it takes from a [`Witness`], if the driver has one.
+//! - The rest it takes from a [`SleepClock`], if the driver has one.
 //! - A message that is read late (after a reload, say) makes the server's clock look behind by as long as it
 //!   waited, and edits stamped by that would miss their cut. So of the recent readings, the one
 //!   that is furthest ahead counts. They grow old only in time that was watched, since messages wait through a pause.
@@ -22,19 +22,19 @@ const PERIOD_US: u64 = 10_000_000;
 const WATCHED_STEP_US: u64 = 1_000_000;
 /// Less than it takes to move the cluster's time.
 const UNWATCHED_US: u64 = MAX_AHEAD_US - WATCHED_STEP_US;
-/// A witness that tells of a longer sleep is taken to be wrong.
+/// A sleep clock that tells of a longer sleep is taken to be wrong.
 const LONGEST_SLEEP_US: i128 = 90 * 24 * 3_600_000_000;
 
 /// What a second clock shows, in microseconds. Unlike the monotonic one, it runs while the machine sleeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Witness {
+pub enum SleepClock {
     /// The time since the machine started, which nobody can set.
     Uptime(u64),
     /// The date, for a driver that has nothing better. It can be set, so it counts only while no server is heard.
     Wall(u64),
 }
 
-impl Witness {
+impl SleepClock {
     fn us(self) -> u64 {
         let (Self::Uptime(us) | Self::Wall(us)) = self;
         us
@@ -59,7 +59,7 @@ pub struct Clock {
     counted_us: u64,
     /// How much of [`UNWATCHED_US`] is left.
     credit_us: u64,
-    witness: Option<Witness>,
+    sleep_clock: Option<SleepClock>,
     link: Option<Link>,
     /// How much of this period has been watched.
     period_us: u64,
@@ -67,7 +67,7 @@ pub struct Clock {
     read_us: u64,
     told_us: u64,
     by_count: Offsets,
-    by_witness: Offsets,
+    by_sleep_clock: Offsets,
 }
 
 impl Clock {
@@ -92,8 +92,8 @@ impl Clock {
     }
 
     /// Takes what the driver's second clock shows now.
-    pub fn hear(&mut self, witness: Witness) {
-        self.witness = Some(witness);
+    pub fn hear(&mut self, sleep_clock: SleepClock) {
+        self.sleep_clock = Some(sleep_clock);
     }
 
     /// Takes the time that a server has told on `link`, which was dialled when this clock showed `dialled_us`.
@@ -106,9 +106,9 @@ impl Clock {
         if is_new_period {
             self.period_us = 0;
         }
-        let witness_us = self.witness.map_or(0, Witness::us);
+        let sleep_clock_us = self.sleep_clock.map_or(0, SleepClock::us);
         for (Offsets([this_us, last_us]), own_us) in
-            [(&mut self.by_count, self.counted_us), (&mut self.by_witness, witness_us)]
+            [(&mut self.by_count, self.counted_us), (&mut self.by_sleep_clock, sleep_clock_us)]
         {
             let offset_us = i128::from(server_us) - i128::from(own_us);
             if is_new_period {
@@ -134,9 +134,9 @@ impl Clock {
         let (watched_us, unwatched_us) = self.step_us(now_us);
         let counted_us = self.by_count.server_us(self.counted_us + watched_us + unwatched_us);
         let is_heard = now_us.saturating_sub(self.read_us) < WATCHED_STEP_US;
-        let slept_us = match self.witness {
-            Some(Witness::Wall(_)) if is_heard => 0,
-            witness => witness.map_or(0, |it| self.by_witness.server_us(it.us()) - counted_us),
+        let slept_us = match self.sleep_clock {
+            Some(SleepClock::Wall(_)) if is_heard => 0,
+            sleep_clock => sleep_clock.map_or(0, |it| self.by_sleep_clock.server_us(it.us()) - counted_us),
         };
         // Two clocks that agree still differ a little, and the monotonic one is the finer.
         let is_sleep = (WATCHED_STEP_US.into()..=LONGEST_SLEEP_US).contains(&slept_us);

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::aside::Trial;
-use crate::clock::{Clock, Witness};
+use crate::clock::{Clock, SleepClock};
 use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::holdup::Holdup;
@@ -243,8 +243,8 @@ impl LocalCopy {
 
     /// Takes what the driver's second clock shows. Call it before each edit and each frame, or time for which the copy
     /// was not running goes uncounted.
-    pub fn handle_witness(&mut self, witness: Witness) {
-        self.clock.hear(witness);
+    pub fn handle_sleep_clock(&mut self, sleep_clock: SleepClock) {
+        self.clock.hear(sleep_clock);
     }
 
     /// Queues a frame from a server.

@@ -51,7 +51,7 @@ mod twins;
 pub mod wait;
 mod waiting;
 
-pub use clock::{Clock, Witness};
+pub use clock::{Clock, SleepClock};
 pub use config::Config;
 pub use copy::LocalCopy;
 pub use dialer::Dialer;

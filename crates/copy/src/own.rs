@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use loft_layout::{Edit, Id, Layout, Op, Rejection, Standing, Standings, Verdict, Writer, WrittenBy};
+use loft_layout::{Edit, Id, Layout, Op, Rejection, Verdict, VerdictState, VerdictStates, Writer, WrittenBy};
 use loft_record::{Finding, Inbox};
 use loft_wire::Forked;
 
@@ -98,7 +98,7 @@ impl Own {
     }
 
     /// The verdicts that came inside a snapshot or a patch, but for those that [`recover_verdicts`](Self::recover_verdicts) finds.
-    pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &Standings) -> Vec<Verdict> {
+    pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &VerdictStates) -> Vec<Verdict> {
         let mut verdicts = layout.verdicts_since(earlier);
         // The mending of a fork can bring back an own constraint that was accepted long ago.
         let is_told = |it: &Verdict| it.rejection.is_none() && self.delivers(it.id);
@@ -163,15 +163,17 @@ impl Own {
                 let times = self.restored.get(&id.writer()).copied().flatten();
                 times.is_some_and(|(_, until_us)| has_twin || !(id.time()..=until_us).contains(&last_us))
             };
-            let rejection = match layout.standing(id) {
-                Standing::Pending => return true,
-                Standing::Rejected(rejection) => Some(rejection),
-                Standing::Accepted if layout.has_constraint(id) || layout.freeze_with(id).is_some() => None,
+            let rejection = match layout.verdict_state(id) {
+                VerdictState::Pending => return true,
+                VerdictState::Rejected(rejection) => Some(rejection),
+                VerdictState::Accepted if layout.has_constraint(id) || layout.freeze_with(id).is_some() => {
+                    None
+                }
                 _ if synced <= *after_sync => {
                     needs_sync = needs_sync.max(Some(*after_sync));
                     return true;
                 }
-                Standing::Accepted | Standing::Unknown if has_gone_on() => return false,
+                VerdictState::Accepted | VerdictState::Unknown if has_gone_on() => return false,
                 _ => match record.verdict_on(id) {
                     Finding::Rejected(rejection) => Some(rejection.clone()),
                     Finding::Accepted => None,

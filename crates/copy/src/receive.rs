@@ -267,7 +267,7 @@ impl LocalCopy {
     /// Merges a patch in place, beside the unsaved edits.
     fn patch(&mut self, now_us: u64, item: &FeedItem, tally: &Tally) -> Result<(), Failure> {
         self.frames.finish(&mut self.layout);
-        let standings = self.layout.standings();
+        let states = self.layout.verdict_states();
         // It takes a side of a fork that its maker lacked for deleted.
         self.syncs.mended_upto = 0;
         merge(&mut self.layout, None, &mut self.vector, item, Vec::new(), |_| {})
@@ -278,7 +278,7 @@ impl LocalCopy {
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
-        for verdict in self.own.unawaited_verdicts(&self.layout, &standings) {
+        for verdict in self.own.unawaited_verdicts(&self.layout, &states) {
             self.own.report(verdict, &mut self.events);
         }
         self.recover_verdicts(0);
@@ -321,9 +321,9 @@ impl LocalCopy {
         let mut verdicts = reload.verdicts;
         if self.state.is_open() {
             let fed = BTreeSet::from_iter(verdicts.iter().map(|it| it.id));
-            let mut standings = self.layout.standings();
-            self.outbox.edits().iter().for_each(|edit| standings.note_removals(&edit.decode()));
-            let inside = self.own.unawaited_verdicts(&reload.layout, &standings);
+            let mut states = self.layout.verdict_states();
+            self.outbox.edits().iter().for_each(|edit| states.note_removals(&edit.decode()));
+            let inside = self.own.unawaited_verdicts(&reload.layout, &states);
             verdicts.splice(..0, inside.into_iter().filter(|it| !fed.contains(&it.id)));
         }
         (self.layout, self.vector) = (reload.layout, reload.vector);

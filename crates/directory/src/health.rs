@@ -215,7 +215,7 @@ impl Health {
 
     /// Whether a suspect has been missed for so long by most of a layout's servers at its site.
     pub fn is_dead(&self, roster: &Roster, site: usize, suspect: &str, for_ms: u64) -> bool {
-        let has_missed = |witness: &str| self.has_had(witness, &Trouble::Misses(suspect.into()), for_ms);
+        let has_missed = |accuser: &str| self.has_had(accuser, &Trouble::Misses(suspect.into()), for_ms);
         self.report(suspect).is_none() && is_majority(roster, roster.set(site, Stage::is_old), has_missed)
     }
 

@@ -171,7 +171,7 @@ impl Planner {
     }
 
     fn calls_for(&self, directory: &Directory) -> BTreeMap<String, BTreeSet<String>> {
-        let mut witnesses = BTreeMap::<&str, Vec<&str>>::new();
+        let mut accusers = BTreeMap::<&str, Vec<&str>>::new();
         for layout in directory.layouts.values() {
             let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &layout.life else {
                 continue;
@@ -185,12 +185,12 @@ impl Planner {
                 let neighbours = || self.health.neighbours(directory, suspect).collect();
                 let peers =
                     servers.clone().filter(|it| it.1 == site && self.is_heard(it.0)).map(|(name, _)| name);
-                witnesses.entry(suspect).or_insert_with(neighbours).extend(peers);
+                accusers.entry(suspect).or_insert_with(neighbours).extend(peers);
             }
         }
         let mut calls = BTreeMap::<String, BTreeSet<String>>::new();
-        for (suspect, witnesses) in witnesses {
-            witnesses
+        for (suspect, accusers) in accusers {
+            accusers
                 .into_iter()
                 .for_each(|it| _ = calls.entry(it.into()).or_default().insert(suspect.into()));
         }

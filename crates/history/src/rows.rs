@@ -331,12 +331,8 @@ impl Rows {
                 }
                 Op::Template(_)
                 | Op::Heard { .. }
-                | Op::Saw { .. }
                 | Op::Start { .. }
-                | Op::Gesture(_)
-                | Op::Intent(_)
-                | Op::Names(_)
-                | Op::Close { .. }
+                | loft_layout::note_op!()
                 | Op::Given { .. }
                 | Op::Post(_)
                 | Op::Unpost { .. }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use crate::checks::CheckRecord;
 use crate::edit::{op_priority, start_of};
 use crate::finger::Finger;
-use crate::verdicts::{Definition, Fate};
+use crate::verdicts::{Definition, EarlyEnd};
 use crate::writers::Progress;
 use crate::{Edit, Id, Layout, Op, Priority, Ref, WrittenBy};
 
@@ -271,13 +271,7 @@ impl Layout {
                 self.await_verdict(context, priority);
                 self.add_thaw(priority, thaw, context.accepted);
             }
-            Op::Saw { .. }
-            | Op::Gesture(_)
-            | Op::Intent(_)
-            | Op::Names(_)
-            | Op::Close { .. }
-            | Op::Incidental
-            | Op::Given { .. } => {}
+            crate::note_op!() | Op::Incidental | Op::Given { .. } => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }
     }
@@ -312,12 +306,12 @@ impl Layout {
         if added.is_none()
             && let Some(definition) = self.unjudged_definition(id)
         {
-            definition.ended = Some(Box::new((Fate::Missing, name.to_owned())));
+            definition.ended = Some(Box::new((EarlyEnd::Missing, name.to_owned())));
         }
     }
 
     pub(crate) fn remove(&mut self, id: Id, keep: Option<(Attr, Keep)>) {
-        self.note_fate(id, Fate::Removed);
+        self.note_early_end(id, EarlyEnd::Removed);
         match (self.find_constraint(id), keep) {
             (Some(con), _) => self.drop_constraint(con, keep),
             (None, Some((attr, keep))) => self.solver.set_keep(attr, Some(keep)),
@@ -328,7 +322,7 @@ impl Layout {
     pub(crate) fn delete(&mut self, id: Id) {
         let Some(shape) = self.shapes.find(id) else { return };
         for con in self.constraints_on(shape) {
-            self.note_fate(self.solver.priority(con), Fate::Missing);
+            self.note_early_end(self.solver.priority(con), EarlyEnd::Missing);
             self.drop_constraint(con, None);
         }
         self.checks.on(shape).into_iter().for_each(|check| self.remove_check(self.checks.get(check).id));

@@ -153,6 +153,18 @@ pub enum Op {
     Unpost { post: Ref, name: Arc<str> },
 }
 
+/// The pattern of the ops that only tell the history and the record about their whole edit. No layout reads them.
+#[macro_export]
+macro_rules! note_op {
+    () => {
+        $crate::Op::Saw { .. }
+            | $crate::Op::Gesture(_)
+            | $crate::Op::Intent(_)
+            | $crate::Op::Names(_)
+            | $crate::Op::Close { .. }
+    };
+}
+
 /// Whether just one of some ops changes a layout.
 pub fn does_one_thing(ops: &[Op]) -> bool {
     let is_note =
@@ -279,12 +291,8 @@ impl Edit {
                 | Op::Post(_)
                 | Op::Template(_)
                 | Op::Heard { .. }
-                | Op::Saw { .. }
                 | Op::Start { .. }
-                | Op::Gesture(_)
-                | Op::Intent(_)
-                | Op::Names(_)
-                | Op::Close { .. }
+                | crate::note_op!()
                 | Op::Incidental => (None, &[]),
             };
             one.into_iter().chain(more)

@@ -57,10 +57,10 @@ mod sight;
 mod size;
 mod slices;
 mod snapshot;
-mod standings;
 mod twins;
 mod unwritten;
 mod value;
+mod verdict_states;
 mod verdicts;
 mod view;
 mod waiting;
@@ -97,7 +97,7 @@ pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView};
 pub use registry::{identity_in, parse_identity};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
-    Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Standing, Subject, Verdict,
+    Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,
     Verdicts,
 };
 pub use shapes::outline::Outline;
@@ -106,9 +106,9 @@ pub use sight::Sight;
 pub use size::Size;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
-pub use standings::Standings;
 pub use twins::Trace;
 pub use value::{Value, parse_held_mm, parse_mm};
+pub use verdict_states::VerdictStates;
 pub use view::{
     AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes, shown_values,
 };

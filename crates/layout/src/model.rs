@@ -360,12 +360,8 @@ impl Model {
                 | Op::Write { .. }
                 | Op::Define { .. }
                 | Op::Heard { .. }
-                | Op::Saw { .. }
                 | Op::Start { .. }
-                | Op::Gesture(_)
-                | Op::Intent(_)
-                | Op::Names(_)
-                | Op::Close { .. }
+                | crate::note_op!()
                 | Op::Incidental
                 | Op::Given { .. } => {}
             }

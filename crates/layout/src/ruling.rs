@@ -52,7 +52,7 @@ pub struct Verdict {
 
 /// Where a definition stands, as far as its author is concerned.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum VerdictState {
     /// It has no verdict yet.
     Pending,
     /// It was accepted.

@@ -156,15 +156,9 @@ impl Layout {
         let (shape, constraint) = (self.shapes.find(priority), self.find_constraint(priority));
         let check = self.checks.find(priority);
         match op {
-            Op::Heard { .. }
-            | Op::Saw { .. }
-            | Op::Start { .. }
-            | Op::Gesture(_)
-            | Op::Intent(_)
-            | Op::Names(_)
-            | Op::Close { .. }
-            | Op::Incidental
-            | Op::Given { .. } => Trace::Outranked,
+            Op::Heard { .. } | Op::Start { .. } | crate::note_op!() | Op::Incidental | Op::Given { .. } => {
+                Trace::Outranked
+            }
             _ if let Some(held) = self.posts.get(priority) => {
                 found_if(matches!(op, Op::Post(it) if it == held))
             }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::curtains::{RAISED, is_reserved};
 use crate::{
-    Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Standing, Subject, Verdict, Verdicts, Writer, WrittenBy,
+    Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Subject, Verdict, VerdictState, Verdicts, Writer,
+    WrittenBy,
 };
 
 /// The reserved writer that stands for every author who has stayed away.
@@ -15,7 +16,7 @@ const NOBODY: Writer = Writer(0);
 
 /// How a definition ended before its verdict. If both happen, in either order, the greater counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Fate {
+pub(crate) enum EarlyEnd {
     /// A shape that it names was deleted by someone who had not seen it.
     Missing,
     /// Someone removed it.
@@ -26,8 +27,8 @@ pub(crate) enum Fate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Definition {
     pub part: u32,
-    /// `None` while it is among the constraints. After that, its fate and its id.
-    pub ended: Option<Box<(Fate, String)>>,
+    /// `None` while it is among the constraints. After that, how it ended and its id.
+    pub ended: Option<Box<(EarlyEnd, String)>>,
 }
 
 impl Layout {
@@ -44,15 +45,15 @@ impl Layout {
     }
 
     /// Records how a definition ended, if it has no verdict yet. Call it before the constraint is dropped.
-    pub(crate) fn note_fate(&mut self, id: Id, fate: Fate) {
+    pub(crate) fn note_early_end(&mut self, id: Id, end: EarlyEnd) {
         if !self.is_unjudged(id) {
             return;
         }
         let name = self.find_constraint(id).map(|con| self.constraints.given_name(con.0).to_owned());
         if let Some(definition) = self.unjudged_definition(id) {
             match &mut definition.ended {
-                Some(ended) => ended.0 = ended.0.max(fate),
-                None => definition.ended = name.map(|name| Box::new((fate, name))),
+                Some(ended) => ended.0 = ended.0.max(end),
+                None => definition.ended = name.map(|name| Box::new((end, name))),
             }
         }
     }
@@ -97,14 +98,14 @@ impl Layout {
     }
 
     /// Where one of this copy's own definitions stands.
-    pub fn standing(&self, id: Id) -> Standing {
+    pub fn verdict_state(&self, id: Id) -> VerdictState {
         match self.rejections.get(&(id.writer(), id)) {
-            Some(rejection) => Standing::Rejected(rejection.clone()),
-            None if self.is_unjudged(id) => Standing::Pending,
-            None if self.find_constraint(id).is_some() => Standing::Accepted,
-            None if id.time() <= self.forgotten_until_us() => Standing::Gone,
-            None if self.has_seen(id) => Standing::Accepted,
-            None => Standing::Unknown,
+            Some(rejection) => VerdictState::Rejected(rejection.clone()),
+            None if self.is_unjudged(id) => VerdictState::Pending,
+            None if self.find_constraint(id).is_some() => VerdictState::Accepted,
+            None if id.time() <= self.forgotten_until_us() => VerdictState::Gone,
+            None if self.has_seen(id) => VerdictState::Accepted,
+            None => VerdictState::Unknown,
         }
     }
 
@@ -186,7 +187,7 @@ impl Layout {
                     continue;
                 }
                 verdicts.list(id);
-                if let Some((Fate::Missing, name)) = definition.ended.as_deref() {
+                if let Some((EarlyEnd::Missing, name)) = definition.ended.as_deref() {
                     verdicts.rejected.push(Rejection::blameless(id, name.clone(), Reason::Missing));
                 } else if let Some((con, fall)) = con.zip(fall.as_ref()) {
                     let constraint = self.constraints.given_name(con.0).into();

@@ -1,7 +1,9 @@
 //! What a rejection names, how large it is, and how long it is kept.
 
 use loft_authoring::{Authoring, obstacles};
-use loft_layout::{Edit, Layout, MAX_NAMED, Reason, Rejection, Request, Ruling, Standing, Verdicts, Writer};
+use loft_layout::{
+    Edit, Layout, MAX_NAMED, Reason, Rejection, Request, Ruling, VerdictState, Verdicts, Writer,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -61,7 +63,7 @@ fn a_verdict_and_a_refusal_name_the_newest_and_count_the_rest() {
         assert_eq!(rejection.with.last().unwrap(), "bridge");
         assert!(rejection.message().ends_with(&format!(" and {} more", links - 8)));
         let reloaded = Layout::load(&layout.snapshot()).unwrap();
-        assert_eq!(reloaded.standing(rejection.id), Standing::Rejected(rejection.clone()));
+        assert_eq!(reloaded.verdict_state(rejection.id), VerdictState::Rejected(rejection.clone()));
 
         let refusal = layout.author(Writer::from_random(4), 30, &link("loop", 0, links)).unwrap_err();
         assert_eq!((refusal.with, refusal.more), (rejection.with, rejection.more));
@@ -134,16 +136,19 @@ fn a_rejection_that_nobody_hears_is_forgotten_and_its_author_is_told_that_it_is_
     let mut patched = behind.clone();
     patched.merge(&layout.patch(behind.base())).unwrap();
     for copy in [Layout::load(&layout.snapshot()).unwrap(), patched] {
-        assert_eq!([rejection.id, newer].map(|id| copy.standing(id)), [Standing::Gone, Standing::Accepted]);
+        assert_eq!(
+            [rejection.id, newer].map(|id| copy.verdict_state(id)),
+            [VerdictState::Gone, VerdictState::Accepted]
+        );
     }
-    assert_eq!(layout.standing(layout.constraint("c2").unwrap().id()), Standing::Accepted);
+    assert_eq!(layout.verdict_state(layout.constraint("c2").unwrap().id()), VerdictState::Accepted);
 }
 
 #[test]
 fn a_definition_that_has_not_arrived_is_not_accepted() {
     let (layout, _) = with_a_late_loop(100);
     let unsent = edit(&mut layout.clone(), 3, 30, &define("new", "S1.y := 1")).definitions().next().unwrap();
-    assert_eq!(layout.standing(unsent), Standing::Unknown);
+    assert_eq!(layout.verdict_state(unsent), VerdictState::Unknown);
 }
 
 #[test]
@@ -182,7 +187,7 @@ fn assert_name_the_last(layout: &Layout, links: &[(usize, usize)], rejected: &[R
         let (to, from) = links[rejection.constraint[1..].parse::<usize>().unwrap()];
         let all = obstacles(layout, &link("again", to, from)).unwrap();
         let mut all: Vec<String> = all.iter().map(|it| it.name().into_owned()).collect();
-        all.sort_by_key(|name| (layout.standing(id(name)) == Standing::Pending, id(name)));
+        all.sort_by_key(|name| (layout.verdict_state(id(name)) == VerdictState::Pending, id(name)));
         let mut last = all.split_off(all.len().saturating_sub(MAX_NAMED));
         last.sort_by_key(id);
         assert_eq!((&rejection.with, rejection.more), (&last, all.len()), "seed {seed}");

@@ -1,11 +1,11 @@
 //! The rejoin rule holds, and each part of it is needed. `--ignored` runs larger checks, for some minutes.
 
-use loft_models::rejoin::{Disk, Fate, Mutant, Rejoin};
+use loft_models::rejoin::{Disk, Mutant, Passage, Rejoin};
 use loft_models::{prove, refute};
 
 const ANY_DISK: &[Disk] = &[Disk::Oldest, Disk::Older, Disk::Intact, Disk::Empty];
-const ANY_FATE: &[Fate] = &[Fate::Answered, Fate::ReplyLost, Fate::ReplyHeld, Fate::Held];
-const NO_DELAY: &[Fate] = &[Fate::Answered, Fate::ReplyLost];
+const ANY_FATE: &[Passage] = &[Passage::Answered, Passage::ReplyLost, Passage::ReplyHeld, Passage::Held];
+const NO_DELAY: &[Passage] = &[Passage::Answered, Passage::ReplyLost];
 
 const THREE: Rejoin = Rejoin {
     sites: &[0; 3],
@@ -14,7 +14,7 @@ const THREE: Rejoin = Rejoin {
     terms: 2,
     restarts: 1,
     disks: ANY_DISK,
-    fates: ANY_FATE,
+    passages: ANY_FATE,
     symmetry: true,
     mutant: None,
 };
@@ -24,22 +24,22 @@ const FIVE: Rejoin = Rejoin {
     sites: &[0; 5],
     candidates: 2,
     disks: &[Disk::Oldest, Disk::Older],
-    fates: &[Fate::Answered],
+    passages: &[Passage::Answered],
     ..THREE
 };
 
 #[test]
 fn it_holds_for_three_servers() {
     prove(THREE);
-    prove(Rejoin { restarts: 2, fates: NO_DELAY, ..THREE });
+    prove(Rejoin { restarts: 2, passages: NO_DELAY, ..THREE });
     prove(Rejoin { sites: &[0, 1, 2], ..THREE });
 }
 
 #[test]
 fn it_holds_for_four_and_five_servers() {
-    prove(Rejoin { sites: &[0; 4], restarts: 2, fates: NO_DELAY, ..FIVE });
+    prove(Rejoin { sites: &[0; 4], restarts: 2, passages: NO_DELAY, ..FIVE });
     prove(FIVE);
-    prove(Rejoin { terms: 1, disks: ANY_DISK, fates: ANY_FATE, ..FIVE });
+    prove(Rejoin { terms: 1, disks: ANY_DISK, passages: ANY_FATE, ..FIVE });
     prove(Rejoin { terms: 1, restarts: 2, ..FIVE });
 }
 
@@ -61,7 +61,7 @@ fn every_mutant_has_a_counterexample() {
 }
 
 /// Three sites of one server, each of which counts.
-const COUNTING: Rejoin = Rejoin { sites: &[0, 1, 2], counters: 3, fates: NO_DELAY, ..THREE };
+const COUNTING: Rejoin = Rejoin { sites: &[0, 1, 2], counters: 3, passages: NO_DELAY, ..THREE };
 /// It takes four terms for an entry that a majority holds to be overwritten.
 const COUNTING_LONG: Rejoin =
     Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 4, restarts: 0, ..COUNTING };
@@ -108,14 +108,14 @@ fn it_holds_at_larger_bounds() {
     prove(Rejoin { restarts: 2, ..THREE });
     prove(Rejoin { terms: 1, restarts: 3, ..FIVE });
     prove(Rejoin { restarts: 2, ..FIVE });
-    prove(Rejoin { fates: ANY_FATE, ..FIVE });
+    prove(Rejoin { passages: ANY_FATE, ..FIVE });
 }
 
 #[test]
 #[ignore = "takes minutes and several GB"]
 fn followers_may_count_at_larger_bounds() {
     prove(COUNTING_FIVE);
-    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, fates: ANY_FATE, ..COUNTING });
+    prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, passages: ANY_FATE, ..COUNTING });
     prove(Rejoin { sites: &[0, 0, 1, 1, 2], candidates: 1, ..COUNTING_FIVE });
     prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, restarts: 2, ..COUNTING });
     prove(Rejoin { sites: &[0; 3], candidates: 2, counters: 1, terms: 3, ..COUNTING });

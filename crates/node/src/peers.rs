@@ -23,7 +23,7 @@ use crate::inbox::{Arrival, Input};
 use crate::members::cluster_id;
 use crate::process::Node;
 use crate::socket::{self, Reader, Refusal};
-use crate::wan::{self, Fate};
+use crate::wan::{self, Passage};
 
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Enough for all that is in flight on a delayed link.
@@ -103,9 +103,9 @@ impl PeerHello {
             return Ok(());
         }
         *last_due = match wan::cross(node, &self.sender.site, &message, channel).await? {
-            Fate::Prompt => None,
-            Fate::Due(due) => Some(due).max(*last_due),
-            Fate::Lost => return Ok(()),
+            Passage::Prompt => None,
+            Passage::Due(due) => Some(due).max(*last_due),
+            Passage::Lost => return Ok(()),
         };
         node.send(Input::FromPeer(Arrival { from: self.from, message, due: *last_due, _share: share }));
         Ok(())

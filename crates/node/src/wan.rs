@@ -35,7 +35,7 @@ struct Limited {
 }
 
 /// What a line does to a message.
-pub enum Fate {
+pub enum Passage {
     Prompt,
     Due(Instant),
     Lost,
@@ -95,11 +95,11 @@ impl Limited {
 }
 
 /// Waits until all of a message that has come from a site would have been on its way.
-pub async fn cross(node: &Node, from: &str, message: &PeerMessage, channel: Channel) -> Result<Fate> {
+pub async fn cross(node: &Node, from: &str, message: &PeerMessage, channel: Channel) -> Result<Passage> {
     let usual = Quality { round_trip_us: node.cluster.wan_ms * 1_000, ..Quality::default() };
     let (sites, mut transfer) = ([from, &node.own().site], None);
     if from == sites[1] {
-        return Ok(Fate::Prompt);
+        return Ok(Passage::Prompt);
     }
     loop {
         let (now, now_us) =
@@ -109,13 +109,13 @@ pub async fn cross(node: &Node, from: &str, message: &PeerMessage, channel: Chan
                 let transfer = transfer.get_or_insert_with(|| Transfer::new(message, channel));
                 limited.carry(sites, usual, now_us, transfer)?
             }
-            None if usual.round_trip_us == 0 => return Ok(Fate::Prompt),
+            None if usual.round_trip_us == 0 => return Ok(Passage::Prompt),
             None => Progress::Arrives(now_us + usual.round_trip_us / 2),
         };
         let at = |time_us: u64| now + Duration::from_micros(time_us.saturating_sub(now_us));
         match progress {
-            Progress::Arrives(due_us) => return Ok(Fate::Due(at(due_us))),
-            Progress::Lost => return Ok(Fate::Lost),
+            Progress::Arrives(due_us) => return Ok(Passage::Due(at(due_us))),
+            Progress::Lost => return Ok(Passage::Lost),
             Progress::Waits(until_us) => tokio::time::sleep_until(at(until_us).into()).await,
         }
     }

@@ -38,7 +38,7 @@ impl Relay {
                 uplink.arrears = Default::default();
             }
             (_, ToCopy::Relay(ToRelay::Least { copies })) => {
-                self.standing = Some((self.audience.count(), copies))
+                self.loads = Some((self.audience.count(), copies))
             }
             (_, ToCopy::Relay(ToRelay::Unmended(writers))) => {
                 self.audience.set_unmended(desk, &writers);

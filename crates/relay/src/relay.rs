@@ -79,7 +79,7 @@ pub struct Relay {
     pub(crate) marks: u64,
     pub(crate) awaits_verdicts: bool,
     /// Its own copies, and the fewest that any relay of the site had at the same time.
-    pub(crate) standing: Option<(usize, usize)>,
+    pub(crate) loads: Option<(usize, usize)>,
     spread: Spread,
     next_load_us: u64,
     next_tick_us: u64,
@@ -112,7 +112,7 @@ impl Relay {
             is_ahead_in_time: false,
             marks: 0,
             awaits_verdicts: false,
-            standing: None,
+            loads: None,
             spread: Spread::default(),
             next_load_us: now_us,
             next_tick_us: now_us,
@@ -353,7 +353,7 @@ impl Relay {
         self.desk.syncs.disconnect();
         self.desk.readings.disconnect();
         self.abandon_fetch();
-        (self.last_cause, self.standing) = (cause.into(), None);
+        (self.last_cause, self.loads) = (cause.into(), None);
         let (now_us, silence_us) = (self.desk.now_us, self.desk.config.silence_us);
         if self
             .second
@@ -411,7 +411,7 @@ impl Relay {
         audience.expire(desk);
         desk.syncs.retain(|copy| audience.has(copy));
         desk.readings.retain(|copy, ticket| audience.awaits_page(copy, ticket));
-        let (copies, least) = self.standing.unzip();
+        let (copies, least) = self.loads.unzip();
         // Copies draw their relays at random, and each move holds one up, so chance alone must not cause any.
         let least = least.map(|least| least.saturating_mul(UNEVENNESS));
         if self.spread.should_shed(now_us, copies.unwrap_or(0).min(audience.count()), least) {

@@ -113,13 +113,13 @@ impl<'a> Edits<'a> {
 
 /// The chapter of the step in hand.
 #[derive(Clone, Default)]
-pub(crate) struct Draft {
+pub(crate) struct OpenChapter {
     pub notes: Notes,
     overdue: Vec<u8>,
     on_time: Vec<u8>,
 }
 
-impl Draft {
+impl OpenChapter {
     pub fn has_edits(&self) -> bool {
         !self.overdue.is_empty() || !self.on_time.is_empty()
     }
@@ -161,7 +161,7 @@ impl Annals {
         self.open_from_us
     }
 
-    pub fn append(&mut self, draft: Draft, upto_us: u64) {
+    pub fn append(&mut self, draft: OpenChapter, upto_us: u64) {
         if !draft.has_edits() && draft.notes.tracks.is_empty() {
             return;
         }

@@ -24,7 +24,7 @@ use loft_layout::raw::{LATEST_TIME, Slot, require};
 use loft_layout::{Belated, Correction, DecodeError, Edit, Id, Layout, Priority, Ruling, Trace, Writer};
 use serde::{Deserialize, Serialize};
 
-use self::annals::{Annals, Draft};
+use self::annals::{Annals, OpenChapter};
 pub use self::annals::{AnnalsError, Library, Retention, Volume};
 use self::claims::Step;
 use self::deferred::Deferred;
@@ -228,7 +228,7 @@ impl Trailing {
         self.settle_up_to(bound_us, retention.is_some(), ties);
         let replayed =
             replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
-        let mut amendment = Draft::default();
+        let mut amendment = OpenChapter::default();
         amendment.notes.tracks = replayed.tracks;
         self.annals.append(amendment, bound_us);
         let mut severed = std::mem::take(&mut self.changes.severed);
@@ -309,7 +309,7 @@ impl Trailing {
         buffered.sort_by(settling_order);
         buffered.dedup();
         self.progress.buffered = buffered.split_off(buffered.partition_point(|edit| edit.time <= bound_us));
-        let mut draft = Draft::default();
+        let mut draft = OpenChapter::default();
         // These were rejected late. An edit below may have the layout forget that.
         let is_on_record = |id: &Id| self.layout.raw().is_unheard(*id);
         let dropped = BTreeSet::from_iter(self.progress.rejected.iter().copied().filter(is_on_record));
@@ -353,7 +353,7 @@ impl Trailing {
         self.annals.append(draft, bound_us);
     }
 
-    fn settle(&mut self, edit: &Edit, draft: &mut Draft, has_past: bool) {
+    fn settle(&mut self, edit: &Edit, draft: &mut OpenChapter, has_past: bool) {
         let is_overdue = edit.time <= self.progress.bound_us;
         self.settlement.overdue += u64::from(is_overdue);
         if is_overdue && has_past {
@@ -402,7 +402,7 @@ impl Trailing {
     }
 
     /// Its definitions leave no keep, and the replay skips them, so that they have never moved anything.
-    fn vacate(&mut self, holder: &Edit, draft: &mut Draft) {
+    fn vacate(&mut self, holder: &Edit, draft: &mut OpenChapter) {
         let vacating = holder.vacating();
         draft.notes.rejected.extend(holder.definitions());
         self.watch.recorder().into_iter().for_each(|recorder| recorder.forget_writes(holder));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::Hasher;
 
 use bytes::Bytes;
-use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, Store, Witness};
+use loft_copy::{Action, Config, Event as CopyEvent, Link, LocalCopy, Record, SleepClock, Store};
 use loft_layout::{Edit, Trace, Verdict};
 use loft_wire::{Decoder, MAX_AHEAD_US, ToCopy, ToServer, Vector};
 
@@ -166,7 +166,7 @@ impl World<'_> {
     /// Shows a copy its second clock, and returns its first.
     pub fn copy_clock_us(&mut self, copy: usize) -> u64 {
         let (now_us, desk) = (self.now_us(), &mut self.desks[copy]);
-        desk.copy.iter_mut().for_each(|it| it.handle_witness(Witness::Uptime(now_us + desk.slept_us)));
+        desk.copy.iter_mut().for_each(|it| it.handle_sleep_clock(SleepClock::Uptime(now_us + desk.slept_us)));
         desk.copy.iter_mut().for_each(|it| it.handle_date(now_us));
         now_us + desk.clock_ahead_us
     }

@@ -18,7 +18,7 @@ pub type Points = Receiver<(u64, String)>;
 pub struct Releases {
     attempt: Option<Attempt>,
     /// The servers that have stored each state at a point.
-    witnesses: BTreeMap<String, BTreeSet<usize>>,
+    holders: BTreeMap<String, BTreeSet<usize>>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +74,7 @@ impl World<'_> {
                 server.handle_change(now, Change { id, writes: vec![naming, register.keeping_roster()] });
                 note!(self, Story, "s{leader} releases {name}");
                 self.tally.check("a majority of every site had stored a release");
-                files::witnessed(&roster, &name, &self.releases.witnesses[&name])
+                files::held_by_most(&roster, &name, &self.releases.holders[&name])
             }
             Agreement::Differ(one, other) => files::differed(one, other),
             Agreement::Lacking(..) => {
@@ -94,7 +94,7 @@ impl World<'_> {
             let disk_problem = machine.disk.require_sound().err().map(|error| error.to_string());
             if disk_problem.is_none() {
                 machine.disk.with_files(|files| files.releases.insert(name.clone()));
-                self.releases.witnesses.entry(name.clone()).or_default().insert(server);
+                self.releases.holders.entry(name.clone()).or_default().insert(server);
             }
             process.server.handle_finding(Finding { ruling, contents: name.into(), disk_problem });
         }

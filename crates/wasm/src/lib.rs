@@ -10,7 +10,7 @@ mod network;
 mod release;
 mod stored;
 
-use loft_copy::{Config, LocalCopy, Witness};
+use loft_copy::{Config, LocalCopy, SleepClock};
 use loft_editor::{Editor, Host};
 use loft_layout::{Layout, Reason, Refusal, Request, Sight, Writer};
 use wasm_bindgen::prelude::*;
@@ -71,7 +71,7 @@ impl Timed {
     fn at(&mut self, now: f64) -> (&mut LocalCopy, u64) {
         self.now_us = self.now_us.max((now * 1000.0) as u64);
         let date_us = (date_ms() * 1000.0) as u64;
-        self.copy.handle_witness(Witness::Wall(date_us));
+        self.copy.handle_sleep_clock(SleepClock::Wall(date_us));
         self.copy.handle_date(date_us);
         (&mut self.copy, self.now_us)
     }

@@ -28,7 +28,7 @@ pub enum Suspicion {
     /// It may only have sent its edits by two ways, and the server cannot reach the logs that would tell.
     Moot,
     /// It has forked, or the server is finding out.
-    Standing,
+    Open,
 }
 
 /// Such writers.

@@ -10,7 +10,7 @@ use loft_difference::{Difference, Doubt, Plan, Question, ties_on, value_of};
 use loft_layout::{Field, Layout, Priority, Request, ShapeView, Value};
 
 use self::inverse::{Gathering, Inverse};
-use self::since::{Fate, Sequel, Since};
+use self::since::{Aftermath, Sequel, Since};
 use crate::catalogue::Subject;
 use crate::rewind::is_first;
 use crate::{ChangeId, Error, Past, Rewind};
@@ -79,7 +79,7 @@ impl TakeBack {
                 ))
             }));
         }
-        aim_from_now(&mut difference, sequel.fates, reversal, now, &name_of, &mut questions);
+        aim_from_now(&mut difference, sequel.aftermaths, reversal, now, &name_of, &mut questions);
         let mut plan = difference.fit(now, questions);
         if !plan.requests.is_empty() {
             plan.requests.push(Request::TakeBack { change: change.0 });
@@ -96,16 +96,16 @@ fn work_on(shape: ShapeView, after: Priority) -> Option<Priority> {
 
 fn aim_from_now(
     difference: &mut Difference,
-    fates: Vec<Fate>,
+    aftermaths: Vec<Aftermath>,
     reversal: Option<Priority>,
     now: &Layout,
     name_of: impl Fn(u64) -> String,
     questions: &mut Vec<Question>,
 ) {
-    let mut fates = fates.into_iter();
+    let mut aftermaths = aftermaths.into_iter();
     difference.aims.retain_mut(|aim| {
-        let Some((Fate { settled, distance, placed_by }, shape)) =
-            fates.next().zip(now.shape_by(aim.shape.1))
+        let Some((Aftermath { settled, distance, placed_by }, shape)) =
+            aftermaths.next().zip(now.shape_by(aim.shape.1))
         else {
             return false;
         };

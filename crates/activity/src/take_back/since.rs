@@ -16,7 +16,7 @@ use crate::measure::downstream;
 use crate::{ChangeId, Rewind};
 
 /// What has become of one value.
-pub(super) struct Fate {
+pub(super) struct Aftermath {
     /// What the settled layout shows, unless its shape is gone.
     pub settled: Option<Value>,
     /// How much of the change's distance has not been taken back.
@@ -28,7 +28,7 @@ pub(super) struct Fate {
 /// What has become of a change.
 pub(super) struct Sequel {
     /// One for each of its aims.
-    pub fates: Vec<Fate>,
+    pub aftermaths: Vec<Aftermath>,
     /// The first edits of its family.
     pub family: BTreeSet<Priority>,
 }
@@ -129,7 +129,7 @@ impl<'a> Since<'a> {
     }
 
     pub fn finish(self) -> Sequel {
-        let mut fates = Vec::from_iter(self.settled.into_iter().map(|settled| Fate {
+        let mut aftermaths = Vec::from_iter(self.settled.into_iter().map(|settled| Aftermath {
             settled,
             distance: 0,
             placed_by: None,
@@ -143,15 +143,15 @@ impl<'a> Since<'a> {
                 .flat_map(|it| &it.distances)
                 .for_each(|(&at, &distance)| add(&mut left, at, distance));
             if head == self.change {
-                left.into_iter().for_each(|(at, distance)| fates[at].distance = distance);
+                left.into_iter().for_each(|(at, distance)| aftermaths[at].distance = distance);
                 family.extend(ids.iter().map(|id| id.0));
                 continue;
             }
             let is_reversed = members.len() % 2 == 0 || members[0].role == Role::Cancel;
             let stands = |at: &&usize| !is_reversed || left.get(*at).is_some_and(|&it| it != 0);
-            members[0].placed.iter().filter(stands).for_each(|&at| fates[at].placed_by = Some(head));
+            members[0].placed.iter().filter(stands).for_each(|&at| aftermaths[at].placed_by = Some(head));
         }
-        Sequel { fates, family }
+        Sequel { aftermaths, family }
     }
 }
 

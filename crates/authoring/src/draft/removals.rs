@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use loft_layout::{Op, Priority, Reason, Ref, Refusal, Request, Standing};
+use loft_layout::{Op, Priority, Reason, Ref, Refusal, Request, VerdictState};
 use loft_solver::Con;
 use rustc_hash::FxHashSet;
 
@@ -112,7 +112,8 @@ impl Draft<'_> {
         let (raw, mut seen) =
             (self.layout.raw(), FxHashSet::with_capacity_and_hasher(2 * shapes.len(), Default::default()));
         // Nobody has seen the ties of an import that awaits its verdict. They go as those made elsewhere meanwhile do.
-        let is_unseen = |id| self.layout.is_hidden(id) && self.layout.standing(id) == Standing::Pending;
+        let is_unseen =
+            |id| self.layout.is_hidden(id) && self.layout.verdict_state(id) == VerdictState::Pending;
         let all = shapes.iter().flat_map(|&shape| raw.constraints_to_remove(shape));
         let all = all.filter(|&con| seen.insert(con) && !is_unseen(raw.constraint_id(con)));
         let (inner, outer): (Vec<Con>, Vec<Con>) = all.partition(|&con| {

@@ -64,12 +64,8 @@ impl Draft<'_> {
             | Op::Post(_)
             | Op::Unpost { .. }
             | Op::Heard { .. }
-            | Op::Saw { .. }
             | Op::Start { .. }
-            | Op::Gesture(_)
-            | Op::Intent(_)
-            | Op::Names(_)
-            | Op::Close { .. }
+            | loft_layout::note_op!()
             | Op::Incidental
             | Op::Given { .. } => {}
         }

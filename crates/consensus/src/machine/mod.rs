@@ -1,9 +1,9 @@
 //! The public state machine: it keeps time, applies the rules of [`rejoin`](crate::rejoin), and lets through
 //! to Raft only what those allow.
 
+mod candidacy;
 mod holders;
 mod rejoining;
-mod standing;
 
 use std::collections::BTreeMap;
 

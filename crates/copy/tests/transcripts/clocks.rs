@@ -1,6 +1,6 @@
 //! The times that edits are given.
 
-use loft_copy::Witness;
+use loft_copy::SleepClock;
 use loft_wire::{EARLY_WAIT_US, ToCopy};
 
 use crate::script::{HOUR_US, Script};
@@ -32,9 +32,9 @@ fn a_clock_that_jumps_cannot_put_an_edit_far_ahead() {
 }
 
 /// A copy that is online, and whose second clock shows an hour.
-fn witnessed(witness: fn(u64) -> Witness) -> Script {
+fn sleep_clocked(sleep_clock: fn(u64) -> SleepClock) -> Script {
     let mut script = Script::dialling(|_| {});
-    script.copy.handle_witness(witness(HOUR_US));
+    script.copy.handle_sleep_clock(sleep_clock(HOUR_US));
     script.serve();
     script
 }
@@ -47,13 +47,13 @@ fn hours_of_an_edit(script: &mut Script) -> u64 {
 
 #[test]
 fn an_edit_after_a_sleep_has_the_true_time_whether_or_not_the_monotonic_clock_ran() {
-    for witness in [Witness::Uptime, Witness::Wall] {
+    for sleep_clock in [SleepClock::Uptime, SleepClock::Wall] {
         for ran_us in [0, 8 * HOUR_US] {
-            let mut script = witnessed(witness);
+            let mut script = sleep_clocked(sleep_clock);
             script.copy.set_online(false);
             script.wait_ms(1_000);
             script.now_us += ran_us;
-            script.copy.handle_witness(witness(9 * HOUR_US + 1_000_000));
+            script.copy.handle_sleep_clock(sleep_clock(9 * HOUR_US + 1_000_000));
             assert_eq!(hours_of_an_edit(&mut script), 8);
         }
     }
@@ -61,30 +61,30 @@ fn an_edit_after_a_sleep_has_the_true_time_whether_or_not_the_monotonic_clock_ra
 
 #[test]
 fn a_message_that_waited_through_a_sleep_does_not_undo_it() {
-    let mut script = witnessed(Witness::Uptime);
-    script.copy.handle_witness(Witness::Uptime(9 * HOUR_US));
+    let mut script = sleep_clocked(SleepClock::Uptime);
+    script.copy.handle_sleep_clock(SleepClock::Uptime(9 * HOUR_US));
     script.receive([script.heartbeat(false)]);
     assert_eq!(hours_of_an_edit(&mut script), 8);
 }
 
 #[test]
 fn nor_does_the_first_message_of_a_new_connection() {
-    let mut script = witnessed(Witness::Uptime);
+    let mut script = sleep_clocked(SleepClock::Uptime);
     script.hang_up();
     script.wait_ms(500);
     let welcome = script.welcome();
-    script.copy.handle_witness(Witness::Uptime(9 * HOUR_US + 1_000_000));
+    script.copy.handle_sleep_clock(SleepClock::Uptime(9 * HOUR_US + 1_000_000));
     script.receive([welcome]);
     assert_eq!(hours_of_an_edit(&mut script), 8);
 }
 
 #[test]
 fn nor_do_messages_that_waited_through_one_pause_after_another() {
-    let mut script = witnessed(Witness::Uptime);
+    let mut script = sleep_clocked(SleepClock::Uptime);
     for hours in 1..=8 {
         let heartbeat = script.heartbeat(false);
         script.now_us += HOUR_US;
-        script.copy.handle_witness(Witness::Uptime((1 + hours) * HOUR_US));
+        script.copy.handle_sleep_clock(SleepClock::Uptime((1 + hours) * HOUR_US));
         script.receive([heartbeat]);
     }
     assert_eq!(hours_of_an_edit(&mut script), 8);
@@ -92,10 +92,10 @@ fn nor_do_messages_that_waited_through_one_pause_after_another() {
 
 #[test]
 fn a_new_connection_undoes_a_date_that_was_set_ahead() {
-    let mut script = witnessed(Witness::Wall);
+    let mut script = sleep_clocked(SleepClock::Wall);
     script.copy.set_online(false);
     script.wait_ms(1_000);
-    script.copy.handle_witness(Witness::Wall(9 * HOUR_US));
+    script.copy.handle_sleep_clock(SleepClock::Wall(9 * HOUR_US));
     script.copy.set_online(true);
     script.advance();
     script.receive([script.welcome()]);
@@ -107,10 +107,10 @@ fn a_new_connection_undoes_a_date_that_was_set_ahead() {
 #[test]
 fn a_date_that_is_set_online_or_back_or_years_ahead_changes_nothing() {
     for (is_online, wall_us) in [(true, 9 * HOUR_US), (false, 0), (false, 10_000 * HOUR_US)] {
-        let mut script = witnessed(Witness::Wall);
+        let mut script = sleep_clocked(SleepClock::Wall);
         script.copy.set_online(is_online);
         script.wait_ms(if is_online { 0 } else { 1_000 });
-        script.copy.handle_witness(Witness::Wall(wall_us));
+        script.copy.handle_sleep_clock(SleepClock::Wall(wall_us));
         assert_eq!(hours_of_an_edit(&mut script), 0);
     }
 }
@@ -118,11 +118,11 @@ fn a_date_that_is_set_online_or_back_or_years_ahead_changes_nothing() {
 /// A page sees just what it would after a sleep, so only a node can tell.
 #[test]
 fn an_edit_after_a_date_is_set_hours_ahead_offline_waits_and_is_then_handed_back() {
-    let mut script = witnessed(Witness::Wall);
+    let mut script = sleep_clocked(SleepClock::Wall);
     let before = script.mm("A.x");
     script.copy.set_online(false);
     script.wait_ms(1_000);
-    script.copy.handle_witness(Witness::Wall(9 * HOUR_US));
+    script.copy.handle_sleep_clock(SleepClock::Wall(9 * HOUR_US));
     script.set("A.x", 71);
     let time_us = script.copy.layout().latest_time();
     script.copy.set_online(true);

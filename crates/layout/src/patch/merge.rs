@@ -14,7 +14,7 @@ use crate::envelope::{BY_COLUMN, Stored, Unpacked};
 use crate::keeps::Slot;
 use crate::snapshot::SECTION_SHAPES;
 use crate::snapshot::further::{self, FurtherReader, TextReader};
-use crate::verdicts::Fate;
+use crate::verdicts::EarlyEnd;
 use crate::{DecodeError, Field, Id, Layout, Template, Value, WrittenBy, envelope};
 
 struct Merger<'l, 'a> {
@@ -98,7 +98,7 @@ impl Layout {
             }
             for definition in definitions {
                 if let Some(ended) = &definition.ended {
-                    self.note_fate(edit.with_part(definition.part), ended.0);
+                    self.note_early_end(edit.with_part(definition.part), ended.0);
                 }
             }
         }
@@ -257,7 +257,7 @@ impl<'a> Merger<'_, 'a> {
             && layout.add_constraint(id, name, relation, &shapes, gap).is_none()
             && let Some(definition) = layout.unjudged_definition(id)
         {
-            definition.ended = Some(Box::new((Fate::Missing, name.to_owned())));
+            definition.ended = Some(Box::new((EarlyEnd::Missing, name.to_owned())));
         }
         Ok(())
     }

@@ -36,7 +36,7 @@ impl Rejection {
         Self { id, subject: Subject::Constraint, constraint, reason, with: Vec::new(), more: 0, freeze: None }
     }
 
-    /// What to tell the author of a definition that is [`Gone`](crate::Standing::Gone).
+    /// What to tell the author of a definition that is [`Gone`](crate::VerdictState::Gone).
     pub fn forgotten(id: Id, constraint: String) -> Self {
         Self::blameless(id, constraint, Reason::Unknown)
     }

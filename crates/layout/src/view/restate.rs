@@ -101,12 +101,8 @@ impl Layout {
                 }
                 Op::Unpost { name, .. } => Some(Ok(Request::Unpost { name: name.to_string() })),
                 Op::Heard { .. }
-                | Op::Saw { .. }
                 | Op::Start { .. }
-                | Op::Gesture(_)
-                | Op::Intent(_)
-                | Op::Names(_)
-                | Op::Close { .. }
+                | crate::note_op!()
                 | Op::Incidental
                 | Op::Given { .. } => None,
             });

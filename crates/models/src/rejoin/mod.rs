@@ -55,7 +55,7 @@ pub struct Rejoin {
     /// What a restart may find.
     pub disks: &'static [Disk],
     /// What may become of a request, besides being lost. One message at a time can be held back.
-    pub fates: &'static [Fate],
+    pub passages: &'static [Passage],
     /// Renumbers the servers after every step: far fewer states, but traces that are hard to read.
     pub symmetry: bool,
     /// None checks the rule itself.
@@ -77,7 +77,7 @@ pub enum Disk {
 
 /// What becomes of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum Passage {
     /// It and its reply arrive.
     Answered,
     /// Only it arrives.
@@ -94,9 +94,9 @@ pub enum Action {
     /// A server stands in the next term.
     Campaign(usize),
     /// The first server asks, canvasses or appends to the second, as its role has it.
-    Request(usize, usize, Fate),
+    Request(usize, usize, Passage),
     /// The first server tells the second what it holds.
-    Tell(usize, usize, Fate),
+    Tell(usize, usize, Passage),
     /// A server gets the batches of this term's entry, from any that has them.
     Fetch(usize, u8),
     /// The held message arrives, and so does its reply if `true`.
@@ -196,13 +196,13 @@ impl Rejoin {
         reply.map(|body| Message { from: me, to: message.from, incarnations: server.incarnations, body })
     }
 
-    fn send(&self, state: &mut State, from: usize, to: usize, body: Body, fate: Fate) -> Option<()> {
+    fn send(&self, state: &mut State, from: usize, to: usize, body: Body, passage: Passage) -> Option<()> {
         let request = Message { from, to, incarnations: state.servers[from].incarnations, body };
-        let last = if fate == Fate::Held { Some(request) } else { self.deliver(state, request, true) };
-        match fate {
-            Fate::Answered => _ = self.deliver(state, last?, true),
-            Fate::ReplyLost => {}
-            Fate::ReplyHeld | Fate::Held => {
+        let last = if passage == Passage::Held { Some(request) } else { self.deliver(state, request, true) };
+        match passage {
+            Passage::Answered => _ = self.deliver(state, last?, true),
+            Passage::ReplyLost => {}
+            Passage::ReplyHeld | Passage::Held => {
                 state.held = Some(last?);
                 state.servers.iter_mut().for_each(|server| server.round_is_held = false);
                 state.servers[from].round_is_held = request.body == Body::Ask;
@@ -226,12 +226,15 @@ impl Model for Rejoin {
                 actions.push(Action::Campaign(me));
             }
             for peer in (0..self.sites.len()).filter(|&peer| peer != me && server.request(peer).is_some()) {
-                actions.extend(self.fates.iter().map(|&fate| Action::Request(me, peer, fate)));
+                actions.extend(self.passages.iter().map(|&passage| Action::Request(me, peer, passage)));
             }
             for peer in (0..self.sites.len()).filter(|&peer| peer != me && self.is_counter(peer)) {
-                let fates =
-                    self.fates.iter().chain([&Fate::ReplyLost]).filter(|_| server.holds(self).is_some());
-                actions.extend(fates.map(|&fate| Action::Tell(me, peer, fate)));
+                let passages = self
+                    .passages
+                    .iter()
+                    .chain([&Passage::ReplyLost])
+                    .filter(|_| server.holds(self).is_some());
+                actions.extend(passages.map(|&passage| Action::Tell(me, peer, passage)));
             }
             let on_offer = state.servers.iter().fold(0, |all, other| all | other.batches) & !server.batches;
             actions.extend(
@@ -262,13 +265,13 @@ impl Model for Rejoin {
                 (server.term, server.has_voted, server.role) =
                     (server.term + 1, true, Role::Candidate(1 << me));
             }
-            Action::Request(from, to, fate) => {
+            Action::Request(from, to, passage) => {
                 let body = state.servers[from].request(to)?;
-                self.send(&mut state, from, to, body, fate)?;
+                self.send(&mut state, from, to, body, passage)?;
             }
-            Action::Tell(from, to, fate) => {
+            Action::Tell(from, to, passage) => {
                 let body = Body::Holds { term: state.servers[from].holds(self)? };
-                self.send(&mut state, from, to, body, fate)?;
+                self.send(&mut state, from, to, body, passage)?;
             }
             Action::Fetch(me, term) => self.give_batches(&mut state, me, term),
             Action::Release(is_answered) => {

@@ -11,13 +11,13 @@ mod cabinet;
 mod history;
 mod making;
 mod plans;
+mod points;
 mod recorder;
 mod releases;
 mod rewinding;
 mod sister;
 mod upgrade;
 mod upkeep;
-mod witness;
 mod writers;
 
 use std::io;
@@ -56,7 +56,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Past {
     stores: RwLock<Option<Arc<Stores>>>,
     pub shown: recorder::Queue,
-    pub points: Arc<witness::Points>,
+    pub points: Arc<points::Points>,
     rewinding: rewinding::Shared,
     layout_turns: Arc<Semaphore>,
     making_turns: Semaphore,
@@ -160,7 +160,7 @@ impl Past {
 pub(crate) fn start(node: &Arc<Node>) -> Router {
     recorder::start(node.clone());
     tokio::spawn(rewinding::keep_catalogue(node.clone()));
-    tokio::spawn(witness::examine_points(node.clone()));
+    tokio::spawn(points::examine_points(node.clone()));
     tokio::spawn(upkeep::keep_history(node.clone()));
     tokio::spawn(upkeep::keep_releases(node.clone()));
     let routes = history::routes().merge(releases::routes()).merge(backup::routes()).merge(writers::routes());

@@ -21,7 +21,7 @@ impl Unmended {
     /// Whether a session must wait for its snapshot.
     pub fn holds(&self, session: &Session) -> bool {
         let is_held = |(&writer, &suspicion)| {
-            session.names(writer) && (session.is_open || suspicion == Suspicion::Standing)
+            session.names(writer) && (session.is_open || suspicion == Suspicion::Open)
         };
         self.writers.iter().any(is_held)
     }

@@ -2,8 +2,8 @@
 //!
 //! The server knows nothing of what is in them. It finds out from the [`Cabinet`] which are lacking, and gets them from peers.
 
+mod agreement;
 mod mending;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,9 +12,9 @@ use std::sync::Arc;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
+pub use self::agreement::{Agreement, Finding, short_sites};
+pub(crate) use self::agreement::{Findings, POINT_KEY};
 pub(crate) use self::mending::Mending;
-pub use self::witness::{Agreement, Finding, short_sites};
-pub(crate) use self::witness::{Findings, POINT_KEY};
 use crate::{Item, Register};
 
 /// What a file is. Each kind is mended apart, so that many of one do not hold up the other.

@@ -165,9 +165,9 @@ impl Doubts {
         if !self.is_open || self.rebuilt_for.as_ref() == Some(&self.raised) {
             return Suspects::new();
         }
-        let recorded = Forks::of(register).latest.into_iter().map(|fork| (fork.writer, Suspicion::Standing));
+        let recorded = Forks::of(register).latest.into_iter().map(|fork| (fork.writer, Suspicion::Open));
         let suspicion =
-            |sign: &Sign| if sign.is_proof || !self.is_stuck { Suspicion::Standing } else { Suspicion::Moot };
+            |sign: &Sign| if sign.is_proof || !self.is_stuck { Suspicion::Open } else { Suspicion::Moot };
         self.suspects.iter().map(|(&writer, sign)| (writer, suspicion(sign))).chain(recorded).collect()
     }
 

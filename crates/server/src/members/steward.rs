@@ -130,9 +130,9 @@ impl Steward {
                 // A new set that no old majority leads to must be known to a majority elsewhere, so that every `sync` comes to ask it.
                 let is_new = !cx.members.serving_sites.contains(&site) || roster.is_rebuilding(site);
                 for site in best_other_site(cx, site, &knows).filter(|_| is_new).into_iter().chain([site]) {
-                    let witnesses = roster.set(site, Stage::is_old);
-                    majority(roster, witnesses.clone(), &knows, "learn of the change")?;
-                    let informed = witnesses.filter(|&server| knows(server));
+                    let elders = roster.set(site, Stage::is_old);
+                    majority(roster, elders.clone(), &knows, "learn of the change")?;
+                    let informed = elders.filter(|&server| knows(server));
                     informed.filter_map(|server| cx.held_by(server)).for_each(|held| target.join(held));
                 }
             }

@@ -1,6 +1,6 @@
 //! Dates and ages, which no one site's clocks can push.
 
-use loft_layout::Standing;
+use loft_layout::VerdictState;
 use loft_server::{Calendar, Notice};
 
 use crate::arbiter::linked;
@@ -69,14 +69,14 @@ fn a_rejection_whose_author_has_gone_leaves_the_snapshot_when_it_is_really_old()
     cluster.edit(east, define("ca", "C.x = A.x"));
     cluster.assert_agreed(&[west, east]);
     let id = cluster.copies[west].verdicts.iter().find(|it| it.rejection.is_some()).unwrap().id;
-    let mut standing_after = |wait_us| {
+    let mut state_after = |wait_us| {
         cluster.push_time(&[2], cluster.status(1).time_us + YEAR);
         cluster.run(wait_us);
         let newcomer = cluster.open(1);
-        cluster.copies[newcomer].layout.standing(id)
+        cluster.copies[newcomer].layout.verdict_state(id)
     };
-    assert!(matches!(standing_after(10 * SECOND), Standing::Rejected(_)));
-    assert_eq!(standing_after(30 * SECOND), Standing::Gone);
+    assert!(matches!(state_after(10 * SECOND), VerdictState::Rejected(_)));
+    assert_eq!(state_after(30 * SECOND), VerdictState::Gone);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The record, and the inboxes that copies read from it.
 
-use loft_layout::{Reason, Request, Standing, Value};
+use loft_layout::{Reason, Request, Value, VerdictState};
 use loft_record::{Finding, Inbox, Side};
 use loft_server::{Config, Lane, Notice};
 use loft_settlement::lost::{Closing, Work};
@@ -210,7 +210,7 @@ fn a_verdict_can_be_read_after_layouts_have_forgotten_it_and_its_entry_is_dismis
     close_all(&mut cluster, other_tab, ann, Closing::DismissedByLoser);
     cluster.run(5 * SECOND);
     cluster.save(bob, remove("fine"));
-    cluster.until("it is forgotten", |it| it.copies[bob].layout.standing(ids[0]) == Standing::Gone);
+    cluster.until("it is forgotten", |it| it.copies[bob].layout.verdict_state(ids[0]) == VerdictState::Gone);
 
     cluster.copies[ann].inbox = Some(Inbox::new(Whose::User(ANN)));
     cluster.connect(ann, 0);

@@ -9,14 +9,14 @@ use crate::Tally;
 use crate::cabinet::Files;
 use crate::releases::named_in;
 
-pub fn witnessed(roster: &Roster, name: &str, witnesses: &BTreeSet<usize>) -> Checked {
+pub fn held_by_most(roster: &Roster, name: &str, holders: &BTreeSet<usize>) -> Checked {
     for site in roster.servers(Stage::is_old).map(|server| roster.seats[server].site) {
         for set in [Stage::is_old, Stage::is_new].map(|is_in| BTreeSet::from_iter(roster.set(site, is_in))) {
-            let is_majority = 2 * (&set & witnesses).len() > set.len();
+            let is_majority = 2 * (&set & holders).len() > set.len();
             ensure!(
                 is_majority,
                 Check::Files,
-                "{name} is released, and of {set:?} only {witnesses:?} have stored it"
+                "{name} is released, and of {set:?} only {holders:?} have stored it"
             );
         }
     }

@@ -14,7 +14,7 @@ use super::samples::{Class, Origin, Samples};
 pub(crate) const WINDOW_US: u64 = 10_000_000;
 /// Later times count in the last window: after 11 days.
 const MAX_WINDOWS: u64 = 100_000;
-const WITNESSES: u32 = 50;
+const REPORTERS: u32 = 50;
 const HEADER: &[u8] = b"loft load result 2\n";
 
 /// `K/N`: the clients whose number is K modulo N.
@@ -31,9 +31,9 @@ impl Share {
     pub const WHOLE: Share = Share { index: 0, count: 1 };
 
     /// Whether this part's result file says how many of a writer's edits its copies have. Of many parts, only
-    /// about [`WITNESSES`] do for each writer, and equal digests speak for the rest.
+    /// about [`REPORTERS`] do for each writer, and equal digests speak for the rest.
     pub(crate) fn vouches_for(self, writer: u64) -> bool {
-        let turns = u64::from(self.count.div_ceil(WITNESSES));
+        let turns = u64::from(self.count.div_ceil(REPORTERS));
         writer % turns == u64::from(self.index) % turns
     }
 }

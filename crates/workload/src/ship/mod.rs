@@ -72,7 +72,8 @@ impl Ship {
     /// Draws a ship. Fails if it has no room for so many constraints; it always has for 3 a shape from 300 shapes up.
     pub fn generate(shapes: usize, constraints: usize, seed: u64) -> Result<Ship> {
         ensure!((1..=MAX_SHAPES).contains(&shapes), "a layout has 1 to {MAX_SHAPES} shapes, not {shapes}");
-        let Draft { mut sheet, decks, deck_ends, rooms, mut units } = Draft::with_at_least(shapes, seed);
+        let RoughShip { mut sheet, decks, deck_ends, rooms, mut units } =
+            RoughShip::with_at_least(shapes, seed);
         keep_shapes(&mut sheet, shapes);
         let ripple = FULL_RIPPLE * shapes.min(FULL_SHAPES) / FULL_SHAPES;
         let blocks = blocks::join(&mut sheet, &decks, &rooms, &mut units, ripple);
@@ -131,7 +132,7 @@ impl Ship {
 
 /// A ship with a few more shapes than were asked for.
 #[derive(Default)]
-struct Draft {
+struct RoughShip {
     sheet: Sheet,
     decks: Vec<Deck>,
     deck_ends: Vec<usize>,
@@ -139,15 +140,15 @@ struct Draft {
     units: Vec<Unit>,
 }
 
-impl Draft {
+impl RoughShip {
     /// Picks the decks and the beam from the count, and lengthens the hull until it is full enough.
-    fn with_at_least(shapes: usize, seed: u64) -> Draft {
+    fn with_at_least(shapes: usize, seed: u64) -> RoughShip {
         let decks = shapes.div_ceil(SHAPES_PER_DECK);
         let lanes = (((shapes / decks * 100 / 330).isqrt() as i64 + 6) / 10).max(1);
         let mut hull = Hull { length: 0, lanes };
         hull.length = (hull.half_beam() * 6).max(22_000);
         loop {
-            let draft = Draft::draw(hull, decks, seed);
+            let draft = RoughShip::draw(hull, decks, seed);
             let (drawn, wanted) = (draft.sheet.shapes.len() as i64, shapes as i64);
             if drawn >= wanted {
                 return draft;
@@ -157,8 +158,8 @@ impl Draft {
         }
     }
 
-    fn draw(hull: Hull, decks: usize, seed: u64) -> Draft {
-        let (mut draft, mut random) = (Draft::default(), ChaCha8Rng::seed_from_u64(seed));
+    fn draw(hull: Hull, decks: usize, seed: u64) -> RoughShip {
+        let (mut draft, mut random) = (RoughShip::default(), ChaCha8Rng::seed_from_u64(seed));
         let (rows, [width, height]) = (decks.div_ceil((decks / 2).isqrt().max(1)), hull.footprint());
         for index in 0..decks {
             let origin = [(index / rows) as i64 * width, (index % rows) as i64 * height];

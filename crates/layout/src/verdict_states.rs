@@ -15,13 +15,13 @@ enum Stage {
 }
 
 /// Where a layout's definitions stood at some moment.
-pub struct Standings {
+pub struct VerdictStates {
     stages: FxHashMap<Id, Stage>,
     sight: Sight,
     deleted: Vec<Id>,
 }
 
-impl Standings {
+impl VerdictStates {
     /// Takes an edit that the layout had, and a later one may lack. The constraints that it removed, by name or with
     /// their shape, are no news, though the sight cannot say so once their writer has been retired and has come back.
     pub fn note_removals(&mut self, edit: &Edit) {
@@ -51,7 +51,7 @@ impl Rejection {
 
 impl Layout {
     /// Where its definitions stand now.
-    pub fn standings(&self) -> Standings {
+    pub fn verdict_states(&self) -> VerdictStates {
         let live =
             self.constraints_in_order().into_iter().map(|con| (self.solver.priority(con), Stage::Accepted));
         let unjudged =
@@ -59,12 +59,12 @@ impl Layout {
         let rejected = self.rejections.keys().map(|&(_, id)| (id, Stage::Rejected));
         let live = live.chain(self.freezes.iter().map(|(id, _)| (id, Stage::Accepted)));
         let stages = live.chain(unjudged.map(|id| (id, Stage::Pending))).chain(rejected).collect();
-        Standings { stages, sight: self.sight(), deleted: Vec::new() }
+        VerdictStates { stages, sight: self.sight(), deleted: Vec::new() }
     }
 
     /// The verdicts since then, in the order of their definitions. Nothing is left of a constraint that has been
     /// removed, or of a rejection that its author has had.
-    pub fn verdicts_since(&self, earlier: &Standings) -> Vec<Verdict> {
+    pub fn verdicts_since(&self, earlier: &VerdictStates) -> Vec<Verdict> {
         let deleted = earlier.deleted.iter().filter_map(|&shape| self.shapes.find(shape));
         let gone = deleted.flat_map(|shape| self.constraints_on(shape)).map(|con| self.solver.priority(con));
         let gone = FxHashSet::from_iter(gone);
