@@ -1544,6 +1544,8 @@ components:
             defined: { type: integer, description: Constraints and checks. }
             removed: { type: integer, description: Constraints and checks. }
             subjects: { type: array, items: { type: string }, description: Up to three shapes that its author worked on. }
+            freezes: { type: array, items: { type: object }, description: "Each has a freeze's name as `freeze`, `thaw` or `mend`." }
+            provisional: { const: true, description: "It is not settled. Edits that this server lacks, and verdicts, may change what it did." }
             before: { type: object, description: The values of `shape` that it changed. }
             after: { type: object }
             cursor: { type: string, description: "In a page of `changes`, the place after it." }
@@ -1554,10 +1556,10 @@ components:
       properties:
         changes: { type: array, items: { $ref: "#/components/schemas/Gesture" } }
         next: { type: [string, "null"] }
-        settled_until: { type: [string, "null"], description: The time of the newest settled edit. }
+        settled_until: { type: [string, "null"], description: Later changes are provisional. }
         unsettled:
           type: array
-          description: Each user's last edit that is saved and not yet settled. With `shape`, only writes that it now follows count.
+          description: Each user's last edit that is saved and could not be listed yet. With `shape`, only writes that it now follows count.
           items: { $ref: "#/components/schemas/Stamp" }
         forgotten_until: { type: [string, "null"], description: Changes up to this time may be missing. }
         doubt: { type: string, description: A name in the query that the layout lacks. }

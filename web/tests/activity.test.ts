@@ -44,20 +44,23 @@ scenario("the activity names all that moved a shape, and shows a change", { layo
   await becomes(async () => (await ann.view()).min[0] > 8000, true);
 });
 
-scenario("at a site that is cut off, the activity says who has been at work", { layout }, async (scene) => {
+scenario("at a site that is cut off, a change is listed and taken back", { layout }, async (scene) => {
   const { ann, cluster } = scene;
   await ann.sync();
   cluster.isolate(0);
   await ann.move("A", [100, 0]);
   await ann.select("B");
   await ann.the("who-moved").click();
-  await ann.says(
-    "activity-caution",
-    /cannot be listed yet\. Meanwhile these people have set it, or what it follows.*admin/,
-  );
-  await lists(ann, IMPORT);
-  cluster.isolate();
+  await ann.says("activity-caution", /are provisional, and other sites' may be missing/);
   await lists(ann, "Moved A and 1 more", IMPORT);
+  const provisional = () => ann.the("activity-row").getByText("provisional").count();
+  await becomes(provisional, 1);
+  await ann.the("take-back").first().click();
+  await ann.the("plan-confirm").click();
+  await becomes(provisional, 2);
+  cluster.isolate();
+  await becomes(provisional, 0);
+  await lists(ann, "Moved A and 1 more", "Moved A and 1 more", IMPORT);
   await becomes(() => ann.the("activity-caution").count(), 0);
 });
 

@@ -101,7 +101,7 @@ fn main() {
     timed("a clone", || yard.trailing.layout().clone().shape_count());
     let settled = &mut || {
         print!(".");
-        Some((yard.trailing.layout().clone(), changes.clone()))
+        Ok((yard.trailing.layout().clone(), changes.clone()))
     };
     let mut past = Past { settled, library: &mut yard.library, catalogue: &catalogue };
     let newest = || Question::newest(50);

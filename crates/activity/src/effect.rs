@@ -1,8 +1,9 @@
 //! What a change, or one step of it, did.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use loft_layout::{Field, Id, Role, Value};
+use loft_layout::{Field, Freeze, Id, Role, Subject, Value};
 use loft_settlement::lost::Import;
 
 /// How many shapes a summary names.
@@ -33,6 +34,10 @@ pub struct Shift {
 pub struct Effect {
     /// What its gesture was for, as of the last of them.
     pub role: Role,
+    /// Whether any of them is [provisional](loft_record::Step::is_provisional).
+    pub is_provisional: bool,
+    /// The freezes that it made, mended or thawed.
+    pub freezes: Vec<(Subject, Id, Arc<Freeze>)>,
     /// The values that changed, of shapes that were there both before and after, in order of shape and field.
     pub shifts: Vec<Shift>,
     /// The imports that it showed. No list below has what came with those.
@@ -76,6 +81,10 @@ pub struct Summary {
     pub subjects: Vec<String>,
     /// A few of the attributes that its author set.
     pub attributes: Vec<String>,
+    /// The names of the freezes that it made, mended or thawed.
+    pub freezes: Vec<(Subject, String)>,
+    /// Whether settlement may yet find otherwise.
+    pub is_provisional: bool,
 }
 
 impl Shift {
@@ -96,6 +105,7 @@ impl Effect {
             && self.imports.is_empty()
             && self.defined.is_empty()
             && self.removed.is_empty()
+            && self.freezes.is_empty()
     }
 
     /// The shifts of each shape that has any.
@@ -123,6 +133,7 @@ impl Effect {
             false if earlier.shifts.is_empty() => {}
             false => self.merge(earlier.shifts),
         }
+        self.freezes.append(&mut earlier.freezes);
         self.imports.append(&mut earlier.imports);
         self.created.append(&mut earlier.created);
         self.deleted.append(&mut earlier.deleted);
@@ -158,6 +169,10 @@ impl Effect {
         let kinds =
             [&self.created, &self.deleted, if self.shifts.is_empty() { &self.subjects } else { &worked_on }];
         let subjects = kinds.into_iter().find(|it| !it.is_empty()).into_iter().flatten();
+        let mut freezes =
+            Vec::from_iter(self.freezes.iter().map(|(deed, _, it)| (*deed, it.sign.name.clone())));
+        // A thaw also ends the parts that have mended its freeze.
+        freezes.dedup();
         Summary {
             moved: self.altered().filter(|shifts| shifts.iter().any(Shift::is_movement)).count(),
             altered: self.altered().count(),
@@ -167,6 +182,8 @@ impl Effect {
             removed: self.removed.len(),
             subjects: subjects.take(MOST_SUBJECTS).map(|(_, name)| name.clone()).collect(),
             attributes: self.written.iter().take(2 * MOST_SUBJECTS).map(|it| it.name().into()).collect(),
+            freezes,
+            is_provisional: self.is_provisional,
         }
     }
 }

@@ -80,7 +80,7 @@ pub struct Page {
 }
 
 impl Past<'_> {
-    /// The events among the first `limit` steps after a cursor.
+    /// The events among the first `limit` steps after a cursor. Ask it of the settled past alone.
     pub fn feed(&mut self, after: Cursor, limit: u64) -> Result<Page, Error> {
         let (mut rewind, mut events, mut shapes) = (self.rewind()?, Vec::new(), BTreeSet::new());
         let (count, mut named) = (rewind.step_count, FxHashSet::default());

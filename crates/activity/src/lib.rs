@@ -20,7 +20,7 @@ mod sought;
 mod take_back;
 mod tally;
 mod trial;
-mod unsettled;
+mod unlisted;
 mod words;
 
 pub use catalogue::Catalogue;
@@ -31,7 +31,7 @@ pub use list::{Change, Listing, Question};
 pub use past::Past;
 pub use rewind::Rewind;
 pub use take_back::TakeBack;
-pub use unsettled::Settled;
+pub use unlisted::Listed;
 
 /// Why a question has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -46,7 +46,9 @@ pub enum Error {
     #[error("there is no shape {0:.80}, and no change that is remembered deleted one")]
     UnknownShape(String),
     /// No step that is kept is of this change.
-    #[error("there is no change {0}: it is mistyped, not yet settled, or no longer remembered")]
+    #[error(
+        "there is no change {0}: it is mistyped, has not reached this server, or is no longer remembered"
+    )]
     UnknownChange(ChangeId),
     /// The steps after a cursor are not all kept, or it is from another past.
     #[error(

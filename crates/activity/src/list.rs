@@ -15,7 +15,7 @@ use crate::{ChangeId, Effect, Error, Past, Rewind, Shift, Summary};
 pub struct Question {
     /// Only those that created, deleted or altered the shape with this id, or another of its line. It may be deleted.
     pub shape: Option<String>,
-    /// Only those that did so to a shape that matches now, or did when it was deleted, or that tied or untied one.
+    /// Only those that did so to a shape that matches now, or did when it was deleted, or that tied, untied, froze or thawed one.
     pub place: Option<Query>,
     /// Only those of the writers with these numbers.
     pub is_by: Option<Box<dyn Fn(u64) -> bool + Send>>,
@@ -126,7 +126,7 @@ fn list(rewind: &mut Rewind, question: &Question) -> Result<FirstListing, Error>
             sought.sift(rewind, step)
         };
         if let Some(step) = to_measure {
-            let tally = open.entry(id).or_insert_with(|| Tally::counting(&step.row, sought.line()));
+            let tally = open.entry(id).or_insert_with(|| Tally::counting(&step, sought.line()));
             let step = rewind.measure_drag(step, tally)?;
             sought.follow(rewind, &step.row);
             ended.extend(is_first(&step).then(|| open.remove_entry(&id)).flatten());

@@ -66,6 +66,7 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
         tied,
         subjects,
         written,
+        ..Effect::default()
     }
 }
 

@@ -11,10 +11,10 @@ use crate::{Catalogue, ChangeId, Effect, Error, Rewind};
 /// After so many attempts that left out something which they needed, nothing is left out.
 const NARROW_ATTEMPTS: usize = 6;
 
-/// One server's settled past. Every call blocks.
+/// One server's past. Every call blocks.
 pub struct Past<'a> {
-    /// Gives a clone of the settled layout, and the changes as of the same cut. A question may call it more than once.
-    pub settled: &'a mut dyn FnMut() -> Option<(Layout, Changes)>,
+    /// Gives a clone of the settled layout or a forecast of it, and the changes as of the same cut. A question may call it more than once.
+    pub settled: &'a mut dyn FnMut() -> Result<(Layout, Changes), Error>,
     /// The record's volumes.
     pub library: &'a mut dyn Library,
     /// What is known of those.
@@ -24,7 +24,7 @@ pub struct Past<'a> {
 impl Past<'_> {
     /// A way back through every step.
     pub fn rewind(&mut self) -> Result<Rewind<'_>, Error> {
-        let (layout, changes) = (self.settled)().ok_or(Error::Unavailable)?;
+        let (layout, changes) = (self.settled)()?;
         Ok(Rewind::new(layout, &changes, self.library))
     }
 

@@ -36,7 +36,7 @@ pub struct Rewind<'a> {
 }
 
 impl<'a> Rewind<'a> {
-    /// The layout must be the trailing copy's, as of the same cut as the changes.
+    /// The layout must be the trailing copy's or a forecast's, as of the same cut as the changes.
     pub fn new(layout: Layout, changes: &Changes, library: &'a mut dyn Library) -> Self {
         let (stretches, step_count, (steps, passed)) =
             (changes.stretches(), changes.count(), Default::default());
@@ -83,8 +83,8 @@ impl<'a> Rewind<'a> {
 
     /// Goes back past a step, and says what it did.
     pub fn measure(&mut self, step: &Step) -> Effect {
-        let mut tally = Tally::new(&step.row);
-        if let Some(reach) = self.approach(&step.row) {
+        let mut tally = Tally::new(step);
+        if let Some(reach) = self.approach(&step.row, &mut tally) {
             self.cross(&step.row, reach, &mut tally);
         }
         tally.finish()
@@ -92,7 +92,7 @@ impl<'a> Rewind<'a> {
 
     /// The same, with the steps just before it that are frames of the same drag. Returns the earliest of them.
     pub(crate) fn measure_drag(&mut self, mut step: Step, tally: &mut Tally) -> Result<Step, Error> {
-        let Some(reach) = self.approach(&step.row) else { return Ok(step) };
+        let Some(reach) = self.approach(&step.row, tally) else { return Ok(step) };
         while !is_first(&step)
             && let Some(earlier) = self.next_step()?
         {
@@ -155,7 +155,7 @@ impl<'a> Rewind<'a> {
                 self.pass(step);
                 continue;
             }
-            let tally = tallies.entry(change).or_insert_with(|| Tally::new(&step.row));
+            let tally = tallies.entry(change).or_insert_with(|| Tally::new(&step));
             if is_first(&self.measure_drag(step, tally)?) {
                 changes.remove(&change);
             }
@@ -217,10 +217,12 @@ impl<'a> Rewind<'a> {
     }
 
     /// Gets ready to measure a step, and gives its reach. One that nobody saw has none, and is passed.
-    fn approach(&mut self, row: &Replaced) -> Option<Reach> {
+    fn approach(&mut self, row: &Replaced, tally: &mut Tally) -> Option<Reach> {
         if is_unseen(self.layout(), row) {
             return None;
-        } else if row.only_thaws {
+        }
+        tally.add_freezes(&self.layout, row);
+        if row.only_thaws {
             row.rewind(&mut self.layout);
             self.layout.solve();
             self.follow(row);

@@ -1,6 +1,6 @@
 //! The shapes that a question is about. Deleted ones join them on the way back.
 
-use loft_layout::{Id, Layout, identity_in};
+use loft_layout::{Freeze, Id, Layout, identity_in};
 use loft_query::Matcher;
 use loft_record::Step;
 use loft_settlement::lost::Replaced;
@@ -70,7 +70,9 @@ impl<'a> Sought<'a> {
             true => step.row.writes.iter().any(|(shape, field, _)| self.cone.has(*shape, field)),
             false => self.cone.meets(&step.row),
         };
+        let thaws_there = || step.row.thawed.iter().any(|(id, freeze)| self.is_there(*id, freeze));
         if is_upstream && shapes.len() > FEW_SHAPES
+            || self.question.shape.is_none() && (step.row.freezes || thaws_there())
             || step.row.shapes.iter().any(|it| self.is_kin(it.id, &it.name))
         {
             return Some(step);
@@ -105,10 +107,18 @@ impl<'a> Sought<'a> {
             effect.shapes().any(|it| shapes.contains(&it))
                 || effect.imports.iter().any(|import| shapes.iter().any(|&it| import.covers(it)))
         };
-        let is_placed = || has_any(&self.placed) || effect.tied.iter().any(|it| self.placed.contains(it));
+        let is_placed = || {
+            has_any(&self.placed)
+                || effect.tied.iter().any(|it| self.placed.contains(it))
+                || effect.freezes.iter().any(|(_, id, freeze)| self.is_there(*id, freeze))
+        };
         !effect.is_empty()
             && (self.question.shape.is_none() || has_any(&self.line))
             && (self.question.place.is_none() || is_placed())
+    }
+
+    fn is_there(&self, id: Id, freeze: &Freeze) -> bool {
+        freeze.frozen().iter().any(|shape| self.placed.contains(&shape.resolve(id.with_part(0))))
     }
 
     pub fn line(&self) -> Vec<Id> {

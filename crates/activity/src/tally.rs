@@ -2,7 +2,8 @@
 
 use std::rc::Rc;
 
-use loft_layout::{Id, Layout, Value};
+use loft_layout::{Id, Layout, Subject, Value};
+use loft_record::Step;
 use loft_settlement::lost::Replaced;
 use loft_solver::in_range;
 
@@ -34,13 +35,26 @@ struct Track {
 }
 
 impl Tally {
-    pub fn new(last: &Replaced) -> Self {
-        Self { effect: Effect { role: last.role, ..Effect::default() }, sweep: None, exact_only: None }
+    pub fn new(last: &Step) -> Self {
+        let effect = Effect { role: last.row.role, is_provisional: last.is_provisional, ..Effect::default() };
+        Self { effect, sweep: None, exact_only: None }
     }
 
     /// One that finds only whether the attributes of other shapes than these have shifted.
-    pub fn counting(last: &Replaced, shapes: Vec<Id>) -> Self {
+    pub fn counting(last: &Step, shapes: Vec<Id>) -> Self {
         Self { exact_only: Some(shapes), ..Self::new(last) }
+    }
+
+    /// Takes in what a step did to freezes, given the layout that it left. One that was rejected did nothing.
+    pub fn add_freezes(&mut self, layout: &Layout, row: &Replaced) {
+        let made = row.freezes.then(|| layout.raw().freezes()).into_iter().flatten();
+        let made = made.filter(|(id, _)| id.with_part(0) == row.edit).map(|(id, freeze)| {
+            (if freeze.mends().is_some() { Subject::Mending } else { Subject::Freeze }, id, freeze.clone())
+        });
+        let thawed = row.thawed.iter().filter(|(id, _)| layout.freeze_with(*id).is_none());
+        self.effect
+            .freezes
+            .extend(made.chain(thawed.map(|(id, freeze)| (Subject::Thaw, *id, freeze.clone()))));
     }
 
     /// Takes in a step, which `cross` takes back. That must measure all of its reach but the ripple's lengths.

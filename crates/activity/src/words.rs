@@ -1,6 +1,6 @@
 //! A change in words, the same in every interface.
 
-use loft_layout::Role;
+use loft_layout::{Role, Subject};
 
 use crate::Summary;
 
@@ -13,7 +13,11 @@ impl Summary {
         };
         let altered = if self.moved > 0 { ("moved", self.moved) } else { (&*set, self.altered) };
         let mut names = &self.subjects[..];
-        let mut parts = Vec::new();
+        let mut parts = Vec::from_iter(self.freezes.iter().map(|(deed, name)| match deed {
+            Subject::Thaw => format!("thawed {name}"),
+            Subject::Mending => format!("mended {name}"),
+            _ => format!("froze {name}"),
+        }));
         for (verb, count) in [("created", self.created), ("deleted", self.deleted), altered] {
             if count > 0 {
                 let named = std::mem::take(&mut names);

@@ -10,7 +10,7 @@ use loft_activity::{Catalogue, Change, ChangeId, Cursor, Error, Past, Question};
 use loft_authoring::Authoring;
 use loft_formats::parse_edit;
 use loft_layout::{Edit, Field, Gesture, Id, Layout, Request, Role, Ruling, Value, Writer};
-use loft_record::{Record, Terms};
+use loft_record::{Forecast, Record, Terms};
 use loft_settlement::{Library, Retention, Trailing};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -40,13 +40,15 @@ struct Yard {
     catalogue: Catalogue,
     terms: Terms,
     now_us: u64,
+    /// While a site is cut off, this takes the edits in place of the trailing copy.
+    forecast: Option<Forecast>,
 }
 
 impl Yard {
     fn new() -> Self {
         let (live, trailing, record, shelf, catalogue, now_us) = Default::default();
         let terms = Terms { forgotten_us: 0, budget_bytes: 1 << 30, changes_bytes: 1 << 30, run_bytes: 500 };
-        Self { live, trailing, record, shelf, catalogue, terms, now_us }
+        Self { live, trailing, record, shelf, catalogue, terms, now_us, forecast: None }
     }
 
     fn tick(&mut self) -> u64 {
@@ -58,7 +60,7 @@ impl Yard {
         let now_us = self.tick();
         let edit = self.live.author(Writer::from_random(writer), now_us, request).ok()?.edit;
         let id = ChangeId(edit.priority());
-        self.trailing.add(edit);
+        self.add(edit);
         Some(id)
     }
 
@@ -69,12 +71,29 @@ impl Yard {
     fn take(&mut self, edit: Edit) {
         self.live.apply(&edit);
         self.live.solve();
-        self.trailing.add(edit);
+        self.add(edit);
+    }
+
+    fn add(&mut self, edit: Edit) {
+        match &mut self.forecast {
+            Some(forecast) => forecast.add(edit, false),
+            None => self.trailing.add(edit),
+        }
+    }
+
+    fn stop_settling(&mut self) {
+        self.forecast = Some(Forecast::new(&self.trailing, &self.record));
     }
 
     fn cut(&mut self) {
         let ruling = Ruling { verdicts: self.live.judge(&[]).unwrap(), ..Ruling::default() };
         self.live.apply_ruling(&ruling);
+        if let Some(forecast) = &mut self.forecast {
+            forecast.note(&ruling);
+            self.now_us += 500_000;
+            self.live.solve();
+            return forecast.advance(&mut self.shelf).unwrap();
+        }
         self.trailing.note(&ruling);
         let retention = Retention { total_bytes: 1 << 30, volume_bytes: 1 << 20 };
         let times_us = self.trailing.bound()..self.tick();
@@ -88,7 +107,11 @@ impl Yard {
     }
 
     fn ask<T>(&mut self, question: impl FnOnce(&mut Past) -> T) -> T {
-        let settled = &mut || Some((self.trailing.layout().clone(), self.record.changes()));
+        let outset = match self.forecast.clone() {
+            Some(forecast) => forecast.finish(&mut self.shelf).unwrap(),
+            None => (self.trailing.layout().clone(), self.record.changes()),
+        };
+        let settled = &mut || Ok(outset.clone());
         question(&mut Past { settled, library: &mut self.shelf, catalogue: &self.catalogue })
     }
 
@@ -108,7 +131,7 @@ impl Yard {
     }
 
     fn state(&self) -> State {
-        let layout = self.trailing.layout();
+        let layout = if self.forecast.is_some() { &self.live } else { self.trailing.layout() };
         let shapes = layout.shapes().map(|shape| {
             let values = shape.attributes().map(|it| (it.field().clone(), it.value()));
             let values = values.filter(|(field, value)| *value != Value::empty(field));
@@ -167,11 +190,14 @@ fn ids(changes: &[Change]) -> Vec<ChangeId> {
 
 #[test]
 fn every_list_is_what_comparing_whole_layouts_gives() {
-    for seed in seeds(120) {
+    for seed in seeds(180) {
         let (mut random, mut yard, mut truth) = (ChaCha8Rng::seed_from_u64(seed), Yard::new(), Vec::new());
         let mut placed = BTreeSet::new();
         let is_placed = |values: &Values| matches!(values.get(&Field::X), Some(Value::Number(1..)));
         for number in 0..70 {
+            if seed % 3 == 0 && u64::from(number) == seed % 70 {
+                yard.stop_settling();
+            }
             let (before, writer, mut first) = (yard.state(), random.random_range(1..4), None);
             for _ in 0..random.random_range(1..4) {
                 let request = random_request(&yard.live, &mut random, 0);
@@ -384,7 +410,7 @@ fn a_cursor_is_refused_once_what_follows_it_is_not_all_kept() {
 }
 
 #[test]
-fn a_freeze_that_puts_unseen_work_back_is_a_change_and_its_thaw_is_none() {
+fn a_freeze_that_puts_unseen_work_back_changes_those_shapes_and_its_thaw_changes_none() {
     let mut yard = two_boxes();
     let (mut laptop, time_us) = (yard.live.clone(), yard.tick());
     let sign = loft_layout::Sign { name: "block".into(), owner: "ann".into(), note: String::new() };
@@ -400,4 +426,66 @@ fn a_freeze_that_puts_unseen_work_back_is_a_change_and_its_thaw_is_none() {
     assert_eq!(Vec::from_iter(yard.ask(|past| past.feed(cursor, 9)).unwrap().shapes), ["A", "B"]);
     let changes = yard.changes_to("A");
     assert_eq!((&ids(&changes)[..2], changes[1].shifts.len()), (&[work, frozen][..], 2));
+}
+
+fn freeze(name: &str, shape: &str) -> Request {
+    let sign = loft_layout::Sign { name: name.into(), owner: "ann".into(), note: String::new() };
+    Request::Freeze { sign: sign.into(), shapes: vec![shape.into()] }
+}
+
+fn words(changes: &[Change]) -> Vec<String> {
+    changes.iter().map(|it| it.summary.words(it.role)).collect()
+}
+
+#[test]
+fn whoever_froze_mended_or_thawed_a_block_is_listed_there() {
+    let mut yard = two_boxes();
+    yard.play(1, r#"{"op":"create","shape":"C","kind":"box"}"#);
+    let (mut laptop, since_us) = (yard.live.clone(), yard.now_us);
+    let froze = yard.edit(2, &freeze("aft", "C")).inspect(|_| yard.cut()).unwrap();
+    let unseen = laptop.author(Writer::from_random(3), yard.tick(), &Request::Delete { shape: "C".into() });
+    yard.take(unseen.unwrap().edit);
+    yard.cut();
+    yard.play(4, r#"{"op":"mend","freeze":"aft"}"#);
+    let thawed = yard.play(5, r#"{"op":"thaw","freeze":"aft"}"#);
+    let all = ["thawed aft", "mended aft; created C", "deleted C", "froze aft"];
+    for (place, expected) in [(None, &all[..]), (Some("id = \"C\""), &all), (Some("id = \"A\""), &[])] {
+        let question =
+            Question { place: place.map(|it| it.parse().unwrap()), since_us, ..Question::newest(9) };
+        assert_eq!(words(&yard.list(question)), expected);
+    }
+    let is_by = |writer| writer == Writer::from_random(5).get();
+    assert_eq!(ids(&yard.list(Question { is_by: Some(Box::new(is_by)), ..Question::newest(9) })), [thawed]);
+    let plan = yard.ask(|past| past.take_back(froze)).unwrap().plan(&yard.live, None, |_| String::new());
+    assert_eq!((plan.requests.len(), plan.questions.len()), (0, 1));
+}
+
+#[test]
+fn a_thaw_is_not_forecast_until_it_has_its_verdict() {
+    let mut yard = two_boxes();
+    yard.edit(2, &freeze("aft", "A")).inspect(|_| yard.cut());
+    yard.stop_settling();
+    yard.edit(2, &Request::Thaw { freeze: "aft".into() }).unwrap();
+    let newest = |yard: &mut Yard| {
+        let changes = yard.list(Question::newest(9));
+        (words(&changes).remove(0), changes[0].summary.is_provisional)
+    };
+    assert_eq!(newest(&mut yard), ("froze aft".into(), false));
+    yard.cut();
+    assert_eq!(newest(&mut yard), ("thawed aft".into(), true));
+}
+
+#[test]
+fn a_long_forecast_keeps_its_volumes_to_itself_and_takes_an_overdue_edit() {
+    let mut yard = two_boxes();
+    let (mut laptop, since_us, volumes) = (yard.live.clone(), yard.tick(), yard.shelf.0.len());
+    yard.stop_settling();
+    for number in 0..600 {
+        yard.play(2, &format!(r#"{{"op":"set","values":{{"A.label":"{number:16000}"}}}}"#));
+    }
+    let late = parse_edit(r#"{"op":"delete","shape":"B"}"#).unwrap();
+    yard.take(laptop.author(Writer::from_random(3), since_us, &late).unwrap().edit);
+    let changes = yard.list(Question { since_us, ..Question::newest(1_000) });
+    assert!(changes.iter().all(|it| it.summary.is_provisional));
+    assert_eq!((changes.len(), changes[600].summary.deleted, yard.shelf.0.len()), (601, 1, volumes));
 }

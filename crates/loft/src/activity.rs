@@ -39,7 +39,7 @@ pub struct Args {
     /// List what this one change did to each shape
     #[arg(long, conflicts_with_all = ["shape", "user", "place", "since", "before", "limit"])]
     change: Option<ChangeId>,
-    /// List what this site has settled, without waiting for other sites
+    /// List what this site has, without waiting for other sites
     #[arg(long)]
     no_sync: bool,
     /// Print JSON
@@ -85,15 +85,17 @@ fn when(time: &Value) -> String {
     to_the_second(&text(time))
 }
 
+fn what(change: &Value) -> String {
+    text(&change["what"]) + if change["provisional"] == true { " (provisional)" } else { "" }
+}
+
 fn shifts(object: &Value) -> String {
     let shift = |(name, before): (&String, &Value)| format!("{name} {before} -> {}", object["after"][name]);
     Vec::from_iter(object["before"].as_object().into_iter().flatten().map(shift)).join(", ")
 }
 
 fn describe_list(list: &Value, is_synced: bool) -> String {
-    let row = |it: &Value| {
-        [when(&it["time"]), text(&it["user"]), text(&it["change"]), text(&it["what"]), shifts(it)]
-    };
+    let row = |it: &Value| [when(&it["time"]), text(&it["user"]), text(&it["change"]), what(it), shifts(it)];
     let mut notes = Vec::from_iter(list["doubt"].as_str().map(String::from));
     notes.extend(
         list["next"].as_str().map(|next| format!("there may be earlier changes: add --before {next}")),
@@ -105,11 +107,7 @@ fn describe_list(list: &Value, is_synced: bool) -> String {
         ));
     }
     for it in each(&list["unsettled"]).iter().filter(|_| !is_synced) {
-        notes.push(format!(
-            "not yet settled, and so not listed: edits by {} up to {}",
-            text(&it["user"]),
-            when(&it["time"])
-        ));
+        notes.push(format!("not listed yet: edits by {} up to {}", text(&it["user"]), when(&it["time"])));
     }
     let listed = match each(&list["changes"]) {
         [] => "no such change is remembered".into(),
@@ -122,6 +120,6 @@ fn describe_change(change: &Value) -> String {
     let row = |it: &Value| {
         [text(&it["shape"]), if it["did"] == "alter" { shifts(it) } else { text(&it["did"]) + "d" }]
     };
-    let head = format!("{} {} {}", when(&change["time"]), text(&change["user"]), text(&change["what"]));
+    let head = format!("{} {} {}", when(&change["time"]), text(&change["user"]), what(change));
     format!("{}\n\n{}", printable(&head), table(["shape", "what"], each(&change["shapes"]).iter().map(row)))
 }

@@ -9,6 +9,7 @@
 
 mod changes;
 mod entries;
+mod forecast;
 mod graves;
 mod inbox;
 mod open;
@@ -20,6 +21,7 @@ mod staged;
 
 pub use changes::{Changes, Sheaf, Step};
 pub use entries::{OpenEntry, Side};
+pub use forecast::Forecast;
 pub use inbox::{Change, Finding, Inbox};
 pub use open::MAX_OPEN_ENTRIES;
 pub use pages::Inboxes;
@@ -40,6 +42,9 @@ pub enum Error {
     /// Some rows are not what this program writes.
     #[error("cannot use rows of the record: {0}")]
     Decode(#[from] postcard::Error),
+    /// A forecast cannot go back far enough for an overdue edit.
+    #[error(transparent)]
+    Annals(#[from] loft_settlement::AnnalsError),
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {

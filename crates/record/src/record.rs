@@ -51,7 +51,7 @@ pub struct Record {
 }
 
 /// A key that sorts as identities do.
-fn key_of(id: Id) -> u128 {
+pub(crate) fn key_of(id: Id) -> u128 {
     let per_time = (u128::from(Id::MAX_WRITER) + 1) * (u128::from(Id::MAX_PART) + 1);
     u128::from(id.time()) * per_time
         + u128::from(id.writer_number()) * (u128::from(Id::MAX_PART) + 1)
@@ -185,7 +185,8 @@ impl Record {
 
     /// What gestures have replaced, as far as it still has that.
     pub fn changes(&self) -> Changes {
-        Changes(self.topics.get(&Topic::Changes).cloned().unwrap_or_default())
+        let series = self.topics.get(&Topic::Changes).cloned().unwrap_or_default();
+        Changes { settled: series.count, series, unshelved: BTreeMap::new() }
     }
 
     fn close(&mut self, row: Row) -> Vec<Closed> {

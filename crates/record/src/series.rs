@@ -196,10 +196,14 @@ impl Series {
 
 impl Bound {
     pub fn read(&self, library: &mut dyn Library) -> Result<Vec<Filed>, Error> {
-        let mut plain = Vec::new();
-        DeflateDecoder::new(&library.read(&self.name)?[..]).read_to_end(&mut plain)?;
-        Ok(postcard::from_bytes(&plain)?)
+        rows_in(&library.read(&self.name)?)
     }
+}
+
+pub(crate) fn rows_in(volume: &[u8]) -> Result<Vec<Filed>, Error> {
+    let mut plain = Vec::new();
+    DeflateDecoder::new(volume).read_to_end(&mut plain)?;
+    Ok(postcard::from_bytes(&plain)?)
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@
 mod annals;
 mod claims;
 mod deferred;
+mod forerunner;
 mod forked;
 pub mod lost;
 mod notes;
@@ -28,6 +29,7 @@ use self::annals::{Annals, OpenChapter};
 pub use self::annals::{AnnalsError, Library, Retention, Volume};
 use self::claims::Step;
 use self::deferred::Deferred;
+pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
 use self::lost::{Recorder, Row, trace_winners};
 use self::notes::{Kept, Place};

@@ -6,7 +6,15 @@ import type { Stamp } from "./past";
 type Values = Record<string, number | string | null>;
 
 /** One gesture. `before` and `after` are of the shape that was asked about. */
-export type Change = Stamp & { change: string; what: string; moved: number; before?: Values; after?: Values };
+export type Change = Stamp & {
+  change: string;
+  what: string;
+  moved: number;
+  before?: Values;
+  after?: Values;
+  freezes: object[];
+  provisional?: true;
+};
 
 export type Activity = {
   changes: Change[];

@@ -17,6 +17,8 @@ pub(super) struct Inverse {
     /// The difference lacks the deletion of their shapes.
     pub imports: Vec<Import>,
     pub last_edit: Priority,
+    /// Whether the change also froze, mended or thawed, which it does not reverse.
+    pub has_freeze: bool,
 }
 
 /// What the steps of a change have done, from its last one back.
@@ -98,6 +100,12 @@ impl Gathering {
         let (aims, distances) = effect.shifts.into_iter().chain(unseen).filter_map(aim).unzip();
         let difference =
             Difference { untie, delete: made.into_values().collect(), make: make.collect(), tie, aims };
-        Inverse { difference, distances, imports: effect.imports, last_edit }
+        Inverse {
+            difference,
+            distances,
+            imports: effect.imports,
+            last_edit,
+            has_freeze: !effect.freezes.is_empty(),
+        }
     }
 }

@@ -15,7 +15,7 @@ use crate::catalogue::Subject;
 use crate::rewind::is_first;
 use crate::{ChangeId, Error, Past, Rewind};
 
-/// What the settled past says about taking one change back.
+/// What the past says about taking one change back.
 pub struct TakeBack {
     change: ChangeId,
     inverse: Inverse,
@@ -62,15 +62,17 @@ impl TakeBack {
 
     /// Works out the edit for the live layout. `name_of` gives a writer's user.
     ///
-    /// `reversal` is an edit that may be of its [family](Self::family), and is not settled. How far that went is not known
-    /// yet, so only the values that are still as settled can be moved.
+    /// `reversal` is an edit that may be of its [family](Self::family), and that the past lacked. How far that went is not known
+    /// yet, so only the values that are still as they were can be moved.
     pub fn plan(self, now: &Layout, reversal: Option<Priority>, name_of: impl Fn(u64) -> String) -> Plan {
-        let Self { change, inverse: Inverse { mut difference, imports, last_edit, .. }, sequel } = self;
+        let Self { change, inverse: Inverse { mut difference, imports, last_edit, has_freeze, .. }, sequel } =
+            self;
         for import in imports {
             let shapes = now.shapes().filter(|it| import.covers(it.id()) || import.covers(it.origin()));
             difference.delete.extend(shapes.map(|it| (it.name().into(), it.handle())));
         }
-        let mut questions = Vec::new();
+        let message = "a freeze or a thaw is not taken back: thaw it, or freeze again".into();
+        let mut questions = Vec::from_iter(has_freeze.then_some(Question { doubt: Doubt::Frozen, message }));
         for shape in difference.delete.iter().filter_map(|it| now.shape_by(it.1)) {
             questions.extend(work_on(shape, last_edit).map(|edit| {
                 let (shape, user) = (shape.name(), name_of(edit.writer_number()));

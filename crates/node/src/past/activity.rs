@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::POLL_INTERVAL;
 use super::history::Stamper;
-use super::rewinding::{between_cuts, with_past};
+use super::rewinding::{Scope, between_cuts, with_past};
 use crate::process::Node;
 
 const DEFAULT_CHANGES: u64 = 50;
@@ -44,6 +44,8 @@ fn array(items: impl Iterator<Item = ObjectWriter>) -> String {
 }
 
 fn describe(stamper: &Stamper, change: ChangeId, role: Role, summary: &Summary) -> ObjectWriter {
+    let freezes =
+        summary.freezes.iter().map(|(deed, name)| ObjectWriter::default().field(deed.as_str(), name));
     stamper
         .stamp(change.0)
         .field("change", &change.to_string())
@@ -56,6 +58,8 @@ fn describe(stamper: &Stamper, change: ChangeId, role: Role, summary: &Summary) 
         .field("defined", &summary.defined)
         .field("removed", &summary.removed)
         .field("subjects", &summary.subjects)
+        .raw("freezes", &array(freezes))
+        .optional("provisional", summary.is_provisional.then_some(true))
 }
 
 fn with_shifts(object: ObjectWriter, shifts: &[Shift]) -> ObjectWriter {
@@ -94,19 +98,19 @@ async fn activity(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json,
     settle(&live, &mut call).await?;
     let (shape, place) = (question.shape.clone(), question.place.clone());
     let answer = async {
-        let (listing, settled) = with_past(&node, move |past| match past.list(&question) {
+        let (listing, extent) = with_past(&node, Scope::Visible, move |past| match past.list(&question) {
             Err(unknown @ loft_activity::Error::UnknownShape(_)) => Ok(Err(unknown)),
             listing => listing.map(Ok),
         })
         .await?;
         live.read(move |layout| {
-            // A shape that is only in the live layout has no settled change yet.
+            // A shape that is only in the live layout has no listed change yet.
             let is_new = shape.as_ref().is_some_and(|name| layout.shape(name).is_some());
             let listing = listing.or_else(|unknown| is_new.then(Default::default).ok_or(unknown));
             (
                 listing,
-                settled.until_us(),
-                settled.lacks(layout, shape.as_deref()),
+                Some(extent.settled_us).filter(|&it| it > 0),
+                extent.listed.lacks(layout, shape.as_deref()),
                 place.and_then(|it| it.doubt(layout)),
             )
         })
@@ -136,7 +140,8 @@ async fn one_change(
     let change = change.parse::<ChangeId>().map_err(|error| Problem::malformed(error.to_string()))?;
     let live = crate::live::of(&node);
     settle(&live, &mut call).await?;
-    let (effect, _) = call.in_time(AWAITED, with_past(&node, move |past| past.effect_of(change))).await?;
+    let (effect, _) =
+        call.in_time(AWAITED, with_past(&node, Scope::Visible, move |past| past.effect_of(change))).await?;
     let summary = effect.summary();
     let head = describe(&stamper(&node), change, effect.role, &summary);
     let shapes = match summary.created + summary.altered + summary.deleted {
@@ -178,7 +183,9 @@ async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
             let end = end.map_err(|_| Problem::unavailable("the server is busy"))?;
             match after {
                 Some(after) if after.is_followed_by(end) => {
-                    return Ok(with_past(&node, move |past| past.feed(after, limit)).await?.0);
+                    return Ok(with_past(&node, Scope::Settled, move |past| past.feed(after, limit))
+                        .await?
+                        .0);
                 }
                 Some(_) if Instant::now() < waited => tokio::time::sleep(POLL_INTERVAL).await,
                 _ => return Ok(Page { cursor: after.unwrap_or(end), ..Page::default() }),

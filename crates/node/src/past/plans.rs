@@ -14,7 +14,7 @@ use loft_layout::Layout;
 use loft_query::Query;
 
 use super::releases::{Snapshot, find, layout_turn};
-use super::rewinding::with_past;
+use super::rewinding::{Scope, with_past};
 use super::{aside, catch_up, disk_problem, unknown};
 use crate::process::Node;
 
@@ -41,13 +41,13 @@ async fn take_back(
     let change = change.parse::<ChangeId>().map_err(|error| Problem::malformed(error.to_string()))?;
     settle(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
-    let looking = with_past(&node, move |past| past.take_back(change));
-    let (found, settled) = call.in_time("the change to be worked out", looking).await?;
+    let looking = with_past(&node, Scope::Visible, move |past| past.take_back(change));
+    let (found, extent) = call.in_time("the change to be worked out", looking).await?;
     let stores = node.past.stores()?;
     let plan = move |now: &Layout| {
         node.past.shown.empty_into(&stores.history).map_err(disk_problem)?;
         let reversals = stores.history.reversals_of(found.family()).map_err(disk_problem)?;
-        let reversal = reversals.into_iter().rfind(|&edit| !settled.has(edit));
+        let reversal = reversals.into_iter().rfind(|&edit| !extent.listed.has(edit));
         Ok(found.plan(now, reversal, |it| node.gate.name_of_writer(it)))
     };
     planning.answer(&live, &call, plan).await

@@ -56,6 +56,8 @@ pub(crate) enum Purpose {
     Refill,
     Volume,
     File(FileKind),
+    /// For a [forecast](crate::Forecaster).
+    Forecast,
 }
 
 /// What is asked for.

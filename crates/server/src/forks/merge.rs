@@ -1,4 +1,4 @@
-//! The order in which a [rebuild](super::Rebuild) gives its understudy what it has read.
+//! The order in which a [rebuild](super::Rebuild) gives its understudy what it has read. A forecast takes the same.
 //!
 //! An edit may be in two batches, and only the first ruling to depend on either has its verdicts. And a ruling takes a
 //! twin's definition for one that it has judged, if the two have one identity. So the batches that the trailing copy has verdicts on
@@ -20,9 +20,11 @@ use crate::workers::RebuildTask;
 
 /// No more rulings are read while this many wait.
 const MAX_WAITING_RULINGS: usize = 256;
+/// A task ends where it can once it has this many, since they are all decoded at once.
+const EDITS_IN_A_TASK: usize = 1_024;
 
 #[derive(Default)]
-pub(super) struct Merge {
+pub(crate) struct Merge {
     /// The set of batches in hand, and whether the trailing copy has their verdicts.
     goal: Option<(Vector, bool)>,
     /// What is in tasks, what has left the queues, and what has been read.
@@ -124,6 +126,9 @@ impl Merge {
             let Some(time_us) = time_us else { break Some(stream) };
             if time_us > self.time_us {
                 closed = self.edits.len();
+                if closed >= EDITS_IN_A_TASK {
+                    break Some(stream);
+                }
             }
             let queue = self.queues.get_mut(&stream).expect("it has a batch");
             let (_, edits) = queue.batches.pop_front().expect("it has a batch");

@@ -14,11 +14,13 @@ mod orphans;
 mod prints;
 mod rebuild;
 mod record;
+mod round;
 
 pub use audit::Checkup;
 pub(crate) use audit::{Audit, Auditing};
 pub(crate) use doubts::{Doubts, Span};
-use merge::Merge;
+pub(crate) use merge::Merge;
 pub(crate) use prints::Prints;
 pub(crate) use rebuild::{Rebuild, Sources};
 pub use record::{FORKS_ALLOWED, Fork, Forks};
+pub(crate) use round::{Asked, Round};

@@ -3,20 +3,17 @@
 //! What a patch has kept out of this server's log is read from its peers', so no cut is needed. It reads all that
 //! settlement could.
 
-use std::collections::BTreeSet;
-
 use loft_settlement::Understudy;
-use loft_wire::Vector;
 
-use super::Merge;
+use super::{Asked, Merge, Round};
 use crate::context::Context;
-use crate::fetch::{Choice, Purpose, Supply, Want};
+use crate::fetch::{Purpose, Supply};
 use crate::item::BySource;
 use crate::settlement::Settlement;
 use crate::shelf::Shelf;
 use crate::spool::Spool;
 use crate::stored::Place;
-use crate::workers::{JudgeTask, LiveTask, RebuildTask, TrailingTask};
+use crate::workers::{JudgeTask, LiveTask, Need, RebuildTask, TrailingTask};
 
 /// It is stuck once no log has had anything for it, and no server has come within reach, for this many silences.
 const PATIENCE_SILENCES: u64 = 5;
@@ -42,9 +39,8 @@ struct Replay {
     /// Where the trailing copy was.
     place: Place,
     merge: Merge,
-    is_reading: bool,
-    /// The servers that have been asked since anything last came.
-    tried: BTreeSet<usize>,
+    /// It starts again whenever anything comes.
+    round: Round,
     next_round_us: u64,
 }
 
@@ -77,9 +73,9 @@ impl Rebuild {
     /// Takes the answer to a read of a server's log.
     pub fn read(&mut self, cx: &Context, server: usize, spool: Spool) {
         let Stage::Replaying(replay) = &mut self.stage else { return };
-        replay.is_reading &= server != cx.config.me;
+        replay.round.answered(cx, server);
         if replay.merge.take(spool) {
-            replay.tried.clear();
+            replay.round.start_again();
             self.moved_us = cx.now_us();
         }
     }
@@ -111,7 +107,7 @@ impl Rebuild {
                 self.stage = Stage::Due;
                 continue;
             }
-            let is_busy = replay.is_reading || cx.awaits(self.purpose) || cx.is_backlogged();
+            let is_busy = replay.round.is_waiting(cx, self.purpose) || cx.is_backlogged();
             let is_ahead = !visible.covers(&replay.place.done) || !visible.covers(&replay.place.judged);
             if is_busy || is_ahead || cx.now_us() < replay.next_round_us {
                 return None;
@@ -125,30 +121,17 @@ impl Rebuild {
                 }
                 Err(starved) => starved,
             };
-            let (purpose, after) = (self.purpose, replay.merge.loaded().clone());
-            let wanted = visible.only(|source, _| replay.merge.has_room(source, cx.config.window_bytes));
-            let may_help = |server, upto: &Vector| {
-                !replay.tried.contains(&server) && upto.at(starved) > after.at(starved)
-            };
-            let (me, here) = (cx.config.me, cx.unreadable().reach(&after, &wanted));
-            if may_help(me, &here) {
-                replay.tried.insert(me);
-                match sources.supply.read(cx, sources.shelf, purpose, after, here) {
-                    Some(spool) => self.read(cx, me, spool),
-                    None => replay.is_reading = true,
+            let after = replay.merge.loaded().clone();
+            let upto = visible.only(|source, _| replay.merge.has_room(source, cx.config.window_bytes));
+            match replay.round.ask(cx, sources, self.purpose, &Need { starved, after, upto }) {
+                Asked::Here(spool) => {
+                    self.read(cx, cx.config.me, spool);
+                    continue;
                 }
-                continue;
-            }
-            let peers = cx.reachable().filter(|&peer| may_help(peer, &cx.past_at(peer, &after, &wanted)));
-            match cx.choose(purpose, &Vec::from_iter(peers)) {
-                Choice::Peer(peer) => {
-                    replay.tried.insert(peer);
-                    cx.ask(purpose, peer, Want::Spool { upto: cx.past_at(peer, &after, &wanted), after });
-                }
-                Choice::Later => {}
-                Choice::Nobody => {
+                Asked::Later => {}
+                Asked::Nobody => {
                     cx.starved_us = Some(cx.now_us());
-                    replay.tried.clear();
+                    replay.round.start_again();
                     replay.next_round_us = cx.now_us() + cx.config.request_timeout_us;
                     if !replay.merge.given().covers(&settlement.place().done) {
                         self.stage = Stage::Due;

@@ -4,13 +4,13 @@ use loft_layout::Writer;
 use loft_settlement::Understudy;
 
 use super::Server;
-use crate::Notice;
 use crate::context::Context;
 use crate::fetch::Purpose;
 use crate::forks::{Checkup, Forks, Rebuild, Sources};
 use crate::register::send_to_arbiter;
 use crate::spool::Spool;
 use crate::stored::Place;
+use crate::{Lack, Notice, Portion};
 
 /// A checkup replays all that is unsettled, so none is begun while settlement is further behind than this.
 pub const MAX_REPLAYED_US: u64 = 10_000_000;
@@ -25,6 +25,13 @@ impl Server {
     /// The outcome, once that checkup or a later one has ended.
     pub fn checkup(&self, number: u64) -> Option<Checkup> {
         self.audit.last_checkup.filter(|(last, _)| *last >= number).map(|(_, outcome)| outcome)
+    }
+
+    /// Reads what a forecaster lacks, from this server's log or a peer's. `reply` is dropped if no server in reach has that, or
+    /// if this is called again first.
+    pub fn read_for_forecast(&mut self, lack: Lack, reply: impl FnOnce(Portion) + Send + 'static) {
+        self.errand.ask(lack, Box::new(reply));
+        self.is_rebuild_due = true;
     }
 
     /// Makes copies and relays reload if the record has changed, before they are fed the ruling that changed it.
@@ -70,7 +77,10 @@ impl Server {
     }
 
     pub(super) fn rebuild_read(&mut self, server: usize, purpose: Purpose, spool: Spool) {
-        self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, spool));
+        match purpose {
+            Purpose::Forecast => self.errand.read(&self.cx, server, spool),
+            _ => self.with_rebuild(purpose, |rebuild, cx| rebuild.read(cx, server, spool)),
+        }
         self.is_rebuild_due = true;
     }
 
@@ -99,6 +109,7 @@ impl Server {
         let sources =
             &mut Sources { settlement: &self.settlement, shelf: &self.shelf, supply: &mut self.supply };
         self.office.iter_mut().for_each(|office| office.tick(cx, sources));
+        self.errand.tick(cx, sources);
         let was_open = cx.replica.ledger().doubts.is_open;
         let change = self.audit.tick(cx, sources, time_us);
         if was_open && !cx.replica.ledger().doubts.is_open {

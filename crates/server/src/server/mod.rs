@@ -70,6 +70,7 @@ pub struct Server {
     settlement: Settlement,
     refill: Refill,
     audit: Audit,
+    errand: crate::forecast::Errand,
     /// The version of the record of forks that the feed starts after.
     forks_version: u64,
     chain: Chain,
@@ -142,6 +143,7 @@ impl Server {
             settlement: Settlement::new(progress),
             refill: Refill::default(),
             audit: Audit::default(),
+            errand: Default::default(),
             forks_version: Forks::version(&cx.replica.ledger().rulings.register),
             chain: Chain::new(consensus),
             marks: Marks::default(),

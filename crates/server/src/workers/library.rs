@@ -50,6 +50,7 @@ pub(super) fn read_volume(folder: &Handle, name: &str) -> Result<Option<Vec<u8>>
 }
 
 /// The volumes in a data folder, for any thread.
+#[derive(Clone)]
 pub struct Stacks(pub(crate) Handle);
 
 impl Library for Stacks {

@@ -20,8 +20,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Base, Layout, Ruling, Writer};
-use loft_record::Record;
-use loft_settlement::Understudy;
+use loft_record::{Forecast, Record};
+use loft_settlement::{Trailing, Understudy};
 use loft_wire::{Page, Reading, Vector};
 
 pub(crate) use self::archive::{Archive, ArchiveTask, Read};
@@ -41,7 +41,7 @@ use crate::copies::Vetted;
 use crate::fetch::{Goods, Purpose, Reader, Ticket};
 use crate::files::{Cabinet, FileKind, Lacks};
 use crate::stored::{Checkpoint, Place};
-use crate::{CopyId, PeerMessage};
+use crate::{CopyId, Forecaster, PeerMessage};
 
 /// A queue of jobs, and the worker that does them. `lane as usize` is its index among the workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -334,6 +334,21 @@ impl Worker {
         &mut self,
         time_us: u64,
         watcher: impl FnOnce(&Layout, &Vector, &Record) + Send + 'static,
+    ) {
+        self.between_cuts(time_us, |trailing, place, record| watcher(trailing.layout(), &place.done, record));
+    }
+
+    /// Likewise shows `watcher` the trailing copy's bound, and a way to begin a forecast from there.
+    pub fn offer_forecast(&mut self, watcher: impl FnOnce(u64, &dyn Fn() -> Forecaster) + Send + 'static) {
+        self.between_cuts(0, |trailing, place, record| {
+            watcher(trailing.bound(), &|| Forecaster::new(Forecast::new(trailing, record), place))
+        });
+    }
+
+    fn between_cuts(
+        &mut self,
+        time_us: u64,
+        watcher: impl FnOnce(&Trailing, &Place, &Record) + Send + 'static,
     ) {
         if let Some(Machine::Trailing(settler)) = &mut self.machine
             && settler.build().is_ok()

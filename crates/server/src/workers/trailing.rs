@@ -29,7 +29,7 @@ use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 
 const MAX_WATCHERS: usize = 32;
 
-type Watcher = Box<dyn FnOnce(&Layout, &Vector, &Record) + Send>;
+type Watcher = Box<dyn FnOnce(&Trailing, &Place, &Record) + Send>;
 type PointWatcher = Box<dyn FnMut(&Layout, u64) + Send>;
 
 #[derive(Debug)]
@@ -208,7 +208,7 @@ impl Settler {
     fn show_watchers(&mut self) {
         let is_due = |(time_us, _): &mut _| self.cutting.is_none() && *time_us <= self.trailing.bound();
         for (_, watcher) in self.watchers.extract_if(.., is_due) {
-            watcher(self.trailing.layout(), &self.place.done, &self.record);
+            watcher(&self.trailing, &self.place, &self.record);
         }
     }
 

@@ -9,6 +9,7 @@ mod dates;
 mod disk;
 mod failover;
 mod fetching;
+mod forecast;
 mod forks;
 mod history;
 mod inbox;

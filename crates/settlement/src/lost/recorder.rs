@@ -75,6 +75,11 @@ pub(crate) struct Reading<'a> {
 }
 
 impl Recorder {
+    /// One that goes on with its gestures, and watches none of its work.
+    pub fn for_gestures(&self) -> Self {
+        Self { gestures: self.gestures.clone(), ..Self::default() }
+    }
+
     /// Takes in a rejection, before its constraint is dropped.
     pub fn note_rejection(&mut self, layout: &mut Layout, rejection: &Rejection) {
         self.rows.push(Row::Rejected(rejection.clone().into()));

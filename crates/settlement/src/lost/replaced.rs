@@ -201,7 +201,8 @@ impl Gestures {
         row.only_thaws = !row.thawed.is_empty()
             && !is_overdue
             && edit.ops.iter().all(|op| matches!(op, Op::Thaw(_)) || is_remark(op));
-        let replaces_nothing = row.writes.is_empty() && row.keeps.is_empty() && ended.is_empty();
+        let replaces_nothing =
+            row.writes.is_empty() && row.keeps.is_empty() && row.thawed.is_empty() && ended.is_empty();
         (has_turned || row.made.is_some() || !replaces_nothing).then_some(row)
     }
 

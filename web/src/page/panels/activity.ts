@@ -137,8 +137,8 @@ function unsettled({ settled_until, unsettled }: Activity): string {
   const deed = new URLSearchParams(asked ?? "").has("shape")
     ? "set it, or what it follows"
     : "edited the layout";
-  const known = people && ` Meanwhile these people have ${deed}: ${people}.`;
-  return `Not every site is answering, so changes${since} cannot be listed yet.${known}`;
+  const known = people && ` These people have also ${deed}: ${people}.`;
+  return `Not every site is answering. Changes${since} are provisional, and other sites' may be missing.${known}`;
 }
 
 function show({ changes, next, unsettled, forgotten_until }: Activity): void {
@@ -167,6 +167,7 @@ const showCautions = whenChanged(cautions, (texts: (string | false | undefined)[
 function row(change: Change): Child {
   const { what, moved, before = {}, after = {}, time } = change;
   const shifts = Object.keys(after).map((name) => `${name} ${shown(before[name])} → ${shown(after[name])}`);
+  const standing = change.provisional ? " · provisional" : "";
   const click = () => trace(traced === change.change ? null : change.change);
   const options = { type: "button", testid: "activity-row", "data-change": change.change, on: { click } };
   return h(
@@ -177,9 +178,10 @@ function row(change: Change): Child {
       { ...options, "aria-pressed": String(traced === change.change) },
       h("span", { class: moved >= WIDE_SHAPES ? "error" : "" }, what.charAt(0).toUpperCase() + what.slice(1)),
       shifts.length > 0 && h("code", {}, shifts.join(", ")),
-      h("small", { title: time }, `${nameOf(change)} ${when(Date.parse(time))}`),
+      h("small", { title: time }, `${nameOf(change)} ${when(Date.parse(time))}${standing}`),
     ),
     canEdit() &&
+      change.freezes.length === 0 &&
       h(
         "button",
         { type: "button", class: "link", testid: "take-back", on: { click: () => takeBack(change) } },

@@ -83,9 +83,16 @@ fn a_follower_misses_nothing_across_a_restart_a_wipe_a_heal_and_an_overdue_edit(
     cluster.cut(&[("c", "a"), ("a", "c"), ("c", "b"), ("b", "c")]);
     let api = Api::at(&cluster, "c-1");
     eventually("the cut", || api.text("changes?sync=true&timeout_ms=300", None).0 == 504);
+    let settled = api.get("changes")["cursor"].clone();
     far.save_box("D", 0);
     here.save_box("E", 0);
-    assert_eq!(column(&api.get("activity?shape=D"), "unsettled", "user"), json!(["admin"]));
+    for (api, made) in [(&api, "created D"), (&Api::at(&cluster, "a-1"), "created E")] {
+        let list = api.get("activity?limit=2");
+        assert_eq!(column(&list, "changes", "what"), json!([made, "created C"]));
+        assert_eq!(column(&list, "changes", "provisional"), json!([true, null]));
+        assert_eq!(list["unsettled"], json!([]));
+    }
+    assert_eq!(api.get(&format!("changes?cursor={}", settled.as_str().unwrap()))["changes"], json!([]));
     cluster.cut(&[]);
     far.sync();
     assert_eq!(follow(&cluster, "c"), json!(["D", "E"]));

@@ -109,18 +109,27 @@ fn during_a_cut_what_has_been_taken_back_or_undone_and_then_nudged_is_not_moved_
 
     api.post("edits", &take_back(&taken));
     nudge("S0");
-    assert_eq!(take_back(&taken)["outcome"], "blocked");
+    assert_eq!(take_back(&taken)["outcome"], "nothing");
     nudge("S1000");
     api.post("edits", &take_back(&nudged));
     let undo = json!({"op": "gesture", "gesture": 1, "role": "undo"});
     ann.edit(json!({"op": "batch", "edits": [{"op": "set", "values": {"S1001.x": 1_001}}, undo]}));
     eventually("the undo", || api.get("values?attr=S1001.x")["values"]["S1001.x"] == 1_001);
     nudge("S1001");
-    assert_eq!(take_back(&undone)["outcome"], "blocked");
+    assert_eq!(take_back(&undone)["outcome"], "nothing");
+    let far = Api::at(&cluster, "c-1");
+    let lower =
+        |dy: i32| far.post("edits", &far.post("drafts", &json!({"op": "move", "shapes": ["S0"], "dy": dy})));
+    let height = || far.get("values?attr=S0.y")["values"]["S0.y"].as_i64().unwrap();
+    let before = height();
+    _ = [300, 7].map(lower);
+    let slip = far.get("activity")["changes"][1]["change"].as_str().unwrap().to_owned();
+    far.post("edits", &far.post(&format!("activity/{slip}/take-back"), &json!({})));
+    assert_eq!(height(), before + 7);
 
     cluster.cut(&[]);
     assert_eq!([ann.sync().get("S0.x"), ann.get("S1000.x"), ann.get("S1001.x")], [5, 1_005, 1_006]);
-    for change in [taken, nudged, undone] {
+    for change in [taken, nudged, undone, slip] {
         assert_eq!(json_of(&cluster, &format!("take-back {change}"))["outcome"], "nothing");
     }
 }

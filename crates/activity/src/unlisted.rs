@@ -1,4 +1,4 @@
-//! Who has made edits that are saved and not yet settled, and so in no list. Settlement waits while any site is cut off.
+//! Who has made edits that are saved and in no list: they came after the question, or no server in reach has them in its log.
 
 use std::collections::BTreeMap;
 
@@ -7,19 +7,14 @@ use rustc_hash::FxHashMap;
 
 use crate::cone::Cone;
 
-/// The time of each writer's last settled edit.
+/// The time of each writer's last edit, of those that a question went by.
 #[derive(Default)]
-pub struct Settled(FxHashMap<Writer, u64>);
+pub struct Listed(FxHashMap<Writer, u64>);
 
-impl Settled {
-    /// Those of the trailing copy's layout.
+impl Listed {
+    /// Those of the layout that it went back from.
     pub fn of(layout: &Layout) -> Self {
         Self(layout.last_edits().map(|(writer, ..)| (writer, layout.last_time(writer))).collect())
-    }
-
-    /// The time of the newest of them.
-    pub fn until_us(&self) -> Option<u64> {
-        self.0.values().copied().max()
     }
 
     /// Whether an edit is among them.
@@ -27,7 +22,7 @@ impl Settled {
         self.0.get(&edit.writer()).is_some_and(|&time_us| edit.time() <= time_us)
     }
 
-    /// Each writer's last edit of those in a live layout that are not settled, the newest first. For a shape, only the writes
+    /// Each writer's last edit of those in a live layout that are not among them, the newest first. For a shape, only the writes
     /// count that its values now come from.
     pub fn lacks(&self, live: &Layout, shape: Option<&str>) -> Vec<Priority> {
         let raw = live.raw();

@@ -1,0 +1,133 @@
+//! What settlement would make of the edits that one server has, if no others came.
+//!
+//! Settlement waits for every site. A forecast waits for none: it is the same function on a scratch copy, and its steps follow
+//! the record's as **provisional** ones. What it would write to disk stays in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use loft_layout::{Edit, Layout, Ruling};
+use loft_settlement::lost::Row;
+use loft_settlement::{Forerunner, Library, Retention, Trailing};
+
+use crate::record::key_of;
+use crate::{Changes, Error, Record, encode};
+
+/// It stays this far behind its newest edit until it is read, so that few edits or verdicts come too late for their cut.
+const LAG_US: u64 = 5_000_000;
+/// No cut but the last is shorter than this.
+const LEAST_CUT_US: u64 = 1_000_000;
+const VOLUME_BYTES: u64 = 4 << 20;
+/// The most memory for its volumes of steps, and again for those of edits. Beyond that the oldest go, as they do on disk.
+const MOST_BYTES: u64 = 64 << 20;
+
+/// Give it edits in about the order of their times, and each ruling after the edits that it judges.
+#[derive(Clone)]
+pub struct Forecast {
+    forerunner: Forerunner,
+    changes: Changes,
+    /// The bound of the trailing copy that it began from.
+    settled_us: u64,
+    latest_us: u64,
+}
+
+impl Forecast {
+    /// Begins from a trailing copy and its record, between two cuts. That costs a clone of the layout.
+    pub fn new(trailing: &Trailing, record: &Record) -> Self {
+        let forerunner = trailing.forerunner();
+        let latest_us = forerunner.waiting_us().max().unwrap_or(0);
+        Self { forerunner, changes: record.changes(), settled_us: trailing.bound(), latest_us }
+    }
+
+    /// Takes an edit. `is_judged` says whether the trailing copy had noted its verdicts.
+    pub fn add(&mut self, edit: Edit, is_judged: bool) {
+        self.latest_us = self.latest_us.max(edit.time);
+        self.forerunner.add(edit, is_judged);
+    }
+
+    /// Takes a ruling that the trailing copy had not noted.
+    pub fn note(&mut self, ruling: &Ruling) {
+        self.forerunner.note(ruling);
+    }
+
+    /// Works through all but the last few seconds of what it has taken.
+    pub fn advance(&mut self, library: &mut dyn Library) -> Result<(), Error> {
+        let bound_us = self.latest_us.saturating_sub(LAG_US);
+        let is_due = bound_us >= self.forerunner.bound() + LEAST_CUT_US
+            && self.forerunner.waiting_us().any(|time_us| time_us <= bound_us);
+        if is_due { self.cut(bound_us, library) } else { Ok(()) }
+    }
+
+    /// Whether it has done work that a new one would have to do again, from a trailing copy with this bound.
+    pub fn is_ahead_of(&self, settled_us: u64) -> bool {
+        self.settled_us == settled_us
+            && self.forerunner.bound() > settled_us
+            && !self.forerunner.is_overruled()
+    }
+
+    /// The bound of the trailing copy that it began from.
+    pub fn settled_us(&self) -> u64 {
+        self.settled_us
+    }
+
+    /// The layout with all that it has taken, and the steps that lead to that.
+    pub fn finish(mut self, library: &mut dyn Library) -> Result<(Layout, Changes), Error> {
+        if self.forerunner.waiting_us().next().is_some() {
+            self.cut(self.latest_us, library)?;
+        }
+        Ok(self.into_cut())
+    }
+
+    /// The same as of its last cut. Of a new one, that is what is settled.
+    pub fn into_cut(self) -> (Layout, Changes) {
+        (self.forerunner.into_layout(), self.changes)
+    }
+
+    fn cut(&mut self, bound_us: u64, library: &mut dyn Library) -> Result<(), Error> {
+        let Changes { series, unshelved, .. } = &mut self.changes;
+        let (series, mut library) = (Arc::make_mut(series), Unshelved { own: unshelved, library });
+        let is_full = library.own_bytes(self.forerunner.volumes().map(|it| &it.name)) > MOST_BYTES;
+        let total_bytes = if is_full { MOST_BYTES } else { Retention::ALL.total_bytes };
+        let retention = Retention { total_bytes, volume_bytes: VOLUME_BYTES };
+        let mut steps = Vec::new();
+        for row in self.forerunner.cut(bound_us, retention, &mut library)? {
+            match row {
+                Row::Replaced(row) => steps.push((key_of(row.change), encode(&row))),
+                Row::ReplacedTooMuch => series.break_off(),
+                _ => {}
+            }
+        }
+        series.append(steps, self.forerunner.bound(), VOLUME_BYTES, &mut library)?;
+        while library.own_bytes(series.volumes()) > MOST_BYTES {
+            series.drop_oldest_run();
+        }
+        let kept = BTreeSet::from_iter(series.volumes().chain(self.forerunner.volumes().map(|it| &it.name)));
+        unshelved.retain(|name, _| kept.contains(name));
+        Ok(())
+    }
+}
+
+/// A library that is only read, with the volumes that would have been written to it.
+struct Unshelved<'a> {
+    own: &'a mut BTreeMap<String, Bytes>,
+    library: &'a mut dyn Library,
+}
+
+impl Unshelved<'_> {
+    fn own_bytes<'n>(&self, names: impl Iterator<Item = &'n String>) -> u64 {
+        names.filter_map(|name| self.own.get(name)).map(|contents| contents.len() as u64).sum()
+    }
+}
+
+impl Library for Unshelved<'_> {
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        self.own.get(name).map_or_else(|| self.library.read(name), |contents| Ok(contents.to_vec()))
+    }
+
+    fn write(&mut self, name: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.own.insert(name.into(), contents.into());
+        Ok(())
+    }
+}
