@@ -57,6 +57,8 @@ scenario("at a site that is cut off, a change is listed and taken back", { layou
   await becomes(provisional, 1);
   await ann.the("take-back").first().click();
   await ann.the("plan-confirm").click();
+  // The list stands still under the pointer.
+  await ann.page.mouse.move(600, 600);
   await becomes(provisional, 2);
   cluster.isolate();
   await becomes(provisional, 0);
