@@ -23,6 +23,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Bounding rejections](bounding-rejections.md)
 - [Checks that cost an edit nothing](checks-that-cost-an-edit-nothing.md)
 - [Freezes](freezes.md)
+- [Posts, which carry comments and branches](posts.md)
 
 ### The layout, and its size
 

@@ -203,6 +203,60 @@ paths:
         "200": { $ref: "#/components/responses/Problems" }
         default: { $ref: "#/components/responses/Refused" }
 
+  /comments:
+    get:
+      operationId: listThreads
+      summary: Threads of comments, in order of id
+      parameters:
+        - { name: shape, in: query, description: Only those on this shape., schema: { type: string } }
+        - { name: branch, in: query, description: Only those on this branch., schema: { type: string } }
+        - { name: state, in: query, schema: { enum: [open, resolved] } }
+        - { name: words, in: query, description: "Each must be in a text, a user's name or the subject's.", schema: { type: string } }
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [threads, next]
+                properties:
+                  threads: { type: array, items: { $ref: "#/components/schemas/Thread" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Refused" }
+    post:
+      operationId: draftComment
+      summary: Draft the edit that starts or changes a thread. For viewers too
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [op]
+              properties:
+                op: { enum: [start, reply, resolve, reopen, dismiss, delete] }
+                "on": { $ref: "#/components/schemas/Subject", description: For `start`. }
+                text: { type: string, maxLength: 4000, description: For `start` and `reply`. }
+                thread: { type: string, description: For all but `start` and `delete`. }
+                comment: { type: string, description: For `delete`. }
+      responses:
+        "200":
+          description: The body for `POST /edits`, with the `thread`'s id. Nothing changes until then.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Draft" }
+        default: { $ref: "#/components/responses/Refused" }
+
   /freezes:
     get:
       operationId: listFreezes
@@ -1270,12 +1324,41 @@ components:
       additionalProperties: false
       properties:
         entries: { type: array, minItems: 1, items: { $ref: "#/components/schemas/EntryKey" } }
+    Subject:
+      type: object
+      description: What a thread is about.
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        shape: { type: string }
+        place: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
+        branch: { type: string }
+    Thread:
+      type: object
+      required: [thread, "on", at, gone, state, comments]
+      properties:
+        thread: { type: string }
+        "on": { $ref: "#/components/schemas/Subject" }
+        at: { type: [array, "null"], items: { type: number }, description: Where that is now. }
+        gone: { type: boolean, description: Whether it is a shape that the layout lacks. }
+        state: { enum: [open, resolved] }
+        comments:
+          type: array
+          items:
+            type: object
+            required: [comment, user, time_ms, text]
+            properties:
+              comment: { type: string }
+              user: { type: string }
+              time_ms: { type: integer }
+              text: { type: string }
     InboxEntry:
       type: object
       description: All that one person lost to one other on one shape, or one rejection or renaming.
       required: [kind, entries]
       properties:
-        kind: { enum: [overridden, overwrote, rejected, renamed, breach] }
+        kind: { enum: [overridden, overwrote, rejected, renamed, breach, mention] }
+        thread: { type: string, description: "A mention's thread. It also has that thread's `on`, and the fields of its comment." }
         freeze: { type: string, description: "The caller's freeze that is rejected or in breach. A breach has no `entries`: draft `restore` to mend it." }
         owner: { type: string }
         note: { type: string }

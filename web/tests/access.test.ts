@@ -1,40 +1,20 @@
 /** Roles, tokens and signing in through a provider. */
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { after } from "node:test";
-import { promisify } from "node:util";
 import { type Cluster, freePort, LOFT, start } from "./harness/cluster";
 import { CLIENT, logIn, startProvider } from "./harness/provider";
 import { box, scenario } from "./harness/scenario";
 import { Tab } from "./harness/tab";
+import { addUser, loft, openAs, pageAt, VIEW } from "./harness/users";
 import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
-const VIEW = "view=0,0,1280,800";
 
 Tab.expected = /^Presence: (the sign-in has|the user has|.* now has the)/;
-
-async function loft(cluster: Cluster, ...args: string[]): Promise<string> {
-  return (await promisify(execFile)(LOFT, [...args, "--cluster", cluster.file])).stdout.trim();
-}
-
-async function addUser(cluster: Cluster, name: string, role: string): Promise<string> {
-  await loft(cluster, "user", "add", name, "--role", role);
-  return loft(cluster, "token", "create", name);
-}
-
-function pageAt(cluster: Cluster, site: number): string {
-  return cluster.urlAt(site).split("#")[0];
-}
-
-async function openAs(tab: Tab, page: string, token: string): Promise<void> {
-  await tab.page.goto("about:blank");
-  await tab.open(`${page}#secret=${token}&${VIEW}`);
-}
 
 async function useProvider(
   cluster: Cluster,

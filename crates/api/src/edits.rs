@@ -76,8 +76,9 @@ pub async fn save(
     let permit = live.permit(&call.user);
     let check = |op: &Op| match op {
         Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
-        Op::Post(_) => permit.check_level(),
-        _ => op.ended_comment().map_or(Ok(()), |it| permit.check_uncomment(it.writer_number())),
+        Op::Post(_) => permit.check_level().and(permit.check_post(op.commenter())),
+        Op::Unpost { .. } => permit.check_unpost(op.commenter()),
+        _ => Ok(()),
     };
     draft.decode().ops.iter().try_for_each(check).map_err(loft_access::Denied::Forbidden)?;
     call.in_time("the edit to be saved. It may yet be: send the same draft again", live.save(&draft)).await?;
@@ -106,8 +107,11 @@ fn draft_in(body: &str) -> Result<String, Problem> {
         )));
     }
     let sealed = object.require("draft", Object::take_str)?;
-    // One from `inbox/restore`, or with a plan, has these too.
-    ["later", "left_out"].into_iter().chain(plans::FIELDS).for_each(|name| _ = object.take_raw(name));
+    // One from `inbox/restore` or `comments`, or with a plan, has these too.
+    ["later", "left_out", "thread"]
+        .into_iter()
+        .chain(plans::FIELDS)
+        .for_each(|name| _ = object.take_raw(name));
     object.finish()?;
     Ok(sealed)
 }

@@ -6,13 +6,14 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use loft_access::Role;
 use loft_authoring::{Restoration, Restoring};
+use loft_comments::{Act, Mention};
 use loft_formats::{Object, ObjectWriter};
 use loft_layout::{Id, Layout, Reason, Request};
 use loft_record::{OpenEntry, Report, Side};
 use loft_settlement::lost::Key;
 use loft_wire::Author;
+use serde_json::json;
 
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
@@ -20,10 +21,12 @@ use crate::edits::{MAX_EDIT_BYTES, drafted};
 use crate::problem::Json;
 use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES, take_settling};
 use crate::writers::new_writer;
-use crate::{Live, Problem};
+use crate::{Live, Problem, comments};
 
 /// More entries than this could hold up other requests for longer than cloning the layout does.
 const FEW_ENTRIES: usize = 64;
+/// With a thread's id after it, this is the key of a mention.
+const MENTION: &str = "mention-";
 const BUSY: &str = "the layout, which is busy";
 
 /// Reads the caller's open entries. It takes the last of the query.
@@ -49,6 +52,7 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
     let from = call.take("from", "the `next` of an earlier page", read_place)?;
     let limit = call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
     let (entries, user) = (read(&live, &mut call).await?, call.user.author);
+    let mentions = if from.is_none() { mentions(&live, &call).await? } else { Vec::new() };
     let page = live.rehearsing(entries.len() > FEW_ENTRIES, move |layout| {
         let shown = entries.iter().filter(|it| it.shows(layout)).map(|it| (it, false));
         let mut reports = Report::gather(shown, layout);
@@ -72,26 +76,41 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
             size_bytes += page[page.len() - 1].len();
         }
         ObjectWriter::default()
-            .raw("entries", &format!("[{}]", [breaches, page].concat().join(",")))
+            .raw("entries", &format!("[{}]", [breaches, mentions, page].concat().join(",")))
             .field("next", &next)
     });
     call.in_time(BUSY, page).await.map(Json)
 }
 
-/// The caller's open entries that a request's body names.
-async fn chosen(live: &Live, call: &mut Call, body: Body) -> Result<Vec<OpenEntry>, Problem> {
-    call.user.require(Role::Editor)?;
+/// The newest of the caller's mentions, as entries.
+async fn mentions(live: &Live, call: &Call) -> Result<Vec<String>, Problem> {
+    let all =
+        comments::read(live, call, |layout, threads, user| Ok(threads.mentions(layout, &user.name))).await?;
+    let entry = |mention: &Mention| {
+        let mut entry = json!(mention);
+        (entry["kind"], entry["entries"]) =
+            (json!("mention"), json!([format!("{MENTION}{}", mention.thread)]));
+        entry.to_string()
+    };
+    Ok(all.iter().take(DEFAULT_PAGE_ITEMS as usize).map(entry).collect())
+}
+
+/// The keys in a request's body.
+async fn named(call: &Call, body: Body) -> Result<Vec<String>, Problem> {
     let text = call.text(body, MAX_EDIT_BYTES).await?;
     let mut object = Object::parse(&text)?;
     let entries = object.require("entries", Object::take_strs)?;
     object.finish()?;
+    if entries.is_empty() { Err(Problem::malformed("name at least one entry")) } else { Ok(entries) }
+}
+
+/// The caller's open entries with some keys.
+async fn chosen(live: &Live, call: &mut Call, entries: &[String]) -> Result<Vec<OpenEntry>, Problem> {
+    call.user.require_for_edit(|| entries.is_empty())?;
     let parse = |text: &String| {
         text.parse().map_err(|_| Problem::malformed(format!("\"{text:.80}\" is not the key of an entry")))
     };
     let mut keys = entries.iter().map(parse).collect::<Result<BTreeSet<Key>, _>>()?;
-    if keys.is_empty() {
-        return Err(Problem::malformed("name at least one entry"));
-    }
     let mut open = read(live, call).await?;
     open.retain(|it| keys.contains(&it.entry.key()));
     open.iter().for_each(|it| _ = keys.remove(&it.entry.key()));
@@ -107,9 +126,16 @@ pub async fn dismiss(
     mut call: Call,
     body: Body,
 ) -> Answer {
-    let entries = chosen(&live, &mut call, body).await?;
+    let (mentions, others): (Vec<_>, Vec<_>) =
+        named(&call, body).await?.into_iter().partition(|it| it.starts_with(MENTION));
+    let entries = chosen(&live, &mut call, &others).await?;
+    let dismissals = comments::read(&live, &call, move |layout, threads, user| {
+        let acts = mentions.iter().map(|key| Act::Dismiss { thread: key[MENTION.len()..].into() });
+        acts.map(|act| Ok(threads.request(layout, user, &act, rand::random())?.0)).collect()
+    });
+    let dismissals: Vec<Request> = dismissals.await?;
     let close = |it: &OpenEntry| Request::Close { key: it.entry.key(), closing: it.side.dismissal() };
-    let request = Request::Batch(entries.iter().map(close).collect());
+    let request = Request::Batch(entries.iter().map(close).chain(dismissals).collect());
     drafted(&seal, &call.in_time(BUSY, live.draft(call.user.author, request)).await?).map(Json)
 }
 
@@ -119,7 +145,8 @@ pub async fn restore(
     mut call: Call,
     body: Body,
 ) -> Answer {
-    let (entries, user) = (chosen(&live, &mut call, body).await?, call.user.author);
+    let keys = named(&call, body).await?;
+    let (entries, user) = (chosen(&live, &mut call, &keys).await?, call.user.author);
     let drafting = async {
         if entries.len() > FEW_ENTRIES {
             return live.draft_with(user, move |layout| restoring(layout, user, entries)).await;

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod call;
+mod comments;
 mod delivery;
 mod draft;
 mod edits;

@@ -48,6 +48,7 @@ pub struct Live {
     writers: Arc<std::sync::Mutex<Writers>>,
     sending: Arc<std::sync::Mutex<Vec<Weak<Writer>>>>,
     previews: Arc<std::sync::Mutex<Previews>>,
+    pub(crate) threads: Arc<std::sync::Mutex<loft_comments::Threads>>,
     visit_turn: Arc<Mutex<()>>,
     clone_turn: Arc<Mutex<()>>,
 }
@@ -55,8 +56,8 @@ pub struct Live {
 impl Live {
     /// Make one for a server, and clone it for each user.
     pub fn new(host: impl Host + 'static) -> Self {
-        let (writers, sending, previews, visit_turn, clone_turn) = Default::default();
-        Self { host: Arc::new(host), writers, sending, previews, visit_turn, clone_turn }
+        let (writers, sending, previews, threads, visit_turn, clone_turn) = Default::default();
+        Self { host: Arc::new(host), writers, sending, previews, threads, visit_turn, clone_turn }
     }
 
     /// Reads from one state that holds every edit that this server has called saved. Be quick: snapshots wait.

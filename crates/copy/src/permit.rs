@@ -5,12 +5,21 @@
 
 use std::borrow::Cow;
 
-use loft_layout::{Priority, Reason, Refusal, Request};
-use loft_wire::{Author, Claims, Level, Permit, Role};
+use loft_layout::{Priority, Reason, Refusal, Request, commenter};
+use loft_wire::Permit;
 
 use crate::connection::Failure;
 use crate::state::Staleness;
 use crate::{Event, LocalCopy};
+
+fn check_posts(permit: &Permit, request: &Request) -> Result<(), String> {
+    match request {
+        Request::Batch(items) => items.iter().try_for_each(|item| check_posts(permit, item)),
+        Request::Post { name, .. } => permit.check_post(commenter(name)),
+        Request::Unpost { name } => permit.check_unpost(commenter(name)),
+        _ => Ok(()),
+    }
+}
 
 impl LocalCopy {
     pub(crate) fn hear_permit(&mut self, permit: Permit) {
@@ -19,8 +28,12 @@ impl LocalCopy {
     }
 
     pub(crate) fn signed<'a>(&self, request: &'a Request) -> Result<Cow<'a, Request>, Refusal> {
-        if request.has_posts() {
-            self.check_posts(request).map_err(|why| Refusal::new(Reason::Forbidden, why))?;
+        // A copy that was opened offline has no permit, and leaves posts for the node to check.
+        if let Some(permit) = self.permit.as_ref().filter(|_| request.has_posts()) {
+            let checked = Permit { level: self.level, ..permit.clone() }
+                .check_level()
+                .and(check_posts(permit, request));
+            checked.map_err(|why| Refusal::new(Reason::Forbidden, why))?;
         }
         let permit = || {
             let permit = self.permit.clone().map(|it| Permit { level: self.level, ..it });
@@ -30,25 +43,6 @@ impl LocalCopy {
         loft_authoring::signed(&self.layout, request, &owner, &|name, writer| {
             permit()?.check_thaw(name, writer)
         })
-    }
-
-    /// A copy that was opened offline has no permit. It goes by its sign-in, and takes it that no upgrade is under way.
-    fn check_posts(&self, request: &Request) -> Result<(), String> {
-        let permit = self.permit.clone().map(|it| Permit { level: self.level, ..it }).unwrap_or_else(|| {
-            let secret = &self.config.secret;
-            let is_administrator = Claims::read(secret).is_none_or(|(it, _)| it.role == Role::Administrator);
-            Permit {
-                author: Author::of_secret(secret),
-                name: String::new(),
-                is_administrator,
-                level: Level::own(),
-            }
-        });
-        permit.check_level()?;
-        self.layout
-            .comments_ended_by(request)
-            .iter()
-            .try_for_each(|it| permit.check_uncomment(it.writer_number()))
     }
 
     /// Takes the node's word that it will never save an edit.

@@ -21,6 +21,7 @@ mod bulk;
 mod call;
 mod clipboard;
 mod commands;
+mod comments;
 mod explain;
 mod figure;
 mod filter;
@@ -72,6 +73,7 @@ pub struct Editor {
     survey: explain::Survey,
     copied: Option<clipboard::Copied>,
     removals: survivors::Removals,
+    comments: comments::Comments,
 }
 
 impl Editor {
@@ -93,6 +95,7 @@ impl Editor {
             survey: explain::Survey::default(),
             copied: None,
             removals: survivors::Removals::default(),
+            comments: comments::Comments::new(seed),
         }
     }
 

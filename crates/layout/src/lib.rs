@@ -93,7 +93,7 @@ pub use overheard::Overheard;
 pub use parallel::Crew;
 pub use patch::Base;
 pub use piece::Piece;
-pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView};
+pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
 pub use registry::{identity_in, parse_identity};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{

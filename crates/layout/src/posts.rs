@@ -23,7 +23,7 @@ const OVERHEAD_BYTES: usize = 128;
 /// A class of posts, with its own rights and room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Board {
-    /// Those under [`COMMENTS`]. Any user may make one, and only that user or an administrator may end it.
+    /// Those under [`COMMENTS`]. Only its [`commenter`] may make one, and only that user or an administrator may end it.
     Comments,
     /// All others, which any editor may make and end.
     Branches,
@@ -52,10 +52,15 @@ impl Board {
     }
 }
 
+/// The user whose comment a post is. That is the last part of its name.
+pub fn commenter(name: &str) -> Option<&str> {
+    name.strip_prefix(COMMENTS)?.rsplit('/').next()
+}
+
 /// What a post says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Post {
-    /// A path, such as `comments/THREAD/NUMBER`.
+    /// A path, such as `comments/THREAD/KEY/USER`.
     pub name: Arc<str>,
     /// The layout does not read it.
     pub body: Arc<str>,
@@ -88,8 +93,8 @@ pub(crate) struct Posts {
     by_name: BTreeSet<(Arc<str>, Id)>,
     /// By [`Board`].
     size_bytes: [usize; 2],
-    /// The hashes of the identities, combined by exclusive or.
-    version: u64,
+    /// The hashes of the identities, combined by exclusive or, by [`Board`].
+    versions: [u64; 2],
 }
 
 impl Posts {
@@ -105,9 +110,10 @@ impl Posts {
         self.all.is_empty()
     }
 
-    fn toggle(&mut self, id: Id) {
+    fn toggle(&mut self, id: Id, board: Board) {
         let hash = blake3::hash(&postcard::to_stdvec(&id).expect("a vector takes any bytes"));
-        self.version ^= u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        self.versions[board as usize] ^=
+            u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
     }
 }
 
@@ -144,7 +150,12 @@ impl Layout {
 
     /// A hash of which posts there are, in constant time. It is 0 if there are none.
     pub fn posts_version(&self) -> u64 {
-        self.posts.version
+        self.board_version(Board::Comments) ^ self.board_version(Board::Branches)
+    }
+
+    /// The same for the posts of one board.
+    pub fn board_version(&self, board: Board) -> u64 {
+        self.posts.versions[board as usize]
     }
 
     /// Refuses a post that is too long, or for which its board has no room.
@@ -164,17 +175,6 @@ impl Layout {
         Err(Refusal::new(Reason::Limit, message))
     }
 
-    /// The comments that a request would end.
-    pub fn comments_ended_by(&self, request: &Request) -> Vec<Id> {
-        match request {
-            Request::Batch(items) => items.iter().flat_map(|item| self.comments_ended_by(item)).collect(),
-            Request::Post { name, .. } | Request::Unpost { name } if Board::of(name) == Board::Comments => {
-                self.posts_named(name).map(|post| post.id).collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
     /// Forgets every post, in a layout that is to start a new life.
     pub fn clear_posts(&mut self) {
         self.posts = Arc::default();
@@ -183,7 +183,7 @@ impl Layout {
     pub(crate) fn add_post(&mut self, id: Id, post: Post) {
         if self.posts.get(id).is_none() {
             let posts = Arc::make_mut(&mut self.posts);
-            posts.toggle(id);
+            posts.toggle(id, Board::of(&post.name));
             posts.size_bytes[Board::of(&post.name) as usize] += post.size_bytes();
             posts.by_name.insert((post.name.clone(), id));
             posts.all.insert(id, post);
@@ -195,7 +195,7 @@ impl Layout {
         if self.posts.has(id, name) {
             let posts = Arc::make_mut(&mut self.posts);
             let post = posts.all.remove(&id).expect("it is there");
-            posts.toggle(id);
+            posts.toggle(id, Board::of(name));
             posts.size_bytes[Board::of(name) as usize] -= post.size_bytes();
             posts.by_name.remove(&(post.name, id));
         }
@@ -253,20 +253,17 @@ impl Request {
 }
 
 impl Op {
-    /// The comment of an earlier edit that it ends.
-    pub fn ended_comment(&self) -> Option<Id> {
-        let Self::Unpost { post, name } = self else { return None };
-        (Board::of(name) == Board::Comments && post.0.time() > 0).then_some(post.0)
+    /// The user in whose name it makes or ends a comment.
+    pub fn commenter(&self) -> Option<&str> {
+        let (Self::Post(Post { name, .. }) | Self::Unpost { name, .. }) = self else { return None };
+        commenter(name)
     }
 }
 
 impl Edit {
     /// Whether it does nothing but make and end comments, so that a viewer may send it.
     pub fn only_comments(&self) -> bool {
-        let is_comment = |op: &Op| match op {
-            Op::Post(Post { name, .. }) | Op::Unpost { name, .. } => Board::of(name) == Board::Comments,
-            _ => false,
-        };
+        let is_comment = |op: &Op| op.commenter().is_some();
         let is_idle = |op: &Op| match op {
             Op::Names(runs) => runs.is_empty(),
             _ => matches!(op, Op::Start { .. }),

@@ -15,7 +15,7 @@ use crate::terminal::{exit_status, print, printable, table};
 const KEYS_AT_ONCE: usize = 4_000;
 const PATIENCE_MS: &str = "60000";
 
-/// List your lost work, the colleagues' work that you replaced unseen, and your rejected and renamed definitions
+/// List your mentions, your lost work, the colleagues' work that you replaced unseen, and your rejected and renamed definitions
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -119,6 +119,14 @@ fn parsed(entries: &[Box<RawValue>]) -> Result<Vec<Value>> {
 
 fn describe(entry: &Value) -> [String; 3] {
     let what = match entry["kind"].as_str() {
+        Some("mention") => {
+            format!(
+                "{} on {}: {:.200}",
+                text(&entry["user"]),
+                crate::comments::subject(&entry["on"]),
+                text(&entry["text"])
+            )
+        }
         Some("breach") => format!("{}. `loft mend` repairs it", text(&entry["message"])),
         Some("rejected") if entry["eq"].is_null() => text(&entry["message"]),
         Some("rejected") => format!("{}: {}", text(&entry["eq"]), text(&entry["message"])),

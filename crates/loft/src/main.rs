@@ -12,6 +12,7 @@ mod check;
 mod chosen;
 mod client;
 mod cluster;
+mod comments;
 mod completions;
 mod directory;
 mod export;
@@ -98,6 +99,7 @@ enum Command {
     /// Bring back the shapes that a freeze has lost, with their ties
     Mend(freeze::Named),
     Freezes(freeze::ListArgs),
+    Comment(comments::Args),
     Release(release::Args),
     History(history::Args),
     Activity(activity::Args),
@@ -142,6 +144,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Freeze(args) => freeze::freeze(args),
         Command::Thaw(args) => freeze::thaw(args),
         Command::Mend(args) => freeze::mend(args),
+        Command::Comment(args) => comments::run(args),
         Command::Freezes(args) => freeze::list(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),

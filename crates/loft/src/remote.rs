@@ -19,7 +19,7 @@ pub struct Target {
     #[command(flatten)]
     cluster: crate::chosen::Chosen,
     /// The site to ask [default: the first that is well]
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", global = true)]
     site: Option<String>,
 }
 

@@ -9,7 +9,7 @@ use crate::{Author, Level};
 pub struct Permit {
     /// The user's number.
     pub author: Author,
-    /// The user's name, which a freeze must give as its owner's.
+    /// The user's name, which a freeze or a comment must give.
     pub name: String,
     /// Whether the user may thaw anybody's freeze.
     pub is_administrator: bool,
@@ -31,19 +31,21 @@ impl Permit {
 
     /// Checks that the user may thaw the freeze with a name, which a writer made.
     pub fn check_thaw(&self, name: &str, writer: u64) -> Result<(), String> {
-        self.may_end(writer)
-            .then_some(())
-            .ok_or_else(|| format!("only its owner or an administrator may thaw {name}"))
+        let is_allowed = self.is_administrator || Author::of_writer(writer) == Some(self.author);
+        is_allowed.then_some(()).ok_or_else(|| format!("only its owner or an administrator may thaw {name}"))
     }
 
-    /// Checks that the user may end a comment that a writer made.
-    pub fn check_uncomment(&self, writer: u64) -> Result<(), String> {
-        self.may_end(writer)
+    /// Checks that the user may make a post, which may be some user's comment.
+    pub fn check_post(&self, commenter: Option<&str>) -> Result<(), String> {
+        let is_allowed = commenter.is_none_or(|it| it == self.name);
+        is_allowed.then_some(()).ok_or_else(|| format!("{} cannot comment in another user's name", self.name))
+    }
+
+    /// Checks that the user may end one.
+    pub fn check_unpost(&self, commenter: Option<&str>) -> Result<(), String> {
+        let is_allowed = self.is_administrator || commenter.is_none_or(|it| it == self.name);
+        is_allowed
             .then_some(())
             .ok_or_else(|| "only its author or an administrator may delete a comment".into())
-    }
-
-    fn may_end(&self, writer: u64) -> bool {
-        self.is_administrator || Author::of_writer(writer) == Some(self.author)
     }
 }

@@ -5,11 +5,17 @@ export const KINDS = ["frame", "box", "tank", "pipe", "exchanger", "ellipse", "p
 /** The systems that have a colour of their own, in the order of the colours. */
 export const SYSTEMS = ["","hull","fire main","sea water","ballast","bilge","fresh water","fuel"] as const;
 
+export type Act = { "op": "start", on: Subject, text: string, } | { "op": "reply", thread: string, text: string, } | { "op": "resolve", thread: string, } | { "op": "reopen", thread: string, } | { "op": "dismiss", thread: string, } | { "op": "delete", comment: string, };
+
+export type Acted = { "thread": string } | { "refusal": string };
+
 export type Attribute = { name: string, field: string, value: string, text: boolean, error: boolean, state: State, };
 
 export type Axis = "x" | "y";
 
 export type Check = { name: string, rule: string, title: string | null, broken: string | null, };
+
+export type Comment = { comment: string, user: string, time_ms: number, text: string, };
 
 export type Completion = { text: string, label: string, detail: string, };
 
@@ -18,6 +24,8 @@ export type Constraint = { name: string, eq: string, title: string, family: Fami
 export type Deed = { shape: string, origin?: string, did: Did, before?: Record<string, number | string | null>, after?: Record<string, number | string | null>, };
 
 export type Did = "create" | "alter" | "delete";
+
+export type Discussion = { version: number, open: number, };
 
 export type End = { attribute: string, isDeclared: boolean, touches: string | null, };
 
@@ -30,6 +38,8 @@ export type Filter = { query: string, rest: Rest, matches: number, note: string 
 export type Fix = { label: string, constraint: string, eq: string, };
 
 export type Found = { name: string, label: string, part: string, bounds: Rect, symbol: Kind, from: Point, to: Point, };
+
+export type FoundThreads = { threads: Array<Thread>, total: number, };
 
 export type Freeze = { sign: { name: string, owner: string, note: string }, shapes: number, timeMs: number, isPending: boolean, isThawing: boolean, breach: string | null, query: string, };
 
@@ -49,6 +59,8 @@ export type Mark = { at: Point, nearest: Point | null, title: string | null, };
 
 export type Matches = { found: Array<Found>, total: number, query: string, note: string | null, };
 
+export type Mention = { thread: string, on: Subject, comment: string, user: string, time_ms: number, text: string, };
+
 export type Mode = "replace" | "add" | "toggle";
 
 export type Outcome = "done" | "outdated" | "refused";
@@ -56,6 +68,8 @@ export type Outcome = "done" | "outdated" | "refused";
 export type Overlay = { bounds: Rect | null, selected: number, handles: Array<PlacedHandle>, links: Array<Link>, marks: Array<Mark>, };
 
 export type Panel = { selected: number, names: Array<string>, system: string | null, shape: Shape | null, frozen: [Freeze, number] | null, breached: Array<Freeze>, recipes: Array<Recipe>, undo: string | null, redo: string | null, problem: Problem | null, };
+
+export type Pin = { thread: string, at: Point, comments: number, };
 
 export type PlacedHandle = { handle: Handle, at: Point, };
 
@@ -83,17 +97,27 @@ export type Shape = { identity: string, name: string, kind: string, symbol: Kind
 
 export type Side = "low" | "middle" | "high";
 
+export type Sought = { on: Subject | null, state: ThreadState | null, words: string, };
+
 export type Source = { attribute: string, shape: string, value: string, how: How, writer: string, own: boolean, timeMs: number, };
 
 export type State = "source" | "follows" | "rides" | "locked" | "frozen";
 
+export type Subject = { "shape": string } | { "place": [number, number] } | { "branch": string };
+
 export type Tally = { count: number, complete: boolean, version: number, };
+
+export type Thread = { thread: string, on: Subject, at: [number, number] | null, gone: boolean, state: ThreadState, comments: Array<Comment>, };
+
+export type ThreadState = "open" | "resolved";
 
 export type Tone = "plain" | "pending" | "waiting" | "pointed" | "problem" | "refused";
 
 export type Trace = { isPipe: boolean, isPlanned: boolean, before: [Point, Point], after: [Point, Point] | null, };
 
 export type Traced = { traces: Array<Trace>, bounds: Rect | null, };
+
+export type User = { name: string, isAdministrator: boolean, };
 
 export type Why = { steps: Array<Constraint>, skipped: number, source: Source, offset: Source | null, path: Array<string>, };
 
@@ -118,6 +142,13 @@ export type Calls = {
   problems: [Record<symbol, never>, Array<Wrong>];
   takeRemark: [Record<symbol, never>, string | null];
   selectedNames: [Record<symbol, never>, Array<string>];
+  discussion: [Record<symbol, never>, Discussion];
+  pins: [Record<symbol, never>, Array<Pin>];
+  threads: [{ sought: Sought, }, FoundThreads];
+  thread: [{ thread: string, }, Thread | null];
+  mentions: [{ user: string, }, Array<Mention>];
+  subjectAt: [{ at: Point, }, Subject];
+  comment: [{ user: User, act: Act, }, Acted];
   hover: [{ at: Point | null, }, Hovered | null];
   pointAt: [{ constraints: Array<string>, }, null];
   previewDrag: [{ axis: Axis | null, }, null];

@@ -1,10 +1,25 @@
 /** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
 
-import type { Answer, Args, Deed, Filter, Kind, Op, Panel, Point, Rect, Shape, Wrong } from "./calls";
+import type {
+  Answer,
+  Args,
+  Deed,
+  Discussion,
+  Filter,
+  Kind,
+  Op,
+  Panel,
+  Pin,
+  Point,
+  Rect,
+  Shape,
+  Subject,
+  Wrong,
+} from "./calls";
 import type { Camera, Insets } from "./camera";
 import type { Arrival, Inbox } from "./inbox";
 
-export type Tool = "select" | "hand" | Kind;
+export type Tool = "select" | "hand" | "comment" | Kind;
 
 /** `at` is in pixels from the canvas's corner. */
 export type Pointer = { at: Point; button: number; shift: boolean; alt: boolean; pan: boolean };
@@ -36,6 +51,7 @@ export type Start = {
   /** The user's number. */
   user: number;
   readOnly: boolean;
+  canComment: boolean;
   /** Whether to go offline as soon as the layout is open, and send nothing. */
   isOffline: boolean;
   /** Whether the user has chosen to keep the layout in this browser. */
@@ -101,6 +117,10 @@ export type News = {
   hint: string;
   prompt: Prompt;
   notice: Notice;
+  discussion: Discussion;
+  pins: Pin[];
+  /** The comment tool has been clicked on this. */
+  discuss: Subject;
   inbox: Inbox;
   arrival: Arrival;
   /** Something for this browser’s other tabs, and later ones, to `recall`. */

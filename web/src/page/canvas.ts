@@ -49,8 +49,8 @@ export function listenToCanvas(): void {
   canvas.onpointerup = (event) => {
     if (!event.isPrimary) return;
     const answered = ask("pointer", "up", pointerOf(event));
-    // A click opens a text box if it places a text, or is on a gap.
-    if (currentTool() === "text" || latest.cursor === "text") holdKeysUntil(answered);
+    // A click opens a text box if it places a text or a comment, or is on a gap.
+    if (["text", "comment"].includes(currentTool()) || latest.cursor === "text") holdKeysUntil(answered);
   };
   canvas.onpointerleave = (event) => send("pointer", "leave", pointerOf(event));
   canvas.ondblclick = (event) => {
@@ -96,7 +96,7 @@ function listenToMoves(): void {
 }
 
 /** Scrolling pans. With Ctrl, which is also how a pinch arrives, it zooms. */
-function wheel(event: WheelEvent): void {
+export function wheel(event: WheelEvent): void {
   event.preventDefault();
   const unit = event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : LINE_PX;
   const delta: Point = [event.deltaX * unit, event.deltaY * unit];

@@ -2,6 +2,7 @@
 
 import type { Point } from "../model/calls";
 import { copySelection } from "./clipboard";
+import { toggleComments } from "./comments/card";
 import { deleteSelection } from "./deleting";
 import { IS_MAC, isCovered, isTyping } from "./dom";
 import { toggleActivity } from "./panels/activity";
@@ -58,6 +59,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Filter", keys: ["Shift+F"], run: toggleFilter },
       { label: "Problems", keys: ["Shift+P"], run: toggleProblems },
       { label: "Activity", keys: ["Shift+A"], run: toggleActivity },
+      { label: "Comments", keys: ["Shift+C"], run: toggleComments },
       { label: "Pan", keys: ["Space+drag"] },
       { label: "Zoom", keys: ["Mod+scroll"] },
       { label: "Zoom in", keys: ["+", "Mod+="], run: () => send("zoom", 1.5, null) },

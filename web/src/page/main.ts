@@ -6,13 +6,16 @@ import type { Rect } from "../model/calls";
 import { keptName } from "../model/kept";
 import type { Node } from "../model/messages";
 import { secret as ownSecret, settleSecrets } from "./access/secret";
-import { canEdit } from "./access/session";
+import { canComment, canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
 import { settleSignOuts } from "./access/sign-outs";
 import { destination, filterInAddress, layout, putFilterInAddress, releaseName, viewLink } from "./address";
 import { canvas, listenToCanvas, sendSize } from "./canvas";
 import { listenToPaste } from "./clipboard";
 import { listenToKeys } from "./commands";
+import { commentsCard, discuss } from "./comments/card";
+import { hasUnsentComment } from "./comments/composer";
+import { pins } from "./comments/pins";
 import { h } from "./dom";
 import { guardAgainstEviction } from "./eviction";
 import { keepFilterInAddress, setFilter } from "./filter";
@@ -116,6 +119,7 @@ async function open(): Promise<void> {
     secret,
     user: user.number,
     readOnly,
+    canComment: canComment(),
     isOffline,
     isKept: !release && isChosen(kept),
     release: release?.snapshot,
@@ -135,6 +139,7 @@ async function open(): Promise<void> {
   );
   cover.before(
     canvas,
+    ...(release ? [] : [pins()]),
     emptyState(),
     ...header(
       title,
@@ -150,6 +155,7 @@ async function open(): Promise<void> {
       { class: "left-column" },
       problemCard(),
       inboxList,
+      commentsCard,
       problemList(),
       planCard,
       !release && activityPanel(),
@@ -172,6 +178,7 @@ async function open(): Promise<void> {
   listenToPaste();
   listenToDrops();
   listenToPrompts();
+  on("discuss", discuss);
   if (!release) rememberViews(kept);
   if (!release)
     startPresence(
@@ -180,7 +187,8 @@ async function open(): Promise<void> {
     );
   addEventListener("hashchange", () => followAddress(true));
   addEventListener("beforeunload", (event) => {
-    if (latest.status?.volatile || document.querySelector("input[data-edited]")) event.preventDefault();
+    if (latest.status?.volatile || hasUnsentComment() || document.querySelector("input[data-edited]"))
+      event.preventDefault();
   });
   let timer = 0;
   on("camera", (camera) => {

@@ -1,6 +1,7 @@
 /** Work that is not saved yet. Whatever speaks of it, or leaves the page, first brings in what is being typed. */
 
 import type { Status } from "../model/messages";
+import { hasUnsentComment } from "./comments/composer";
 import { isTyping } from "./dom";
 import { ask, latest, on } from "./worker";
 
@@ -10,10 +11,13 @@ export async function finishTyping(): Promise<void> {
   if (latest.ready !== undefined) await ask("report");
 }
 
-/** Whether an equation or a new attribute is half typed. Only Enter makes an edit of those. */
+/** Whether a comment, an equation or a new attribute is half typed. Only Enter makes an edit of those. */
 export function hasDraft(): boolean {
-  return [...document.querySelectorAll<HTMLInputElement>(".equation input, .adder input")].some(
-    (input) => input.value.trim() !== "",
+  return (
+    hasUnsentComment() ||
+    [...document.querySelectorAll<HTMLInputElement>(".equation input, .adder input")].some(
+      (input) => input.value.trim() !== "",
+    )
   );
 }
 

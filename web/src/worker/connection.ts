@@ -268,7 +268,8 @@ export class Connection {
     else if (!this.ready) state = "opening";
     else if (this.paused || lost) state = "offline";
     else if (this.cutOff) state = "cut-off";
-    const canStore = this.start.readOnly || (this.store !== null && !this.storeFailed);
+    const canStore =
+      (this.start.readOnly && !this.start.canComment) || (this.store !== null && !this.storeFailed);
     const volatile = unsaved > 0 && (this.storing || !canStore);
     const { name: node = null, origin = null } = this.server === null ? {} : this.nodes.known[this.server];
     const { paused, cause, elsewhere } = this;

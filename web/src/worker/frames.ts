@@ -35,6 +35,7 @@ export class Frames {
   private starved = 0;
   private unsurveyed = 0;
   private panelAt = 0;
+  private hasPins = false;
   private restOfPanel = "";
   private readonly wake = new Alarm(() => this.request());
   private lastStart = 0;
@@ -99,6 +100,15 @@ export class Frames {
     else publish("panel", panel);
     this.restOfPanel = rest;
     this.stage.problems.publish();
+    const discussion = this.stage.call("discussion", {});
+    publish("discussion", discussion);
+    if (discussion.open > 0 || this.hasPins) this.publishPins();
+  }
+
+  private publishPins(): void {
+    const pins = this.stage.call("pins", {});
+    this.hasPins = pins.length > 0;
+    publish("pins", pins);
   }
 
   takeTimings() {
@@ -138,6 +148,7 @@ export class Frames {
     this.minimap.draw();
 
     publish("camera", stage.camera);
+    if (changed && this.hasPins) this.publishPins();
     publish("cursor", stage.gesture.cursor);
     publish("hint", stage.gesture.hint ?? "");
     if (isPanelDue || !stage.gesture.busy) publish("bounds", stage.overlay.bounds);

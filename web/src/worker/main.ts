@@ -9,6 +9,7 @@ import { Picture } from "./draw/shapes";
 import { View } from "./draw/view";
 import { watchElsewhere } from "./elsewhere";
 import { Frames } from "./frames";
+import { Commenting } from "./gestures/commenting";
 import { Idle } from "./gestures/idle";
 import { Piping } from "./gestures/piping";
 import { Placing } from "./gestures/placing";
@@ -27,8 +28,10 @@ const handlers: Partial<Requests> = { start };
 async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store | null> {
   const warn = (text: string) => tell("notice", { key: "store", tone: "warning", text });
   try {
-    const store = await Store.open(`loft/${setup.cluster}/${setup.layout}/${setup.user}`, (error) =>
-      warn(`Some edits that this browser had stored cannot be read (${error}).`),
+    const store = await Store.open(
+      `loft/${setup.cluster}/${setup.layout}/${setup.user}`,
+      setup.readOnly,
+      (error) => warn(`Some edits that this browser had stored cannot be read (${error}).`),
     );
     await store.restore(await journal);
     return store;
@@ -47,8 +50,7 @@ async function start(setup: Start): Promise<void> {
     performance.measure("image", { start });
     return new Journal();
   });
-  // A former editor's unsaved edits stay where they are until they can be saved.
-  const store = setup.readOnly ? null : await openStore(setup, journal);
+  const store = setup.readOnly && !setup.canComment ? null : await openStore(setup, journal);
   const [{ memory }] = await Promise.all([wasm, journal]);
   const [seed] = crypto.getRandomValues(new BigUint64Array(1));
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
@@ -71,6 +73,7 @@ async function start(setup: Start): Promise<void> {
   stage.restFor = (tool) => {
     if (tool === "select") return new Idle(stage);
     if (tool === "hand") return { cursor: "grab", cancel: () => stage.rest("select") };
+    if (tool === "comment") return new Commenting(stage);
     return tool === "pipe" ? new Piping(stage) : new Placing(stage, tool);
   };
   connection.isStreaming = () => stage.gesture.busy === true;

@@ -3,6 +3,8 @@
  *
  * Tabs share one store. Each holds the entries that it found at its start and those that it has added, and removes
  * an entry only in the transaction that stores whatever of it is still unsaved.
+ *
+ * A viewer's tab holds only the entries that viewers' tabs have made, so a former editor's edits wait until they can be saved.
  */
 
 import type { Journal } from "loft-wasm";
@@ -12,18 +14,26 @@ const ENTRIES = "unsaved";
 /** Releases up to 0.2.0 moved entries here. They are delivered like any others. */
 const ASIDE = "aside";
 
+/** What the keys of viewers' entries start with. All others are numbers, which sort before any text. */
+const OF_VIEWERS = "viewer/";
+
 type Report = (error: unknown) => void;
 
 export class Store {
   /** Called if the browser's storage is cleared or closed under this tab. */
   onLost = () => {};
   private held: IDBValidKey[] = [];
+  private readonly range: IDBKeyRange | undefined;
+  private readonly tab = `${Date.now()}/${crypto.getRandomValues(new Uint32Array(2))}`;
+  private added = 0;
 
   /** An entry that cannot be read is reported, and left in the store. */
   private constructor(
     private readonly database: IDBDatabase,
+    private readonly isViewer: boolean,
     private readonly report: Report,
   ) {
+    this.range = isViewer ? IDBKeyRange.lowerBound(OF_VIEWERS) : undefined;
     // An open connection would keep a later release's tab from starting.
     database.onversionchange = () => {
       database.close();
@@ -32,12 +42,12 @@ export class Store {
     database.onclose = () => this.onLost();
   }
 
-  static async open(name: string, report: Report): Promise<Store> {
+  static async open(name: string, isViewer: boolean, report: Report): Promise<Store> {
     const request = indexedDB.open(name, 1);
     request.onupgradeneeded = () => {
       for (const name of [ENTRIES, ASIDE]) request.result.createObjectStore(name, { autoIncrement: true });
     };
-    return new Store(await result(request), report);
+    return new Store(await result(request), isViewer, report);
   }
 
   /** Reads every unsaved edit into a journal. */
@@ -49,7 +59,7 @@ export class Store {
   /** The entries that other tabs have added since this one started. */
   async foreign(): Promise<Uint8Array[]> {
     const entries = this.database.transaction(ENTRIES).objectStore(ENTRIES);
-    const [keys, held] = [await result(entries.getAllKeys()), new Set(this.held)];
+    const [keys, held] = [await result(entries.getAllKeys(this.range)), new Set(this.held)];
     return Promise.all(keys.filter((key) => !held.has(key)).map((key) => result(entries.get(key))));
   }
 
@@ -58,7 +68,10 @@ export class Store {
     const transaction = this.change([ENTRIES]);
     const entries = transaction.objectStore(ENTRIES);
     for (const key of replace ? this.held : []) entries.delete(key);
-    const added = entry.length > 0 ? entries.add(entry) : null;
+    const key = this.isViewer
+      ? `${OF_VIEWERS}${this.tab}/${String(++this.added).padStart(9, "0")}`
+      : undefined;
+    const added = entry.length > 0 ? entries.add(entry, key) : null;
     transaction.commit();
     await committed(transaction);
     if (replace) this.held = [];
@@ -82,7 +95,10 @@ export class Store {
   /** Returns the keys of the entries that it could read. */
   private async read(journal: Journal): Promise<IDBValidKey[]> {
     const entries = this.database.transaction(ENTRIES).objectStore(ENTRIES);
-    const [keys, values] = await Promise.all([result(entries.getAllKeys()), result(entries.getAll())]);
+    const [keys, values] = await Promise.all([
+      result(entries.getAllKeys(this.range)),
+      result(entries.getAll(this.range)),
+    ]);
     return keys.filter((_, index) => {
       try {
         journal.add(values[index]);

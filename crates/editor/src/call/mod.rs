@@ -6,9 +6,11 @@
 #[cfg(test)]
 mod typescript;
 
+use loft_comments::{Act, Mention, Sought, Subject, Thread, User};
 use loft_layout::{Request, Sign};
 use serde::{Deserialize, Serialize};
 
+use crate::comments::{Acted, Discussion, FoundThreads, Pin};
 use crate::explain::{Deed, Overlay, Tally, Traced, Why, Wrong, why};
 use crate::figure::{Figure, Symbol};
 use crate::filter::{self, Facet, Rest};
@@ -106,6 +108,15 @@ calls! { |editor, host, layout|
     Problems() -> Vec<Wrong> = editor.survey.listed(editor, layout);
     TakeRemark() -> Option<String> = editor.trouble.remark.take();
     SelectedNames() -> Vec<String> = editor.selection.shapes(layout).iter().map(|it| it.name().into()).collect();
+
+    // Comments.
+    Discussion() -> Discussion = editor.discussion(layout);
+    Pins() -> Vec<Pin> = editor.comments.pins(layout);
+    Threads(sought: Sought) -> FoundThreads = editor.comments.find(layout, &sought);
+    Thread(thread: String) -> Option<Thread> = editor.comments.threads(layout).get(layout, &thread);
+    Mentions(user: String) -> Vec<Mention> = editor.comments.threads(layout).mentions(layout, &user);
+    SubjectAt(at: Point) -> Subject = editor.subject_at(layout, at);
+    Comment(user: User, act: Act) -> Acted = editor.comment(host, &user, &act);
 
     // Pointing things out.
     Hover(at: Option<Point>) -> Option<Hovered> = {

@@ -7,6 +7,7 @@ mod api;
 mod changes;
 mod client;
 mod commands;
+mod comments;
 mod disks;
 mod door;
 mod editing;

@@ -91,7 +91,7 @@ pub async fn nodes(State(node): State<Arc<Node>>, user: User, headers: axum::htt
     let nodes: Vec<_> = node.listing().file.without_missing().nodes.iter().map(describe).collect();
     // The same token, but with the role that it has now. A copy reads its role from its token.
     let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.copy_role(), ..claims }).token);
-    let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
+    let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "may_comment": !user.is_archived, "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
     let (cluster, may_keep) = (&node.cluster.cluster, !node.gate.directory().forbids_stored_copies);
     let mut welcome = json!({"cluster": cluster, "layout": node.cluster.layout, "node": node.name(), "nodes": nodes, "user": user, "may_keep": may_keep});
     if let Some(name) = node.gate.guarded().names.last().filter(|name| **name != node.cluster.layout) {

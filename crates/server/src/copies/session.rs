@@ -340,7 +340,8 @@ impl Session {
         permit.check_level()?;
         let outcome = match op {
             Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
-            _ if let Some(comment) = op.ended_comment() => permit.check_uncomment(comment.writer_number()),
+            Op::Post(_) => permit.check_post(op.commenter()),
+            Op::Unpost { .. } => permit.check_unpost(op.commenter()),
             Op::Freeze(it) if it.mends().is_none() && it.sign.owner != permit.name => {
                 Err(format!("{} cannot freeze in another user's name", permit.name))
             }

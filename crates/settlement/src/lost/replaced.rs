@@ -124,7 +124,8 @@ impl Gestures {
         written: impl Fn(Attr) -> (i64, Priority),
     ) -> Option<Replaced> {
         let (change, role, has_turned) = self.follow(edit);
-        let (here, made) = (edit.priority(), edit.makes_something().then(|| edit.span()));
+        let makes = edit.ops.iter().any(|op| op.makes_something() && !matches!(op, Op::Post(_)));
+        let (here, made) = (edit.priority(), makes.then(|| edit.span()));
         let own_from =
             if change == here { here } else { change.max(*self.firsts.get(&edit.writer).unwrap_or(&here)) };
         self.overdue.extend(is_overdue.then_some((here, (change, role))));

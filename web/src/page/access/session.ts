@@ -22,6 +22,8 @@ export type User = {
   name: string;
   number: number;
   role: Role;
+  /** Nobody may in an archived layout. */
+  may_comment: boolean;
   token: string | null;
   expires_s: number | null;
 };
@@ -39,10 +41,21 @@ export type Welcome = {
 };
 
 /** Known before any panel is built. Until then it allows nothing. */
-export const me: User = { name: "", number: 0, role: "viewer", token: null, expires_s: null };
+export const me: User = {
+  name: "",
+  number: 0,
+  role: "viewer",
+  may_comment: false,
+  token: null,
+  expires_s: null,
+};
 
 export function canEdit(): boolean {
   return me.role !== "viewer" && releaseName() === null;
+}
+
+export function canComment(): boolean {
+  return me.may_comment && releaseName() === null;
 }
 
 /** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */

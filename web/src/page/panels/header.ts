@@ -5,6 +5,7 @@ import { userBadge } from "../access/badge";
 import { releaseName, viewLink } from "../address";
 import { copyLink } from "../clipboard";
 import { commands, travel } from "../commands";
+import { toggleComments } from "../comments/card";
 import { type Child, fill, h } from "../dom";
 import { icon, iconButton } from "../icons";
 import { isDark, toggleTheme, watchTheme } from "../theme";
@@ -49,6 +50,8 @@ export function header(layout: string, ...states: Child[]): HTMLElement[] {
       iconButton("filter", "Filter", toggleFilter, { testid: "filter-open" }),
       releaseName() === null &&
         iconButton("history", "Activity", toggleActivity, { testid: "activity-open" }),
+      releaseName() === null &&
+        iconButton("comment", "Comments", toggleComments, { testid: "comments-toggle" }),
       iconButton("link", "Copy a link to this view", () => copyLink(viewLink(latest.camera as Camera)), {
         testid: "link-view",
       }),

@@ -3,7 +3,8 @@
 import type { Freeze } from "../../model/calls";
 import type { Inbox, Loss, Report } from "../../model/inbox";
 import { count, shown, when } from "../../model/words";
-import { canEdit, me } from "../access/session";
+import { canComment, canEdit, me } from "../access/session";
+import { Mentions } from "../comments/sections";
 import { type Child, fill, h, whenChanged } from "../dom";
 import { icon } from "../icons";
 import { findName } from "../people";
@@ -47,6 +48,7 @@ function sentence(report: Report, who = "A colleague"): string {
 export function inbox(scope: string): [HTMLElement, HTMLElement] {
   let open: Inbox = { count: 0, reports: [] };
   const stored = new StoredLosses(scope, render);
+  const mentions = new Mentions(render);
   const names = new Map<string, Promise<string>>();
   const opener = h("button", {
     type: "button",
@@ -65,13 +67,14 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
   const [rows, rest] = [h("ol"), h("p", { class: "note" })];
   const dismissAll = () => {
     stored.dismiss(stored.reports());
-    send("dismiss", null);
+    mentions.dismissAll();
+    if (canEdit()) send("dismiss", null);
   };
   const header = h(
     "header",
     {},
     h("h2", {}, "Inbox"),
-    canEdit() && button("Dismiss all", dismissAll, { testid: "losses-dismiss" }),
+    canComment() && button("Dismiss all", dismissAll, { testid: "losses-dismiss" }),
     button("Close", () => show(false), { testid: "losses-close" }),
   );
   const breaches = h("ol");
@@ -85,7 +88,7 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
       ),
     ),
   );
-  card.append(header, breaches, rows, rest);
+  card.append(header, breaches, mentions.element, rows, rest);
   /** A row stays in the page while its report does, so that no click or focus is lost when others come and go. */
   let made = new Map<string, HTMLElement>();
 
@@ -177,10 +180,12 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
   function render(): void {
     const earlier = stored.reports();
     const total = open.count + earlier.length + breaches.childElementCount;
-    opener.hidden = total === 0;
-    card.hidden ||= total === 0;
+    opener.hidden = total + mentions.count === 0;
+    card.hidden ||= opener.hidden;
     opener.ariaExpanded = String(!card.hidden);
-    fill(opener, icon("warning"), `${total} lost`);
+    opener.classList.toggle("only-mentions", total === 0);
+    const counts = [total > 0 && `${total} lost`, mentions.count > 0 && count(mentions.count, "mention")];
+    fill(opener, icon(total > 0 ? "warning" : "comment"), counts.filter(Boolean).join(" · "));
     const listed = card.hidden ? [] : [...open.reports, ...earlier].slice(0, LISTED);
     const keyed = listed.map((report) => [JSON.stringify(report), report] as const);
     made = new Map(keyed.map(([key, report]) => [key, made.get(key) ?? row(report)]));

@@ -5,6 +5,7 @@ import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { releaseName, shapeLink } from "../address";
 import { copyLink } from "../clipboard";
+import { commentsSection } from "../comments/sections";
 import { deleteSelection } from "../deleting";
 import { h, whenChanged } from "../dom";
 import { icon, iconButton } from "../icons";
@@ -62,6 +63,7 @@ export function inspector(): HTMLElement {
     canEdit() && recipesSection(),
     constraintsSection(),
     checksSection(),
+    releaseName() === null && commentsSection(),
     releaseName() === null && h("section", {}, h("button", whoMoved, "Who moved this?")),
     releaseName() === null && historySection(),
   ];

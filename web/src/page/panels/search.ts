@@ -1,7 +1,10 @@
-/** Finding shapes by words or by a query, and going to one, selecting all, or filtering by it. */
+/** Finding shapes by words or by a query, and threads by words, and going to one, selecting all, or filtering by it. */
 
-import type { Answer, Found, Rest } from "../../model/calls";
+import type { Answer, Found, Rest, Thread } from "../../model/calls";
 import { count } from "../../model/words";
+import { releaseName } from "../address";
+import { titleOf } from "../comments/acts";
+import { visitThread } from "../comments/card";
 import { fill, h } from "../dom";
 import { setFilter } from "../filter";
 import { icon } from "../icons";
@@ -12,36 +15,62 @@ import { selectMatches } from "./filter";
 
 /** The next page is fetched when the list is scrolled to this near its end. */
 const AHEAD_PX = 400;
+/** They come after the first few shapes. */
+const [LISTED_THREADS, SHAPES_FIRST] = [20, 5];
+
+async function findThreads(words: string): Promise<Answer<"threads">> {
+  if (!words.trim() || releaseName() !== null) return { threads: [], total: 0 };
+  return call("threads", { sought: { on: null, state: null, words } });
+}
 
 export function openSearch(): void {
-  const choices = new Choices<Found>(
+  const choices = new Choices<Found | Thread>(
     "search-result",
-    ({ symbol, name, label, part }) => [
-      icon(symbol),
-      h("b", {}, name),
-      h("span", {}, label),
-      h("code", {}, part),
-    ],
-    ({ name }) => {
+    (it) =>
+      "thread" in it
+        ? [
+            icon("comment"),
+            h("b", {}, titleOf(it.on)),
+            h("span", {}, it.comments[0].text),
+            h("code", {}, it.state),
+          ]
+        : [icon(it.symbol), h("b", {}, it.name), h("span", {}, it.label), h("code", {}, it.part)],
+    (it) => {
       dialog.close();
-      send("goTo", name, true);
+      if ("thread" in it) void visitThread(it.thread);
+      else send("goTo", it.name, true);
     },
   );
   const list = choices.element;
   const summary = h("span", { testid: "search-summary" });
   let [typed, answer]: [string, Answer<"search">] = ["", { found: [], total: 0, query: "", note: null }];
 
+  let [listedShapes, discussed]: [number, Answer<"threads">] = [0, { threads: [], total: 0 }];
+
   /** A search of a large layout takes a while, so only one runs at a time, for the latest text. */
   let searching: Promise<void> | null = null;
   async function search(): Promise<void> {
     do {
-      const skip = typed === input.value ? list.childElementCount : 0;
+      const skip = typed === input.value ? listedShapes : 0;
       typed = input.value;
       answer = await call("search", { query: typed, skip });
-      if (skip > 0) choices.add(answer.found);
-      else choices.show(answer.found);
+      if (skip === 0) discussed = await findThreads(typed);
+      const { found } = answer;
+      listedShapes = skip + found.length;
+      if (skip > 0) choices.add(found);
+      else
+        choices.show([
+          ...found.slice(0, SHAPES_FIRST),
+          ...discussed.threads.slice(0, LISTED_THREADS),
+          ...found.slice(SHAPES_FIRST),
+        ]);
       const { total, note } = answer;
-      fill(summary, total > 0 ? count(total, "shape") : "No shape matches", note && `: ${note}`);
+      fill(
+        summary,
+        total > 0 ? count(total, "shape") : "No shape matches",
+        note && `: ${note}`,
+        discussed.total > 0 && ` · ${count(discussed.total, "thread")}`,
+      );
       footer.hidden = !typed.trim();
       for (const action of actions) action.hidden = total === 0;
     } while (typed !== input.value);
@@ -49,7 +78,7 @@ export function openSearch(): void {
   }
   list.onscroll = () => {
     const isNearEnd = list.scrollTop + list.clientHeight > list.scrollHeight - AHEAD_PX;
-    if (isNearEnd && list.childElementCount < answer.total) searching ??= search();
+    if (isNearEnd && listedShapes < answer.total) searching ??= search();
   };
 
   const withAll = (act: (query: string) => unknown) => async () => {

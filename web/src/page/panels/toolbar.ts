@@ -1,7 +1,7 @@
 /** The palette. */
 
 import type { Tool } from "../../model/messages";
-import { canEdit } from "../access/session";
+import { canComment, canEdit } from "../access/session";
 import { fill, h } from "../dom";
 import { iconButton } from "../icons";
 import { ask, latest, on } from "../worker";
@@ -10,6 +10,7 @@ import { swatches } from "./swatches";
 export const TOOLS: { tool: Tool; label: string; key: string; starts?: true }[] = [
   { tool: "select", label: "Select", key: "V" },
   { tool: "hand", label: "Hand", key: "H" },
+  { tool: "comment", label: "Comment", key: "C" },
   { tool: "pipe", label: "Pipe run", key: "P", starts: true },
   { tool: "valve", label: "Valve", key: "A" },
   { tool: "flange", label: "Flange", key: "F" },
@@ -29,8 +30,10 @@ let system = "";
 /** A tool that the worker has yet to take up. */
 let asked: { tool: Tool } | null = null;
 
+const LOOKING: Tool[] = ["select", "hand", "comment"];
+
 export function chooseTool(tool: Tool): void {
-  if (!canEdit() && tool !== "select" && tool !== "hand") return;
+  if (tool === "comment" ? !canComment() : !canEdit() && !LOOKING.includes(tool)) return;
   const choice = { tool };
   asked = choice;
   void ask("setTool", tool, system).then(() => {
@@ -59,7 +62,7 @@ export function toolbar(): HTMLElement {
   ];
   on("hint", (text) => fill(hint, text));
   on("tool", (chosen) => {
-    options.hidden = chosen === "select" || chosen === "hand";
+    options.hidden = LOOKING.includes(chosen);
     for (const [index, { tool }] of TOOLS.entries()) buttons[index].ariaPressed = String(tool === chosen);
   });
   const groups = buttons.flatMap((button, index) => (TOOLS[index].starts ? [h("hr"), button] : [button]));
@@ -68,6 +71,10 @@ export function toolbar(): HTMLElement {
     { class: "tools" },
     hint,
     options,
-    h("div", { class: "bar", role: "toolbar" }, ...(canEdit() ? groups : groups.slice(0, 2))),
+    h(
+      "div",
+      { class: "bar", role: "toolbar" },
+      ...(canEdit() ? groups : groups.slice(0, canComment() ? 3 : 2)),
+    ),
   );
 }

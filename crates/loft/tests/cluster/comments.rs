@@ -1,0 +1,115 @@
+//! Comments, by the command line and the API, and what nodes allow of them.
+
+use std::path::Path;
+
+use loft_layout::{Layout, Request};
+use serde_json::{Value, json};
+
+use crate::access::{add, run};
+use crate::freezes::forge;
+use crate::harness::{Api, Cluster, Copy, assert_converged, eventually, failure_of, loft};
+
+fn threads(file: &Path, args: &[&str]) -> Value {
+    let listed = run(file, &[&["comment", "list", "--json"], args].concat());
+    serde_json::from_str::<Value>(&listed).unwrap()["threads"].take()
+}
+
+fn start(file: &Path, args: &[&str]) -> String {
+    run(file, &[&["comment", "add"], args].concat()).strip_prefix("started thread ").unwrap().into()
+}
+
+#[test]
+fn a_viewer_comments_and_is_mentioned_and_no_export_or_activity_shows_it() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let ((ann, _), (vic, _)) = (add(&cluster, "ann", "editor"), add(&cluster, "vic", "viewer"));
+    Copy::open(&ann, "a").save_box("A", 100);
+    let seen =
+        |cluster: &Cluster| (Api::at(cluster, "a-1").bytes("export?sync=true"), run(&ann, &["activity"]));
+    let before = seen(&cluster);
+
+    let thread = start(&vic, &["--shape", "A", "@ann too low\n\u{1b}[2Jby far"]);
+    start(&ann, &["--at", "-5,7.25", "A hatch?"]);
+    assert!(run(&ann, &["inbox"]).contains("vic on A: @ann too low"));
+    run(&ann, &["comment", "reply", &thread, "It stays, @vic"]);
+    assert_eq!(run(&ann, &["inbox"]), "no open entries");
+    assert_eq!(run(&vic, &["inbox", "--dismiss-all"]), "dismissed 1");
+    assert_eq!(run(&vic, &["inbox"]), "no open entries");
+    let printed = run(&vic, &["comment", "list", "LOW"]);
+    assert!(
+        printed.contains("It stays") && !printed.contains("hatch") && !printed.contains('\u{1b}'),
+        "{printed}"
+    );
+    run(&vic, &["comment", "resolve", &thread]);
+    assert_eq!(seen(&cluster), before);
+
+    cluster.kill("a-1");
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    let open = threads(&ann, &[]);
+    assert_eq!((&open[0]["on"], &open[1]), (&json!({"place": [-5.0, 7.25]}), &Value::Null));
+    let resolved = &threads(&ann, &["--all", "--shape", "A"])[0];
+    assert_eq!([&resolved["state"], &resolved["comments"][0]["user"]], ["resolved", "vic"]);
+    let api = Api::at(&cluster, "a-1");
+    let next = api.get("comments?limit=1")["next"].take();
+    assert_eq!(api.get(&format!("comments?from={}", next.as_str().unwrap()))["threads"][0]["thread"], next);
+    api.expect(400, "comments", Some(&json!({"op": "start", "text": "on nothing"})));
+    let refusal = failure_of(loft().args(["comment", "delete", &thread, "--cluster"]).arg(&ann));
+    assert!(refusal.contains("only its author"), "{refusal}");
+    run(&cluster.path(), &["comment", "delete", &thread]);
+    assert_eq!(threads(&ann, &["--all", "--shape", "A"])[0]["comments"][0]["user"], "ann");
+}
+
+#[test]
+fn nodes_take_from_a_viewer_only_comments_in_its_own_name() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
+    let (vic, token) = add(&cluster, "vic", "viewer");
+    let thread = start(&cluster.path(), &["--at", "0,0", "Here"]);
+    let layout = Layout::load(&Api::at(&cluster, "a-1").bytes("snapshot")).unwrap();
+    let post = |name: &str| Request::Post { name: name.into(), body: "".into() };
+    let create = Request::Create { shape: "X".into(), kind: "box".into(), values: Vec::new() };
+    for node in &cluster.file.nodes {
+        for (request, cause) in [
+            (post("branches/b/head"), "needs the editor role"),
+            (Request::Batch(vec![post("comments/a/b/vic"), create.clone()]), "needs the editor role"),
+            (post("comments/a/b/admin"), "in another user's name"),
+            (Request::Unpost { name: format!("comments/{thread}/{thread}/admin") }, "only its author"),
+        ] {
+            let answer = forge(&node.address, &token, &layout, &request);
+            assert!(answer.contains(cause), "{request:?}: {answer}");
+        }
+    }
+    let mut copy = Copy::open(&vic, "a");
+    let post = |name| json!({"op": "post", "name": name, "body": ""});
+    assert_eq!(copy.ask(post("branches/b/head"), "refused")["reason"], "read_only");
+    assert_eq!(copy.ask(post("comments/a/b/admin"), "refused")["reason"], "forbidden");
+    copy.save(post("comments/a/b/vic"));
+    assert_eq!(threads(&vic, &[])[0]["comments"][0]["text"], "Here");
+}
+
+#[test]
+fn each_side_of_a_cut_goes_on_with_a_thread() {
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    let thread = start(&cluster.path(), &["--at", "0,0", "Here"]);
+    let sides = ["a-1", "b-1"].map(|node| Api::at(&cluster, node));
+    let state = |api: &Api, query| api.get(&format!("comments{query}"))["threads"][0].take();
+    sides.iter().for_each(|api| assert_eq!(state(api, "?sync=true")["state"], "open"));
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the cut holds", || {
+        sides.iter().all(|it| it.text("digest?sync=true&timeout_ms=500", None).0 != 200)
+    });
+    let acts = [
+        json!({"op": "resolve", "thread": thread}),
+        json!({"op": "reply", "thread": thread, "text": "Wait"}),
+    ];
+    for (api, act) in sides.iter().zip(acts) {
+        api.post("edits", &api.post("comments", &act));
+    }
+    assert_eq!(
+        [&state(&sides[0], "")["state"], &state(&sides[1], "")["comments"][1]["text"]],
+        ["resolved", "Wait"]
+    );
+    cluster.cut(&[]);
+    assert_converged(&mut [cluster.copy("a"), cluster.copy("b")]);
+    let [one, other] = sides.map(|api| state(&api, "?sync=true"));
+    assert_eq!((&one["state"], &one), (&json!("open"), &other));
+}

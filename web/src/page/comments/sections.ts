@@ -1,0 +1,105 @@
+/** What other panels show of comments. */
+
+import type { Mention, Thread } from "../../model/calls";
+import { when } from "../../model/words";
+import { canComment, me } from "../access/session";
+import { fill, h, whenChanged } from "../dom";
+import { button } from "../panels/dialog";
+import { toast } from "../panels/toasts";
+import { call, latest, on } from "../worker";
+import { act, titleOf } from "./acts";
+import { discuss, showThread, threadRow, visitThread } from "./card";
+
+const LISTED_MENTIONS = 50;
+
+/** Until a layout has had a thread, nothing need be asked. */
+const hasThreads = () => Boolean(latest.discussion?.version);
+
+/** The inspector's list of the selected shape's open threads. */
+export function commentsSection(): HTMLElement {
+  const section = h("section", { class: "shape-threads", hidden: true });
+  let selected: string | undefined;
+  const show = whenChanged(section, ([shape, threads]: [string, Thread[]]) => {
+    const open = threads.filter(({ state }) => state === "open");
+    const link = {
+      type: "button",
+      class: "link",
+      testid: "comment-on",
+      on: { click: () => discuss({ shape }) },
+    };
+    const resolved = threads.length > open.length ? ` (${threads.length - open.length} resolved)` : "";
+    return [...open.map((it) => threadRow(it, showThread)), h("button", link, `Comment${resolved}`)];
+  });
+  async function update(): Promise<void> {
+    const shape = selected;
+    section.hidden = shape === undefined;
+    if (shape === undefined) return;
+    const sought = { on: { shape }, state: null, words: "" };
+    show([shape, hasThreads() ? (await call("threads", { sought })).threads : []]);
+  }
+  on("discussion", update);
+  on("panel", ({ shape }) => {
+    if (shape?.name === selected) return;
+    selected = shape?.name;
+    void update();
+  });
+  return section;
+}
+
+/** The button that opens a branch's threads, and counts the open ones. */
+export function branchComments(branch: string): HTMLElement {
+  const opener = button("Comments", () => discuss({ branch }), { testid: "branch-comments" });
+  on("discussion", async () => {
+    const { total } = await call("threads", { sought: { on: { branch }, state: "open", words: "" } });
+    fill(opener, total > 0 ? `Comments (${total})` : "Comments");
+  });
+  return opener;
+}
+
+/** The inbox's list of mentions. */
+export class Mentions {
+  readonly element = h("ol");
+  private all: Mention[] | null = null;
+
+  constructor(changed: () => void) {
+    const show = whenChanged(this.element, (all: Mention[]) => all.map(mentionRow));
+    on("discussion", async () => {
+      const all = hasThreads() ? await call("mentions", { user: me.name }) : [];
+      const known = this.all && new Set(this.all.map(({ comment }) => comment));
+      const news = known && all.find(({ comment, user }) => !known.has(comment) && user !== me.name);
+      if (news) toast({ key: "mention", text: sentence(news) }, ["Show", () => visitThread(news.thread)]);
+      this.all = all;
+      show(all.slice(0, LISTED_MENTIONS));
+      changed();
+    });
+  }
+
+  get count(): number {
+    return this.all?.length ?? 0;
+  }
+
+  dismissAll(): void {
+    for (const { thread } of this.all ?? []) void act({ op: "dismiss", thread });
+  }
+}
+
+function sentence({ user, on }: Mention): string {
+  return `${user} mentioned you on ${titleOf(on)}.`;
+}
+
+function mentionRow(mention: Mention): HTMLElement {
+  const { thread, text, time_ms } = mention;
+  return h(
+    "li",
+    { testid: "mention" },
+    h("p", {}, sentence(mention)),
+    h("blockquote", { dir: "auto" }, text),
+    h(
+      "footer",
+      {},
+      h("time", {}, when(time_ms)),
+      button("Show", () => visitThread(thread), { testid: "mention-show" }),
+      canComment() && button("Dismiss", () => act({ op: "dismiss", thread }), { testid: "mention-dismiss" }),
+    ),
+  );
+}

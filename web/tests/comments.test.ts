@@ -1,0 +1,81 @@
+/** Threads of comments: starting, following, finding and resolving them, as an editor and as a viewer. */
+
+import assert from "node:assert/strict";
+import { box, scenario } from "./harness/scenario";
+import type { Tab } from "./harness/tab";
+import { addUser, openAs, pageAt } from "./harness/users";
+import { becomes } from "./harness/wait";
+
+const layout = [box("A", 450, 150), box("B", 700, 400)];
+const MARKUP = "<img src=x onerror=alert(1)> **too low**";
+
+/** The point that each pin marks. */
+async function pinned(tab: Tab): Promise<string[]> {
+  return (await tab.the("pin").evaluateAll((pins) => pins.map((pin) => pin.style.translate))).sort();
+}
+
+async function comment(tab: Tab, place: Parameters<Tab["click"]>[0], text: string): Promise<void> {
+  await tab.the("tool-comment").click();
+  await tab.click(place);
+  await tab.says("comment-send", /Comment/);
+  await tab.enter("comment-text", text);
+  await tab.the("thread-resolve").waitFor();
+}
+
+scenario(
+  "a thread follows its shape, stays text, is found, and is resolved",
+  { layout },
+  async ({ ann, bob }) => {
+    await comment(ann, "A", MARKUP);
+    await comment(ann, [600, 600], "Room for a hatch?");
+    await becomes(() => pinned(bob), ["490px 180px", "600px 600px"]);
+    await bob.move("A", [0, 100]);
+    await becomes(() => pinned(ann), ["490px 280px", "600px 600px"]);
+    await bob.press("Delete");
+    await becomes(() => pinned(ann), ["490px 180px", "600px 600px"]);
+    await bob.undo();
+    await becomes(() => pinned(ann), ["490px 280px", "600px 600px"]);
+
+    await bob.the("search-open").click();
+    await bob.enter("search", "TOO low");
+    await becomes(() => bob.the("comment").locator("p").allTextContents(), [MARKUP]);
+    assert.equal(await bob.the("comments").locator("img").count(), 0);
+    await bob.enter("comment-text", "Raised");
+    await bob.the("thread-resolve").click();
+    await becomes(() => pinned(ann), ["600px 600px"]);
+
+    await ann.the("comment-delete").click();
+    await ann.the("confirm").click();
+    await becomes(() => pinned(ann), []);
+    await ann.the("comments-back").click();
+    await ann.the("comments-resolved").click();
+    await ann.says("comments", /too low.*Resolved · 2 comments/s);
+  },
+);
+
+scenario("a viewer's offline comment outlasts its tab, and mentions an editor", { layout }, async (scene) => {
+  const { ann, bob, cluster } = scene;
+  await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Åse Berg", "viewer"));
+  await openAs(bob, pageAt(cluster, 1), await addUser(cluster, "Bob", "editor"));
+  await ann.setOnline(false);
+  await comment(ann, "B", "@bob is this welded?");
+  await ann.stored();
+  await ann.page.reload();
+  await ann.opened();
+  await becomes(() => ann.the("pin").count(), 1);
+  await ann.setOnline(true);
+
+  await bob.says("losses-open", /^1 mention$/);
+  await bob.the("losses-open").click();
+  await bob.says("mention", /Åse Berg mentioned you on B.*is this welded/s);
+  await bob.the("mention-show").click();
+  await bob.says("comment", /Åse Berg/);
+  assert.equal(await bob.the("comment-delete").count(), 0);
+  await bob.enter("comment-text", "Yes, @Åse Berg.");
+  await bob.the("losses-open").waitFor({ state: "hidden" });
+
+  await ann.the("losses-open").click();
+  await ann.the("mention-dismiss").click();
+  await ann.the("losses-open").waitFor({ state: "hidden" });
+  await ann.is("saved");
+});
