@@ -26,6 +26,7 @@ paths:
           description: An attribute, such as `V1.x`, `V1.right` or `'P-101'.y1`. Repeat it for more.
           schema: { type: array, minItems: 1, items: { type: string } }
           example: [V1.x, V1.label]
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -48,6 +49,7 @@ paths:
       summary: The ids of all the shapes that match a query, oldest first
       parameters:
         - { name: where, in: query, required: true, example: kind = pipe and bore >= 100, schema: { type: string } }
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -74,6 +76,7 @@ paths:
         - { name: kind, in: query, description: Only shapes of this kind., schema: { type: string } }
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -96,6 +99,7 @@ paths:
       summary: One shape
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -115,6 +119,7 @@ paths:
         - { name: shape, in: query, description: Only those that name this shape., schema: { type: string } }
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -137,6 +142,7 @@ paths:
       summary: One constraint. A rejected definition leaves none
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -156,6 +162,7 @@ paths:
         - { name: shape, in: query, description: Only those that name this shape., schema: { type: string } }
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -178,6 +185,7 @@ paths:
       summary: One check
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -330,6 +338,78 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200": { $ref: "#/components/responses/Accepted" }
+        default: { $ref: "#/components/responses/Refused" }
+
+  /branches:
+    get:
+      operationId: listBranches
+      summary: Every branch, by name
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The branches.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [branches]
+                properties:
+                  branches: { type: array, items: { $ref: "#/components/schemas/Branch" } }
+        default: { $ref: "#/components/responses/Refused" }
+  /branches/{name}:
+    get:
+      operationId: compareBranch
+      summary: What a branch would change, the problems that it would make, and where it clashes
+      parameters:
+        - $ref: "#/components/parameters/branchName"
+        - $ref: "#/components/parameters/listed"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/BranchCompared" }
+        default: { $ref: "#/components/responses/Refused" }
+    put:
+      operationId: createBranch
+      summary: Start a branch. For editors
+      parameters:
+        - $ref: "#/components/parameters/branchName"
+        - { name: note, in: query, description: What it is for., schema: { type: string } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Accepted" }
+        default: { $ref: "#/components/responses/Refused" }
+    delete:
+      operationId: discardBranch
+      summary: Throw a branch away. For editors
+      parameters:
+        - $ref: "#/components/parameters/branchName"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Accepted" }
+        default: { $ref: "#/components/responses/Refused" }
+  /branches/{name}/publish:
+    post:
+      operationId: publishBranch
+      summary: Make a branch's changes as one edit, end the branch, and wait for the verdicts. For editors
+      description: It can be repeated at any server. Once the branch is published, the outcome is `repeated`.
+      parameters:
+        - $ref: "#/components/parameters/branchName"
+        - { name: version, in: query, description: The answer is 409 if the branch's is no longer this., schema: { type: string } }
+        - $ref: "#/components/parameters/confirmed"
+        - $ref: "#/components/parameters/listed"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/sync"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200": { $ref: "#/components/responses/BranchCompared" }
         default: { $ref: "#/components/responses/Refused" }
 
   /digest:
@@ -1106,6 +1186,8 @@ components:
       schema: { type: string, minLength: 1 }
       example: V1
     release: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/ReleaseName" } }
+    branch: { name: branch, in: query, description: A branch to go by in place of the live layout., schema: { type: string } }
+    branchName: { name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }
     freeze: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
     after:
       name: after
@@ -1146,6 +1228,20 @@ components:
       schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 }
 
   responses:
+    BranchCompared:
+      description: The fields of a `Branch` and those of a `Planned` answer, unless the outcome is `repeated`, and these.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [outcome]
+            properties:
+              outcome: { enum: [ready, ask, blocked, nothing, repeated] }
+              problem_count: { type: integer }
+              problems: { type: array, description: Those that the live layout lacks., items: { $ref: "#/components/schemas/Problem" } }
+              published: { type: boolean }
+              edit: { $ref: "#/components/schemas/EditId" }
+              rejected: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
     Planned:
       description: What the edit would do. Nothing has changed.
       content:
@@ -1289,6 +1385,17 @@ components:
         shapes: { type: array, items: { type: string }, description: The shapes concerned. }
         message: { type: string }
 
+    Branch:
+      type: object
+      required: [name, note, owner, steps, changed_by, changed_ms, version]
+      properties:
+        name: { type: string }
+        note: { type: string }
+        owner: { type: string }
+        steps: { type: integer }
+        changed_by: { type: string }
+        changed_ms: { type: integer }
+        version: { type: string, description: It changes with its steps. }
     Freeze:
       type: object
       required: [freeze, owner, note, state, time_ms, shapes, breaches]

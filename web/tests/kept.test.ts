@@ -130,7 +130,7 @@ test("a day's offline work survives a killed browser, and merges", {
   assert.equal(await ann.digest(), await colleague.digest());
   await ann.has({ ...work, "B.x": 750 });
   await ann.is("saved");
-  assert.equal(await ann.latest("unconfirmed"), undefined);
+  assert.equal(await ann.latest("shelved"), undefined);
   assert.deepEqual(faults.flat(), []);
 });
 

@@ -73,7 +73,7 @@ scenario(
     await bob.has({ "A.x": 500, "A.y": 250 });
     assert.equal((await next.latest("status")).shapes, 2);
     assert.doesNotMatch(await flushedValues(next), /"lines"/);
-    assert.equal(await next.the("left-out").count(), 0);
+    assert.equal(await next.latest("shelved"), undefined);
   },
 );
 
@@ -120,7 +120,9 @@ scenario(
     await holder.close().catch(() => {});
 
     const next = await openTab(0);
-    await next.says("left-out", /^1 change may not have been saved[\s\S]*On a lost shape/);
+    await next.choose("branches");
+    await next.the("branch-open").click();
+    await next.says("review", /On a lost shape/);
   },
 );
 

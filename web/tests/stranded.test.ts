@@ -3,12 +3,12 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { box, scenario } from "./harness/scenario";
-import { eventually } from "./harness/wait";
+import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 
 scenario(
-  "stranded tabs say so, and their unsaved edits are saved or listed",
+  "stranded tabs say so, and their unsaved edits are saved or put on a branch",
   { layout },
   async ({ ann, bob, cluster }) => {
     const goBack = await cluster.keepState();
@@ -38,48 +38,56 @@ scenario(
     ]);
     assert.match(readFileSync(await file.path(), "utf8"), /"shape":"Lost".*On a lost shape/);
     await ann.the("stranded-reopen").click();
-    await ann.says("left-out", /changes may not have been saved[\s\S]*label = "On a lost shape"[\s\S]*"A.x"/);
+    await ann.wasTold(/kept on the branch unsaved-/);
     for (const tab of [ann, bob])
       await tab.has({ "A.x": 450, "B.x": 750, "B.label": "From Bob", "Lost.x": null });
 
-    // The list outlasts the tab, and the edits take effect only once.
+    // The branch outlasts the tab, and the edits take effect only once.
     await bob.select("B");
     await bob.enter("attr-x", "800");
     await bob.sync();
     await ann.page.reload();
     await ann.opened();
-    await ann.says("left-out", /On a lost shape/);
-    await ann.the("left-out-dismiss").click();
+    await ann.choose("branches");
+    await ann.the("branch-open").click();
+    await ann.says("review", /changes 1 shape[\s\S]*label cannot become "On a lost shape"/);
+    await ann.the("review-publish").click();
+    await bob.has({ "A.x": 500 });
     await ann.sync();
     await ann.has({ "B.x": 800 });
   },
 );
 
-scenario("a download has the edits that are set aside", { layout }, async ({ ann, bob, cluster }) => {
-  const goBack = await cluster.keepState();
-  await (await cluster.native(2)).ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
-  await ann.page.close();
-  await bob.sync();
-  await bob.setOnline(false);
-  await bob.select("B");
-  await bob.enter("attr-label", "From Bob");
-  await bob.stored();
-  await goBack();
-  for (const site of [0, 1]) await (await cluster.native(site)).digest();
-  const [{ name }] = cluster.at(2);
-  await cluster.kill(name);
-  await bob.page.reload();
-  await bob.wasTold(/out of sight/);
-  await bob.opened();
-  await bob.setOnline(true);
+scenario(
+  "a branch has the edits that are set aside, until they are sent",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    const goBack = await cluster.keepState();
+    await (await cluster.native(2)).ask({ op: "create", ...box("Lost", 450, 400) }, "saved");
+    await ann.page.close();
+    await bob.sync();
+    await bob.setOnline(false);
+    await bob.select("B");
+    await bob.enter("attr-label", "From Bob");
+    await bob.stored();
+    await goBack();
+    for (const site of [0, 1]) await (await cluster.native(site)).digest();
+    const [{ name }] = cluster.at(2);
+    await cluster.kill(name);
+    await bob.page.reload();
+    await bob.wasTold(/out of sight/);
+    await bob.opened();
+    await bob.setOnline(true);
 
-  const files = new Map<string, Promise<string>>();
-  bob.page.on("download", (file) => files.set(file.suggestedFilename(), file.path()));
-  await bob.the("status").click();
-  await bob.the("download-copy").click();
-  await eventually(() => assert.deepEqual([...files.keys()].sort(), ["main-set-aside.txt", "main.jsonl"]));
-  const lines = readFileSync((await files.get("main-set-aside.txt")) ?? "", "utf8");
-  assert.equal(lines, '{"op":"set","values":{"B.label":"From Bob"}}\n');
-  await cluster.restart(name);
-  await bob.has({ "B.label": "From Bob" });
-});
+    await bob.has({ "B.label": "" });
+    await bob.choose("branches");
+    await bob.the("branch-open").click();
+    await bob.has({ "B.label": "From Bob" });
+    await bob.the("status").click();
+    const [file] = await Promise.all([bob.page.waitForEvent("download"), bob.the("download-copy").click()]);
+    assert.match(readFileSync(await file.path(), "utf8"), /"shape":"B".*From Bob/);
+    await cluster.restart(name);
+    await becomes(() => bob.latest("branches"), { current: null, all: [] });
+    await bob.has({ "B.label": "From Bob" });
+  },
+);

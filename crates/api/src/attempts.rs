@@ -92,12 +92,26 @@ pub(crate) enum Outcome {
     Repeated(Option<Outline>),
 }
 
-/// A request to import a file.
-pub(crate) struct Import {
+/// A request to import a file, or to publish a branch.
+pub(crate) struct Once {
     pub request: blake3::Hash,
     /// The user's writers that had edits in the layout which the file was fitted to.
     pub seen: BTreeSet<Writer>,
+    pub waits: Waits,
 }
+
+/// What a request that times out says it was waiting for.
+#[derive(Clone, Copy)]
+pub(crate) struct Waits {
+    pub earlier: &'static str,
+    pub saving: &'static str,
+}
+
+pub(crate) const IMPORT_WAITS: Waits = Waits {
+    earlier: "an earlier try of this import, which may yet be saved. Repeat the request when all servers are running, or \
+              use a new `key` to import the file whatever becomes of that try",
+    saving: "the import to be saved. It may yet be: repeat the request",
+};
 
 /// The answer to a repeat that would have changed something.
 pub(crate) fn repeated() -> Problem {
@@ -107,7 +121,7 @@ pub(crate) fn repeated() -> Problem {
         .with(|event| event.field("imported", &true))
 }
 
-impl Import {
+impl Once {
     /// Whether this server has heard of an earlier try. That needs no arbiter.
     pub fn is_known(&self, live: &Live) -> bool {
         attempts(live.record(IMPORTS_KEY).as_deref()).iter().any(|it| it.request == shortened(self.request))
@@ -119,16 +133,14 @@ impl Import {
         live: &Live,
         call: &Call,
         intent: Intent<'_>,
-        (delivery, room): (Option<Delivery>, SemaphorePermit<'static>),
+        (delivery, room): (Option<Delivery>, Option<SemaphorePermit<'static>>),
     ) -> Result<Outcome, Problem> {
-        let awaited = "an earlier try of this import, which may yet be saved. Repeat the request when all \
-                       servers are running, or use a new `key` to import the file whatever becomes of that try";
+        let Waits { earlier: awaited, saving } = self.waits;
         let mut claim =
             call.in_time("the arbiter. Nothing has changed", self.claim(live, call, intent, None)).await?;
         loop {
             let earlier = match claim {
                 Claim::Send { draft, _note } => {
-                    let saving = "the import to be saved. It may yet be: repeat the request";
                     call.in_time(saving, live.save(&draft)).await?;
                     if let Some(delivery) = delivery {
                         // It goes on if the caller does not wait, or no repeat with the same patience could finish it.

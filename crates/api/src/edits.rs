@@ -32,9 +32,15 @@ pub async fn draft(
     let request = loft_formats::parse_edit(&text);
     call.user.require_for_edit(|| request.as_ref().is_ok_and(Request::only_comments))?;
     let request = request?;
+    let branch = call.take_text("branch")?;
     catch_up(&live, &mut call).await?;
     let drafting = async {
         let permit = live.permit(&call.user);
+        if let Some(branch) = branch {
+            crate::branches::check_allowed(&live, &call)?;
+            let step = move |layout: &mut _| Ok((crate::branches::step(layout, &branch, &request)?, ()));
+            return Ok(live.draft_with(call.user.author, step).await?.0);
+        }
         let request = match loft_authoring::needs_signing(&request) {
             true => live.read(move |layout| crate::freezes::signed(layout, &request, &permit)).await??,
             false => request,

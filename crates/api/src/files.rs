@@ -23,7 +23,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 
-use crate::attempts::{Import, Intent, Outcome, repeated};
+use crate::attempts::{IMPORT_WAITS, Intent, Once, Outcome, repeated};
 use crate::call::{Answer, Call};
 use crate::live::Rest;
 use crate::problem::Json;
@@ -240,7 +240,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     });
     drop(turn);
 
-    let import = Import { request: request.finalize(), seen };
+    let import = Once { request: request.finalize(), seen, waits: IMPORT_WAITS };
     let intent = match &first_try {
         Ok(FirstTry::Saves(_, draft)) => Some(Intent::Save(draft)),
         _ if is_preview => None,
@@ -251,7 +251,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         _ => Some(Intent::Leave),
     };
     let outcome = match intent {
-        Some(intent) => import.run(&live, &call, intent, (delivery, room)).await?,
+        Some(intent) => import.run(&live, &call, intent, (delivery, Some(room))).await?,
         None => Outcome::Unsent,
     };
     let rejected = call.in_time("verdicts. The import is saved", rejected(&live, &outcome)).await?;

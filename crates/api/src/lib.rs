@@ -4,6 +4,7 @@
 //! hands edits to the server as a copy would. So the API holds no layout, thread or connection between requests.
 
 mod attempts;
+mod branches;
 mod call;
 mod comments;
 mod delivery;

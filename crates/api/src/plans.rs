@@ -55,7 +55,7 @@ impl Planning {
             (false, true) => Form::Request,
             (false, false) => Form::Draft,
         };
-        let limit = call.take_number("limit", 0..=1_000_000)?.unwrap_or(DEFAULT_LISTED) as usize;
+        let limit = take_limit(call)?;
         Ok(Self { seal, form, is_confirmed: call.take_flag("yes")?, limit })
     }
 
@@ -68,14 +68,9 @@ impl Planning {
     ) -> Answer {
         let working = live.draft_if(call.user.author, move |layout| {
             let plan = plan(layout)?;
-            let (outcome, form) = match (plan.requests.is_empty(), plan.questions.is_empty()) {
-                (true, true) => ("nothing", Form::Withheld),
-                (true, false) => ("blocked", Form::Withheld),
-                (false, false) if !self.is_confirmed => ("ask", Form::Withheld),
-                (false, _) => ("ready", self.form),
-            };
-            let answer = describe(&plan, outcome, self.limit);
-            Ok(match form {
+            let outcome = outcome_of(&plan, self.is_confirmed);
+            let answer = describe(ObjectWriter::default(), &plan, outcome, self.limit);
+            Ok(match if outcome == "ready" { self.form } else { Form::Withheld } {
                 Form::Draft => (Some(Request::Batch(plan.requests)), answer),
                 Form::Request => (None, answer.field("request", &for_editor(layout, plan.requests))),
                 Form::Withheld => (None, answer),
@@ -99,13 +94,27 @@ fn for_editor(layout: &Layout, items: Vec<Request>) -> String {
     serde_json::to_string(&(Request::Batch(items), found)).expect("it is plain data")
 }
 
-fn describe(plan: &Plan, outcome: &str, limit: usize) -> ObjectWriter {
+/// Takes the most questions, and the most shapes, to list.
+pub(crate) fn take_limit(call: &mut Call) -> Result<usize, Problem> {
+    Ok(call.take_number("limit", 0..=1_000_000)?.unwrap_or(DEFAULT_LISTED) as usize)
+}
+
+pub(crate) fn outcome_of(plan: &Plan, is_confirmed: bool) -> &'static str {
+    match (plan.requests.is_empty(), plan.questions.is_empty()) {
+        (true, true) => "nothing",
+        (true, false) => "blocked",
+        (false, false) if !is_confirmed => "ask",
+        (false, _) => "ready",
+    }
+}
+
+pub(crate) fn describe(answer: ObjectWriter, plan: &Plan, outcome: &str, limit: usize) -> ObjectWriter {
     let count = |did| plan.deeds.iter().filter(|it| it.did == did).count();
     let list = |items: Vec<String>| format!("[{}]", items.join(","));
     let question = |it: &Question| {
         ObjectWriter::default().field("kind", it.doubt.as_str()).field("message", &it.message).finish()
     };
-    ObjectWriter::default()
+    answer
         .field("outcome", outcome)
         .field("created", &count(Did::Create))
         .field("altered", &count(Did::Alter))

@@ -9,6 +9,7 @@ use loft_layout::{CheckView, ConstraintView, Id, Layout, Reason, ShapeView};
 use loft_piping::{CheckPiping, LayoutPiping};
 use loft_query::Query;
 
+use crate::branches::on_branch;
 use crate::call::{Answer, Call};
 use crate::draft::EditId;
 use crate::problem::Json;
@@ -67,8 +68,15 @@ pub(crate) async fn answer(
     mut call: Call,
     read: impl FnOnce(&Layout) -> Result<ObjectWriter, Problem> + Send + 'static,
 ) -> Answer {
+    let branch = call.take_text("branch")?;
     catch_up(&live, &mut call).await?;
-    call.in_time("the layout, which is busy", live.read(read)).await?.map(Json)
+    let reading = async {
+        match branch {
+            None => live.read(read).await,
+            branch => live.with_copy(move |layout| on_branch(layout, branch, read)?).await,
+        }
+    };
+    call.in_time("the layout, which is busy", reading).await?.map(Json)
 }
 
 /// The same for a read with a query. A slow one works on a clone, so that it holds nobody up.
@@ -81,10 +89,10 @@ async fn answer_query(
     if query.is_quick() {
         return answer(live, call, move |layout| Ok(read(layout, &query))).await;
     }
+    let branch = call.take_text("branch")?;
     catch_up(&live, &mut call).await?;
-    call.in_time("the query to be answered", live.with_copy(move |layout| read(layout, &query)))
-        .await
-        .map(Json)
+    let reading = live.with_copy(move |layout| on_branch(layout, branch, |it| read(it, &query)));
+    call.in_time("the query to be answered", reading).await?.map(Json)
 }
 
 pub(crate) fn unknown(what: &str, name: &str) -> Problem {

@@ -8,7 +8,7 @@ use loft_cluster::ClusterFile;
 
 use crate::draft::Seal;
 use crate::oversight::{Users, oversee};
-use crate::{Live, comments, edits, files, freezes, inbox, reads};
+use crate::{Live, branches, comments, edits, files, freezes, inbox, reads};
 
 /// It names no address or layout, so it is the same for every cluster, and no secret.
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -41,6 +41,12 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
             get(freezes::one).put(freezes::freeze).delete(freezes::thaw),
         )
         .route("/layouts/{layout}/freezes/{name}/mend", post(freezes::mend))
+        .route("/layouts/{layout}/branches", get(branches::list))
+        .route(
+            "/layouts/{layout}/branches/{name}",
+            get(branches::compare).put(branches::create).delete(branches::discard),
+        )
+        .route("/layouts/{layout}/branches/{name}/publish", post(branches::publish))
         .route("/layouts/{layout}/export", get(files::export))
         .route("/layouts/{layout}/snapshot", get(files::snapshot))
         .route("/layouts/{layout}/import", post(files::import))

@@ -13,6 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, Result, bail};
 use futures_util::FutureExt;
 use loft_authoring::Restoration;
+use loft_branch::Branch;
 use loft_cluster::{ClusterFile, Node};
 use loft_copy::{Action, Applied, Config, Event, LocalCopy, Owner, Report, SleepClock, Store};
 use loft_layout::{Layout, Reason, Refusal, Request, Verdict, Writer, WrittenBy};
@@ -47,6 +48,7 @@ const PASSING: [StatusCode; 4] = [
 ];
 /// How often all servers are asked, each time after a sync, before their refusal stands.
 const FETCH_ROUNDS: usize = 8;
+const BRANCH_PATIENCE: Duration = Duration::from_secs(3);
 const FETCH_PAUSE: Duration = Duration::from_millis(250);
 
 /// How to open a [`Client`].
@@ -58,6 +60,10 @@ pub struct Options {
     pub report_applied: bool,
     /// Whether the [inbox](Client::inbox) is the user's, and not only that of this client and its folder.
     pub has_users_inbox: bool,
+    /// The branch to read and edit, in place of the live layout.
+    pub branch: Option<String>,
+    /// Whether edits that cannot be sent are [kept on a branch](Event::Shelved).
+    pub shelves: bool,
     /// Opening fails once every attempt to reach a server has failed for this long.
     pub open_timeout: Duration,
     /// The least time between background digest checks.
@@ -70,6 +76,8 @@ impl Default for Options {
             dir: None,
             report_applied: false,
             has_users_inbox: false,
+            branch: None,
+            shelves: false,
             open_timeout: Duration::from_secs(60),
             check_interval: Duration::from_micros(Config::CHECK_INTERVAL_US),
         }
@@ -116,6 +124,7 @@ impl Client {
         (config.relays, config.far) = (relays, nodes.len() - near);
         config.journal = options.dir.is_some();
         config.report_applied = options.report_applied;
+        config.shelves = options.shelves;
         config.has_users_inbox = options.has_users_inbox;
         config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);
         let (folder, copy) = match &options.dir {
@@ -156,6 +165,10 @@ impl Client {
             client.given.recall(memos.noted());
             client.has_input = true;
         }
+        if let Some(name) = &options.branch {
+            client.await_branch(name).await?;
+            client.copy.go_to_branch(client.now_us(), Some(name))?;
+        }
         Ok(client)
     }
 
@@ -172,7 +185,10 @@ impl Client {
     pub fn edit_as_shown(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
         self.copy.handle_sleep_clock(uptime());
-        let applied = self.copy.edit(self.now_us(), request)?;
+        let applied = match self.copy.edit_branch(request).transpose()? {
+            Some(()) => self.copy.post_step(self.now_us()).expect("the edit has opened a step")?,
+            None => self.copy.edit(self.now_us(), request)?,
+        };
         self.memos.iter_mut().for_each(|memos| memos.note_edit(applied.ticket));
         Ok(applied)
     }
@@ -354,9 +370,9 @@ impl Client {
         outcome
     }
 
-    /// The layout, solved.
+    /// The layout, solved, with its [branch](Options::branch) on top.
     pub fn layout(&self) -> &Layout {
-        self.copy.layout()
+        self.copy.shown()
     }
 
     /// If the layout was opened from the folder alone, when that was last brought up to date.
@@ -415,6 +431,17 @@ impl Client {
                 _ => {}
             }
         }
+    }
+
+    /// A branch that is not here may be on its way from another site. Events meanwhile are kept.
+    async fn await_branch(&mut self, name: &str) -> Result<()> {
+        let arrival = async {
+            while !Branch::of(self.copy.layout(), name).is_open() {
+                self.step().await?;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(BRANCH_PATIENCE, arrival).await.unwrap_or(Ok(()))
     }
 
     /// Takes in what has arrived while the layout was loading, and waits for nothing more. Its events are kept.

@@ -52,10 +52,9 @@ impl Anchor {
                 Ok(Self::Place { at_um: at.map(|mm| (mm * UM_PER_MM).round() as i64) })
             }
             Subject::Place(_) => Err(Refusal::new(Reason::Limit, "the place is out of range")),
-            Subject::Branch(name) => match layout.post(&format!("branches/{name}/head")) {
-                Some(_) => Ok(Self::Branch { name: name.clone() }),
-                None => Err(unknown("branch", name)),
-            },
+            Subject::Branch(name) => {
+                loft_branch::Branch::open(layout, name).map(|_| Self::Branch { name: name.clone() })
+            }
         }
     }
 

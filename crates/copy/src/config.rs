@@ -34,6 +34,8 @@ pub struct Config {
     /// Whether the inbox is the user's, and not only that of this copy's writers and of those that it
     /// [recalls](crate::LocalCopy::recall). Many people may share the cluster's secret, so with that it never is.
     pub has_users_inbox: bool,
+    /// Whether edits that cannot be sent are [kept on a branch](crate::Event::Shelved), as they are for a person.
+    pub shelves: bool,
     /// A server that sends nothing for this long is left for another.
     pub silence_us: u64,
     /// So is one that takes this long to answer a hello or to save an edit.
@@ -80,6 +82,7 @@ impl Config {
             send_unstored: false,
             report_applied: false,
             has_undo: false,
+            shelves: false,
             has_users_inbox: false,
             silence_us: 100_000,
             stall_us: 150_000,

@@ -47,6 +47,8 @@ pub struct LocalCopy {
     pub(crate) outbox: Outbox,
     pub(crate) own: Own,
     author: Author,
+    pub(crate) on_branch: Option<Box<crate::branch::OnBranch>>,
+    pub(crate) shelving: crate::shelving::Shelving,
     pub(crate) inbox: Inbox,
     pub(crate) telling: Telling,
     pub(crate) syncs: Syncs,
@@ -119,6 +121,8 @@ impl LocalCopy {
             own: Own::new(outbox.writers()),
             outbox,
             author: Author::default(),
+            on_branch: None,
+            shelving: Default::default(),
             inbox: Inbox::new(config.inbox_user()),
             telling: Telling::default(),
             syncs: Syncs::default(),
@@ -178,6 +182,7 @@ impl LocalCopy {
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());
         self.note_own(&authored.edit, ticket);
+        self.show_on_branch(std::slice::from_ref(&authored.edit));
         self.last_seq = authored.edit.seq;
         self.tidy_us = now_us + TIDY_AFTER_US;
         Ok(Applied {
@@ -294,10 +299,12 @@ impl LocalCopy {
         if self.state.is_open() && self.online == Online::UntilOpen {
             self.set_online(false);
         }
+        self.shelve(now_us);
         self.tend_second(now_us);
         self.watch_holdup(now_us);
         self.watch_breaches();
         self.tend_inbox(now_us);
+        self.tend_branch(now_us);
         self.store(now_us, now_us >= self.tidy_us);
         if self.connection.is_some() {
             self.send(now_us);

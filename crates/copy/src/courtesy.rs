@@ -8,17 +8,20 @@ use crate::LocalCopy;
 impl LocalCopy {
     /// Shows the layout as an edit would leave it, or says why the layout would refuse it. It changes nothing.
     pub fn foresee(&mut self, request: &Request, look: &mut dyn FnMut(&Layout)) -> Result<(), Refusal> {
-        self.layout.foresee(self.writer, request, look)
+        let writer = self.writer;
+        self.shown_to_rehearse().foresee(writer, request, look)
     }
 
     /// The edit that would [bring some work back](Layout::restore) now.
     pub fn restore(&mut self, pieces: &[loft_layout::Piece]) -> loft_authoring::Restoration {
-        self.layout.restore(self.writer, pieces)
+        let writer = self.writer;
+        self.shown_to_rehearse().restore(writer, pieces)
     }
 
     /// The edit that would [merge some doubles](Layout::merge_doubles) now.
     pub fn merge_doubles(&mut self, doubles: &[loft_layout::Handle]) -> loft_authoring::Restoration {
-        self.layout.merge_doubles(self.writer, doubles)
+        let writer = self.writer;
+        self.shown_to_rehearse().merge_doubles(writer, doubles)
     }
 
     /// What it has learnt from colleagues' edits, if it [has an undo](crate::Config::has_undo).

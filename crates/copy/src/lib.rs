@@ -21,6 +21,7 @@
 //! ```
 
 mod aside;
+mod branch;
 mod breaches;
 mod clock;
 mod config;
@@ -43,6 +44,7 @@ mod room;
 mod saving;
 mod second;
 mod send;
+mod shelving;
 mod state;
 mod stored;
 mod syncs;

@@ -123,6 +123,13 @@ pub enum Event {
         /// How many.
         edits: usize,
     },
+    /// The copy has made an edit unasked, to keep those that were handed back or set aside, or has failed to.
+    Shelved {
+        /// The branch that they are on. There is none if it has only posted them again, or ended that branch.
+        branch: Option<String>,
+        /// The edit's ticket.
+        outcome: Result<u64, Box<loft_layout::Refusal>>,
+    },
     /// Every site has been heard from, and the edits that were set aside have the next tickets. They show after a reload.
     TakenUp,
     /// A definition has its final verdict.

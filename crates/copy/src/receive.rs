@@ -10,6 +10,7 @@ use bytes::Bytes;
 use loft_layout::{Edit, Frames, Layout, Ruling, Trace, Verdict, Writer};
 use loft_wire::{FeedItem, Last, Position, Tally, ToCopy, Vector};
 
+use crate::branch::Lag;
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
 use crate::inbox::Inbox;
@@ -225,6 +226,10 @@ impl LocalCopy {
         if let FeedItem::Patch { tally, .. } = item {
             return self.patch(now_us, item, tally);
         }
+        self.show_on_branch(&edits);
+        if matches!(item, FeedItem::Ruling { ruling, .. } if !ruling.is_empty()) {
+            self.outdate_branch(Lag::Slight);
+        }
         if self.config.has_undo {
             let theirs = edits.iter().filter(|it| self.own.writers().all(|own| own != it.writer));
             theirs.for_each(|edit| self.overheard.note(edit));
@@ -364,6 +369,7 @@ impl LocalCopy {
 
     /// Edits have come in a snapshot or a patch, which does not say what they named.
     fn skip_merged(&mut self) {
+        self.outdate_branch(Lag::Great);
         self.layout.solve();
         let unsaved_from_us = self.outbox.edits().iter().map(Unsaved::time_us).min();
         self.inbox.tracker.skip(&self.layout, unsaved_from_us.unwrap_or(u64::MAX));

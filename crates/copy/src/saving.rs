@@ -86,6 +86,7 @@ impl LocalCopy {
             {
                 self.unconfirmed.insert(edit.decode().priority(), self.outbox.last_ticket());
                 edit.decode().definitions().for_each(|id| _ = self.own.forget(id));
+                self.note_handed_back(edit.decode());
                 self.events
                     .push_back(Event::Unconfirmed { ticket: edit.ticket, edit: Box::new(edit.decode()) });
                 continue;

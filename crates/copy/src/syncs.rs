@@ -41,6 +41,11 @@ impl Syncs {
         self.waiting = [(self.last_id, last_ticket)].into();
     }
 
+    /// The same, if there are any.
+    pub(crate) fn include(&mut self, last_ticket: u64) {
+        self.waiting = self.waiting.back().map(|&(id, _)| (id, last_ticket)).into_iter().collect();
+    }
+
     /// The request to send now, if there is one. It stands for all before it.
     pub(crate) fn take_due(&mut self, saved_ticket: u64) -> Option<u64> {
         let due = self.waiting.partition_point(|&(_, ticket)| ticket <= saved_ticket);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Refitter;
-use loft_layout::{Field, Id, Layout, Piece, ShapeView, Value};
+use loft_layout::{Field, Id, Layout, Piece, Request, ShapeView, Value};
 use loft_query::Query;
 
 use crate::{Aim, Difference, attribute_of, value_of};
@@ -94,6 +94,14 @@ pub fn pieces_of(layout: &Layout, ties: impl IntoIterator<Item = Id>) -> BTreeMa
         None => Some((id, layout.check_with(id)?.piece())),
     };
     ties.into_iter().filter_map(piece).collect()
+}
+
+/// What would remove a constraint or a check, if a layout has it.
+pub fn removal_of(layout: &Layout, tie: Id) -> Option<Request> {
+    Some(match layout.raw().find_constraint(tie) {
+        Some(con) => Request::Remove { constraint: layout.raw().constraint_name(con).into() },
+        None => Request::Uncheck { check: layout.check_with(tie)?.name().into() },
+    })
 }
 
 /// The ties of some shapes that another state has nothing like, the oldest first.

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 
 use crate::plan::in_words;
 use crate::trial::Trial;
-use crate::{Deed, Did, Difference, Doubt, Plan, Question, attribute_of, value_of};
+use crate::{Deed, Did, Difference, Doubt, Plan, Question, attribute_of, removal_of, value_of};
 
 /// A write may make another source give way, which is then written too, at most so many times over.
 const MOST_ROUNDS: usize = 8;
@@ -86,11 +86,7 @@ impl Difference {
                 None => _ = ties.insert(id),
             }
         }
-        let removal = |id| match layout.raw().find_constraint(id) {
-            Some(con) => Some(Request::Remove { constraint: layout.raw().constraint_name(con).into() }),
-            None => Some(Request::Uncheck { check: layout.check_with(id)?.name().into() }),
-        };
-        trial.make(&Vec::from_iter(ties.into_iter().rev().filter_map(removal)));
+        trial.make(&Vec::from_iter(ties.into_iter().rev().filter_map(|id| removal_of(layout, id))));
         let gone = doomed.into_values().rev().filter(|it| trial.layout.shape_with(it.id()).is_none());
         gone.map(|it| Deed::whole(it, Did::Delete)).collect()
     }

@@ -13,9 +13,10 @@ mod trial;
 use loft_layout::{AttributeView, Field, Handle, Layout, Piece, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
-pub use between::{pieces_of, ties_on};
-pub use plan::{Deed, Did, Doubt, Plan, Question};
+pub use between::{pieces_of, removal_of, ties_on};
+pub use plan::{Deed, Did, Doubt, Plan, Question, in_words};
 pub use restore::Choice;
+pub use trial::Trial;
 
 /// What is to change. Any part of it that is so already is passed over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -84,7 +84,7 @@ impl Question {
 
 impl Deed {
     /// For a shape that comes or goes.
-    pub(crate) fn whole(shape: ShapeView, did: Did) -> Self {
+    pub fn whole(shape: ShapeView, did: Did) -> Self {
         let values = Field::standard(shape.kind()).iter().map(|field| {
             let value = crate::value_of(shape, field);
             (field.clone(), if did == Did::Create { [Value::Absent, value] } else { [value, Value::Absent] })
@@ -93,7 +93,8 @@ impl Deed {
     }
 }
 
-pub(crate) fn in_words(value: &Value) -> String {
+/// A value as a question states it.
+pub fn in_words(value: &Value) -> String {
     match value {
         Value::Number(number) => format_mm(*number),
         Value::Text(text) => format!("\"{text:.60}\""),

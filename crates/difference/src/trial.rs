@@ -5,11 +5,16 @@ use loft_layout::{Layout, Reason, Request, Writer};
 
 use crate::{Doubt, Question};
 
-pub(crate) struct Trial {
+/// An edit in the making.
+#[derive(Clone)]
+pub struct Trial {
+    /// The layout as it leaves that so far, solved.
     pub layout: Layout,
-    time_us: u64,
-    /// The parts that were made, and why each other was not.
+    /// Its parts are no earlier than this.
+    pub time_us: u64,
+    /// The parts that were made.
     pub requests: Vec<Request>,
+    /// Why each other was not.
     pub questions: Vec<Question>,
 }
 
@@ -17,6 +22,11 @@ impl Trial {
     /// Its edits are no earlier than a time.
     pub fn on(layout: &Layout, time_us: u64) -> Self {
         Self { layout: layout.clone(), time_us, requests: Vec::new(), questions: Vec::new() }
+    }
+
+    /// The writer of every trial's parts.
+    pub fn writer() -> Writer {
+        Writer::from_random(1)
     }
 
     /// Makes those of some requests that are not refused.
@@ -29,7 +39,7 @@ impl Trial {
         if parts.is_empty() {
             return;
         }
-        match self.layout.author(Writer::from_random(1), self.time_us, &Request::Batch(parts.concat())) {
+        match self.layout.author(Self::writer(), self.time_us, &Request::Batch(parts.concat())) {
             Ok(_) => self.requests.extend(parts.concat()),
             Err(refusal) if parts.len() == 1 => {
                 let is_frozen = refusal.reason == Reason::Frozen || refusal.freeze.is_some();

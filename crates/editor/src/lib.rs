@@ -126,6 +126,20 @@ impl Editor {
         self.selection.revalidate(layout);
     }
 
+    /// Says that the layout has been replaced by one that differs little, as a branch's view does when it is laid afresh.
+    pub fn layout_replaced(&mut self, layout: &loft_layout::Layout) {
+        self.scene.outdate();
+        self.layout_changed(layout);
+    }
+
+    /// Says that its user has gone to a branch, or back. Nothing that was done before can be undone there.
+    pub fn start_afresh(&mut self, layout: &loft_layout::Layout) {
+        (self.drag, self.trouble, self.removals) = Default::default();
+        self.history.clear();
+        self.scene.outdate();
+        self.layout_reloaded(layout);
+    }
+
     /// Makes an edit as part of the open step of the history.
     fn edit(&mut self, host: &mut impl Host, request: &Request) -> Result<(), Refusal> {
         self.edit_noted(host, request, None)

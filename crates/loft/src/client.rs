@@ -33,6 +33,9 @@ pub struct Args {
     /// Keep unsaved edits in this folder, and deliver those that an earlier run left there.
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Read and edit this branch, in place of the live layout.
+    #[arg(long, value_name = "NAME", value_parser = crate::branch::parse_name)]
+    branch: Option<String>,
     /// At the end of input, give up on unsaved edits once none has been saved for this long.
     #[arg(long, value_name = "MS", default_value_t = 10_000)]
     linger_ms: u32,
@@ -45,8 +48,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = args.cluster.find_now()?;
     let Ended { unsaved, handed_back, rest } = runtime()?.block_on(async {
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
-        let options =
-            Options { dir: args.dir.clone(), check_interval, has_users_inbox: true, ..Options::default() };
+        let options = Options {
+            dir: args.dir.clone(),
+            check_interval,
+            has_users_inbox: true,
+            shelves: true,
+            branch: args.branch.clone(),
+            ..Options::default()
+        };
         let client = Client::open(&cluster, &args.site, options).await?;
         let session = Session::new(client, args.dir.is_some());
         session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await

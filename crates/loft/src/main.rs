@@ -5,6 +5,7 @@ mod activity;
 mod allocator;
 mod backup;
 mod bom;
+mod branch;
 mod certificates;
 mod changes;
 mod chaos;
@@ -100,6 +101,7 @@ enum Command {
     Mend(freeze::Named),
     Freezes(freeze::ListArgs),
     Comment(comments::Args),
+    Branch(branch::Args),
     Release(release::Args),
     History(history::Args),
     Activity(activity::Args),
@@ -146,6 +148,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Mend(args) => freeze::mend(args),
         Command::Comment(args) => comments::run(args),
         Command::Freezes(args) => freeze::list(args),
+        Command::Branch(args) => branch::run(args),
         Command::Release(args) => release::run(args),
         Command::History(args) => history::run(args),
         Command::TakeBack(args) => plans::take_back(args),

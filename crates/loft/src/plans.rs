@@ -13,7 +13,7 @@ use crate::remote::{Target, each, text};
 use crate::terminal::{print, printable, table};
 
 /// How many shapes and questions are printed as text.
-const MOST_LISTED: &str = "20";
+pub const MOST_LISTED: &str = "20";
 
 #[derive(clap::Args)]
 struct Options {
@@ -112,9 +112,14 @@ async fn carry_out(options: Options, route: &str, body: String) -> Result<ExitCo
         (plan["edit"], plan["rejected"]) = (saved["edit"].clone(), rejected.cloned().collect());
     }
     print(if json { plan.to_string() } else { describe(&plan, draft.is_some()) })?;
+    if dry_run { Ok(ExitCode::SUCCESS) } else { conclude(&plan) }
+}
+
+/// Fails unless all that a plan shows has been done.
+pub fn conclude(plan: &Value) -> Result<ExitCode> {
     match (plan["outcome"].as_str(), each(&plan["rejected"])) {
-        (Some("ask"), _) if !dry_run => bail!("nothing was changed: add --yes to do it as shown"),
-        (Some("blocked"), _) if !dry_run => bail!("nothing was changed: none of it can be done"),
+        (Some("ask"), _) => bail!("nothing was changed: add --yes to do it as shown"),
+        (Some("blocked"), _) => bail!("nothing was changed: none of it can be done"),
         (_, all @ [first, ..]) => {
             bail!(
                 "it is saved, but {} of its constraints lost to other work: {}",
@@ -126,7 +131,7 @@ async fn carry_out(options: Options, route: &str, body: String) -> Result<ExitCo
     }
 }
 
-fn describe(plan: &Value, is_saved: bool) -> String {
+pub fn describe(plan: &Value, is_saved: bool) -> String {
     let number = |name: &str| plan[name].as_u64().unwrap_or(0) as usize;
     let rest = |all: usize, list: &str| {
         Some(all - each(&plan[list]).len()).filter(|&more| more > 0).map(|more| format!("and {more} more"))

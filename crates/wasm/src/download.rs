@@ -2,7 +2,6 @@
 
 use std::io::{self, BufWriter, Write};
 
-use loft_layout::{Edit, Layout};
 use wasm_bindgen::prelude::*;
 
 use crate::{Host, Session};
@@ -37,17 +36,4 @@ impl Session {
     pub fn write_layout(&self, pieces: Sink) -> Result<(), JsError> {
         Ok(loft_formats::write_layout(self.copy.layout(), BufWriter::with_capacity(PIECE_BYTES, pieces))?)
     }
-
-    /// The lines of the edits that are set aside, which the layout lacks.
-    #[wasm_bindgen(js_name = linesAside)]
-    pub fn lines_aside(&self) -> Vec<String> {
-        lines_of(self.copy.layout(), self.copy.copy.aside())
-    }
-}
-
-/// Each change of a series of edits as JSON, or in words if it names a shape that the layout lacks.
-pub fn lines_of(layout: &Layout, edits: impl IntoIterator<Item = Edit>) -> Vec<String> {
-    let mut made = Default::default();
-    let restated = edits.into_iter().flat_map(|edit| layout.restate(&edit, &mut made));
-    restated.map(|it| it.map_or_else(|gone| gone, |it| loft_formats::edit_json(&it))).collect()
 }

@@ -2,6 +2,7 @@
 //!
 //! Every `now` is the page's monotonic clock, in milliseconds.
 
+mod branch;
 mod canvas;
 mod download;
 mod inbox;
@@ -52,6 +53,7 @@ pub struct Session {
     /// The vector when the editor was last told of a change, encoded.
     seen: Vec<u8>,
     listing: inbox::Listing,
+    branches: branch::Told,
 }
 
 /// A copy, with the time at which it was last called.
@@ -79,12 +81,15 @@ impl Timed {
 
 impl Host for Timed {
     fn layout(&self) -> &Layout {
-        self.release.as_ref().unwrap_or_else(|| self.copy.layout())
+        self.release.as_ref().unwrap_or_else(|| self.copy.shown())
     }
 
     fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal> {
         if self.release.is_some() {
             return Err(Refusal::new(Reason::Locked, "a release never changes"));
+        }
+        if let Some(outcome) = self.copy.edit_branch(request) {
+            return outcome.map(|()| loft_branch::View::writer());
         }
         Ok(self.copy.edit_from(self.now_us, request, sight)?.writer)
     }
@@ -132,6 +137,7 @@ impl Session {
             journal: true,
             has_users_inbox: true,
             has_undo: true,
+            shelves: true,
             send_unstored: true,
             silence_us: SILENCE_US,
             stall_us: STALL_US,
@@ -153,13 +159,16 @@ impl Session {
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),
             listing: inbox::Listing::default(),
+            branches: branch::Told::default(),
         })
     }
 
     /// Carries out one of the editor's calls. Both it and its answer are JSON.
     pub fn call(&mut self, now: f64, call: &str) -> Result<String, JsError> {
         self.copy.at(now);
-        Ok(self.editor.call(&mut self.copy, serde_json::from_str(call)?).to_string())
+        let answer = self.editor.call(&mut self.copy, serde_json::from_str(call)?);
+        self.follow_branch();
+        Ok(answer.to_string())
     }
 
     /// Says that the user is at work.
@@ -176,7 +185,7 @@ impl Session {
 
     /// The hash of this copy's whole state, in hexadecimal.
     pub fn digest(&self) -> String {
-        loft_formats::hex(&self.copy.layout().digest())
+        loft_formats::hex(&self.copy.release.as_ref().unwrap_or(self.copy.copy.layout()).digest())
     }
 
     /// The solved value of an attribute, as JSON: millimetres, text, or `null`.

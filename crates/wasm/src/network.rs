@@ -1,11 +1,11 @@
 //! Driving the copy: frames and time in, actions and events out.
 
 use loft_copy::{Action, Event, Keep, Link, Memo, Store};
-use loft_layout::{Belated, Edit};
+use loft_layout::Belated;
 use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
-use crate::{Host, Session, download, journal};
+use crate::{Host, Session, journal};
 
 /// Something for the page to do.
 #[wasm_bindgen(getter_with_clone)]
@@ -73,7 +73,8 @@ impl Session {
     pub fn advance(&mut self, now: f64) -> String {
         let (copy, now_us) = self.copy.at(now);
         copy.handle_timer(now_us);
-        let mut events = Vec::new();
+        self.follow_branch();
+        let mut events = self.branch_news();
         while let Some(event) = self.copy.copy.poll_event() {
             events.extend(self.translate(event));
         }
@@ -146,12 +147,12 @@ impl Session {
             Event::Disconnected { cause, permanent, .. } => {
                 json!({"type": "disconnected", "cause": cause, "permanent": permanent})
             }
-            // A tab that is closed during a drag leaves such steps behind.
-            Event::Unconfirmed { edit, .. } if layout.has_superseded(&edit) => return None,
-            Event::Unconfirmed { edit, .. } => {
-                let id = format!("{:?}", edit.priority());
-                let edit = json!({"id": id, "lines": download::lines_of(layout, [Edit::clone(&edit)])});
-                json!({"type": "unconfirmed", "edit": edit})
+            Event::Shelved { branch, outcome: Ok(_) } => json!({"type": "shelved", "branch": branch?}),
+            Event::Shelved { outcome: Err(refusal), .. } => {
+                let text = format!(
+                    "Some edits could not be sent, nor put on a branch: {refusal}. A reload tries again."
+                );
+                json!({"type": "unshelved", "text": text})
             }
             Event::SetAside { edits } => {
                 json!({"type": "aside", "text": loft_copy::set_aside_message(edits)})

@@ -1,5 +1,6 @@
 /** What the page and its worker say to each other. The worker holds the copy, the gestures and the canvas. */
 
+import type { Branches, Errand } from "./branches";
 import type {
   Answer,
   Args,
@@ -125,13 +126,11 @@ export type News = {
   arrival: Arrival;
   /** Something for this browser’s other tabs, and later ones, to `recall`. */
   memo: string;
-  /** Stored changes that are not in the layout, and may never have been saved. */
-  unconfirmed: HandedBack[];
+  branches: Branches;
+  /** The branch that edits which could not be sent have been put on. */
+  shelved: string;
   crash: string;
 };
-
-/** An edit that the copy has handed back, with a line for each of its changes. */
-export type HandedBack = { id: string; lines: string[] };
 
 /** What the page asks of the worker. */
 export type Requests = {
@@ -152,15 +151,14 @@ export type Requests = {
   restoreStored(entry: string): string[];
   /** Shows why a constraint was rejected. */
   explain(entry: string): void;
-  /** Says whether so many more `unconfirmed` edits are now on disk in their list. */
-  listed(edits: number, isStored: boolean): void;
+  /** Answers why it cannot be done, if it cannot. */
+  branch(errand: Errand): string | undefined;
   /** Answers once the page has a status that counts every edit so far. */
   report(): void;
   /** Answers once every edit is saved, or stored in this browser. */
   kept(): Promise<void>;
   /** This copy, unsaved edits included. */
   layoutFile(): Blob;
-  linesAside(): string[];
   showColleagues(outlines: Outline[]): void;
 
   pointer(phase: "down" | "move" | "up" | "double" | "leave", pointer: Pointer): void;
@@ -183,7 +181,7 @@ export type Requests = {
   /** Selects the first of a problem's shapes, and shows them all. */
   goToProblem(shapes: string[]): void;
   /** Shows what a past change did, or with no deeds stops that. */
-  trace(deeds: Deed[]): void;
+  trace(deeds: Deed[], staysPut?: boolean): void;
   listProblems(open: boolean): void;
   /** Says whether the filter's panel covers part of the view. */
   showFilter(open: boolean): void;

@@ -15,6 +15,14 @@ export const firstLayout = document.querySelector<HTMLMetaElement>("meta[name=lo
 /** With `?release=NAME` the tab shows that release, and has no connection and no way to edit. */
 export const releaseName = () => new URLSearchParams(location.search).get("release");
 
+export const branchInAddress = () => new URLSearchParams(location.search).get("branch");
+
+export function putBranchInAddress(branch: string | null): void {
+  const search = branch === null ? "" : `?${new URLSearchParams({ branch })}`;
+  if (branch !== branchInAddress())
+    history.replaceState(null, "", location.pathname + search + location.hash);
+}
+
 function fragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
 }

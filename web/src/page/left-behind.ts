@@ -1,7 +1,11 @@
-/** Edits that this browser still holds for another cluster at this address, as after a restore from a backup. */
+/** Edits that this browser still holds for another cluster at this address, as after a restore, or from an earlier release. */
 
 import { result } from "../model/database";
+import { count } from "../model/words";
+import { layout } from "./address";
+import { download } from "./download";
 import { toast } from "./panels/toasts";
+import { SharedValue } from "./shared-value";
 
 /** Says so once for each such cluster. `own` is the name of this one's store. */
 export async function mentionLeftBehind(own: string): Promise<void> {
@@ -17,4 +21,17 @@ export async function mentionLeftBehind(own: string): Promise<void> {
     toast({ key: "left-behind", tone: "warning", text });
     localStorage.setItem(`${name}/mentioned`, "1");
   }
+}
+
+/** Offers the list of handed-back edits that release 0.3.0 kept in this browser, until it has been downloaded. */
+export async function offerStoredList(prefix: string): Promise<void> {
+  const list = new SharedValue<{ lines: string[] }[]>(`${prefix}/unconfirmed/1`, []);
+  await list.change();
+  const lines = list.value.flatMap((edit) => edit.lines);
+  const save = () => {
+    download(`${layout}-left-out.txt`, new Blob([`${lines.join("\n")}\n`]));
+    void list.change(() => []);
+  };
+  const text = `${count(lines.length, "change")} from before an upgrade may not have been saved.`;
+  if (lines.length > 0) toast({ key: "left-out", tone: "warning", text }, ["Download the list", save]);
 }

@@ -9,7 +9,16 @@ import { secret as ownSecret, settleSecrets } from "./access/secret";
 import { canComment, canEdit } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
 import { settleSignOuts } from "./access/sign-outs";
-import { destination, filterInAddress, layout, putFilterInAddress, releaseName, viewLink } from "./address";
+import {
+  branchInAddress,
+  destination,
+  filterInAddress,
+  layout,
+  putFilterInAddress,
+  releaseName,
+  viewLink,
+} from "./address";
+import { keepBranchInAddress, runErrand } from "./branch";
 import { canvas, listenToCanvas, sendSize } from "./canvas";
 import { listenToPaste } from "./clipboard";
 import { listenToKeys } from "./commands";
@@ -21,10 +30,11 @@ import { guardAgainstEviction } from "./eviction";
 import { keepFilterInAddress, setFilter } from "./filter";
 import { erase, isChosen, recover } from "./keeping";
 import { lastView, rememberViews } from "./last-view";
-import { mentionLeftBehind } from "./left-behind";
+import { mentionLeftBehind, offerStoredList } from "./left-behind";
 import { shareMemos } from "./memos";
 import { Offline } from "./offline";
 import { activityPanel } from "./panels/activity";
+import { branchBar } from "./panels/branches";
 import { cover, hideCover, showCover, showFailure, showPicture } from "./panels/cover";
 import { emptyState } from "./panels/empty";
 import { filterBar, filterPanel } from "./panels/filter";
@@ -40,10 +50,10 @@ import { problemCard } from "./panels/problem";
 import { problemCount, problemList } from "./panels/problem-list";
 import { listenToPrompts } from "./panels/prompt";
 import { fetchRelease, releaseBar } from "./panels/releases";
+import { review, reviewCard } from "./panels/review";
 import { status } from "./panels/status";
 import { toast, toasts } from "./panels/toasts";
 import { toolbar } from "./panels/toolbar";
-import { watchUnconfirmed } from "./panels/unconfirmed";
 import { startPresence } from "./presence";
 import { canvasTheme, watchTheme } from "./theme";
 import { followUpgrades } from "./upgrade";
@@ -128,13 +138,14 @@ async function open(): Promise<void> {
   // The panels are built while the worker connects. They hear none of its news before this task ends.
   const [inboxCount, inboxList] = release ? [] : inbox(prefix);
   if (!release) shareMemos(prefix);
-  if (!release) watchUnconfirmed(prefix);
+  if (!release) void offerStoredList(prefix);
   if (!release) void mentionLeftBehind(prefix);
   const bottom = h(
     "div",
     { class: "bottom" },
     toasts,
     filterBar(),
+    branchBar(),
     release ? releaseBar(release.record) : toolbar(),
   );
   cover.before(
@@ -158,6 +169,7 @@ async function open(): Promise<void> {
       commentsCard,
       problemList(),
       planCard,
+      reviewCard,
       !release && activityPanel(),
     ),
     bottom,
@@ -170,8 +182,12 @@ async function open(): Promise<void> {
   sendSize();
   await ready;
   if (release?.record.where) putFilterInAddress(release.record.where, "hide");
+  const branch = release ? null : branchInAddress();
+  if (branch !== null) await runErrand({ verb: "open", name: branch });
   await followAddress(false, (await last)?.view);
+  if (branch !== null) void review({ staysPut: destination().view !== null });
 
+  keepBranchInAddress();
   keepFilterInAddress();
   listenToCanvas();
   listenToKeys();

@@ -1,11 +1,11 @@
 /** Drives the copy: its sockets, its timer and its store. Which server to use, and when, is the copy's business. */
 
 import type { Session, Task } from "loft-wasm";
+import type { Branches } from "../model/branches";
 import type { Arrival, Inbox } from "../model/inbox";
-import type { HandedBack, Start, Status } from "../model/messages";
+import type { Start, Status } from "../model/messages";
 import { Socket } from "../model/socket";
 import { Alarm } from "./alarm";
-import { Handover } from "./handover";
 import type { Keeping } from "./keeping";
 import { type NodeList, Nodes } from "./nodes";
 import { publish, tell } from "./page";
@@ -21,7 +21,9 @@ export type CopyEvent =
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
-  | { type: "unconfirmed"; edit: HandedBack }
+  | { type: "branches"; branches: Branches }
+  | { type: "shelved"; branch: string }
+  | { type: "unshelved" | "unkept" | "ended"; text: string }
   | { type: "nodes"; list: NodeList }
   | { type: "cutOff"; cutOff: boolean };
 
@@ -47,7 +49,6 @@ export class Connection {
   isStreaming = () => false;
   /** How many edits of other tabs wait in this browser. */
   elsewhere = 0;
-  readonly handover = new Handover();
 
   private readonly nodes: Nodes;
   private readonly sockets = new Map<number, Socket>();
@@ -69,6 +70,8 @@ export class Connection {
   private storedAt: number | null = null;
   private told = { gist: "", volatile: false, at: 0 };
   private storeFailed = false;
+  /** Edits that were handed back are on no branch, so the store keeps them for a later tab. */
+  private hasUnshelved = false;
   private cause = "";
 
   constructor(
@@ -184,7 +187,7 @@ export class Connection {
     this.storing = true;
     try {
       await this.keeping.written();
-      await this.store?.write(entry, replace && (await this.handover.isComplete()));
+      await this.store?.write(entry, replace && !this.hasUnshelved);
       if (replace) this.storeFailed = false;
     } catch (error) {
       this.storeFailed = true;
@@ -211,8 +214,8 @@ export class Connection {
   private note(event: CopyEvent): void {
     if (event.type === "ready") {
       this.ready = true;
-    } else if (event.type === "unconfirmed") {
-      this.handover.begin();
+    } else if (event.type === "unshelved") {
+      this.hasUnshelved = true;
     } else if (event.type === "nodes") {
       this.follow(event.list);
     } else if (event.type === "cutOff") {

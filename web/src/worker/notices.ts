@@ -1,16 +1,16 @@
 /** What to say about the copy's events. */
 
-import type { HandedBack } from "../model/messages";
 import { when } from "../model/words";
 import type { CopyEvent } from "./connection";
 import { tell } from "./page";
 
-/** Those of one advance go to the page together. */
-const unconfirmed: HandedBack[] = [];
-
 export function announce(event: CopyEvent): void {
-  if (event.type === "unconfirmed") {
-    if (unconfirmed.push(event.edit) === 1) queueMicrotask(() => tell("unconfirmed", unconfirmed.splice(0)));
+  if (event.type === "branches") {
+    tell("branches", event.branches);
+  } else if (event.type === "shelved") {
+    tell("shelved", event.branch);
+  } else if (event.type === "ended") {
+    tell("notice", { key: "branch", text: event.text });
   } else if (event.type === "inbox") {
     tell("inbox", event.inbox);
   } else if (event.type === "arrival") {
@@ -21,6 +21,8 @@ export function announce(event: CopyEvent): void {
     event.type === "freeze" ||
     event.type === "survivor" ||
     event.type === "belated" ||
+    event.type === "unshelved" ||
+    event.type === "unkept" ||
     event.type === "aside"
   ) {
     tell("notice", { key: event.type, tone: "warning", text: event.text });

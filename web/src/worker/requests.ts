@@ -114,10 +114,14 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
       connection.advance();
       show(stage.call("panel", {}).problem?.bounds ?? null, true, 1.5);
     }),
-    listed: (edits, isStored) => connection.handover.end(edits, isStored),
+    branch: acting((errand) => {
+      stage.gesture.cancel?.();
+      const refusal = stage.session.branch(performance.now(), JSON.stringify(errand));
+      connection.advance();
+      return refusal;
+    }),
     report: () => connection.advance(),
     kept: () => connection.kept(),
-    linesAside: () => stage.session.linesAside(),
     layoutFile() {
       const pieces: Blob[] = [];
       stage.session.writeLayout({ add: (piece) => pieces.push(new Blob([piece])) });
@@ -183,10 +187,10 @@ export function requests({ stage, frames, connection, minimap, memory }: Parts):
         [0, 1].map((axis) => Math[end](...bounds.map((it) => it[end][axis]))) as Point;
       show({ min: corner("min"), max: corner("max") }, true, PROBLEM_SURROUNDINGS);
     }),
-    trace: acting((deeds) => {
+    trace: acting((deeds, staysPut) => {
       const { traces, bounds } = stage.call("trace", { deeds });
       stage.traces = traces;
-      show(bounds, true, 1.5, true);
+      if (!staysPut) show(bounds, true, 1.5, true);
     }),
     listProblems: acting((open) => {
       stage.problems.isOpen = open;

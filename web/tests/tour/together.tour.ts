@@ -143,7 +143,7 @@ scenario("stranded", { layout: plant }, async ({ ann, bob, cluster }) => {
   await ann.page.getByRole("button", { name: "What can I do?" }).click();
   await ann.the("stranded-download").click();
   await ann.the("stranded-reopen").click();
-  await ann.says("left-out", /may not/);
+  await ann.wasTold(/kept on the branch/);
   await shot(ann, "left-out");
 });
 

@@ -146,6 +146,29 @@ fn an_edit_after_a_date_is_set_hours_ahead_offline_waits_and_is_then_handed_back
 }
 
 #[test]
+fn an_edit_from_the_future_is_kept_on_a_branch_that_can_be_published_now() {
+    let mut script = Script::open(|config| config.shelves = true);
+    script.copy.handle_sleep_clock(SleepClock::Wall(0));
+    script.copy.set_online(false);
+    script.wait_ms(1_000);
+    script.copy.handle_sleep_clock(SleepClock::Wall(9 * HOUR_US));
+    let create = loft_formats::parse_edit(r#"{"op":"create","shape":"N","kind":"box","deck":2}"#).unwrap();
+    script.copy.edit(script.now_us, &create).unwrap();
+    let time_us = script.copy.layout().latest_time();
+    script.copy.set_online(true);
+    script.advance();
+    script.receive([script.welcome(), ToCopy::CaughtUp]);
+    script.receive([ToCopy::Early { time_us, left_us: 9 * HOUR_US, waited_us: EARLY_WAIT_US }]);
+    script.serve();
+    assert!(script.take_transcript().contains(&"shelved Ok(2)".into()));
+    let live = script.copy.layout();
+    assert!(live.shape("N").is_none() && live.latest_time() < time_us - 8 * HOUR_US);
+    let comparison = loft_branch::Branch::all(live).next().unwrap().compare();
+    assert_eq!(comparison.plan.questions, []);
+    assert_eq!(comparison.after.get("N.deck"), Some(loft_layout::Value::Number(2_000)));
+}
+
+#[test]
 fn a_time_that_has_been_pushed_to_its_limit_is_counted_on_from() {
     let mut script = Script::dialling(|_| {});
     script.epoch_us += loft_wire::MAX_TIME_US;

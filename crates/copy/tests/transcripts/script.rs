@@ -448,5 +448,6 @@ fn describe(event: Event) -> Option<String> {
         Event::Nodes(list) => format!("nodes, version {}", list.version),
         Event::Outdated => "outdated".into(),
         Event::Breach { .. } => "breach".into(),
+        Event::Shelved { outcome, .. } => format!("shelved {outcome:?}"),
     })
 }

@@ -59,6 +59,7 @@ pub fn in_deleting_order(mut shapes: Vec<ShapeView>) -> impl Iterator<Item = Req
 impl History {
     /// Completes the notes on what an edit is about to change, for [`record`](Self::record).
     pub fn before(&self, layout: &Layout, request: &Request, mut edit: Step, own: &[Writer]) -> Step {
+        edit.latest_us = layout.latest_time();
         if let Some(open) = &self.open {
             open.mark_interruptions(&mut edit, layout, own);
             if !matches!(request, Request::Set { .. }) {
@@ -113,6 +114,11 @@ impl History {
                 step.is_surveyed = true;
             }
         }
+    }
+
+    /// Forgets every step. Later gestures still get new numbers.
+    pub fn clear(&mut self) {
+        *self = Self { serial: self.serial, ..Self::default() };
     }
 
     /// Opens a step for a drag.

@@ -73,6 +73,8 @@ pub(super) struct Removed {
 
 #[derive(Default)]
 pub struct Step {
+    /// In the notes on one edit, the layout's latest time before that.
+    pub(super) latest_us: u64,
     pub(super) label: String,
     /// Its place among the editor's steps, once it has made an edit.
     pub(super) serial: Option<u64>,
@@ -233,7 +235,7 @@ impl Step {
 
     /// Takes in the notes on a request that has now been made.
     pub(super) fn absorb(&mut self, edit: Self, request: &Request, layout: &Layout) {
-        let is_made_now = |id: Id| id.time() == layout.latest_time();
+        let is_made_now = |id: Id| id.time() > edit.latest_us;
         let may_have_moved_followers = !self.values.is_empty() && edit.removed.is_empty();
         if edit.values.values().any(|change| !change.interrupters.is_empty()) {
             self.fallen.clear();

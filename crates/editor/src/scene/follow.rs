@@ -16,8 +16,8 @@ use crate::figure::{FROZEN, Figure, SYSTEM, Symbol, figures};
 impl Scene {
     /// Takes in all that has changed since the last call, in this layout or by its being another.
     pub fn follow(&mut self, layout: &Layout) {
-        let calls = std::mem::replace(&mut self.curtain_calls, layout.curtain_calls());
-        let changes = layout.take_changes().filter(|_| self.epoch > 0 && calls == self.curtain_calls);
+        let calls = self.curtain_calls.replace(layout.curtain_calls());
+        let changes = layout.take_changes().filter(|_| calls == self.curtain_calls);
         if changes.as_ref().is_some_and(|changes| changes.movers.is_empty() && changes.owners.is_empty()) {
             return;
         }
@@ -39,6 +39,11 @@ impl Scene {
         for (index, places) in (0..).zip(unread).filter(|&(_, places)| places != 0) {
             self.read(layout, (index, places), &figure, &movers);
         }
+    }
+
+    /// Has it read all of the next layout that it follows.
+    pub fn outdate(&mut self) {
+        self.curtain_calls = None;
     }
 
     fn move_tracks(

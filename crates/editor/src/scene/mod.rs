@@ -26,7 +26,8 @@ pub(crate) struct Scene {
     tracks: tracks::Tracks,
     /// Counts changes to the index.
     epoch: u64,
-    curtain_calls: u64,
+    /// How often the layout that it has read had called its curtains, if it has read this one.
+    curtain_calls: Option<u64>,
     /// Whether the index holds so many shapes in view that only the large ones are drawn as symbols.
     crowded: bool,
     backdrop: backdrop::Backdrop,

@@ -1,6 +1,6 @@
 //! The requests of `loft client`, handled in order, and the copy's events as lines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::BufWriter;
 use std::time::Duration;
@@ -95,6 +95,8 @@ pub struct Session {
     /// The ids of what unconfirmed edits have made.
     unconfirmed_names: BTreeMap<loft_layout::Id, String>,
     handed_back: usize,
+    /// The tickets of the edits that the copy has made unasked.
+    unasked: BTreeSet<u64>,
     synced: u64,
     online: bool,
     /// Whether the loss of the last connection has been mentioned.
@@ -114,6 +116,7 @@ impl Session {
             ids: BTreeMap::new(),
             unconfirmed_names: BTreeMap::new(),
             handed_back: 0,
+            unasked: BTreeSet::new(),
             synced: 0,
             online: true,
             lost: false,
@@ -301,6 +304,13 @@ impl Session {
         match event {
             Event::Outdated => eprintln!("loft: the cluster has been upgraded past this program"),
             Event::Stored { ticket } => self.answers.release(ticket)?,
+            Event::Shelved { branch, outcome: Ok(ticket) } => {
+                self.unasked.insert(ticket);
+                branch.inspect(|name| {
+                    eprintln!("loft: edits that cannot be sent are kept on the branch {name}")
+                });
+            }
+            Event::Saved { ticket, .. } if self.unasked.remove(&ticket) => {}
             Event::Saved { ticket, .. } => {
                 let restored = (!self.ids.contains_key(&ticket)).then_some(true);
                 let saved = event::plain("saved", id(ticket)).optional("restored", restored);

@@ -4,6 +4,7 @@
 
 mod access;
 mod api;
+mod branches;
 mod changes;
 mod client;
 mod commands;

@@ -46,13 +46,18 @@ export function commentsSection(): HTMLElement {
   return section;
 }
 
-/** The button that opens a branch's threads, and counts the open ones. */
-export function branchComments(branch: string): HTMLElement {
-  const opener = button("Comments", () => discuss({ branch }), { testid: "branch-comments" });
-  on("discussion", async () => {
+/** The button that opens the threads of the branch on show, and counts the open ones. */
+export function branchComments(): HTMLElement {
+  const open = () => latest.branches?.current && discuss({ branch: latest.branches.current });
+  const opener = button("Comments", open, { testid: "branch-comments" });
+  async function update(): Promise<void> {
+    const branch = latest.branches?.current;
+    if (!branch) return;
     const { total } = await call("threads", { sought: { on: { branch }, state: "open", words: "" } });
     fill(opener, total > 0 ? `Comments (${total})` : "Comments");
-  });
+  }
+  on("discussion", update);
+  on("branches", update);
   return opener;
 }
 

@@ -4,6 +4,7 @@ import type { Rect } from "../../model/calls";
 import { type Camera, viewOf } from "../../model/camera";
 import { count } from "../../model/words";
 import { layout } from "../address";
+import { isLive } from "../branch";
 import { h } from "../dom";
 import { download } from "../download";
 import { filterQuery } from "../filter";
@@ -44,6 +45,7 @@ export function isSynced(): Promise<boolean> {
 
 /** `path` and `release` are given to export a release. */
 export function showExport(path = "export", release?: string): void {
+  if (release === undefined && !isLive("Export")) return;
   const option = ([value, label]: [string, string]) => h("option", { value }, label);
   const format = h(
     "select",

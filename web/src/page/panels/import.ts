@@ -6,6 +6,7 @@
 
 import type { Point, Rect } from "../../model/calls";
 import { canEdit } from "../access/session";
+import { isLive } from "../branch";
 import { type Child, fill, h } from "../dom";
 import { Refused, requestJson, sentence } from "../server";
 import { ask, call, latest, send } from "../worker";
@@ -82,6 +83,7 @@ async function importFile(file: File, options: Record<string, string>): Promise<
 }
 
 export function showImport(dropped?: FileList): void {
+  if (!isLive("Import")) return;
   document.querySelector<HTMLDialogElement>("[data-testid=import]")?.close();
   const chooser = h("input", { type: "file", accept: EXTENSIONS, required: true, testid: "import-file" });
   const scale = numberBox("import-scale", "1");

@@ -6,6 +6,7 @@ import { releaseName } from "../address";
 import { commands } from "../commands";
 import { fill, h, keycaps } from "../dom";
 import { type Icon, icon } from "../icons";
+import { showBranches } from "./branches";
 import { showExport } from "./export";
 import { showFreezes } from "./freezes";
 import { showHelp } from "./help";
@@ -35,6 +36,12 @@ function groups(): (MenuItem | false)[][] {
 
     // Releases and history
     [
+      releaseName() === null && {
+        label: "Branches…",
+        icon: "branch",
+        testid: "menu-branches",
+        run: showBranches,
+      },
       { label: "Releases…", icon: "release", testid: "menu-releases", run: showReleases },
       { label: "Freezes…", icon: "freeze", testid: "menu-freezes", run: showFreezes },
     ],

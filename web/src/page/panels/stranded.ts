@@ -6,12 +6,9 @@ import { download } from "../download";
 import { ask, latest, on } from "../worker";
 import { button, openSheet } from "./dialog";
 
-/** Needs no server. Edits that are set aside are in no layout, so they get a file of their own. */
+/** Needs no server. */
 export async function downloadCopy(): Promise<void> {
-  // Asked first, they are in one file or the other even if they are taken up meanwhile.
-  const [aside, file] = await Promise.all([ask("linesAside"), ask("layoutFile")]);
-  download(`${layout}.jsonl`, file);
-  if (aside.length > 0) download(`${layout}-set-aside.txt`, new Blob([`${aside.join("\n")}\n`]));
+  download(`${layout}.jsonl`, await ask("layoutFile"));
 }
 
 export function showStranded(): HTMLDialogElement {

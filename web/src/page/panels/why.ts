@@ -10,7 +10,11 @@ import { call, send } from "../worker";
 /** A long path takes a while to follow, so a value that keeps changing is explained no more often than this. */
 const REFRESH_MS = 600;
 
+/** A branch's steps are dated this far ahead, to outrank all live edits. */
+const BRANCH_AHEAD_MS = 2 ** 52 / 1000;
+
 function origin({ how, timeMs }: Source, who: string): string {
+  if (timeMs > BRANCH_AHEAD_MS) return "It comes from this branch";
   const act = {
     created: `Created by ${who}`,
     set: `Set by ${who}`,

@@ -1,0 +1,104 @@
+//! Turning requests, which name things by their ids, into the parts of a step.
+
+use loft_authoring::Authoring;
+use loft_difference::{Trial, value_of};
+use loft_layout::{Handle, Hold, Id, Layout, Op, Piece, Reason, Refusal, Request};
+use rustc_hash::FxHashSet;
+
+use crate::step::{Part, Shape, Write, find, line_of, print_of};
+
+/// The kind of part that a request becomes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Create,
+    Tie,
+    Untie,
+    Delete,
+    Write,
+}
+
+/// What a request asks of a branch.
+#[derive(Default)]
+pub(crate) struct Asked<'a> {
+    pub runs: Vec<(Kind, Vec<&'a Request>)>,
+    /// The origins that it gives, by id.
+    pub origins: rustc_hash::FxHashMap<&'a str, Id>,
+    pub gesture: Option<loft_layout::Gesture>,
+}
+
+impl<'a> Asked<'a> {
+    pub fn add(&mut self, request: &'a Request) -> Result<(), Refusal> {
+        match request {
+            Request::Batch(items) => items.iter().try_for_each(|it| self.add(it))?,
+            Request::Create { .. } => self.push(Kind::Create, request),
+            Request::Define { .. } | Request::Check { .. } => self.push(Kind::Tie, request),
+            Request::Remove { .. } | Request::Uncheck { .. } => self.push(Kind::Untie, request),
+            Request::Delete { .. } => self.push(Kind::Delete, request),
+            Request::Set { .. } | Request::Move { .. } | Request::Place { .. } => {
+                self.push(Kind::Write, request)
+            }
+            Request::Origin { shape, origin } => _ = self.origins.insert(shape, *origin),
+            Request::Gesture(gesture) => self.gesture = Some(*gesture),
+            Request::Shift | Request::Incidental | Request::TakeBack { .. } | Request::Close { .. } => {}
+            _ => {
+                let message = "a branch takes only changes to shapes, constraints and checks: do this in the live layout";
+                return Err(Refusal::new(Reason::Forbidden, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, kind: Kind, request: &'a Request) {
+        match self.runs.last_mut().filter(|it| it.0 == kind && kind != Kind::Write) {
+            Some((_, run)) => run.push(request),
+            None => self.runs.push((kind, vec![request])),
+        }
+    }
+}
+
+/// The part for a run of requests that `shown` would take. `origin` gives one to each new shape.
+pub(crate) fn part_for(
+    (shown, live): (&mut Layout, &Layout),
+    (kind, run): (Kind, &[&Request]),
+    mut origin: impl FnMut(&str) -> Id,
+) -> Part {
+    let piece = |request| Piece::new(request, |name| Some(Handle::first(line_of(shown.shape(name)?))));
+    let run = run.iter().copied();
+    match kind {
+        Kind::Create => Part::Create(Vec::from_iter(run.filter_map(|request| {
+            let Request::Create { shape, .. } = request else { return None };
+            let handle = Handle::first(origin(shape));
+            Piece::new(request.clone(), |_| Some(handle))
+        }))),
+        Kind::Tie => Part::Tie(run.cloned().filter_map(piece).collect()),
+        Kind::Untie => Part::Untie(Vec::from_iter(run.filter_map(|request| match request {
+            Request::Remove { constraint } => piece(shown.constraint(constraint)?.request_for(None)),
+            Request::Uncheck { check } => piece(shown.check(check)?.request()),
+            _ => None,
+        }))),
+        Kind::Delete => Part::Delete(Vec::from_iter(run.filter_map(|request| {
+            let Request::Delete { shape } = request else { return None };
+            let shape = Shape::of(shown.shape(shape)?);
+            let print = find(live, shape.1).map(print_of);
+            Some((shape, print))
+        }))),
+        Kind::Write => Part::Write(run.flat_map(|request| writes_of(shown, live, request)).collect()),
+    }
+}
+
+/// What a request writes to some effect, the strongest first.
+fn writes_of(shown: &mut Layout, live: &Layout, request: &Request) -> Vec<Write> {
+    let Ok(authored) = shown.rehearse(Trial::writer(), 0, request) else { return Vec::new() };
+    let (edit, mut holds, mut seen) = (authored.edit.priority(), shown.holds(), FxHashSet::default());
+    let write = |op| {
+        let Op::Write { shape, field, value } = op else { return None };
+        let found = shown.shape_with(shape.resolve(edit))?;
+        let attr = shown.raw().attr(found.slot(), &field);
+        let is_free = attr.map_or_else(|| !found.is_frozen(), |attr| holds.on(attr) == Hold::Free);
+        (is_free && seen.insert((found.slot(), field.clone()))).then(|| {
+            let shape = Shape::of(found);
+            Write { replaced: find(live, shape.1).map(|it| value_of(it, &field)), shape, field, value }
+        })
+    };
+    authored.edit.ops.into_iter().rev().filter_map(write).collect()
+}

@@ -1,0 +1,116 @@
+//! Putting edits that cannot be sent on a branch, for a person to look at, and to publish or discard.
+//!
+//! A shape's origin is the identity that its edit gives it. So one that is in the live layout after all is not made twice,
+//! and a later edit finds what an earlier one has made on the branch.
+
+use loft_difference::{pieces_of, value_of};
+use loft_layout::{Edit, Field, Handle, Id, Intent, Layout, Op, Piece, Ref, Request};
+use rustc_hash::FxHashMap;
+
+use crate::Branch;
+use crate::step::{Part, Shape, Step, Write, find, print_of};
+
+const WIDE_OPS: usize = 1_000;
+
+struct Shelf<'a> {
+    live: &'a Layout,
+    now_us: u64,
+    step: Step,
+    /// The ids of the shapes that the edits have made, and their constraints and checks.
+    names: FxHashMap<Id, String>,
+    ties: FxHashMap<Id, Piece>,
+}
+
+impl Branch<'_> {
+    /// The request that adds some edits to it as one step, and opens it with a note if need be, unless they change nothing.
+    /// With a `caution`, publishing asks first.
+    pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str, caution: Option<&str>) -> Option<Request> {
+        let (last, (names, ties)) = (edits.last()?, Default::default());
+        let time_us = last.time.min(now_us);
+        let mut shelf =
+            Shelf { live: self.layout, now_us, step: Step { time_us, parts: Vec::new() }, names, ties };
+        edits.iter().for_each(|edit| shelf.add(edit));
+        shelf.step.parts.first()?;
+        shelf.step.parts.extend(caution.map(|it| Part::Caution(it.into())));
+        // Doing this again replaces the step.
+        let step = Request::Post {
+            name: self.step_name(last.time, last.writer.get()),
+            body: shelf.step.encode().into(),
+        };
+        Some(Request::Batch(self.create(note).into_iter().chain([step]).collect()))
+    }
+}
+
+impl Shelf<'_> {
+    fn add(&mut self, edit: &Edit) {
+        // A batch may have set one value after another. A wide move's writes agree, and are too many for that.
+        let is_move =
+            edit.ops.len() > WIDE_OPS && edit.ops.iter().any(|op| matches!(op, Op::Intent(Intent::Shift(_))));
+        let (mut templates, mut parts) = (Vec::new(), Vec::new());
+        for (id, op) in edit.parts() {
+            let shape_of = |it: &Ref| self.shape(it.resolve(edit.priority()));
+            let part = match op {
+                Op::Create { name, kind, values } => {
+                    let fields = Field::standard(kind).iter().map(|it| it.name().into());
+                    let values = fields.zip(values.iter().cloned()).collect();
+                    let request = Request::Create { shape: name.to_string(), kind: kind.to_string(), values };
+                    self.names.insert(id, name.to_string());
+                    Part::Create(Vec::from_iter(Piece::new(request, |_| {
+                        Some(Handle::first(self.shape(id).1))
+                    })))
+                }
+                Op::Write { shape, field, value } if !field.is_hidden() => {
+                    let shape = shape_of(shape);
+                    let replaced = find(self.live, shape.1).map(|it| value_of(it, field));
+                    let write = Write { shape, field: field.clone(), value: value.clone(), replaced };
+                    if is_move && let Some(Part::Write(together)) = parts.last_mut() {
+                        together.push(write);
+                        continue;
+                    }
+                    Part::Write(vec![write])
+                }
+                Op::Template(template) => {
+                    templates.push(&**template);
+                    continue;
+                }
+                Op::Define { shapes, .. } | Op::Check { shapes, .. } => {
+                    let shapes = Vec::from_iter(shapes.iter().map(shape_of));
+                    let names = Vec::from_iter(shapes.iter().map(|it| Some(it.0.clone())));
+                    let meant =
+                        |name: &str| shapes.iter().find(|it| it.0 == name).map(|it| Handle::first(it.1));
+                    let piece = op.tie_request(&templates, &names).and_then(|it| Piece::new(it.ok()?, meant));
+                    self.ties.extend(piece.clone().map(|it| (id, it)));
+                    Part::Tie(Vec::from_iter(piece))
+                }
+                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
+                    let tie = tie.resolve(edit.priority());
+                    Part::Untie(Vec::from_iter(
+                        self.ties.remove(&tie).or_else(|| pieces_of(self.live, [tie]).remove(&tie)),
+                    ))
+                }
+                Op::Delete { shape } => {
+                    let shape = shape_of(shape);
+                    Part::Delete(vec![(shape.clone(), find(self.live, shape.1).map(print_of))])
+                }
+                Op::Freeze(freeze) => Part::Caution(format!("left out: the freeze {}", freeze.sign.name)),
+                Op::Thaw(thaw) => Part::Caution(format!("left out: the thaw of {}", thaw.name)),
+                _ => continue,
+            };
+            parts.push(part);
+        }
+        for mut part in parts {
+            // The last op is the strongest, and so is the first value of a `set`.
+            if let Part::Write(together) = &mut part {
+                together.reverse();
+            }
+            self.step.push(part);
+        }
+    }
+
+    fn shape(&self, id: Id) -> Shape {
+        let name = || self.names.get(&id).cloned().unwrap_or_else(|| Handle::first(id).lasting_id("shape"));
+        // A wrong clock may have dated it ahead, and an origin must be past.
+        let origin = Id::new(id.time() % (self.now_us + 1), id.writer_number(), id.part());
+        find(self.live, id).map_or_else(|| Shape(name(), origin), Shape::of)
+    }
+}

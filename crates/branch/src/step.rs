@@ -1,0 +1,128 @@
+//! A step, and its stored form: JSON, deflated, in base 64.
+
+use std::io::Read;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use flate2::Compression;
+use flate2::bufread::{DeflateDecoder, DeflateEncoder};
+use loft_layout::{Field, Handle, Id, Layout, Piece, ShapeView, Value};
+use serde::{Deserialize, Serialize};
+
+/// No post holds a step of more.
+const MAX_JSON_BYTES: u64 = 256 << 20;
+
+/// One edit or one drag. It never changes once it is posted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Step {
+    /// It is later than the steps that its author had seen, and gives what it makes the same identities in every view.
+    pub time_us: u64,
+    pub parts: Vec<Part>,
+}
+
+/// A run of requests of one kind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Part {
+    Create(Vec<Piece>),
+    /// Constraints and checks.
+    Tie(Vec<Piece>),
+    Untie(Vec<Piece>),
+    /// Each with its [print](print_of) in the live layout, if that had it.
+    Delete(Vec<(Shape, Option<u64>)>),
+    /// As in one `set`.
+    Write(Vec<Write>),
+    /// Something that a person must read before publishing.
+    Caution(String),
+}
+
+/// The id that a shape had, and its origin. A double goes by its own identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Shape(pub String, pub Id);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub shape: Shape,
+    pub field: Field,
+    pub value: Value,
+    /// What the live layout showed, if that had the shape.
+    pub replaced: Option<Value>,
+}
+
+impl Shape {
+    pub fn of(shape: ShapeView) -> Self {
+        Self(shape.name().into(), line_of(shape))
+    }
+}
+
+pub(crate) fn line_of(shape: ShapeView) -> Id {
+    if shape.double_of().is_some() { shape.id() } else { shape.origin() }
+}
+
+pub(crate) fn find(layout: &Layout, line: Id) -> Option<ShapeView<'_>> {
+    layout.shape_by(Handle::first(line))
+}
+
+/// A hash of a shape's values, and of what its constraints and checks say.
+pub(crate) fn print_of(shape: ShapeView) -> u64 {
+    let mut ties =
+        Vec::from_iter(shape.constraints().map(|it| it.eq()).chain(shape.checks().map(|it| it.rule())));
+    ties.sort_unstable();
+    let hash = blake3::hash(&serde_json::to_vec(&(shape.values(), ties)).expect("it is plain data"));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+impl Part {
+    /// The shapes that it names.
+    pub fn lines(&self) -> Vec<Id> {
+        match self {
+            Self::Create(pieces) | Self::Tie(pieces) | Self::Untie(pieces) => {
+                pieces.iter().flat_map(|it| it.shapes()).map(|it| it.1.origin).collect()
+            }
+            Self::Delete(shapes) => shapes.iter().map(|(shape, _)| shape.1).collect(),
+            Self::Write(writes) => writes.iter().map(|it| it.shape.1).collect(),
+            Self::Caution(_) => Vec::new(),
+        }
+    }
+}
+
+impl Step {
+    /// Adds a part. The frames of a drag take one another's place.
+    pub fn push(&mut self, mut part: Part) {
+        if let (Some(Part::Write(earlier)), Part::Write(writes)) = (self.parts.last_mut(), &mut part) {
+            let places = writes.iter().enumerate().map(|(at, it)| ((it.shape.1, it.field.clone()), at));
+            let places = rustc_hash::FxHashMap::from_iter(places);
+            let place_of = |write: &Write| places.get(&(write.shape.1, write.field.clone())).copied();
+            // Where the writes of one `set` compete, those that were sources win. So it matters what was written before.
+            if earlier.len() == writes.len() && earlier.iter().map(place_of).eq((0..writes.len()).map(Some)) {
+                writes
+                    .iter_mut()
+                    .zip(earlier)
+                    .for_each(|(write, first)| write.replaced = first.replaced.take());
+                self.parts.pop();
+            }
+        }
+        self.parts.push(part);
+    }
+
+    pub fn encode(&self) -> String {
+        let (json, mut packed) = (serde_json::to_vec(self).expect("it is plain data"), Vec::new());
+        DeflateEncoder::new(&json[..], Compression::new(3))
+            .read_to_end(&mut packed)
+            .expect("it is in memory");
+        BASE64_STANDARD.encode(packed)
+    }
+
+    /// Any editor can post anything, so one that cannot be read becomes a step that says so.
+    pub fn decode(body: &str) -> Self {
+        let read = || {
+            let (packed, mut json) = (BASE64_STANDARD.decode(body).ok()?, Vec::new());
+            DeflateDecoder::new(&packed[..]).take(MAX_JSON_BYTES).read_to_end(&mut json).ok()?;
+            serde_json::from_slice(&json).ok().filter(|it: &Self| it.time_us < crate::lay::MAX_TIME_US)
+        };
+        read().unwrap_or_else(|| Self {
+            time_us: 0,
+            parts: vec![Part::Caution("left out: a step that cannot be read".into())],
+        })
+    }
+}

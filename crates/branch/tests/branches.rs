@@ -1,0 +1,265 @@
+//! Branches on layouts with no cluster.
+
+#[path = "../../layout/tests/support/mod.rs"]
+mod support;
+
+use std::collections::BTreeSet;
+
+use loft_authoring::Authoring;
+use loft_branch::{Branch, Comparison, View};
+use loft_layout::{Edit, Layout, Reason, Request, Value, Writer};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use self::support::{random_request, seeds};
+
+/// What a layout shows, by shape. Its ties are under no shape.
+fn picture(layout: &Layout) -> BTreeSet<(String, String)> {
+    let values =
+        layout.shapes().flat_map(|it| it.attributes()).filter(|it| it.value() != Value::empty(it.field()));
+    let values = values.map(|it| (it.shape().name().into(), format!("{} {:?}", it.name(), it.value())));
+    let shapes = layout.shapes().map(|it| (it.name().into(), it.kind().into()));
+    let constraints = layout.constraints().map(|it| format!("{} {}", it.name(), it.eq()));
+    let ties = constraints.chain(layout.checks().map(|it| format!("{} {}", it.name(), it.rule())));
+    values.chain(shapes).chain(ties.map(|it| (String::new(), it))).collect()
+}
+
+fn assert_same(one: &Layout, other: &Layout, context: &str) {
+    let (one, other) = (picture(one), picture(other));
+    let [lacking, extra] = [one.difference(&other), other.difference(&one)].map(Vec::from_iter);
+    assert!(one == other, "{context}: {lacking:?} against {extra:?}");
+}
+
+fn make(layout: &mut Layout, writer: u64, request: &Request) -> Edit {
+    layout.author(Writer::from_random(writer), 1_000_000, request).unwrap().edit
+}
+
+fn parse(edits: &str) -> Request {
+    Request::Batch(edits.lines().map(|it| loft_formats::parse_edit(it).unwrap()).collect())
+}
+
+/// A live layout, and a view of its branch `b`.
+struct Desk {
+    live: Layout,
+    view: View,
+}
+
+impl Desk {
+    fn on(mut live: Layout) -> Self {
+        let create = Branch::of(&live, "b").create("").unwrap();
+        make(&mut live, 2, &create);
+        Self { view: View::new(&live, "b", 77), live }
+    }
+
+    /// B is 100 to the right of A, and C is free.
+    fn new() -> Self {
+        let mut live = Layout::new();
+        let edits = r#"{"op":"create","shape":"A","kind":"box"}
+            {"op":"create","shape":"B","kind":"box"}
+            {"op":"create","shape":"C","kind":"box"}
+            {"op":"define","constraint":"ab","eq":"B.x = A.x + 100"}"#;
+        make(&mut live, 2, &parse(edits));
+        Self::on(live)
+    }
+
+    fn step(&mut self, edits: &str) -> Edit {
+        self.view.edit(&self.live, &parse(edits)).unwrap();
+        self.post().unwrap()
+    }
+
+    fn post(&mut self) -> Option<Edit> {
+        self.view.post(&self.live).map(|post| make(&mut self.live, 2, &post))
+    }
+
+    fn colleague(&mut self, edits: &str) {
+        make(&mut self.live, 3, &parse(edits));
+        self.view.renew(&self.live);
+    }
+
+    fn compare(&self) -> Comparison {
+        Branch::of(&self.live, "b").compare()
+    }
+
+    fn questions(&self) -> Vec<String> {
+        self.compare().plan.questions.into_iter().map(|it| it.message).collect()
+    }
+
+    fn publish(&mut self) {
+        let requests = self.compare().plan.requests;
+        make(&mut self.live, 4, &Request::Batch(requests));
+    }
+}
+
+fn xs<const N: usize>(layout: &Layout, shapes: [&str; N]) -> [i64; N] {
+    shapes.map(|it| {
+        if let Some(Value::Number(x)) = layout.get(&format!("{it}.x")) { x / 1_000 } else { panic!("{it}") }
+    })
+}
+
+fn random_layout(random: &mut ChaCha8Rng) -> Layout {
+    let mut layout = Layout::new();
+    for _ in 0..40 {
+        let request = random_request(&layout, random, 0);
+        _ = layout.author(Writer::from_random(2), 1_000, &request);
+    }
+    layout
+}
+
+#[test]
+fn a_branch_shows_lists_and_publishes_what_its_edits_would_have_made() {
+    for seed in seeds(300) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut direct = random_layout(random);
+        let mut desk = Desk::on(direct.clone());
+        for _ in 0..random.random_range(1..20) {
+            let request = random_request(&direct, random, 0);
+            let context = format!("seed {seed}, {request:?}");
+            let is_made = direct.author(Writer::from_random(5), 0, &request).is_ok();
+            assert_eq!(desk.view.edit(&desk.live, &request).is_ok(), is_made, "{context}");
+            assert_same(&direct, desk.view.layout(), &context);
+            random.random_bool(0.7).then(|| desk.post());
+        }
+        desk.post();
+        let (plan, context) = (desk.compare().plan, format!("seed {seed}"));
+        assert_eq!(plan.questions, [], "{context}");
+        for (shape, _) in picture(&desk.live).symmetric_difference(&picture(&direct)) {
+            assert!(shape.is_empty() || plan.deeds.iter().any(|it| it.shape == *shape), "{context}: {shape}");
+        }
+        assert_same(&direct, View::new(&desk.live, "b", 1).layout(), &context);
+        desk.publish();
+        assert_same(&direct, &desk.live, &context);
+    }
+}
+
+#[test]
+fn whatever_colleagues_do_what_is_published_is_what_was_seen() {
+    for seed in seeds(300) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut desk = Desk::on(random_layout(random));
+        for _ in 0..15 {
+            _ = desk.view.edit(&desk.live, &random_request(desk.view.layout(), random, 0));
+            desk.post();
+            let request = random_request(&desk.live, random, 0);
+            if let Ok(theirs) = desk.live.author(Writer::from_random(3), 0, &request) {
+                desk.view.merge(&theirs.edit);
+                desk.view.solve();
+            }
+            random.random_bool(0.5).then(|| desk.view.renew(&desk.live));
+        }
+        desk.view.renew(&desk.live);
+        desk.publish();
+        assert_same(desk.view.layout(), &desk.live, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn shelved_edits_are_published_as_they_were_made() {
+    for seed in seeds(300) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut desk, mut edits) = (Desk::on(random_layout(random)), Vec::new());
+        let mut laptop = desk.live.clone();
+        for _ in 0..10 {
+            let request = random_request(&laptop, random, 0);
+            edits.extend(laptop.author(Writer::from_random(5), 0, &request).map(|it| it.edit));
+        }
+        if let Some(post) = Branch::of(&desk.live, "b").shelve(2_000_000, &edits, "", None) {
+            desk.live.author(Writer::from_random(6), 2_000_000, &post).unwrap();
+        }
+        desk.publish();
+        assert_same(&laptop, &desk.live, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_view_follows_live_edits_beneath_its_own_without_a_new_clone() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"move","shapes":["A"],"dx":10}"#);
+    let (theirs, generation) = (parse(r#"{"op":"set","values":{"B.x":7,"C.x":7}}"#), desk.view.generation());
+    desk.view.merge(&make(&mut desk.live, 3, &theirs));
+    desk.view.solve();
+    assert_eq!((xs(desk.view.layout(), ["A", "B", "C"]), desk.view.generation()), ([10, 110, 7], generation));
+}
+
+#[test]
+fn newer_work_and_freezes_are_asked_about() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"set","values":{"A.x":10,"B.w":5}}"#);
+    desk.step(r#"{"op":"delete","shape":"C"}"#);
+    desk.step(r#"{"op":"create","shape":"N","kind":"box"}"#);
+    desk.step(r#"{"op":"define","constraint":"an","eq":"N.x = A.x + 1"}"#);
+    desk.colleague(r#"{"op":"set","values":{"A.y":3}}"#);
+    assert_eq!(desk.questions(), [""; 0]);
+
+    desk.colleague(r#"{"op":"set","values":{"B.x":105,"C.label":"wanted"}}"#);
+    desk.colleague(r#"{"op":"create","shape":"N","kind":"box","x":9}"#);
+    desk.step(r#"{"op":"set","values":{"A.x":20}}"#);
+    let expected = [
+        "N comes as N_2, since another shape has its id",
+        "A.x has since been changed from 0 to 5, and would become 20",
+        "C has since been changed, and would be deleted",
+    ];
+    assert_eq!(desk.questions(), expected);
+
+    let freeze = r#"{"op":"freeze","freeze":"f","shapes":["B"]}"#;
+    assert_eq!(desk.view.edit(&desk.live, &parse(freeze)).unwrap_err().reason, Reason::Forbidden);
+    desk.colleague(freeze);
+    let doubts = Vec::from_iter(desk.compare().plan.questions.iter().map(|it| it.doubt.as_str()));
+    assert_eq!(doubts, ["frozen", "frozen", "frozen", "misfit", "changed"]);
+    desk.publish();
+    assert_eq!(xs(&desk.live, ["A", "N", "N_2"]), [5, 9, 6]);
+}
+
+#[test]
+fn a_step_that_comes_after_publishing_opens_the_branch_again() {
+    let mut laptop = Desk::new();
+    laptop.step(r#"{"op":"create","shape":"N","kind":"box"}"#);
+    let mut office = Desk { live: laptop.live.clone(), view: laptop.view.clone() };
+    office.publish();
+    assert_eq!(Branch::all(&office.live).count(), 0);
+    office.live.apply(&laptop.step(r#"{"op":"set","values":{"N.x":4}}"#));
+    assert_eq!(Vec::from_iter(Branch::all(&office.live).map(|it| it.step_count())), [1]);
+    office.publish();
+    assert_eq!((xs(&office.live, ["N"]), office.live.shape_count()), ([4], 4));
+}
+
+#[test]
+fn an_undo_takes_its_step_out_unless_it_leaves_something_changed() {
+    let set = |x: u32, role: &str| {
+        let gesture = loft_layout::Gesture {
+            number: x + 1,
+            role: *loft_layout::Role::ALL.iter().find(|it| it.as_str() == role).unwrap(),
+        };
+        parse(&format!(r#"{{"op":"set","values":{{"A.x":{x}}}}}"#)).in_gesture(gesture)
+    };
+    for (back_to, steps, shown) in [(0, 0, 50), (3, 2, 3)] {
+        let mut desk = Desk::new();
+        for request in [set(10, "do"), set(back_to, "undo")] {
+            desk.view.edit(&desk.live, &request).unwrap();
+            desk.post();
+        }
+        desk.colleague(r#"{"op":"set","values":{"A.x":50}}"#);
+        assert_eq!(
+            (Branch::of(&desk.live, "b").step_count(), xs(desk.view.layout(), ["A"])),
+            (steps, [shown])
+        );
+    }
+}
+
+#[test]
+fn a_drag_takes_no_more_room_for_its_frames() {
+    let size = |frames: std::ops::RangeInclusive<u32>| {
+        let mut desk = Desk::new();
+        for x in frames {
+            desk.view.edit(&desk.live, &parse(&format!(r#"{{"op":"set","values":{{"A.x":{x}}}}}"#))).unwrap();
+        }
+        desk.post().unwrap().encode().len()
+    };
+    assert_eq!(size(1..=500), size(500..=500));
+}
+
+#[test]
+fn a_step_that_cannot_be_read_is_asked_about() {
+    let mut desk = Desk::new();
+    desk.colleague(r#"{"op":"post","name":"branches/b/steps/0","body":"?"}"#);
+    assert_eq!(desk.questions(), ["left out: a step that cannot be read"]);
+}

@@ -1,0 +1,111 @@
+//! Branches, as the page lists, opens and ends them. A server compares and publishes one.
+
+use loft_branch::{Branch, View};
+use loft_layout::{Board, Refusal};
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+use wasm_bindgen::prelude::*;
+
+use crate::{Host, Session};
+
+#[derive(Deserialize)]
+#[serde(tag = "verb", rename_all = "lowercase")]
+enum Errand {
+    Create { name: String, note: String },
+    Open { name: String },
+    Leave,
+    Discard { name: String },
+}
+
+/// What the editor and the page have been told.
+#[derive(Default)]
+pub(crate) struct Told {
+    generation: Option<u64>,
+    /// The version of the posts, and the branch on show.
+    list: Option<(u64, Option<String>)>,
+    /// What the page has yet to hear.
+    news: Vec<Json>,
+}
+
+#[wasm_bindgen]
+impl Session {
+    /// Carries out an errand, given as JSON, or says why not.
+    pub fn branch(&mut self, now: f64, errand: &str) -> Result<Option<String>, JsError> {
+        self.copy.at(now);
+        Ok(self.run_errand(serde_json::from_str(errand)?).err().map(|it| it.message))
+    }
+}
+
+impl Session {
+    fn run_errand(&mut self, errand: Errand) -> Result<(), Refusal> {
+        let (copy, now_us) = (&mut self.copy.copy, self.copy.now_us);
+        match errand {
+            Errand::Create { name, note } => {
+                copy.edit(now_us, &Branch::of(copy.layout(), &name).create(&note)?)?;
+                self.go_to_branch(Some(&name))
+            }
+            Errand::Open { name } => self.go_to_branch(Some(&name)),
+            Errand::Leave => self.go_to_branch(None),
+            Errand::Discard { name } => {
+                copy.edit(now_us, &Branch::open(copy.layout(), &name)?.discard()).map(drop)
+            }
+        }
+    }
+
+    fn go_to_branch(&mut self, name: Option<&str>) -> Result<(), Refusal> {
+        self.post_step();
+        self.copy.copy.go_to_branch(self.copy.now_us, name)?;
+        self.branches.generation = self.copy.copy.branch().map(View::generation);
+        self.editor.start_afresh(self.copy.layout());
+        self.branches.news.push(json!({"type": "changed"}));
+        Ok(())
+    }
+
+    fn post_step(&mut self) {
+        if let Some(Err(refusal)) = self.copy.copy.post_step(self.copy.now_us) {
+            let text = format!("Your last edit could not be kept on the branch: {refusal}.");
+            self.branches.news.push(json!({"type": "unkept", "text": text}));
+        }
+    }
+
+    /// Saves the step of a gesture that has ended, and has the editor follow a view that has been laid afresh.
+    pub(crate) fn follow_branch(&mut self) {
+        if !self.editor.is_dragging() {
+            self.post_step();
+        }
+        let generation = self.copy.copy.branch().map(View::generation);
+        if std::mem::replace(&mut self.branches.generation, generation) != generation {
+            self.editor.layout_replaced(self.copy.layout());
+            self.branches.news.push(json!({"type": "changed"}));
+        }
+    }
+
+    /// Also leaves a branch that has ended.
+    pub(crate) fn branch_news(&mut self) -> Vec<Json> {
+        let (copy, is_at_rest) = (&self.copy.copy, !self.editor.is_dragging());
+        let ended = copy.branch().and_then(|it| Branch::open(copy.layout(), it.name()).err());
+        if let Some(refusal) = ended.filter(|_| is_at_rest) {
+            self.go_to_branch(None).expect("the live layout is always there");
+            self.branches
+                .news
+                .push(json!({"type": "ended", "text": format!("This is the live layout: {refusal}.")}));
+        }
+        let (live, current) =
+            (self.copy.copy.layout(), self.copy.copy.branch().map(|it| it.name().to_owned()));
+        let state = Some((live.board_version(Board::Branches), current.clone()));
+        if std::mem::replace(&mut self.branches.list, state.clone()) != state {
+            let listed = |it: Branch| {
+                let [first, last] = it.span().unwrap_or_default();
+                json!({
+                    "name": it.name(), "note": it.note(), "steps": it.step_count(), "version": it.version(),
+                    "writer": format!("{:x}", first.writer_number()), "timeMs": last.time() / 1000,
+                })
+            };
+            let all = Vec::from_iter(Branch::all(live).map(listed));
+            self.branches
+                .news
+                .push(json!({"type": "branches", "branches": {"current": current, "all": all}}));
+        }
+        std::mem::take(&mut self.branches.news)
+    }
+}

@@ -1,0 +1,30 @@
+/** Branches, as the copy lists them and as a server compares one. */
+
+import type { Plan } from "./activity";
+
+/** Its `version` changes with its steps. `writer` made it, and `timeMs` is of its last step. */
+export type Branch = {
+  name: string;
+  note: string;
+  steps: number;
+  version: string;
+  writer: string;
+  timeMs: number;
+};
+
+export type Branches = { current: string | null; all: Branch[] };
+
+export type Errand =
+  | { verb: "create"; name: string; note: string }
+  | { verb: "open" | "discard"; name: string }
+  | { verb: "leave" };
+
+export type Comparison = Plan & {
+  version: string;
+  problem_count: number;
+  /** Those that the live layout lacks. */
+  problems: { message: string; shapes: string[] }[];
+};
+
+export type Publication =
+  ({ published: false } & Comparison) | { published: true; rejected?: { message: string }[] };
