@@ -4,7 +4,7 @@ use loft_solver::{Attr, Keep, RelationId};
 use smallvec::SmallVec;
 
 use crate::checks::CheckRecord;
-use crate::edit::{op_priority, start_of};
+use crate::edit::start_of;
 use crate::finger::Finger;
 use crate::verdicts::{Definition, EarlyEnd};
 use crate::writers::Progress;
@@ -20,30 +20,6 @@ const ANTICIPATED_OPS: usize = 4;
 /// A larger edit fetches for so many of its ops at a time, as it is applied.
 pub const FETCHED_OPS: usize = 64;
 
-/// Ops that follow each other, and are applied in the same way.
-#[derive(PartialEq, Eq)]
-enum Run {
-    /// To shapes of other edits.
-    Writes,
-    /// These two go last first, which their order leaves open. That takes each thing from the end of its lists, and has the
-    /// next edit fill their slots in order.
-    BareRemovals,
-    Deletions,
-    Others,
-}
-
-impl Run {
-    #[inline]
-    fn of(op: &Op) -> Self {
-        match op {
-            Op::Write { shape, .. } if shape.0.time() > 0 => Run::Writes,
-            Op::Remove { keep: None, .. } => Run::BareRemovals,
-            Op::Delete { .. } => Run::Deletions,
-            _ => Run::Others,
-        }
-    }
-}
-
 /// An edit that is part-way applied.
 pub struct Context {
     /// Its priority.
@@ -58,6 +34,8 @@ pub struct Context {
     pub finger: Finger,
     /// Whether a curtain is held up until its end.
     pub looks_behind: bool,
+    /// Those of its last definition.
+    pub terms: Vec<Attr>,
 }
 
 impl Context {
@@ -70,6 +48,7 @@ impl Context {
             accepted: false,
             finger: Finger::default(),
             looks_behind: false,
+            terms: Vec::new(),
         }
     }
 
@@ -94,37 +73,9 @@ impl Layout {
     pub(crate) fn apply_ops(&mut self, edit: &Edit) {
         let mut context = Context::new(edit.priority());
         let mut last_removed = Priority::default();
-        let mut first = start_of(&edit.ops);
-        for run in edit.ops.chunk_by(|one, next| Run::of(one) == Run::of(next)) {
-            let chunks =
-                run.chunks(FETCHED_OPS).enumerate().map(|(nth, ops)| (first + nth * FETCHED_OPS, ops));
-            let mut one_by_one = |layout: &mut Self, context: &mut Context, (index, op): (usize, &Op)| {
-                layout.note_removed(context.edit, op, &mut last_removed);
-                layout.apply_op(context, op_priority(context.edit, index), op);
-            };
-            match Run::of(&run[0]) {
-                _ if run.len() < ANTICIPATE_FROM_WRITES => {
-                    (first..).zip(run).for_each(|op| one_by_one(self, &mut context, op))
-                }
-                Run::Writes => chunks.for_each(|(first, ops)| self.apply_writes(&mut context, first, ops)),
-                Run::BareRemovals | Run::Deletions => {
-                    for (first, ops) in chunks.rev() {
-                        self.fetch_ids(context.edit, ops);
-                        (first..first + ops.len())
-                            .zip(ops)
-                            .rev()
-                            .for_each(|op| one_by_one(self, &mut context, op));
-                    }
-                }
-                Run::Others => {
-                    for (first, ops) in chunks {
-                        self.fetch_ids(context.edit, ops);
-                        (first..).zip(ops).for_each(|op| one_by_one(self, &mut context, op));
-                    }
-                }
-            }
-            first += run.len();
-        }
+        self.apply_runs(&mut context, start_of(&edit.ops), &edit.ops, |layout, op| {
+            layout.note_removed(edit.priority(), op, &mut last_removed)
+        });
         self.release_templates(context);
     }
 
@@ -138,42 +89,6 @@ impl Layout {
         if ops.len() >= ANTICIPATE_FROM_WRITES {
             self.solver.anticipate(&self.written_by(ops.into_iter()));
         }
-    }
-
-    /// Applies up to [`FETCHED_OPS`] writes, one step for all at a time, so that their waits for memory overlap.
-    fn apply_writes(&mut self, context: &mut Context, first: usize, ops: &[Op]) {
-        let (mut shapes, mut cells, mut count) = ([None; FETCHED_OPS], [Attr::of_cell(0); FETCHED_OPS], 0);
-        let named =
-            |op: &Op| if let Op::Write { shape, .. } = op { Some(shape.resolve(context.edit)) } else { None };
-        self.shapes.fetch(ops.iter().filter_map(named));
-        for (op, slot) in ops.iter().zip(&mut shapes) {
-            let Op::Write { shape, field, .. } = op else { continue };
-            *slot = self.shapes.find_near(&mut context.finger, shape.resolve(context.edit));
-            if let Some(cell) = slot.and_then(|shape| self.shapes.standard_attr(shape, field)) {
-                (cells[count], count) = (cell, count + 1);
-            }
-        }
-        self.solver.fetch_wishes(&cells[..count]);
-        for ((op, shape), index) in ops.iter().zip(shapes).zip(first..) {
-            if let (Op::Write { field, value, .. }, Some(shape)) = (op, shape) {
-                self.merge_write(shape, field, value, op_priority(context.edit, index));
-            }
-        }
-    }
-
-    fn fetch_ids(&self, edit: Priority, ops: &[Op]) {
-        self.shapes.registry.fetch(ops.iter().filter_map(|op| match op {
-            Op::Create { name, .. } => Some(&**name),
-            Op::Delete { shape } => Some(self.shapes.given_name(self.shapes.find(shape.resolve(edit))?)),
-            _ => None,
-        }));
-        self.constraints.fetch(ops.iter().filter_map(|op| match op {
-            Op::Define { name, .. } => Some(&**name),
-            Op::Remove { constraint, .. } => {
-                Some(self.constraints.given_name(self.find_constraint(constraint.resolve(edit))?.0))
-            }
-            _ => None,
-        }));
     }
 
     /// The attributes that some ops write, each given with its edit. Each step is taken for all, so that their waits overlap.
@@ -232,8 +147,11 @@ impl Layout {
                 context.templates.push(self.forms.acquire(&mut self.solver, template).ok())
             }
             Op::Define { name, template, shapes, gap } => {
-                let relation = context.templates.get(*template as usize).copied().flatten();
-                self.define(context, priority, name, relation, shapes, *gap);
+                if let Some(equation) =
+                    self.bind_definition(context, (priority, name), (*template, *gap), shapes)
+                {
+                    self.add_bound(priority, name, equation, &context.terms);
+                }
             }
             Op::Remove { constraint, keep } => {
                 let version = context.next_removal();
@@ -285,29 +203,30 @@ impl Layout {
         }
     }
 
-    fn define(
+    /// Puts a definition on record. Unless it lacks a shape, lists its terms in the context, and returns its equation.
+    #[inline]
+    pub(crate) fn bind_definition(
         &mut self,
         context: &mut Context,
-        id: Id,
-        name: &str,
-        relation: Option<RelationId>,
-        shapes: &[Ref],
-        gap: i64,
-    ) {
+        (id, name): (Id, &str),
+        (template, gap): (u32, i64),
+        named: &[Ref],
+    ) -> Option<(RelationId, i64)> {
         self.await_verdict(context, id);
-        let shapes: Option<SmallVec<[u32; 4]>> = shapes
-            .iter()
-            .map(|shape| self.shapes.find_near(&mut context.finger, shape.resolve(context.edit)))
-            .collect();
-        let added = relation
-            .zip(shapes)
-            .filter(|(relation, shapes)| self.has_cancelled_terms(*relation, shapes))
-            .and_then(|(relation, shapes)| self.add_constraint(id, name, relation, &shapes, gap));
-        if added.is_none()
+        let mut shapes = SmallVec::<[u32; 4]>::new();
+        let found =
+            named.iter().map_while(|it| self.shapes.find_near(&mut context.finger, it.resolve(context.edit)));
+        found.for_each(|shape| shapes.push(shape));
+        let relation = context.templates.get(template as usize).copied().flatten();
+        let equation = relation
+            .filter(|&relation| shapes.len() == named.len() && self.has_cancelled_terms(relation, &shapes))
+            .and_then(|relation| Some((relation, self.bind(relation, &shapes, gap, &mut context.terms)?)));
+        if equation.is_none()
             && let Some(definition) = self.unjudged_definition(id)
         {
             definition.ended = Some(Box::new((EarlyEnd::Missing, name.to_owned())));
         }
+        equation
     }
 
     pub(crate) fn remove(&mut self, id: Id, keep: Option<(Attr, Keep)>) {

@@ -82,13 +82,24 @@ impl Layout {
     ) -> Option<Con> {
         let mut attrs = Vec::new();
         let gap = self.bind(relation, shapes, gap, &mut attrs)?;
-        let con = self.solver.add_constraint(id, relation, gap, &attrs);
+        Some(self.add_bound(id, name, (relation, gap), &attrs))
+    }
+
+    /// The same for one that is [bound](Self::bind) already.
+    pub(crate) fn add_bound(
+        &mut self,
+        id: Id,
+        name: &str,
+        (relation, gap): (RelationId, i64),
+        attrs: &[Attr],
+    ) -> Con {
+        let con = self.solver.add_constraint(id, relation, gap, attrs);
         self.register(con);
         self.constraints.insert_name(con.0, name);
         let mut queue = Queue::new();
         self.try_to_activate(con, &mut queue);
         self.drain(queue);
-        Some(con)
+        con
     }
 
     /// An equation that names a position which its shape lacks could not be read back from an export.
@@ -156,13 +167,22 @@ impl Layout {
         } else if let Some((attr, keep)) = keep {
             self.solver.set_keep(attr, Some(keep));
         }
-        let (relation, unwritten) = (self.solver.equation(con).0, self.unwritten_in(con));
-        self.constraints.remove(con.0, self.solver.priority(con));
-        self.gears.remove(&self.solver.priority(con));
-        self.solver.remove_constraint(con);
-        self.forms.release(&mut self.solver, relation);
+        let unwritten = self.unwritten_in(con);
+        self.drop_inactive(con);
         self.drain(queue);
         self.drop_unheld(&unwritten);
+    }
+
+    /// Removes a constraint that is neither active nor waiting.
+    #[inline]
+    pub(crate) fn drop_inactive(&mut self, con: Con) {
+        let (id, relation) = (self.solver.priority(con), self.solver.equation(con).0);
+        self.constraints.remove(con.0, id);
+        if self.forms.form(relation).is_gear() {
+            self.gears.remove(&id);
+        }
+        self.solver.remove_constraint(con);
+        self.forms.release(&mut self.solver, relation);
     }
 
     /// Tries the waiting constraints that are accepted again, after some have moved up the order.

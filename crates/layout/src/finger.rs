@@ -36,3 +36,28 @@ impl Finger {
         Some(slot)
     }
 }
+
+/// For each of a few edits, the last of its identities that was found, and its slot. Guesses from these may be far off, so many are
+/// tried at once.
+#[derive(Default)]
+pub(crate) struct Landmarks([(Id, u32); 16]);
+
+impl Landmarks {
+    #[inline]
+    fn place(&self, id: Id) -> usize {
+        id.time() as usize % self.0.len()
+    }
+
+    /// The slot that an identity would have if its edit had made nothing else between, and all of that were still there.
+    #[inline]
+    pub fn guess(&self, id: Id) -> Option<u32> {
+        let (known, slot) = self.0[self.place(id)];
+        let ops = (id.part() as i32 - known.part() as i32) / Priority::PARTS_PER_OP as i32;
+        (known.with_part(0) == id.with_part(0)).then(|| slot.wrapping_add_signed(ops))
+    }
+
+    #[inline]
+    pub fn note(&mut self, id: Id, slot: u32) {
+        self.0[self.place(id)] = (id, slot);
+    }
+}

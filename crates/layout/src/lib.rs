@@ -52,6 +52,7 @@ mod removed;
 mod request;
 mod routes;
 mod ruling;
+mod runs;
 mod shapes;
 mod sight;
 mod size;

@@ -10,12 +10,12 @@ mod shared;
 
 use std::borrow::Cow;
 
-use loft_solver::{Attr, NONE, Slab, Stamp, Stamps};
+use loft_solver::{Attr, NONE, Slab, Stamp, Stamps, places};
 use smallvec::SmallVec;
 
 use self::append::HeldKind;
 use self::shared::Shared;
-use crate::finger::{Finger, are_near};
+use crate::finger::{Finger, Landmarks, are_near};
 use crate::origins::Lines;
 use crate::registry::{Registry, identity_in};
 use crate::{Field, Id, Layout, Value};
@@ -120,18 +120,35 @@ impl Shapes {
         self.registry.find(id, |slot| self.id(slot))
     }
 
-    /// Makes it quicker to [find](Self::find_near) some identities in turn next.
-    pub fn fetch(&self, ids: impl Iterator<Item = Id>) {
-        let mut last = Id::default();
-        let far = ids.filter(|&id| !are_near(std::mem::replace(&mut last, id), id));
-        std::hint::black_box(self.registry.guess(far).iter().fold(0, |sum, &slot| sum ^ self.slab[slot].tag));
+    #[inline]
+    fn holds(&self, slot: u32, id: Id) -> bool {
+        slot < self.slab.slots() && self.slab[slot].tag != NONE && self.id(slot) == id
+    }
+
+    /// Finds up to 64 identities, one step for all at a time, so that their waits for memory overlap.
+    pub fn find_all(&self, landmarks: &mut Landmarks, ids: &[Id], slots: &mut [Option<u32>]) {
+        let mut sum = 0;
+        for (slot, &id) in slots.iter_mut().zip(ids) {
+            *slot = landmarks.guess(id).filter(|&slot| slot < self.slab.slots());
+            sum ^= slot.map_or(0, |slot| self.slab[slot].tag);
+        }
+        let is_missed = |at: usize| !slots[at].is_some_and(|slot| self.holds(slot, ids[at]));
+        let missed = (0..ids.len()).fold(0, |set, at| set | u64::from(is_missed(at)) << at);
+        let (mut last, mut finger) = (Id::default(), Finger::default());
+        let far =
+            places(missed).map(|at| ids[at]).filter(|&id| !are_near(std::mem::replace(&mut last, id), id));
+        std::hint::black_box(
+            self.registry.guess(far).iter().fold(sum, |sum, &slot| sum ^ self.slab[slot].tag),
+        );
+        for at in places(missed) {
+            slots[at] = self.find_near(&mut finger, ids[at]).inspect(|&slot| landmarks.note(ids[at], slot));
+        }
     }
 
     /// As [`find`](Self::find), for one of many.
     #[inline]
     pub fn find_near(&self, finger: &mut Finger, id: Id) -> Option<u32> {
-        let holds = |slot| slot < self.slab.slots() && self.slab[slot].tag != NONE && self.id(slot) == id;
-        finger.find(id, holds, || self.find(id))
+        finger.find(id, |slot| self.holds(slot, id), || self.find(id))
     }
 
     /// The one that stands for a line.

@@ -37,6 +37,7 @@ impl Value {
     }
 
     /// The solver's form of this value. One that cannot be held is the error value.
+    #[inline]
     pub(crate) fn to_raw(&self, text: bool, texts: &mut Texts) -> i64 {
         match self {
             Self::Number(number) if !text && (-MAX_RAW..=MAX_RAW).contains(number) => *number,

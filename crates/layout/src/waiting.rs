@@ -132,6 +132,11 @@ impl Waiting {
         listed_under(&self.by_attr, attr)
     }
 
+    /// Whether a constraint may be on a route, or among the many obstacles of an entry.
+    pub fn shares(&self, con: Con) -> bool {
+        self.shared.contains(con.0 as usize)
+    }
+
     /// Every entry that has many obstacles must then be tried again.
     pub fn forget_shared(&mut self) {
         (self.shared, self.routes) = Default::default();
@@ -165,7 +170,7 @@ impl Waiting {
     pub fn freed_by(&mut self, solver: &Solver, con: Con, order: Order) -> Vec<Con> {
         let mut freed = self.take_unbound(solver, false, order);
         freed.extend(listed_under(&self.by_obstacle, Some(con)));
-        if self.shared.contains(con.0 as usize) {
+        if self.shares(con) {
             freed.extend(listed_under(&self.by_obstacle, None));
             self.forget_shared();
         }

@@ -183,8 +183,16 @@ impl Solver {
     #[inline]
     pub fn write(&mut self, attr: Attr, value: i64, priority: Priority) {
         let attributes = &mut self.graph.attributes;
-        let Some(node) = attributes.node(attr).filter(|_| attr.is_cell() && attributes.is_plain(attr)) else {
+        if !(attr.is_cell() && attributes.is_plain(attr)) {
             return self.write_anyhow(attr, value, priority);
+        }
+        let Some(node) = attributes.node(attr) else {
+            let before = attributes.wished(attr);
+            attributes.store_write(attr, (value, priority));
+            if attributes.wished(attr) != before {
+                self.after_passive_change(attr, before);
+            }
+            return;
         };
         let before = attributes.written(attr);
         attributes.store_write(attr, (value, priority));

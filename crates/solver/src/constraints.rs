@@ -1,7 +1,6 @@
 //! Adding, activating and removing constraints, and asking about them.
 
 use crate::bodies::towards_root;
-use crate::graph::PASSIVE;
 use crate::{Attr, Keep, Priority, Relation, Solver};
 
 /// The handle of a constraint.
@@ -60,6 +59,7 @@ impl Solver {
     }
 
     pub(crate) fn attach(&mut self, con: Con) -> Result<(), Misfit> {
+        self.recall_spared();
         let is_conflict = self.graph.adjustable(con.0).all(|node| self.is_locked_node(node));
         let only_takes_a_source = self.only_takes_a_source(con.0);
         self.graph.constraints[con.0].set_rigid(false);
@@ -81,6 +81,7 @@ impl Solver {
     }
 
     fn detach(&mut self, con: Con) {
+        self.recall_spared();
         let freed = self.settled_output(con.0);
         self.bodies.lines.remove(&mut self.graph.constraints[con.0]);
         self.groups.parts.unlock(&mut self.graph, con.0);
@@ -187,7 +188,7 @@ impl Solver {
     }
 
     pub(crate) fn remove_node(&mut self, node: u32) {
-        self.groups.parts.remove(std::mem::replace(&mut self.graph.nodes[node].part, PASSIVE));
+        self.leave_group(node);
         self.bodies.release(self.graph.nodes[node].body);
         self.graph.nodes.remove(node);
     }

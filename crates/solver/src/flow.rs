@@ -58,7 +58,15 @@ impl Solver {
         }
     }
 
+    /// The source of an attribute's body, if that has one, as of the last solve. It is then the only one behind it.
+    #[inline]
+    pub fn source_in_body(&self, attr: Attr) -> Option<Attr> {
+        let body = &self.bodies.slab[self.graph.nodes[self.node_of(attr)?].body];
+        (body.driver == NONE).then(|| self.graph.nodes[body.entry].attr())
+    }
+
     /// A number that the attributes of one group share until the constraints change. `None` if none may compute it.
+    #[inline]
     pub fn group_of(&self, attr: Attr) -> Option<u32> {
         self.node_of(attr).map(|node| self.group(node))
     }

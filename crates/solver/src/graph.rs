@@ -212,12 +212,25 @@ impl Graph {
         handle
     }
 
+    /// Makes a constraint inactive, once the lists of all its attributes have been given up.
+    #[inline]
+    pub fn abandon(&mut self, handle: u32) {
+        self.set_lock(handle, None);
+        let constraint = &mut self.constraints[handle];
+        constraint.attached = 0;
+        if !self.previous.is_empty() {
+            constraint.leading(constraint.terms).for_each(|term| _ = self.previous.remove(&term));
+        }
+    }
+
     pub fn remove_constraint(&mut self, handle: u32) {
         let constraint = &self.constraints[handle];
         debug_assert_eq!(constraint.attached, 0);
         self.terms.remove(constraint.first_term, constraint.terms.into());
         self.stamps.release(constraint.defined);
-        self.wide_gaps.remove(&handle);
+        if constraint.gap == WIDE_GAP {
+            self.wide_gaps.remove(&handle);
+        }
     }
 
     #[inline]

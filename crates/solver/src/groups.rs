@@ -50,6 +50,12 @@ impl Groups {
         self.parts.add(if read { -self.extent } else { self.extent }, 0)
     }
 
+    /// A group of one part, which nothing reads but groups that are yet to be added.
+    pub fn add_last(&mut self, edges: u16) -> u32 {
+        self.extent += SPACING;
+        self.parts.add(self.extent, edges)
+    }
+
     #[inline]
     pub fn of(&self, graph: &Graph, node: u32) -> u32 {
         self.parts.group(graph.nodes[node].part)

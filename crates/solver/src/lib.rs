@@ -30,12 +30,13 @@
 //! | layer | modules | answers |
 //! |---|---|---|
 //! | structure | `graph`, `walk`, `groups`, `parts`, `blame` | does this constraint fit, and why not? |
-//! | plan | `claim`, `tree`, `plan`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
+//! | plan | `claim`, `tree`, `plan`, `risen`, `wide`, `turn`, `bodies`, `reshape` | which attribute does each constraint compute? |
 //! | values | `propagate`, `roles`, `prepare`, `strain`, `evaluate`, `lines`, `typing`, `captions` | what is each attribute's value? |
 //!
 //! Under them, `pile`, `slab`, `runs`, `stamps`, `cells`, `columns` and `lists` keep all this small. `together` builds all
-//! three at once, and `recovery` builds them again after a panic.
+//! three at once, `abandon` gives up whole groups at once, and `recovery` builds them again after a panic.
 
+mod abandon;
 mod anticipate;
 #[cfg(test)]
 mod arithmetic_tests;
@@ -89,7 +90,9 @@ mod typing;
 mod walk;
 #[cfg(test)]
 mod walk_tests;
+mod wide;
 
+pub use abandon::Ties;
 pub use attributes::{Attr, Keep};
 pub use batches::{in_batches, try_in_batches};
 pub use blame::{Bond, Clash, ClashKind, Naming};
@@ -107,7 +110,9 @@ pub use relation::{Relation, Step, run_exactly};
 pub use slab::{NONE, Slab};
 pub use stamps::{MAX_STAMPS, Stamp, Stamps};
 pub use strings::{Arena, Texts, neighbourly_hash};
+pub use together::Island;
 pub use tuning::Tuning;
+pub use wide::CellWrite;
 
 /// Attributes, constraints and their solution.
 ///

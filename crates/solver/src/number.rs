@@ -35,6 +35,7 @@ pub fn format_mm(micrometres: i64) -> String {
 /// The integer nearest to `numerator / denominator`, with a tie going up. This is Loft's only rounding.
 ///
 /// `denominator` must be positive.
+#[inline]
 pub(crate) fn round(numerator: i128, denominator: i128) -> i128 {
     match denominator {
         1 => numerator,

@@ -38,6 +38,9 @@ impl Solver {
     /// Follows up a change in a node's wish. One that is granted and rises, or is refused and falls, turns nothing.
     #[inline]
     pub(crate) fn plan_wish(&mut self, node: u32, has_fallen: bool) {
+        if has_fallen {
+            self.recall_spared();
+        }
         let is_source = self.is_source_node(node);
         if is_source {
             self.bodies.mark_dirty(self.graph.nodes[node].body);
@@ -92,6 +95,7 @@ impl Solver {
     /// Brings every output, entry and driver up to date.
     #[inline]
     pub(crate) fn plan(&mut self) {
+        self.groups.parts.spared.clear();
         self.weigh_risen();
         let mut wrong = Vec::new();
         while let Some((part, node)) = self.groups.parts.next_touched(&self.graph) {

@@ -42,6 +42,10 @@ impl Solver {
     /// Brings into the cache what writing some attributes reads, one step for all at a time. It changes nothing.
     pub fn fetch_wishes(&self, attrs: &[Attr]) {
         for attrs in attrs.chunks(FETCHED) {
+            if !attrs.iter().all(|attr| attr.is_cell()) {
+                let data = attrs.iter().filter(|attr| !attr.is_cell());
+                self.columns().fetch(data.map(|attr| (attr.0, crate::Column(attr.1))));
+            }
             let (mut nodes, mut sum) = ([PASSIVE; FETCHED], 0);
             let nodes = &mut nodes[..attrs.len()];
             nodes
@@ -106,6 +110,12 @@ impl Solver {
         }
         risen.clear();
         self.groups.parts.risen = risen;
+    }
+
+    /// At least the bodies with a definition from a priority on, if that is known.
+    pub(crate) fn bodies_defined_since(&self, priority: Priority) -> Option<smallvec::SmallVec<[u32; 16]>> {
+        let newer = self.newest.listed.iter().rev().take_while(|it| it.0 >= priority);
+        (priority > self.newest.rest).then(|| newer.map(|it| self.graph.nodes[it.1].body).collect())
     }
 
     /// Whether a rank is known to be above every definition in a body.

@@ -95,12 +95,7 @@ impl Solver {
         if distance == 0 && is_whole && (before.slot, before.role) == (slot, role) {
             return true;
         }
-        let base = before.base.wrapping_add(distance);
-        let stands = (before.role, role) == (Role::Still, Role::Still);
-        if before.is_unread && stands && !before.wild && is_tame(wanted) && is_tame(base) {
-            self.bodies.slab[handle].base = base;
-            self.bodies.log.reshaped(handle);
-            self.changed += before.size as usize;
+        if role == Role::Still && self.shift_unread(handle, wanted) {
             return true;
         }
         self.list_ports(handle, &mut agenda.members, &mut agenda.ports);
@@ -122,6 +117,21 @@ impl Solver {
         }
         self.spread(handle, wanted, agenda);
         slot == STILL || !self.bodies.slab[handle].wild
+    }
+
+    /// Brings a body's entry to a value, if it is still and nothing reads it. Returns whether it did.
+    #[inline]
+    pub(crate) fn shift_unread(&mut self, handle: u32, wanted: i64) -> bool {
+        let body = &mut self.bodies.slab[handle];
+        let base = wanted.wrapping_sub(self.graph.nodes[body.entry].offset);
+        let can =
+            body.is_unread && body.role == Role::Still && !body.wild && is_tame(wanted) && is_tame(base);
+        if can && base != body.base {
+            body.base = base;
+            self.changed += body.size as usize;
+            self.bodies.log.reshaped(handle);
+        }
+        can
     }
 
     pub(crate) fn make_carrier(&mut self, handle: u32, agenda: &mut Agenda) {

@@ -35,6 +35,8 @@ pub struct Tuning {
     pub block_slots_log2: u8,
     /// With so many ops, an edit that only moves things is held in case its writer moves them again.
     pub frame_from_ops: usize,
+    /// So many ops of one kind in a row are applied together.
+    pub together_from_ops: usize,
     /// A walk upstream that meets this many attributes is kept as a basin.
     pub basin_from_attributes: usize,
     /// How many basins are kept.
@@ -59,6 +61,7 @@ impl Tuning {
         annex_from_bytes: 2 << 20,
         block_slots_log2: 5,
         frame_from_ops: 256,
+        together_from_ops: 8,
         basin_from_attributes: 256,
         max_basins: 32,
         max_definitions: 20_000,
@@ -78,6 +81,7 @@ impl Tuning {
         annex_from_bytes: 256,
         block_slots_log2: 1,
         frame_from_ops: 2,
+        together_from_ops: 1,
         basin_from_attributes: 3,
         max_basins: 3,
         max_definitions: 50,

@@ -196,7 +196,7 @@ fn draft(
     if outcome.is_err() || !keep {
         draft.roll_back();
     } else {
-        draft.apply_postponed(|_, _, _| {});
+        draft.apply_postponed();
     }
     let Draft { context, ops, changed, moved, .. } = draft;
     layout.raw_mut().release_templates(context);
@@ -313,7 +313,7 @@ impl Draft<'_> {
 
     fn push(&mut self, op: Op) -> Result<(), Refusal> {
         let priority = self.admit(&op)?;
-        if !matches!(op, Op::Gesture(_) | Op::Incidental | Op::Intent(_)) {
+        if !matches!(op, Op::Write { .. } | Op::Gesture(_) | Op::Incidental | Op::Intent(_)) {
             self.exposed.own.clear();
         }
         self.prepare_undo(priority, &op);

@@ -56,13 +56,17 @@ impl Exposed {
 }
 
 impl Draft<'_> {
+    /// Whether anything that has not been noted can give way to some attributes.
+    pub(super) fn may_expose(&self, mut attrs: impl Iterator<Item = Attr>) -> bool {
+        let raw = self.layout.raw();
+        !self.exposed.has_all
+            && attrs.any(|attr| raw.shape_id(raw.solver().owner(attr)).with_part(0) != self.context.edit)
+    }
+
     /// Notes the sources of which one gives way for each of some attributes that is written or computed.
     pub(super) fn expose(&mut self, attrs: &[Attr], threat: Threat) {
         let edit = self.context.edit;
-        let is_old = |layout: &Layout, attr| {
-            layout.raw().shape_id(layout.raw().solver().owner(attr)).with_part(0) != edit
-        };
-        if self.exposed.has_all || !attrs.iter().any(|&attr| is_old(self.layout, attr)) {
+        if !self.may_expose(attrs.iter().copied()) {
             return;
         }
         self.solve();
@@ -73,7 +77,7 @@ impl Draft<'_> {
             return all.for_each(|(_, attr)| exposed.add(layout, attr));
         }
         let solver = layout.raw().solver();
-        for &attr in attrs {
+        for &attr in solver.fetching(attrs, |&attr| Some(attr)) {
             if !solver.is_source(attr) {
                 let mut visited = std::mem::take(&mut exposed.visited);
                 solver.visit_sources_behind(attr, &mut visited, |source| exposed.add(layout, source));

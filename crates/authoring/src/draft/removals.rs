@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use loft_layout::{Op, Priority, Reason, Ref, Refusal, Request, VerdictState};
+use loft_layout::{Op, Reason, Ref, Refusal, Request, VerdictState};
 use loft_solver::Con;
 use rustc_hash::FxHashSet;
 
@@ -138,20 +138,22 @@ impl Draft<'_> {
 
     /// Takes the doomed shapes out of the layout, so that they can be put back.
     pub(super) fn catch_up(&mut self) {
-        self.apply_postponed(Self::prepare_undo);
-    }
-
-    /// Takes them out, and shows each op to `before` first.
-    pub(super) fn apply_postponed(&mut self, before: impl Fn(&mut Self, Priority, &Op)) {
         if self.doomed.shapes.is_empty() {
             return;
         }
         let (start, ops) = (self.first_op(), std::mem::take(&mut self.ops));
         for index in std::mem::take(&mut self.doomed).ops {
             let priority = op_priority(self.context.edit, start + index);
-            before(self, priority, &ops[index]);
+            self.prepare_undo(priority, &ops[index]);
             self.layout.raw_mut().apply_op(&mut self.context, priority, &ops[index]);
         }
         self.ops = ops;
+    }
+
+    /// Takes them out for good.
+    pub(super) fn apply_postponed(&mut self) {
+        let ops = std::mem::take(&mut self.doomed).ops;
+        let first = self.first_op() + ops.start;
+        self.layout.raw_mut().apply_all(&mut self.context, first, &self.ops[ops]);
     }
 }

@@ -3,7 +3,7 @@
 //! The solver has the oldest wish give way, and that stays so. An edit that would have a fine term give way leaves out
 //! the writes that follow from its others, if that is enough. If not, it also writes the fine terms as they were.
 
-use loft_layout::{Op, Refusal, Value};
+use loft_layout::{Layout, Op, Refusal, Value};
 use loft_solver::{Attr, Con, in_range};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -21,16 +21,35 @@ const GEARS_A_STEP: usize = 16;
 /// An attribute, and the number that is written to it.
 type Wish = (Attr, i64);
 
+/// Some groups that may have gears.
+#[derive(Default)]
+pub(super) struct Groups {
+    numbers: FxHashSet<u32>,
+    /// One attribute of each.
+    starts: Vec<Attr>,
+}
+
+impl Groups {
+    #[inline]
+    pub fn add(&mut self, layout: &Layout, attr: Attr) {
+        let raw = layout.raw();
+        if !raw.gears().is_empty() && raw.solver().group_of(attr).is_some_and(|it| self.numbers.insert(it)) {
+            self.starts.push(attr);
+        }
+    }
+}
+
 impl Draft<'_> {
     /// The gears that are in a group with one of some attributes, oldest first.
     pub(super) fn gears_near(&self, attrs: impl Iterator<Item = Attr>) -> Vec<Gear> {
+        let mut groups = Groups::default();
+        attrs.for_each(|attr| groups.add(self.layout, attr));
+        self.gears_in(groups)
+    }
+
+    /// The gears of some groups, oldest first.
+    pub(super) fn gears_in(&self, Groups { numbers: groups, starts }: Groups) -> Vec<Gear> {
         let (solver, gears) = (self.layout.raw().solver(), self.layout.raw().gears());
-        if gears.is_empty() {
-            return Vec::new();
-        }
-        let mut groups = FxHashSet::default();
-        let starts =
-            attrs.filter(|&attr| solver.group_of(attr).is_some_and(|it| groups.insert(it))).collect();
         let near = self.gears_within(starts, gears.len() / GEARS_A_STEP);
         let is_near = |con: &Con| {
             solver.is_active(*con)

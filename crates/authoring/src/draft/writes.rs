@@ -1,11 +1,15 @@
 //! Requests that write attributes: `create`, `set` and `move`.
 
 use loft_layout::raw::{FETCHED_OPS, MAX_ATTRIBUTES, shorthand};
-use loft_layout::{Field, Op, Placed, Reason, Refusal, Value, attribute_name, split_attribute};
-use loft_solver::{Attr, Hold, MAX_TEXT_BYTES, in_range};
+use loft_layout::{
+    Field, Op, Placed, Priority, Reason, Ref, Refusal, Value, WrittenBy, attribute_name, split_attribute,
+};
+use loft_solver::{Attr, CellWrite, Hold, MAX_TEXT_BYTES, in_range};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::naming::Threat;
+use super::steady::Groups;
 use super::{Draft, NOTES, Undo, check_name};
 
 /// A shape's positions are among so many of its first attributes.
@@ -18,6 +22,19 @@ pub(super) struct Write {
     attr: Option<Attr>,
     pub field: Field,
     value: Value,
+}
+
+/// How things stand with some writes that are about to be made.
+#[derive(Default)]
+struct Survey {
+    /// The indices of those whose attributes are computed, and of the others.
+    followers: SmallVec<[u32; 4]>,
+    sources: SmallVec<[u32; 4]>,
+    groups: Groups,
+    /// Their attributes, but for those at which nothing can give way that needs a name, and does not at another.
+    exposed: SmallVec<[Attr; 4]>,
+    /// For each, the write that its attribute has.
+    replaced: SmallVec<[Option<(i64, Priority)>; 4]>,
 }
 
 #[inline]
@@ -87,9 +104,18 @@ impl Draft<'_> {
         for values in values.chunks(FETCHED_OPS) {
             let names = SmallVec::<[_; 4]>::from_iter(values.iter().map(|(name, _)| split_attribute(name)));
             self.layout.raw().fetch_shapes(names.iter().flatten().map(|(shape, _)| &**shape));
-            for (name, (_, value)) in names.into_iter().zip(values) {
-                let (shape, field) = name?;
-                writes.push(self.checked_write(self.shape(&shape)?, &field, value)?);
+            let places = names
+                .into_iter()
+                .map(|name| name.and_then(|(shape, field)| Ok((self.shape(&shape)?, field))));
+            let places = SmallVec::<[_; 4]>::from_iter(places);
+            if places.spilled() {
+                self.layout
+                    .raw()
+                    .fetch_named(places.iter().flatten().map(|(shape, field)| (*shape, &**field)));
+            }
+            for (place, (_, value)) in places.into_iter().zip(values) {
+                let (shape, field) = place?;
+                writes.push(self.checked_write(shape, &field, value)?);
             }
         }
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
@@ -196,55 +222,81 @@ impl Draft<'_> {
 
     /// Writes several attributes so that, where they compete, a current source wins, and then the first named.
     fn write_together(&mut self, mut writes: Vec<Write>) -> Result<(), Refusal> {
-        if writes.len() > 1 || !self.layout.raw().gears().is_empty() {
+        let attrs = || writes.iter().filter_map(|it| it.attr);
+        if writes.len() > 1 || !self.layout.raw().gears().is_empty() || self.may_expose(attrs()) {
             self.solve();
         }
-        let attrs = self.layout.raw().solver().fetching(&writes, |it| it.attr).filter_map(|it| it.attr);
-        let (gears, mark) = (self.gears_near(attrs), self.mark());
-        let [mut followers, mut sources] = [(); 2].map(|()| SmallVec::<[usize; 4]>::new());
-        for (first, some) in (0..).step_by(FETCHED_OPS).zip(writes.chunks(FETCHED_OPS)) {
-            let attrs = SmallVec::<[Attr; FETCHED_OPS]>::from_iter(some.iter().filter_map(|it| it.attr));
-            self.layout.raw().solver().fetch_wishes(&attrs);
-            self.expose(&attrs, if gears.is_empty() { Threat::Write } else { Threat::Any });
-            for (index, write) in (first..).zip(some) {
-                let is_source = write.attr.is_none_or(|attr| self.layout.raw().solver().is_source(attr));
-                if let Some((outset, attr)) = self.outset.as_mut().zip(write.attr) {
-                    *outset = outset.with(&write.field, self.layout.raw().solver().value(attr));
-                }
-                if is_source { &mut sources } else { &mut followers }.push(index);
-            }
+        let Survey { followers, sources, groups, exposed, replaced } = self.survey(&writes);
+        let (gears, mark) = (self.gears_in(groups), self.mark());
+        if gears.is_empty() {
+            self.expose(&exposed, Threat::Write);
+        } else {
+            self.expose(&Vec::from_iter(attrs()), Threat::Any);
         }
         self.ops.reserve(writes.len() + NOTES);
         self.undo.reserve(writes.len());
-        for some in followers.rchunks(FETCHED_OPS).chain(sources.rchunks(FETCHED_OPS)) {
-            if writes.len() > FETCHED_OPS {
-                let attrs =
-                    SmallVec::<[Attr; FETCHED_OPS]>::from_iter(some.iter().filter_map(|&it| writes[it].attr));
-                self.layout.raw().solver().fetch_wishes(&attrs);
-            }
-            some.iter().rev().try_for_each(|&index| self.write(&mut writes[index]))?;
+        let mut to_cells = SmallVec::<[CellWrite; 4]>::with_capacity(writes.len());
+        for &index in followers.iter().rev().chain(sources.iter().rev()) {
+            let to_cell = self.write(&mut writes[index as usize], replaced[index as usize])?;
+            to_cell.into_iter().for_each(|write| to_cells.push(write));
         }
+        self.layout.raw_mut().merge_writes(self.context.edit, &to_cells);
         self.steady_writes(&gears, mark)
     }
 
-    /// Makes a write, and takes its value.
+    /// Reads all that some writes depend on, in one visit to each attribute.
+    fn survey(&mut self, writes: &[Write]) -> Survey {
+        let (solver, writer) = (self.layout.raw().solver(), self.context.edit.writer());
+        let mut survey = Survey { replaced: SmallVec::with_capacity(writes.len()), ..Survey::default() };
+        let mut led = SmallVec::<[(Attr, Attr); 4]>::new();
+        for (write, index) in solver.fetching(writes, |it| it.attr).zip(0..) {
+            survey.replaced.push(write.attr.map(|attr| solver.written(attr)));
+            let is_source = write.attr.is_none_or(|attr| solver.is_source(attr));
+            if is_source { &mut survey.sources } else { &mut survey.followers }.push(index);
+            let Some(attr) = write.attr else { continue };
+            self.outset = self.outset.map(|outset| outset.with(&write.field, solver.value(attr)));
+            survey.groups.add(self.layout, attr);
+            match solver.source_in_body(attr) {
+                // A writer's own earlier write needs no name.
+                _ if is_source && solver.written(attr).1.writer() == writer => {}
+                Some(source) if !is_source => led.push((attr, source)),
+                _ => survey.exposed.push(attr),
+            }
+        }
+        if !led.is_empty() {
+            let written = FxHashSet::from_iter(survey.sources.iter().map(|&it| writes[it as usize].attr));
+            led.retain(|(_, source)| !written.contains(&Some(*source)));
+            survey.exposed.extend(led.into_iter().map(|(attr, _)| attr));
+        }
+        survey
+    }
+
+    /// Adds a write's op, and takes its value. A number for a cell is returned, and any other write is made.
     #[inline]
-    fn write(&mut self, Write { shape, attr, field, value }: &mut Write) -> Result<(), Refusal> {
-        let number = if let Value::Number(number) = value { attr.zip(Some(*number)) } else { None };
-        let op = Op::Write {
-            shape: self.shape_ref(*shape),
-            field: field.clone(),
-            value: std::mem::replace(value, Value::Error),
+    fn write(
+        &mut self,
+        Write { shape, attr, field, value }: &mut Write,
+        replaced: Option<(i64, Priority)>,
+    ) -> Result<Option<CellWrite>, Refusal> {
+        let (id, value) = (self.layout.raw().shape_id(*shape), std::mem::replace(value, Value::Error));
+        let op = |value| Op::Write { shape: Ref::new(id, self.context.edit), field: field.clone(), value };
+        let Some((attr, (raw, priority))) = attr.zip(replaced) else {
+            let op = op(value);
+            return self.check_room(*shape, field).and_then(|()| self.push(op)).map(|()| None);
         };
-        let Some((attr, number)) = number else {
-            return self.check_room(*shape, field).and_then(|()| self.push(op));
-        };
-        let (new, (raw, priority)) = (self.admit(&op)?, self.layout.raw().solver().written(attr));
-        self.undo.push(Undo::RestoreNumber { op: self.ops.len() as u32, raw, priority });
-        self.layout.raw_mut().set_write(attr, number, new);
+        let (wanted, op) = (self.layout.raw_mut().raw_value(field, &value), op(value));
+        let new = self.admit(&op)?;
+        self.undo.push(match field.is_text() {
+            true => Undo::RestoreAttr(id, self.layout.raw().attr_record(field, attr).into()),
+            false => Undo::RestoreNumber { op: self.ops.len() as u32, raw, priority },
+        });
         self.exposed.note_own(self.ops.len(), attr);
         self.ops.push(op);
-        Ok(())
+        if attr.is_cell() && !field.is_text() {
+            return Ok(Some(CellWrite::new(attr, wanted, new.part())));
+        }
+        self.layout.raw_mut().set_write(attr, wanted, new);
+        Ok(None)
     }
 
     pub(super) fn check_room(&self, shape: u32, field: &Field) -> Result<(), Refusal> {

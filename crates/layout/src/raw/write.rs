@@ -37,6 +37,11 @@ impl RawMut<'_> {
         fn solve_within(ceiling_bytes: usize) -> usize = solver.solve_within;
     }
 
+    /// Applies some ops, which are numbered from `first`.
+    pub fn apply_all(self, context: &mut Context, first: usize, ops: &[Op]) {
+        self.0.apply_runs(context, first, ops, |_, _| {});
+    }
+
     /// Compiles a template unless it is in use, and holds it until it is [released](Self::release_template).
     pub fn acquire_template(self, template: &Template) -> Result<RelationId, Refusal> {
         self.0.forms.acquire(&mut self.0.solver, template)
@@ -61,6 +66,8 @@ impl RawMut<'_> {
     forward! {
         /// Replaces an attribute's write, whatever its priority, which may be [`UNWRITTEN`](super::UNWRITTEN).
         fn set_write(attr: Attr, raw: i64, priority: Priority) = set_write;
+        /// Takes each of an edit's writes that outranks its attribute's. They must be in order of priority.
+        fn merge_writes(edit: Priority, writes: &[loft_solver::CellWrite]) = solver.merge_writes;
         /// The write, definition or freeze that decides an attribute, unless it is locked.
         fn taken_at(attr: Attr) -> Option<Priority> = taken_at;
         /// The hold on an attribute, whether or not the layout is solved.

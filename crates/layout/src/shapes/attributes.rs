@@ -6,6 +6,7 @@ use loft_solver::{Attr, Column, Texts};
 use smallvec::SmallVec;
 
 use super::Shapes;
+use crate::apply::FETCHED_OPS;
 use crate::registry::{derived, parse_identity};
 use crate::unwritten::{UNWRITTEN, unwritten_priority};
 use crate::{Field, Handle, Id, Layout, MAX_NAME_BYTES, Priority, Value};
@@ -86,6 +87,28 @@ impl Layout {
     fn further_attr(&self, shape: u32, field: &Field) -> Option<(&Field, Attr)> {
         let column = self.shapes.column(field)?;
         Some((self.shapes.field(column), self.solver.columns().find(shape, column)?))
+    }
+
+    /// Makes it quicker to find, read or write a few dozen attributes next.
+    pub(crate) fn fetch_attrs<'a>(&self, places: impl Iterator<Item = (u32, &'a Field)>) {
+        let (mut cells, mut further) =
+            (SmallVec::<[_; FETCHED_OPS]>::new(), SmallVec::<[_; FETCHED_OPS]>::new());
+        for (shape, field) in places {
+            match self.shapes.standard_attr(shape, field) {
+                Some(cell) => cells.push(cell),
+                None => further.extend(self.shapes.column(field).map(|column| (shape, column))),
+            }
+        }
+        self.solver.fetch_wishes(&cells);
+        self.solver.columns().fetch(further.into_iter());
+    }
+
+    /// The same for further attributes, by their names.
+    pub(crate) fn fetch_named<'a>(&self, places: impl Iterator<Item = (u32, &'a str)>) {
+        let fields = &self.shapes.fields;
+        let column =
+            |name| fields.named(name, |_| true).map(|it| Column::new(it, fields.slab[it].0.is_text()));
+        self.solver.columns().fetch(places.filter_map(|(shape, name)| Some((shape, column(name)?))));
     }
 
     /// The attribute of the shape with a given identity.

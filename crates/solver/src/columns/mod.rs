@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use self::block::{At, Block, Key};
 use self::edits::Edits;
 use self::packed::Lanes;
+use crate::anticipate::FETCHED;
 use crate::{Attr, Priority};
 
 /// How many neighbouring owners make a block. A `u64` is a set of places in one.
@@ -116,7 +117,25 @@ impl Columns {
         self.blocks.get(block)?.find(key).map(|_| self.handle(owner, column))
     }
 
-    /// The same, if it is known to have one.
+    /// Brings into the cache what finding, reading or writing a few dozen attributes reads, one step for all at a time.
+    pub fn fetch(&self, attrs: impl Iterator<Item = (u32, Column)>) {
+        let located = attrs.map(|(owner, column)| locate(owner, column));
+        let wanted: SmallVec<[_; FETCHED]> =
+            located.filter_map(|(block, key)| Some((self.blocks.get(block)?, key))).collect();
+        let mut sum = wanted.iter().fold(0, |sum, (block, _)| sum ^ block.strips.len() ^ block.moved.len());
+        for (block, _) in &wanted {
+            block.strips.iter().for_each(|strip| sum ^= strip.column.0 as usize);
+            block.moved.iter().step_by(4).for_each(|moved| sum ^= moved.1 as usize);
+        }
+        let found: SmallVec<[_; FETCHED]> =
+            wanted.iter().filter_map(|&(block, key)| Some((block, key.0, block.find(key)?))).collect();
+        found
+            .iter()
+            .for_each(|&(block, place, at)| sum ^= (block.anchor(place) ^ block.lane(at, 0)) as usize);
+        std::hint::black_box(sum);
+    }
+
+    /// An owner's attribute in a column that it is known to have.
     #[inline]
     pub fn handle(&self, owner: u32, column: Column) -> Attr {
         self.cell(owner, column).map_or(Attr(owner, column.0), Attr::of_cell)

@@ -16,6 +16,20 @@ struct Operand {
     rest: i64,
 }
 
+impl Operand {
+    /// Its value, and the place of that one's highest bit.
+    #[inline(always)]
+    fn read<const WIDE: bool>(self, distances: &[i64], wide: &[i128]) -> (i128, u32) {
+        let Self { slot, rest } = self;
+        if WIDE && SCRATCH.contains(&slot) {
+            let value = wide[slot as usize] + i128::from(rest);
+            return (value, (value.unsigned_abs() | 1).ilog2());
+        }
+        let value = distances[slot as usize] + rest;
+        (value.into(), (value.unsigned_abs() | 1).ilog2())
+    }
+}
+
 const UNIT: Operand = Operand { slot: STILL, rest: 1 };
 
 /// A register of the program: a factor times an operand.
@@ -162,15 +176,8 @@ fn run_wide(code: &[Instruction], distances: &mut [i64]) -> Option<i64> {
 fn run_in<const WIDE: bool>(code: &[Instruction], distances: &mut [i64], wide: &mut [i128]) -> Option<i64> {
     let (mut scratch, mut last, mut above, mut sum) = (SCRATCH.start as usize, 0, 0, 0);
     for instruction in code {
-        let [first, second] = [0, 1].map(|side| {
-            let Operand { slot, rest } = instruction.operands[side];
-            if WIDE && SCRATCH.contains(&slot) {
-                let value = wide[slot as usize] + i128::from(rest);
-                return (value, (value.unsigned_abs() | 1).ilog2());
-            }
-            let value = distances[slot as usize] + rest;
-            (value.into(), (value.unsigned_abs() | 1).ilog2())
-        });
+        let [first, second] = instruction.operands;
+        let (first, second) = (first.read::<WIDE>(distances, wide), second.read::<WIDE>(distances, wide));
         (first.1 + second.1 + 2 + u32::from(instruction.room) <= u128::BITS).then_some(())?;
         sum += first.0 * second.0 * instruction.factor;
         match instruction.end {

@@ -106,6 +106,8 @@ pub(crate) struct Parts {
     touched: Vec<(u32, u32)>,
     /// The nodes with [risen](crate::risen) wishes, each after room for its body.
     pub risen: Vec<(u32, u32)>,
+    /// Those whose risen wishes are [spared](crate::wide).
+    pub spared: Vec<u32>,
     /// Some touched parts have new ends, which do not know yet what they take.
     has_carved: bool,
     /// Some vertex may know its newest marked definition.
@@ -119,8 +121,10 @@ pub(crate) struct Parts {
 
 impl Default for Parts {
     fn default() -> Self {
-        let (slab, vertices, ends, touched, risen, has_carved, has_marks, tree, stack) = Default::default();
-        let mut parts = Self { slab, vertices, ends, touched, risen, has_carved, has_marks, tree, stack };
+        let (slab, vertices, ends, touched, risen, spared, has_carved, has_marks, tree, stack) =
+            Default::default();
+        let mut parts =
+            Self { slab, vertices, ends, touched, risen, spared, has_carved, has_marks, tree, stack };
         let passive = parts.add(i64::MIN, 0);
         debug_assert_eq!(passive, PASSIVE);
         parts
@@ -142,6 +146,30 @@ impl Parts {
         }
         self.slab[part].is_touched = false;
         self.slab.remove(part);
+    }
+
+    /// Frees all the parts and junctions of the group that has this one, unless that has just been done.
+    pub fn remove_group(&mut self, part: u32) {
+        let (group, mut left) = (self.group(part), SmallVec::<[u32; 8]>::from_slice(&[part]));
+        if group == PASSIVE {
+            return;
+        }
+        if group != part {
+            self.remove(group);
+        }
+        while let Some(part) = left.pop() {
+            while let Some((&end, vertex)) = self.ends_of(part).last().zip(self.vertex(part)) {
+                left.push(self.vertices[self.across(end, vertex)].part);
+                self.remove_end(end);
+            }
+            self.remove(part);
+            self.slab[part].group = PASSIVE;
+        }
+    }
+
+    /// How many edges a part has.
+    pub fn edges(&self, part: u32) -> u16 {
+        self.slab[part].edges
     }
 
     #[inline]

@@ -1,11 +1,14 @@
-//! Building a whole solver at once, as when a layout is opened.
+//! Building many groups at once: all of them when a layout is opened, or those of an [`Island`].
 //!
 //! Constraints are first only stored. Each rule is then checked in one pass over them all, and each group is planned
 //! and evaluated once, in order. Every array is made at its final size, and nothing is put on an agenda.
 
 mod divide;
+mod island;
 mod order;
 
+use self::divide::Numbered;
+pub use self::island::Island;
 use crate::batches::{in_batches, try_in_batches};
 use crate::bodies::is_tame;
 use crate::graph::Graph;
@@ -13,6 +16,23 @@ use crate::parts::Parts;
 use crate::slab::NONE;
 use crate::tree::{Member, Tree};
 use crate::{Attr, Con, Priority, RelationId, Solver};
+
+/// New groups, in the order in which to solve them.
+struct Sequence {
+    /// By group, one of its nodes.
+    roots: Vec<u32>,
+    order: Vec<u32>,
+    /// Where in that each [train](order::order) starts.
+    trains: fixedbitset::FixedBitSet,
+}
+
+/// Constraints that have been attached, and whose nodes are in parts that the solver does not have yet.
+struct Fitted {
+    parts: Parts,
+    sequence: Sequence,
+    /// How many could be rigid.
+    joins: usize,
+}
 
 impl Solver {
     /// Makes room for so many more attributes, which will be added in so many runs.
@@ -57,38 +77,53 @@ impl Solver {
         let count = self.graph.constraints.len();
         let chosen = (0..count).filter(|&constraint| left_out.binary_search(&Con(constraint)).is_err());
         self.graph.nodes.shrink_to_fit();
-        let Some((mut parts, roots)) = divide::divide(&mut self.graph, chosen.clone()) else { return false };
-        let Some((order, trains)) = order::order(&self.graph, &parts, &roots, chosen.clone()) else {
-            return false;
-        };
-        let mut joins = 0;
-        let attached = try_in_batches(chosen, |constraint| {
-            joins += usize::from(self.could_be_rigid(constraint));
-            attach(&mut self.graph, &mut parts, constraint).then_some(()).ok_or(constraint)
-        });
-        if let Err(last) = attached {
-            (0..=last).rev().for_each(|constraint| take_back(&mut self.graph, &mut parts, constraint));
-            return false;
-        }
-        self.groups.start_with(parts, &order);
+        let Some(Fitted { parts, sequence, joins }) = self.fit(&divide::All, chosen) else { return false };
+        self.groups.start_with(parts, &sequence.order);
         self.bodies.slab.reserve(self.graph.nodes.slots() as usize - joins);
-        let (mut tree, mut first_body) = (Tree::default(), self.bodies.slab.slots());
+        self.solve_groups(&sequence);
+        self.prepare_opened();
+        true
+    }
+
+    /// Attaches some constraints, unless they do not fit together. They may name only these nodes, which have no others.
+    fn fit(
+        &mut self,
+        nodes: &impl Numbered,
+        chosen: impl DoubleEndedIterator<Item = u32> + Clone,
+    ) -> Option<Fitted> {
+        let (mut parts, roots) = divide::divide(&mut self.graph, nodes, chosen.clone())?;
+        let (order, trains) = order::order(&self.graph, &parts, &roots, chosen.clone())?;
+        let mut joins = 0;
+        let attached = try_in_batches(chosen.clone(), |constraint| {
+            joins += usize::from(self.could_be_rigid(constraint));
+            attach(&mut self.graph, &mut parts, constraint).then_some(()).ok_or(())
+        });
+        if attached.is_err() {
+            chosen.rev().for_each(|constraint| take_back(&mut self.graph, &mut parts, constraint));
+            return None;
+        }
+        Some(Fitted { parts, sequence: Sequence { roots, order, trains }, joins })
+    }
+
+    /// Plans and evaluates each of some new groups.
+    fn solve_groups(&mut self, Sequence { roots, order, trains }: &Sequence) {
+        let (mut tree, mut train, mut nodes) = (Tree::default(), Vec::new(), 0);
         in_batches(order.iter().map(|&group| roots[group as usize]).zip(1..), |(root, next)| {
             if self.groups.is_alone(&self.graph, root) {
                 self.solve_alone(root);
+                train.push(self.graph.nodes[root].body);
+                nodes += 1;
             } else {
-                self.solve_tree(root, &mut tree);
+                self.solve_tree(root, &mut tree, &mut train);
+                nodes += tree.members.len();
             }
             if next == order.len() || trains[next] {
-                let train = std::mem::replace(&mut first_body, self.bodies.slab.slots())..first_body;
-                let nodes = train.clone().map(|body| self.bodies.slab[body].size as usize);
-                if nodes.sum::<usize>() >= self.graph.tuning.large_group() {
-                    self.bodies.rebuilt.extend(train);
+                if std::mem::take(&mut nodes) >= self.graph.tuning.large_group() {
+                    self.bodies.rebuilt.append(&mut train);
                 }
+                train.clear();
             }
         });
-        self.prepare_opened();
-        true
     }
 
     /// Most groups are one node that follows others one way. [`attach`] has left that constraint in `up`.
@@ -103,7 +138,9 @@ impl Solver {
         self.bodies.transfer(&mut self.graph.nodes[node], body);
     }
 
-    fn solve_tree(&mut self, root: u32, tree: &mut Tree) {
+    /// Lists the bodies that it makes in `made`.
+    fn solve_tree(&mut self, root: u32, tree: &mut Tree, made: &mut Vec<u32>) {
+        let dirty_before = self.bodies.dirty.len();
         self.groups.parts.weigh(&self.graph, self.graph.nodes[root].part, root, &[], tree);
         tree.choose_takers();
         let Tree { members, branches } = &*tree;
@@ -124,7 +161,8 @@ impl Solver {
             }
         }
         self.groups.parts.carve_planned(&mut self.graph, tree);
-        while let Some(body) = self.bodies.dirty.pop() {
+        for body in self.bodies.dirty.drain(dirty_before..) {
+            made.push(body);
             (self.bodies.slab[body].dirty, self.bodies.slab[body].wild) = (false, false);
         }
         let holds_text = self.holds_text(root);
@@ -144,7 +182,7 @@ impl Solver {
     fn compute_node(&mut self, node: u32, constraint: u32, output: u8) {
         let (before, value) = (self.graph.nodes[node].offset, self.compute(constraint, output.into()));
         self.graph.nodes[node].offset = value;
-        self.count_shown(node, before, value);
+        self.changed += usize::from(self.count_shown(node, before, value));
     }
 }
 
