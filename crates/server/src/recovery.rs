@@ -67,12 +67,12 @@ pub fn start(
     if !is_waking {
         live.build().map_err(|cause| unusable("the live layout", cause))?;
     }
-    let (place, trailing, record, unbuilt) =
+    let (place, trailing, record, lookups, unbuilt) =
         match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
             Some(it) => {
                 let (trailing, layout) = Trailing::load_all_but_layout(&it.trailing)
                     .map_err(|cause| unusable("the trailing copy", cause))?;
-                (it.place, trailing, it.record, Some(it.trailing.slice_ref(layout)))
+                (it.place, trailing, it.record, it.lookups, Some(it.trailing.slice_ref(layout)))
             }
             None => Default::default(),
         };
@@ -132,7 +132,7 @@ pub fn start(
         actions: replay.actions,
         config,
     };
-    let mut settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record);
+    let mut settler = Settler::new(folder.clone(), cx.config.window_bytes, trailing, place, record, lookups);
     settler.unbuilt = unbuilt;
     if !is_waking {
         settler.build().map_err(|cause| unusable("the trailing copy", cause))?;

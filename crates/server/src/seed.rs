@@ -74,7 +74,7 @@ impl Seed {
         let place = Place { epoch: EPOCH, done: vector.clone(), judged: vector.clone(), ..Place::default() };
         let mut trailing = Trailing::rebase(layout.clone());
         record.brief(&mut trailing);
-        let trailing = TrailingCheckpoint { place, trailing: trailing.checkpoint().into(), record };
+        let trailing = TrailingCheckpoint::new(place, trailing.checkpoint().into(), record);
         let live = Checkpoint { ledger, layout: layout.checkpoint().into(), pending: Vec::new() };
         Ok(Self { vector, live: stored::encode(&live), trailing: stored::encode(&trailing) })
     }

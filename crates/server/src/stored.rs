@@ -14,6 +14,7 @@ use crate::ledger::Ledger;
 use crate::members::Membership;
 use crate::message::Extent;
 use crate::spool::Spool;
+use crate::workers::Lookups;
 
 const FORMAT: u32 = 7;
 /// The last whose trailing copy has no record.
@@ -71,26 +72,37 @@ pub(crate) struct Patch {
 }
 
 /// A trailing copy between two cuts.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TrailingCheckpoint {
     pub place: Place,
     pub trailing: Bytes,
     pub record: Record,
+    pub lookups: Lookups,
 }
 
 impl TrailingCheckpoint {
+    /// One that knows nothing of what its cuts looked up.
+    pub fn new(place: Place, trailing: Bytes, record: Record) -> Self {
+        Self { lookups: Lookups::starting_after(place.done.rulings), place, trailing, record }
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let (format, record) = (postcard::from_bytes::<u32>(bytes), Record::default());
         if format.as_ref().is_ok_and(|&format| format > UNRECORDED_FORMAT) {
-            return decode(bytes);
+            let ((place, trailing, record), rest) = decode_first(bytes)?;
+            if rest.is_empty() {
+                return Ok(Self::new(place, trailing, record));
+            }
+            let lookups = postcard::from_bytes(rest).map_err(|error| error.to_string())?;
+            return Ok(Self { place, trailing, record, lookups });
         } else if format != Ok(RELEASED_FORMAT) {
-            return decode(bytes).map(|(place, trailing)| Self { place, trailing, record });
+            return decode(bytes).map(|(place, trailing)| Self::new(place, trailing, record));
         }
         let (epoch, done, judged, outcomes, trailing): (_, _, _, Vec<_>, _) = decode(bytes)?;
         let outcome =
             |(number, corrections, overdue)| Outcome { number, corrections, overdue, belated: vec![] };
         let outcomes = outcomes.into_iter().map(outcome).map(Arc::new).collect();
-        Ok(Self { place: Place { epoch, done, judged, outcomes }, trailing, record })
+        Ok(Self::new(Place { epoch, done, judged, outcomes }, trailing, record))
     }
 }
 
@@ -129,8 +141,15 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    decode_first(bytes).map(|(value, _)| value)
+}
+
+/// A value, and the bytes after it.
+fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), String> {
     match postcard::take_from_bytes::<u32>(bytes).map_err(|error| error.to_string())? {
-        (RELEASED_FORMAT..=FORMAT, body) => postcard::from_bytes(body).map_err(|error| error.to_string()),
+        (RELEASED_FORMAT..=FORMAT, body) => {
+            postcard::take_from_bytes(body).map_err(|error| error.to_string())
+        }
         (found, _) => Err(format!("it has server format {found}, and this program reads format {FORMAT}")),
     }
 }

@@ -227,8 +227,8 @@ impl Office {
             let mut place = Place { epoch: decision.number, judged: self.heard.clone(), ..Place::default() };
             place.done.clone_from(&self.heard);
             place.done.rulings = decision.number;
-            let checkpoint = TrailingCheckpoint { place, trailing, record: Default::default() };
-            self.rebased = Some(Arc::new(Loan { checkpoint, volumes: Vec::new() }));
+            let checkpoint = TrailingCheckpoint::new(place, trailing, Default::default());
+            self.rebased = Some(Arc::new(Loan { checkpoint, volumes: Vec::new(), lacked: Vec::new() }));
             self.awaited_ruling = decision.number;
         }
         self.in_flight.push_back((decision.number, verdicts));

@@ -1,14 +1,20 @@
 //! The trailing copy's volumes, of past edits and of the record, each a blob in the data folder.
 //!
 //! It may lack some of its past edits. It never lacks any of its record.
+//!
+//! The folder holds one set of past edits: that of the furthest copy, which may be one that is being taken over. Of an earlier
+//! copy's it keeps only those that the cuts in between have [looked in](Lookups), so that copy could still go on by itself.
 
 use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
 use loft_record::Record;
-use loft_settlement::{Library, Trailing, Volume};
+use loft_settlement::{AnnalsError, Library, Settlement, Trailing, Volume};
 use loft_store::{Error, Handle};
+
+use super::{Loan, Lookups};
+use crate::item::Cut;
 
 const PREFIX: &str = "past-";
 
@@ -63,12 +69,24 @@ impl Library for Stacks {
     }
 }
 
+/// The volumes of a copy that is being taken over.
+struct Incoming {
+    /// Those that its lender has, oldest first.
+    offered: Vec<String>,
+    all: BTreeSet<String>,
+    lookups: Lookups,
+}
+
 pub(super) struct Shelved {
     folder: Handle,
     names: BTreeSet<String>,
-    /// Those of the trailing copy's checkpoint, oldest first, and of a copy that is being taken over.
+    /// Those of the trailing copy's checkpoint, oldest first, and the ruling that it has come to.
     saved: Vec<String>,
-    incoming: Vec<String>,
+    saved_rulings: u64,
+    incoming: Option<Incoming>,
+    pub lookups: Lookups,
+    /// Those that the cut which is ending has looked in.
+    looked_in: BTreeSet<String>,
     /// Those of the record, and of the record in the checkpoint.
     recorded: Vec<String>,
     saved_record: Vec<String>,
@@ -88,13 +106,42 @@ pub fn is_volume(blob: &str) -> bool {
 }
 
 impl Shelved {
-    pub fn new(folder: Handle, saved: &Trailing, record: &Record) -> Self {
+    pub fn new(
+        folder: Handle,
+        saved: &Trailing,
+        saved_rulings: u64,
+        record: &Record,
+        lookups: Lookups,
+    ) -> Self {
         let names =
             folder.blobs().into_iter().filter_map(|(name, _)| Some(name.strip_prefix(PREFIX)?.into()));
-        let saved = names_in(saved).cloned().collect();
         let recorded = Vec::from_iter(record.volumes().cloned());
-        let (names, incoming, saved_record) = (names.collect(), Vec::new(), recorded.clone());
-        Self { names, folder, saved, incoming, recorded, saved_record, is_untidy: true, oldest: None }
+        Self {
+            names: names.collect(),
+            folder,
+            saved: names_in(saved).cloned().collect(),
+            saved_rulings,
+            incoming: None,
+            lookups,
+            looked_in: BTreeSet::new(),
+            saved_record: recorded.clone(),
+            recorded,
+            is_untidy: true,
+            oldest: None,
+        }
+    }
+
+    /// Ends the cut that a ruling made.
+    pub fn cut(
+        &mut self,
+        trailing: &mut Trailing,
+        ruling: u64,
+        cut: &Cut,
+    ) -> Result<Settlement, AnnalsError> {
+        self.looked_in = trailing.volumes_needed().map(|volume| volume.name.clone()).collect();
+        let settlement = trailing.cut(cut.bound_us, cut.retention, self)?;
+        self.lookups.note(ruling, std::mem::take(&mut self.looked_in));
+        Ok(settlement)
     }
 
     /// Takes the record, whenever that has changed.
@@ -105,23 +152,47 @@ impl Shelved {
     }
 
     /// Notes that a checkpoint of this trailing copy is on disk.
-    pub fn saved(&mut self, trailing: &Trailing) {
+    pub fn saved(&mut self, trailing: &Trailing, rulings: u64) {
         (self.saved, self.is_untidy) = (names_in(trailing).cloned().collect(), true);
+        self.saved_rulings = rulings;
         self.saved_record.clone_from(&self.recorded);
     }
 
-    /// Takes the volumes of a copy that is to be taken over, in place of any other's.
-    pub fn expect(&mut self, names: Vec<String>) {
-        (self.incoming, self.is_untidy) = (names, true);
+    /// Takes the copy that is to be taken over, if any, in place of any other.
+    pub fn expect(&mut self, loan: Option<&Loan>) {
+        self.is_untidy = true;
+        self.incoming = loan.map(|loan| Incoming {
+            offered: loan.volumes.clone(),
+            all: loan.volumes.iter().chain(&loan.lacked).cloned().collect(),
+            lookups: loan.checkpoint.lookups.clone(),
+        });
+    }
+
+    fn expected(&self) -> std::slice::Iter<'_, String> {
+        self.incoming.as_ref().map(|it| it.offered.iter()).unwrap_or_default()
+    }
+
+    /// The trailing copy's volumes, but for those that a copy which is being taken over shows to be of no more use.
+    fn useful<'a>(&'a self, trailing: &'a Trailing) -> impl DoubleEndedIterator<Item = &'a String> {
+        names_in(trailing).filter(|&name| {
+            let is_used =
+                |it: &Incoming| it.all.contains(name) || it.lookups.may_need(self.saved_rulings, name);
+            self.incoming.as_ref().is_none_or(is_used)
+        })
     }
 
     pub fn has_all_expected(&self) -> bool {
-        self.incoming.iter().all(|name| self.names.contains(name))
+        self.expected().all(|name| self.names.contains(name))
     }
 
     /// The volumes of a trailing copy that it has, and those of the record.
     pub fn held_of(&self, trailing: &Trailing) -> Vec<String> {
         names_in(trailing).filter(|&name| self.names.contains(name)).chain(&self.recorded).cloned().collect()
+    }
+
+    /// The rest of its volumes.
+    pub fn lacked_of(&self, trailing: &Trailing) -> Vec<String> {
+        names_in(trailing).filter(|&name| !self.names.contains(name)).cloned().collect()
     }
 
     fn lacks(&self, volume: &Volume) -> bool {
@@ -136,14 +207,15 @@ impl Shelved {
     pub fn past(&self, trailing: &Trailing, is_cut_waiting: bool) -> Past {
         let oldest = trailing.volumes().rev().take_while(|volume| !self.lacks(volume)).last();
         let is_lacking = |name: &&String| !self.names.contains(*name);
-        let incoming = self.incoming.iter().rev().filter(is_lacking);
+        let incoming = self.expected().rev().filter(is_lacking);
         let awaited = if is_cut_waiting { self.lacked_by_cut(trailing) } else { 0 };
+        let mut dropped = self.saved.iter().take_while(|&it| Some(it) != names_in(trailing).next());
         Past {
             from_us: oldest.map_or(trailing.recent_from_us(), |volume| volume.from_us),
             urgent: incoming.clone().count() + awaited,
-            lacking: incoming.chain(names_in(trailing).rev().filter(is_lacking)).cloned().collect(),
+            lacking: incoming.chain(self.useful(trailing).rev().filter(is_lacking)).cloned().collect(),
             is_awaited: awaited > 0,
-            has_stale_volumes: self.saved.first().is_some_and(|it| Some(it) != names_in(trailing).next()),
+            has_stale_volumes: dropped.any(|name| self.names.contains(name)),
         }
     }
 
@@ -151,29 +223,34 @@ impl Shelved {
     pub fn offer(&mut self, trailing: &Trailing, contents: Bytes) -> io::Result<bool> {
         let name = Volume::name_of(&contents);
         let is_wanted =
-            !self.names.contains(&name) && names_in(trailing).chain(&self.incoming).any(|it| *it == name);
+            !self.names.contains(&name) && self.useful(trailing).chain(self.expected()).any(|it| *it == name);
         if is_wanted {
             self.write(&name, contents.into())?;
         }
         Ok(is_wanted)
     }
 
-    /// Removes the volumes that neither the trailing copy, nor its checkpoint, nor a copy that is being taken over has.
+    /// Removes the volumes that neither the trailing copy, nor its checkpoint, nor a copy that is being taken over needs.
     pub fn weed(&mut self, trailing: &Trailing) -> Result<(), Error> {
         let oldest = names_in(trailing).next();
         if !std::mem::take(&mut self.is_untidy) && self.oldest.as_ref() == oldest {
             return Ok(());
         }
         self.oldest = oldest.cloned();
-        let others = [&self.saved, &self.incoming, &self.recorded, &self.saved_record].into_iter().flatten();
-        let kept: BTreeSet<&String> = names_in(trailing).chain(others).collect();
-        let mut dropped = self.names.extract_if(.., |name| !kept.contains(name));
-        dropped.try_for_each(|name| self.folder.remove_blob(&format!("{PREFIX}{name}")))
+        let saved = self.saved.iter().filter(|name| self.lookups.may_need(self.saved_rulings, name));
+        let others = self.expected().chain(saved).chain(&self.recorded).chain(&self.saved_record);
+        let kept: BTreeSet<&String> = self.useful(trailing).chain(others).collect();
+        for name in Vec::from_iter(self.names.iter().filter(|name| !kept.contains(name)).cloned()) {
+            self.folder.remove_blob(&format!("{PREFIX}{name}"))?;
+            self.names.remove(&name);
+        }
+        Ok(())
     }
 }
 
 impl Library for Shelved {
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        self.looked_in.insert(name.into());
         Stacks(self.folder.clone()).read(name)
     }
 
@@ -183,5 +260,73 @@ impl Library for Shelved {
             Stacks(self.folder.clone()).write(name, contents)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_authoring::Authoring;
+    use loft_layout::{Edit, Layout, Request, Writer};
+    use loft_settlement::Retention;
+    use loft_store::{Folder, Identity, Store};
+
+    use super::*;
+    use crate::stored::{Place, TrailingCheckpoint};
+
+    const OVERDUE_RULING: u64 = 12;
+
+    /// Each ruling's cut makes a shape, and a volume. That of one also brings a deletion from three cuts before.
+    fn edits_of(ruling: u64) -> Vec<Edit> {
+        let (mut layout, shape) = (Layout::new(), format!("S{ruling}"));
+        let time_us = if ruling == OVERDUE_RULING { 100 * ruling - 350 } else { 100 * ruling };
+        let create = Request::Create { shape: shape.clone(), kind: "box".into(), values: Vec::new() };
+        let requests =
+            [create].into_iter().chain((ruling == OVERDUE_RULING).then_some(Request::Delete { shape }));
+        requests.map(|it| layout.author(Writer::from_random(ruling), time_us, &it).unwrap().edit).collect()
+    }
+
+    fn work(library: &mut Shelved, trailing: &mut Trailing, rulings: std::ops::RangeInclusive<u64>) {
+        for ruling in rulings {
+            edits_of(ruling).into_iter().for_each(|edit| trailing.add(edit));
+            assert_eq!(library.lacked_by_cut(trailing), 0, "at ruling {ruling}");
+            let (retention, order) =
+                (Some(Retention { total_bytes: 400, volume_bytes: 1 }), Default::default());
+            let cut =
+                Cut { bound_us: 100 * ruling, step_edits: 1, grace_us: 0, retention, order, terms: None };
+            library.cut(trailing, ruling, &cut).unwrap();
+            library.weed(trailing).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_goes_on_with_only_the_volumes_that_a_later_copy_looked_in() {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let identity = Identity { cluster: "c".into(), layout: "main".into(), server: "s".into() };
+        let stores =
+            dirs.each_ref().map(|it| Store::create(Folder::lock(it.path()).unwrap(), &identity).unwrap());
+        let open = |store: &Store, trailing: &Trailing, rulings| {
+            Shelved::new(store.handle().clone(), trailing, rulings, &Record::default(), Lookups::default())
+        };
+        let [(mut lender, mut ahead), (mut borrower, behind)] = stores.each_ref().map(|store| {
+            let mut trailing = Trailing::new();
+            let mut library = open(store, &trailing, 0);
+            work(&mut library, &mut trailing, 1..=10);
+            library.saved(&trailing, 10);
+            (library, trailing)
+        });
+        work(&mut lender, &mut ahead, 11..=40);
+        let mut checkpoint = TrailingCheckpoint::new(Place::default(), Bytes::new(), Record::default());
+        checkpoint.lookups = lender.lookups.clone();
+        borrower.expect(Some(&Loan { checkpoint, volumes: lender.held_of(&ahead), lacked: Vec::new() }));
+        borrower.weed(&behind).unwrap();
+
+        // Both crash, and neither hears from the other again.
+        for store in &stores {
+            let mut trailing = Trailing::load(&behind.checkpoint()).unwrap();
+            let mut library = open(store, &trailing, 10);
+            assert!((1..trailing.volumes().count()).contains(&library.held_of(&trailing).len()));
+            work(&mut library, &mut trailing, 11..=40);
+            assert!(names_in(&trailing).eq(names_in(&ahead)));
+        }
     }
 }

@@ -4,8 +4,8 @@
 //! so its batches are merged by time across their streams, a window at a time, and settled in steps. A
 //! batch's time is at least that of all it depends on, so each step takes in a causally closed set.
 //!
-//! A peer's copy takes this one's place only once its volumes, of past edits and of the record, are here too. Until then this one could make
-//! them again, should the peer be lost.
+//! A peer's copy takes this one's place only once its volumes, of past edits and of the record, are here too. Until then this one
+//! can still go on, and so make them again, should the peer be lost.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::library::{Shelved, Stacks};
-use super::{Blobs, Failure, Finished, Past, Task, decode_ruling};
+use super::{Blobs, Failure, Finished, Lookups, Past, Task, decode_ruling};
 use crate::fetch::Purpose;
 use crate::files::POINT_KEY;
 use crate::item::{BySource, Cut, Decision, Item, Source};
@@ -52,14 +52,15 @@ pub(crate) enum TrailingTask {
 pub(crate) struct Loan {
     pub checkpoint: TrailingCheckpoint,
     pub volumes: Vec<String>,
+    /// Its further volumes, which the lender cannot supply.
+    pub lacked: Vec<String>,
 }
 
 impl Loan {
     #[cfg(feature = "planted")]
     pub fn without_record(&self) -> Self {
-        let (place, trailing) = (self.checkpoint.place.clone(), self.checkpoint.trailing.clone());
-        let checkpoint = TrailingCheckpoint { place, trailing, record: Record::default() };
-        Self { checkpoint, volumes: self.volumes.clone() }
+        let checkpoint = TrailingCheckpoint { record: Record::default(), ..self.checkpoint.clone() };
+        Self { checkpoint, volumes: self.volumes.clone(), lacked: self.lacked.clone() }
     }
 
     /// The last ruling that it has worked through.
@@ -146,10 +147,11 @@ impl Settler {
         trailing: Trailing,
         place: Place,
         record: Record,
+        lookups: Lookups,
     ) -> Self {
         Self {
             unbuilt: None,
-            library: Shelved::new(folder.clone(), &trailing, &record),
+            library: Shelved::new(folder.clone(), &trailing, place.done.rulings, &record, lookups),
             record,
             recorded_us: trailing.bound(),
             stirred: Some(BTreeSet::new()),
@@ -234,7 +236,7 @@ impl Settler {
                 self.advance(results)?;
             }
             TrailingTask::Install(lender, loan) => {
-                self.library.expect(loan.volumes.clone());
+                self.library.expect(Some(&loan));
                 self.incoming = Some((lender, loan));
             }
             TrailingTask::Save => self.checkpoint().map_or(Ok(()), |it| self.save(&it, results))?,
@@ -252,7 +254,7 @@ impl Settler {
         let is_passed = |loan: &Loan| loan.rulings() <= self.place.done.rulings;
         let is_decided = |(_, loan): &mut (_, Arc<Loan>)| is_passed(loan) || self.library.has_all_expected();
         let Some((lender, loan)) = self.incoming.take_if(is_decided) else { return Ok(None) };
-        self.library.expect(Vec::new());
+        self.library.expect(None);
         if is_passed(&loan) {
             return Ok(None);
         }
@@ -261,6 +263,7 @@ impl Settler {
         self.trailing = Trailing::load(&loan.checkpoint.trailing)?;
         (self.place, self.cutting) = (loan.checkpoint.place.clone(), None);
         self.rulings.clear();
+        self.library.lookups.clone_from(&loan.checkpoint.lookups);
         if lender.is_some() {
             self.record.clone_from(&loan.checkpoint.record);
             self.library.follow(&self.record);
@@ -279,7 +282,7 @@ impl Settler {
 
     fn save(&mut self, checkpoint: &TrailingCheckpoint, results: &mut Vec<Finished>) -> Result<(), Failure> {
         self.folder.write_blob(TRAILING_BLOB, &stored::encode(checkpoint))?;
-        self.library.saved(&self.trailing);
+        self.library.saved(&self.trailing, checkpoint.place.done.rulings);
         results.push(Finished::TrailingSaved { done: checkpoint.place.done.clone() });
         Ok(())
     }
@@ -289,6 +292,7 @@ impl Settler {
             place: self.place.clone(),
             trailing: self.trailing.checkpoint().into(),
             record: self.record.clone(),
+            lookups: self.library.lookups.clone(),
         })
     }
 
@@ -297,8 +301,9 @@ impl Settler {
             && let Some(checkpoint) = self.checkpoint()
         {
             self.is_export_wanted = false;
-            let volumes = self.library.held_of(&self.trailing);
-            results.push(Finished::Exported(Arc::new(Loan { checkpoint, volumes })));
+            let (volumes, lacked) =
+                (self.library.held_of(&self.trailing), self.library.lacked_of(&self.trailing));
+            results.push(Finished::Exported(Arc::new(Loan { checkpoint, volumes, lacked })));
         }
     }
 
@@ -347,7 +352,7 @@ impl Settler {
                 |it: &mut Cutting| it.queues.is_empty() && self.library.lacked_by_cut(&self.trailing) == 0;
             if let Some(Cutting { cut, number, loaded, .. }) = self.cutting.take_if(can_end) {
                 let Settlement { corrections, overdue, belated, rows } =
-                    self.trailing.cut(cut.bound_us, cut.retention, &mut self.library)?;
+                    self.library.cut(&mut self.trailing, number, &cut)?;
                 self.write_record(rows, &cut)?;
                 self.place.done = loaded;
                 self.place.done.rulings = number;

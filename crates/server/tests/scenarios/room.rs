@@ -1,7 +1,7 @@
 //! A site with large disks does not fill those of a site with small ones, while settlement waits or when it goes on.
 
 use loft_layout::{Request, Value};
-use loft_server::Config;
+use loft_server::{Config, Lane, Notice};
 
 use crate::arbiter::link;
 use crate::cluster::{Cluster, SECOND, STEP_US};
@@ -116,12 +116,31 @@ fn a_disk_that_is_smaller_than_its_budget_is_not_filled_at_the_heal() {
     heal(flooded_during_a_cut(past_the_small_disks));
 }
 
-/// A known issue: it takes over a neighbour's trailing copy, and keeps its own volumes until it has all of that one's.
-#[test]
-#[should_panic(expected = "its folder grew")]
-fn a_server_that_falls_behind_in_the_cut_of_a_heal_keeps_to_its_budget() {
+/// The size of a server's volumes.
+fn volume_bytes(cluster: &Cluster, server: usize) -> u64 {
+    let files = std::fs::read_dir(cluster.nodes[server].dir.path()).unwrap().map(Result::unwrap);
+    let volumes = files.filter(|file| file.file_name().to_string_lossy().contains("past-"));
+    volumes.map(|file| file.metadata().unwrap().len()).sum()
+}
+
+/// Runs for some seconds, in which no server may have more than one set of volumes, which is under half the budget.
+fn run_with_one_set(cluster: &mut Cluster, seconds: u64) {
+    for _ in 0..seconds * SECOND / (4 * STEP_US) {
+        cluster.run(4 * STEP_US);
+        for (server, size_bytes) in cluster.servers().map(|at| (at, volume_bytes(cluster, at))) {
+            assert!(size_bytes < 800 * KB, "s{server} has {size_bytes} bytes of volumes");
+        }
+    }
+}
+
+/// Both sides of a cut have saved several sets of volumes' worth.
+fn at_the_end_of_a_long_cut(has_full_past: bool) -> (Cluster, usize) {
     let mut cluster = Cluster::tuned(3, 3, in_short_steps);
     let (west, east) = link(&mut cluster, 0, 6);
+    if has_full_past {
+        flood(&mut cluster, west);
+        assert!(volume_bytes(&cluster, 7) > 500 * KB);
+    }
     cluster.isolate(&[6, 7, 8]);
     cluster.step_us = SECOND / 10;
     for (step, copy) in (0..360).zip([west, west, east].into_iter().cycle()) {
@@ -129,14 +148,20 @@ fn a_server_that_falls_behind_in_the_cut_of_a_heal_keeps_to_its_budget() {
         cluster.save(copy, Request::Set { values });
     }
     cluster.step_us = STEP_US;
+    cluster.cut.clear();
+    (cluster, west)
+}
+
+#[test]
+fn a_server_that_falls_behind_in_the_cut_of_a_heal_keeps_to_its_budget() {
+    let (mut cluster, west) = at_the_end_of_a_long_cut(false);
     let size = |cluster: &Cluster| -> u64 {
         let files = std::fs::read_dir(cluster.nodes[7].dir.path()).unwrap();
         files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
     };
     let before = size(&cluster);
-    cluster.cut.clear();
     cluster.until("it has volumes of its own", |it| size(it) > before + 500 * KB);
-    cluster.nodes[7].stalled = Some(loft_server::Lane::Trailing);
+    cluster.nodes[7].stalled = Some(Lane::Trailing);
     cluster.run(20 * SECOND);
     cluster.nodes[7].stalled = None;
     let mut largest = 0;
@@ -145,8 +170,26 @@ fn a_server_that_falls_behind_in_the_cut_of_a_heal_keeps_to_its_budget() {
         largest = largest.max(size(&cluster));
     }
     assert_all_settle(&mut cluster, west);
+    assert!(cluster.noticed(7, |it| matches!(it, Notice::FetchedTrailing(_))));
     // Its log, and one set of volumes, which is half the budget.
     assert!(largest < before + 950 * KB, "its folder grew from {before} to {largest}");
+}
+
+#[test]
+fn a_full_past_gives_way_to_the_next_in_the_cut_of_a_heal_and_in_a_take_over() {
+    let (mut cluster, west) = at_the_end_of_a_long_cut(true);
+    cluster.nodes[7].stalled = Some(Lane::Trailing);
+    run_with_one_set(&mut cluster, 20);
+    // Whoever lends it a copy has only its checkpoint to tell what the cut looked up.
+    for lender in [6, 8] {
+        cluster.crash(lender);
+        cluster.start(lender);
+        run_with_one_set(&mut cluster, 3);
+    }
+    cluster.nodes[7].stalled = None;
+    run_with_one_set(&mut cluster, 10);
+    assert!(cluster.noticed(7, |it| matches!(it, Notice::FetchedTrailing(_))));
+    assert_all_settle(&mut cluster, west);
 }
 
 #[test]
