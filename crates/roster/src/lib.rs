@@ -243,11 +243,13 @@ impl Roster {
     }
 
     /// Whether a site has given up most of its servers, and those that take their places have yet to take over.
+    ///
+    /// Giving up leaves at most half of a site, so that is the test. A site that was always so small is taken for one too.
     pub fn is_rebuilding(&self, site: usize) -> bool {
         self.is_overlapping
             && self.set(site, |stage| stage == Stage::Missing).next().is_some()
-            && self.set(site, |stage| stage == Stage::Joining).count()
-                >= self.set(site, Stage::is_old).count().max(1)
+            && self.set(site, Stage::is_old).count() <= MAX_SITE_SERVERS / 2
+            && self.changing_sites().any(|it| it == site)
     }
 
     /// Whether a site is handing its edits over to the others, and takes no more.

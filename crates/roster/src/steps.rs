@@ -358,6 +358,22 @@ mod tests {
     }
 
     #[test]
+    fn a_site_is_rebuilding_whichever_of_its_servers_were_leaving_and_not_in_a_later_change() {
+        let first = Roster::founding(nodes("a1 a2 a3 a4 a5 b1 b2 b3 c1 c2 c3"), []);
+        let shrinking = first.begin(&request("", "a4 a5")).unwrap();
+        let closing = first.begin(&Request { close: Some("a".into()), ..Request::default() }).unwrap();
+        for (roster, add, lost) in
+            [(&shrinking, "a6", "a3 a4 a5"), (&shrinking, "a6 a7 a8", "a1 a2 a3"), (&closing, "", "a1 a2 a3")]
+        {
+            let next = roster.begin(&Request { give_up: request("", lost).remove, ..request(add, "") }).unwrap();
+            assert!(next.is_rebuilding(0) && next.cancel().is_err(), "{lost}");
+            if !add.is_empty() {
+                assert!(!next.finish().begin(&request("a9", "a6")).unwrap().overlap().is_rebuilding(0));
+            }
+        }
+    }
+
+    #[test]
     fn no_relay_gets_a_removed_ones_number_however_many_have_gone() {
         let (mut roster, mut highest) = (Roster::founding(nodes("a1"), []), 0);
         for count in [1, 3, MAX_RELAYS, 1].into_iter().chain([2; MAX_FORMER_RELAYS]) {
