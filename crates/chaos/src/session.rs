@@ -73,22 +73,12 @@ impl<'a> Session<'a> {
 
     /// Makes an edit, waits until it is saved, and says whether that was at its own site.
     pub fn save(&mut self, action: Action) -> Result<bool> {
-        Ok(self.edit_until_saved_or(action, |_| false)?["elsewhere"] != true)
-    }
-
-    /// Makes an edit, and waits until it is saved, or the copy says that it has seen more than any server in reach has.
-    pub fn save_unless_stranded(&mut self, action: Action) -> Result<()> {
-        self.edit_until_saved_or(action, |line| line["event"] == "stranded").map(drop)
-    }
-
-    fn edit_until_saved_or(&mut self, action: Action, is_excuse: fn(&Value) -> bool) -> Result<Value> {
         let (request, json) = self.next_edit(action);
         let answer = self.ask(request, json)?;
         ensure!(answer["event"] == "applied", "run {} answered {answer}", self.run);
         self.edits += 1;
-        let is_saved = |line: &Value| line["event"] == "saved" && line["id"] == answer["id"];
-        let ending = self.client.wait_for(|line| is_saved(line) || is_excuse(line));
-        ending.with_context(|| format!("run {} saved nothing", self.run))
+        let saved = self.client.wait_for(|line| line["event"] == "saved" && line["id"] == answer["id"]);
+        Ok(saved.with_context(|| format!("run {} saved nothing", self.run))?["elsewhere"] != true)
     }
 
     /// Defines a constraint, and waits for its verdict.
@@ -177,8 +167,7 @@ impl<'a> Session<'a> {
 
     fn ask(&mut self, request: Request, json: Value) -> Result<Value> {
         let json = self.announce(request, json);
-        // A copy says only once that it is stranded.
-        self.client.unclaimed.retain(|line| line["event"] == "stranded");
+        self.client.unclaimed.clear();
         self.client.ask(&json).with_context(|| format!("run {}", self.run))
     }
 }

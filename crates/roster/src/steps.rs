@@ -365,7 +365,8 @@ mod tests {
         for (roster, add, lost) in
             [(&shrinking, "a6", "a3 a4 a5"), (&shrinking, "a6 a7 a8", "a1 a2 a3"), (&closing, "", "a1 a2 a3")]
         {
-            let next = roster.begin(&Request { give_up: request("", lost).remove, ..request(add, "") }).unwrap();
+            let next =
+                roster.begin(&Request { give_up: request("", lost).remove, ..request(add, "") }).unwrap();
             assert!(next.is_rebuilding(0) && next.cancel().is_err(), "{lost}");
             if !add.is_empty() {
                 assert!(!next.finish().begin(&request("a9", "a6")).unwrap().overlap().is_rebuilding(0));

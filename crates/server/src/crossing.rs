@@ -4,6 +4,9 @@
 //! one hands it round its own site. So three paths that share no server carry each item, for the bytes that it would
 //! take its origin to send it to all three. A crowded [line](crate::line) has fewer.
 //! All of this is only a short cut: [`gaps`](crate::gaps) asks for what is lost.
+//!
+//! An item leaves in the poll that shows it, so a copy can go on at another site if this one dies. On a busy line a batch
+//! therefore becomes visible only at this server's turn. Neither holds for a large item, or a full line.
 
 use std::sync::Arc;
 
@@ -72,8 +75,15 @@ impl Context {
                         self.bundle_item(peer, item);
                     }
                 }
+                self.dispatch(peer);
             }
         }
+    }
+
+    /// This server's next turn, if a batch may be waiting for it.
+    pub fn awaited_turn_us(&self) -> Option<u64> {
+        (self.lines.turn_us > self.now_us() && !self.replica.pending().is_empty())
+            .then_some(self.lines.turn_us)
     }
 
     /// Hands items that have come from another site to the rest of this one, unless they have come before.

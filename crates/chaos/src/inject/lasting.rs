@@ -21,8 +21,6 @@ use crate::workload::Action;
 
 /// Progress counts only after this long: once servers have noticed the fault, and what was under way has drained.
 const ONSET_MS: u64 = 3000;
-/// A `sync` that cannot end is given this long.
-const SHORT_SYNC_MS: u64 = 500;
 
 impl Injector<'_> {
     /// Gives each lasting kind of fault one turn, if the cluster has three sites of three servers.
@@ -79,18 +77,10 @@ impl Injector<'_> {
 
     fn see_progress(&self, outage: &Outage, copies: &mut [(String, Session)], seed: u64) -> Result<()> {
         self.see_status(outage)?;
-        let roster = self.cluster.present();
-        let is_dead = |site: &str| {
-            roster.servers_at(site).iter().all(|it| names(&outage.down).contains(&it.name.as_str()))
-        };
         // At each site, a copy that has been running and one that opens now.
         let jobs = copies.iter_mut().flat_map(|(site, copy)| [(&*site, Some(copy)), (&*site, None)]);
         in_parallel(jobs, |(site, running)| {
             match running {
-                // Its site may have died between showing an edit and sending it across. The copy must save after the heal.
-                Some(copy) if is_dead(site) => {
-                    copy.save_unless_stranded(Action::Mark).and_then(|()| copy.sync(Some(SHORT_SYNC_MS)))
-                }
                 Some(copy) => self.work_on(outage, site, copy),
                 None => self
                     .work_on(outage, site, &mut Session::open(self.stage, &Seat::at(site))?)
@@ -114,7 +104,7 @@ impl Injector<'_> {
         if !outage.without_verdicts.contains(&site) {
             copy.have_judged()?;
         }
-        copy.sync((!outage.can_sync).then_some(SHORT_SYNC_MS))
+        copy.sync((!outage.can_sync).then_some(500))
     }
 
     /// Waits until `loft status` tells the truth.

@@ -47,6 +47,8 @@ pub(crate) struct Lines {
     ends: Vec<Ends>,
     /// The servers for which something waits.
     waiting: BTreeSet<usize>,
+    /// When this server may next [dispatch](Context::dispatch) its site's batches.
+    pub turn_us: u64,
     /// By site.
     thrifts: Vec<Thrift>,
     sent_bytes: Vec<u64>,
@@ -201,6 +203,18 @@ impl Context {
         Vec::from_iter(self.lines.waiting.iter().copied().filter(is_due))
             .into_iter()
             .for_each(|to| self.send_bundle(to));
+    }
+
+    /// Sends the items that wait for a peer now, since copies are about to be shown them. A full line is not hurried.
+    pub fn dispatch(&mut self, to: usize) {
+        if !self.lines.thrifts[self.site_of(to)].is_sparing()
+            && self.lines.ends[to].outgoing.items.unsent_bytes() > 0
+        {
+            self.send_bundle(to);
+            if self.lines.turn_us <= self.now_us() {
+                self.lines.turn_us = self.lines.ends[to].outgoing.next_us;
+            }
+        }
     }
 
     fn send_bundle(&mut self, to: usize) {

@@ -51,6 +51,7 @@ impl Server {
                     .flatten()
                     .chain(self.cx.transfers.deadline_us())
                     .chain(self.cx.lines.deadline_us())
+                    .chain(self.cx.awaited_turn_us())
                     .fold(self.next_tick_us, u64::min)
             }
         }
@@ -159,8 +160,13 @@ impl Server {
         cx.replica.learn_saved(&site_holds);
         let is_own =
             |item: &Item| matches!(item, Item::Batch(it) if cx.config.is_near(it.stream.server.into()));
+        let is_turn = cx.now_us() >= cx.lines.turn_us;
+        let may_show =
+            |item: &Item| !is_bound || if is_own(item) { is_turn } else { item.is_in(&site_holds) };
+        let promoted = cx.replica.promote(may_show);
+        cx.send_across(promoted.iter().map(|(item, _)| item.clone()).collect());
         let (mut items, mut for_live) = (Vec::new(), Vec::new());
-        for (item, shown) in cx.replica.promote(|item| !is_bound || is_own(item) || item.is_in(&site_holds)) {
+        for (item, shown) in promoted {
             self.copies.show(cx, &item, shown.clone());
             for_live.push(shown);
             self.shelf.note(cx, &item);
@@ -169,7 +175,6 @@ impl Server {
         }
         self.with_docket(|docket, _| docket.show(&items, &for_live));
         let cx = &mut self.cx;
-        cx.send_across(items);
         if !for_live.is_empty() {
             cx.work(LiveTask::Apply(for_live));
         }

@@ -1,10 +1,11 @@
 //! Edits reach other sites without waiting for any one link or server.
 
+use loft_layout::Request;
 use loft_wan::{Quality, Wan};
 use loft_wire::ToServer;
 
-use crate::cluster::{Cluster, SECOND};
-use crate::copy::{create, set};
+use crate::cluster::{Cluster, SECOND, STEP_US};
+use crate::copy::{create, define, set};
 
 /// The virtual time from an edit at the first copy until the second has it, while these links lose everything.
 fn crossing_us(lost: &[(usize, usize)]) -> u64 {
@@ -24,7 +25,7 @@ fn crossing_us(lost: &[(usize, usize)]) -> u64 {
 
 #[test]
 fn losing_all_that_any_two_servers_send_across_costs_one_hop_inside_the_far_site() {
-    let (calm_us, hop_us) = (crossing_us(&[]), crate::cluster::STEP_US);
+    let (calm_us, hop_us) = (crossing_us(&[]), STEP_US);
     for silent in [[0, 1], [0, 2], [1, 2]] {
         let lost: Vec<_> = silent.into_iter().flat_map(|from| (3..6).map(move |to| (from, to))).collect();
         // The origin learns that its batch is saved a hop after its neighbours do.
@@ -87,8 +88,44 @@ fn between_lone_servers_the_next_bundle_makes_up_for_a_lost_one() {
     cluster.run(SECOND);
     for step in 0..1_000 {
         cluster.edit(copies[0], set("A.x", step));
-        cluster.run(crate::cluster::STEP_US);
+        cluster.run(STEP_US);
         // The way there takes 8 steps, and asking again would take 16 more.
         assert!(cluster.copies[copies[1]].get("A.x") > Some(step - 20), "{step}");
     }
+}
+
+/// Each server of the first site has a copy that edits in every millisecond, until some sites die. For the last of those
+/// milliseconds that site is cut off. Then its copies must save at the last site.
+fn go_on_after_dying(sites: usize, busy_ms: i64, cut_off_ms: i64) {
+    let mut cluster = Cluster::new(3, 3);
+    let copies = [0, 1, 2].map(|server| cluster.open(server));
+    (cluster.step_us, cluster.wan_us) = (1_000, 10_000);
+    for ms in 0..busy_ms {
+        if ms == busy_ms - cut_off_ms {
+            cluster.isolate(&[0, 1, 2]);
+        }
+        for copy in copies {
+            let name = format!("S{copy}at{ms}");
+            let definition = (ms % 8 == 0).then(|| define(&name, &format!("{name}.y = {name}.x")));
+            cluster.edit(copy, Request::Batch([create(&name, 0)].into_iter().chain(definition).collect()));
+        }
+        cluster.run(1_000);
+    }
+    (0..3 * sites).for_each(|server| cluster.crash(server));
+    cluster.step_us = STEP_US;
+    copies.into_iter().for_each(|copy| cluster.connect(copy, 6 + copy));
+    cluster.run(SECOND);
+    assert!(cluster.copies.iter().all(|it| it.unsaved.is_empty()), "a copy is stranded after {busy_ms} ms");
+}
+
+#[test]
+fn copies_save_at_another_site_whenever_their_own_dies() {
+    (120..130).for_each(|busy_ms| go_on_after_dying(1 + busy_ms as usize % 2, busy_ms, 0));
+}
+
+/// A known issue: only the copy has what it saw, and no server takes a colleague's edit from a copy.
+#[test]
+#[should_panic(expected = "a copy is stranded")]
+fn copies_save_at_another_site_if_their_own_dies_while_it_is_cut_off() {
+    go_on_after_dying(1, 120, 40);
 }

@@ -3,7 +3,7 @@
 use loft_roster::{Node, Request, Stage};
 use loft_wire::ToServer;
 
-use crate::cluster::{Cluster, SECOND};
+use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define};
 
 const LOST: [usize; 2] = [7, 8];
@@ -28,10 +28,41 @@ fn rebuilt() -> Cluster {
     cluster.isolate(&LOST);
     cluster.part(&LOST, &[9, 10]);
     cluster.save(author, create("A", 1));
+    give_up(&mut cluster);
+    cluster
+}
+
+fn give_up(cluster: &mut Cluster) {
     let node = |server| Node { name: format!("s{server}"), site: "2".into(), address: format!("s{server}") };
     let (give_up, add_servers) = (LOST.map(|it| node(it).name).into(), [9, 10].map(node).into());
-    change(&mut cluster, &Request { give_up, add_servers, ..Request::default() });
-    cluster
+    change(cluster, &Request { give_up, add_servers, ..Request::default() });
+}
+
+fn assert_a_sync_has_the_edit(cluster: &mut Cluster, server: usize) {
+    let reader = cluster.open(server);
+    cluster.sync(reader);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "a sync at s{server} lacks a saved edit");
+}
+
+#[test]
+fn a_sync_has_an_edit_that_reached_any_one_other_server_before_the_two_died() {
+    for heir in [6, 4] {
+        let mut cluster = Cluster::new(3, 3);
+        let author = cluster.open(8);
+        cluster.part(&LOST, &Vec::from_iter((0..7).filter(|&server| server != heir)));
+        cluster.save(author, create("A", 1));
+        cluster.run(STEP_US);
+        LOST.into_iter().for_each(|server| cluster.crash(server));
+        give_up(&mut cluster);
+        [0, 3].into_iter().for_each(|server| assert_a_sync_has_the_edit(&mut cluster, server));
+    }
+}
+
+/// A limit: to all others this is just like two servers that are gone for good, and saved nothing.
+#[test]
+#[should_panic(expected = "lacks a saved edit")]
+fn a_sync_has_an_edit_that_never_left_the_two() {
+    assert_a_sync_has_the_edit(&mut rebuilt(), 0);
 }
 
 #[test]
