@@ -44,6 +44,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Two feeds for each copy](two-feeds.md)
 - [Packing the feed](packing-the-feed.md)
 - [Packing the lines between sites](packing-the-lines.md)
+- [Across before it shows](across-before-it-shows.md)
 - [Congestion control](congestion-control.md)
 - [The node: one engine thread, and links that may lose messages](the-node-process.md)
 - [One thread for an edit](one-thread-for-an-edit.md)
@@ -75,6 +76,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Telling damage from a torn tail, and a restore from a restart](telling-damage-from-a-torn-tail.md)
 - [The scrub](the-scrub.md)
 - [Room for the cut that ends a wait](room-for-the-cut.md)
+- [One set of volumes](one-set-of-volumes.md)
 - [The smallest disk sets the reach](the-smallest-disk-sets-the-reach.md)
 - [History outside the log](history-outside-the-log.md)
 - [Restoring by seeding folders](restoring-by-seeding.md)

@@ -49,3 +49,4 @@ It gave the old program 4.77 Mbit/s where counting packets had given 4.7. It lea
 
 One chaos run killed two whole sites, and three copies of one were stranded until it returned. A server shows an edit before it sends it across, so that could always happen. By the code, bundles widen the
 gap from microseconds to 5 ms on a busy line, and 30 on a crowded one. We did not find which item was missing. The test now lets a running copy of a dead site be stranded, so it would not notice if all were.
+[A later change](across-before-it-shows.md) closed that gap, and took the excuse out.
