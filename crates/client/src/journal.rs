@@ -96,13 +96,11 @@ fn entry(body: &[u8]) -> Vec<u8> {
 }
 
 /// The body of the entry that `bytes` starts with, if that is whole and sound.
-fn first_entry(bytes: &[u8]) -> Option<&[u8]> {
-    let (header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
-    let length = header.first_chunk::<8>()?;
-    let body = rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
-    let sound = header[8..12] == blake3::hash(length).as_bytes()[..4]
-        && header[12..] == blake3::hash(body).as_bytes()[..16];
-    sound.then_some(body)
+fn first_entry(mut bytes: &[u8]) -> Option<&[u8]> {
+    loft_wire::take_entry::<HEADER_BYTES>(&mut bytes, 8, |header, body| {
+        header[8..12] == blake3::hash(&header[..8]).as_bytes()[..4]
+            && header[12..] == blake3::hash(body).as_bytes()[..16]
+    })
 }
 
 /// Without a mark, a bad last entry counts as torn only if it stops short, but for zeros.

@@ -72,8 +72,7 @@ impl Journal {
     pub fn append(&mut self, rows: &Rows) -> io::Result<()> {
         let mut body = Vec::new();
         encode(rows, &mut body);
-        let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
-        self.file.write_all_at(&[header.as_flattened(), &body].concat(), self.size_bytes)?;
+        self.file.write_all_at(&[&record_header(&body), &body[..]].concat(), self.size_bytes)?;
         self.size_bytes += (HEADER_BYTES + body.len()) as u64;
         self.is_synced = false;
         Ok(())
@@ -113,12 +112,14 @@ fn version_in(header: &[u8; HEADER_BYTES]) -> Option<u32> {
     Some(u64::from_le_bytes(*header) as u32).filter(|&version| file_header(version) == *header)
 }
 
-fn take_record(bytes: &[u8]) -> Option<(Rows, &[u8])> {
-    let (size, rest) = bytes.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
-    let is_sound = crc32fast::hash(body) == u32::from_le_bytes(*checksum);
-    Some((postcard::from_bytes(is_sound.then_some(body)?).ok().filter(Rows::is_readable)?, rest))
+fn record_header(body: &[u8]) -> [u8; HEADER_BYTES] {
+    (u64::from(crc32fast::hash(body)) << 32 | u64::from(body.len() as u32)).to_le_bytes()
+}
+
+fn take_record(mut bytes: &[u8]) -> Option<(Rows, &[u8])> {
+    let body =
+        loft_wire::take_entry(&mut bytes, size_of::<u32>(), |header, body| *header == record_header(body))?;
+    Some((postcard::from_bytes(body).ok().filter(Rows::is_readable)?, bytes))
 }
 
 #[cfg(test)]

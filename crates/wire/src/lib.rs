@@ -15,6 +15,7 @@
 mod author;
 mod bundle;
 mod difference;
+mod entries;
 mod frame;
 mod inbox;
 mod level;
@@ -30,6 +31,7 @@ mod writers;
 pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use difference::{put_runs, take_runs};
+pub use entries::take_entry;
 pub use frame::{Decoder, WireError, encode};
 pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
 pub use level::Level;

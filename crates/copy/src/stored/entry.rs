@@ -67,6 +67,13 @@ impl Owner {
         Self(blake3::derive_key(FORMAT, &names.expect("a vector takes any bytes")))
     }
 
+    fn header(&self, body: &[u8]) -> [u8; HEADER_BYTES] {
+        let mut header = [0; HEADER_BYTES];
+        header[..LENGTH_BYTES].copy_from_slice(&(body.len() as u64).to_le_bytes());
+        header[LENGTH_BYTES..].copy_from_slice(blake3::keyed_hash(&self.0, body).as_bytes());
+        header
+    }
+
     pub(super) fn encode(&self, entries: impl IntoIterator<Item = Entry>) -> Bytes {
         let mut bytes = Vec::new();
         for entry in entries {
@@ -74,8 +81,7 @@ impl Owner {
             bytes.resize(start + HEADER_BYTES, 0);
             postcard::to_io(&entry, &mut bytes).expect("a vector takes any bytes");
             let (header, body) = bytes[start..].split_at_mut(HEADER_BYTES);
-            header[..LENGTH_BYTES].copy_from_slice(&(body.len() as u64).to_le_bytes());
-            header[LENGTH_BYTES..].copy_from_slice(blake3::keyed_hash(&self.0, body).as_bytes());
+            header.copy_from_slice(&self.header(body));
         }
         bytes.into()
     }
@@ -83,11 +89,9 @@ impl Owner {
     /// The entries up to the first that is not whole and sound.
     pub(super) fn decode(&self, mut bytes: &[u8]) -> impl Iterator<Item = Entry> {
         std::iter::from_fn(move || {
-            let (length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>()?;
-            let (checksum, rest) = rest.split_first_chunk()?;
-            let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
-            bytes = rest;
-            (blake3::keyed_hash(&self.0, body) == *checksum).then(|| postcard::from_bytes(body).ok())?
+            let is_sound = |header: &[u8; _], body: &[u8]| self.header(body) == *header;
+            postcard::from_bytes(loft_wire::take_entry::<HEADER_BYTES>(&mut bytes, LENGTH_BYTES, is_sound)?)
+                .ok()
         })
     }
 }
