@@ -84,9 +84,7 @@ impl Traffic {
         let played = sites::play(layout, rest.as_bytes())?;
         let fed = played.feed.iter().map(|item| match &**item {
             Item::Edit(bytes, _) => Fed::Edit(bytes.clone().into()),
-            Item::Ruling(ruling) => {
-                Fed::Ruling(postcard::to_stdvec(ruling).expect("it is plain data").into())
-            }
+            Item::Ruling(ruling) => Fed::Ruling(ruling.encode().into()),
         });
         let others = played.arrivals_us.iter().map(|at_us| at_us - START_US).zip(fed).collect();
         Ok(Self { snapshot: layout.snapshot().into(), others, own, length_us, spent: played.spent })

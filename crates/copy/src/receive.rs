@@ -434,12 +434,11 @@ pub(crate) fn merge<'a>(
             return Err(format!("the feed skipped from ruling {} to {number}", vector.rulings).into());
         }
         FeedItem::Ruling { number, ruling, .. } if *number > vector.rulings && !ruling.is_empty() => {
-            let ruling: Ruling =
-                postcard::from_bytes(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
+            let ruling = Ruling::decode(ruling).map_err(|error| format!("bad ruling {number}: {error}"))?;
             let verdicts = layout.apply_ruling(&ruling);
             running.into_iter().for_each(|(inbox, _)| inbox.tracker.note_verdicts(&verdicts));
             verdicts.into_iter().map(Merged::Verdict).for_each(&mut report);
-            if !ruling.retired.is_empty() {
+            if ruling.expiries() > 0 {
                 report(Merged::Retirement);
             }
         }

@@ -62,7 +62,7 @@ impl LocalCopy {
         }
         for (writer, last) in &mut writers {
             let (seq, time_us) = (self.layout.last_seq(*writer), self.layout.last_time(*writer));
-            last.advance(Last { seq, time_us, print: 0 });
+            last.advance(Last { seq, time_us, print: None });
         }
         let past_gaps: BTreeSet<_> =
             writers.iter().flat_map(|(it, last)| self.past_a_gap(*it, last.seq)).collect();
@@ -121,7 +121,7 @@ impl LocalCopy {
         let may_have_twin = has_twin
             || traces.contains(&Trace::Lacking)
             || covered.iter().any(|edit| edit.fate == Fate::Displaced);
-        let is_last = newest.is_saved_by(Evidence::Reached(last)) && (last.print != 0 || !may_have_twin);
+        let is_last = newest.is_saved_by(Evidence::Reached(last)) && (last.print.is_some() || !may_have_twin);
         let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
         let last_skipped = self.outbox.last_skipped(writer);
         let skipped = covered.partition_point(|edit| edit.seq < last_skipped);

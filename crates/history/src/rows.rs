@@ -257,7 +257,7 @@ impl Rows {
             }
             Item::Ruling(decision) if decision.ruling.is_empty() => {}
             Item::Ruling(decision) => {
-                let ruling: Ruling = postcard::from_bytes(&decision.ruling).map_err(invalid)?;
+                let ruling = Ruling::decode(&decision.ruling).map_err(invalid)?;
                 self.add_verdicts(&ruling.verdicts);
             }
         }

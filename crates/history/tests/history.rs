@@ -56,7 +56,7 @@ impl Past {
         let ruling = Ruling { verdicts: self.layout.judge(&[]).unwrap(), ..Ruling::default() };
         self.layout.apply_ruling(&ruling);
         self.vector.rulings += 1;
-        let (number, ruling) = (self.vector.rulings, postcard::to_stdvec(&ruling).unwrap().into());
+        let (number, ruling) = (self.vector.rulings, ruling.encode().into());
         self.items.push(Arc::new(Item::Ruling(Decision { number, ruling, ..Decision::default() })));
     }
 

@@ -99,7 +99,7 @@ pub use registry::{identity_in, parse_identity};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,
-    Verdicts,
+    Verdicts, decode_extended,
 };
 pub use shapes::outline::Outline;
 pub use shapes::scan::{Cell, Column, Scan};

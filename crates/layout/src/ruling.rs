@@ -2,10 +2,12 @@
 
 mod belated;
 mod rejection;
+mod stored;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 pub use self::rejection::{MAX_NAMED, REJECTIONS_KEPT_US, Rejection};
+pub use self::stored::decode_extended;
 use crate::keeps::Slot;
 use crate::{Field, Id, Priority, Writer};
 
@@ -150,31 +152,31 @@ impl Belated {
 }
 
 /// The part of an entry in the arbiter's log that changes a layout.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ruling {
     /// Verdicts on definitions.
     pub verdicts: Verdicts,
     /// Corrections from earlier cuts.
     pub corrections: Vec<Correction>,
-    /// Idle writers, each with the number of its last edit. The reserved writer 0 has a time instead: the
-    /// rejections of earlier definitions are forgotten, though their authors have not had them.
+    /// Idle writers, each with the number of its last edit.
     pub retired: Vec<(Writer, u64)>,
+    /// The rejections of definitions from before this time are forgotten, though their authors have not had them.
+    pub forgets_before_us: Option<u64>,
     /// The edits of those cuts that could not be settled in priority order, for their authors to hear of.
-    #[serde(deserialize_with = "unless_ended")]
     pub belated: Vec<Belated>,
 }
 
-/// A ruling that release 0.1.0 logged ends before this list.
-fn unless_ended<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Belated>, D::Error> {
-    Ok(Vec::deserialize(deserializer).unwrap_or_default())
-}
-
 impl Ruling {
+    /// How many writers it retires, and one more if it forgets rejections.
+    pub fn expiries(&self) -> usize {
+        self.retired.len() + usize::from(self.forgets_before_us.is_some())
+    }
+
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {
         self.verdicts.is_empty()
             && self.corrections.is_empty()
-            && self.retired.is_empty()
+            && self.expiries() == 0
             && self.belated.is_empty()
     }
 }

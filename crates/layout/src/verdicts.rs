@@ -115,11 +115,10 @@ impl Layout {
         marks.last().map_or(0, |key| key.1.time())
     }
 
-    /// The entry for [`Ruling::retired`] that forgets the rejections of definitions from before a time, if there
-    /// are any.
-    pub fn stale_rejections(&self, before_us: u64) -> Option<(Writer, u64)> {
+    /// A time for [`Ruling::forgets_before_us`], unless no rejection is from before it.
+    pub fn stale_rejections(&self, before_us: u64) -> Option<u64> {
         let is_stale = |&(writer, id): &(Writer, Id)| writer != NOBODY && id.time() < before_us;
-        self.rejections.keys().any(is_stale).then_some((NOBODY, before_us))
+        self.rejections.keys().any(is_stale).then_some(before_us)
     }
 
     /// Leaves one mark in place of them all.
@@ -230,7 +229,10 @@ impl Layout {
     /// Applies the arbiter's next ruling, after all that it depends on. Returns its verdicts.
     pub fn apply_ruling(&mut self, ruling: &Ruling) -> Vec<Verdict> {
         for &(writer, seq) in &ruling.retired {
-            if writer == NOBODY { self.forget_rejections(seq) } else { self.retire(writer, seq) }
+            self.retire(writer, seq);
+        }
+        if let Some(before_us) = ruling.forgets_before_us {
+            self.forget_rejections(before_us);
         }
         self.keep_word_of(&ruling.belated);
         for correction in &ruling.corrections {

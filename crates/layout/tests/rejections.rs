@@ -127,10 +127,7 @@ fn a_rejection_that_nobody_hears_is_forgotten_and_its_author_is_told_that_it_is_
     edit(&mut layout, 3, 40, &Request::Remove { constraint: "newer".into() });
     let behind = layout.clone();
     assert_eq!(layout.stale_rejections(rejection.id.time()), None);
-    layout.apply_ruling(&Ruling {
-        retired: layout.stale_rejections(99).into_iter().collect(),
-        ..Ruling::default()
-    });
+    layout.apply_ruling(&Ruling { forgets_before_us: layout.stale_rejections(99), ..Ruling::default() });
     assert_eq!(layout.stale_rejections(u64::MAX), None);
 
     let mut patched = behind.clone();

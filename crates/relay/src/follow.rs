@@ -119,17 +119,14 @@ impl Relay {
                 self.show_batch(Position { stream, seq }, edits)
             }
             FeedItem::Ruling { number, ref ruling, ref sealed } if number == vector.rulings + 1 => {
-                let ruling: Ruling = match &ruling[..] {
-                    [] => Ruling::default(),
-                    bytes => postcard::from_bytes(bytes).map_err(|error| format!("bad ruling: {error}"))?,
-                };
+                let ruling = Ruling::decode(ruling).map_err(|error| format!("bad ruling: {error}"))?;
                 self.desk.tally.vector.rulings = number;
                 self.desk.tally.seals.record(number, sealed);
                 // As on a server, a snapshot from before an import's verdicts is not kept for later copies.
                 if !ruling.verdicts.is_empty() && std::mem::take(&mut self.awaits_verdicts) {
                     self.audience.outdate_snapshot();
                 }
-                self.audience.show(item, !ruling.retired.is_empty());
+                self.audience.show(item, ruling.expiries() > 0);
                 Ok(())
             }
             FeedItem::Patch { ref tally, .. } => {

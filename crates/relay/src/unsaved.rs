@@ -4,6 +4,7 @@
 //! writer's edits. An edit stays even if its copy leaves, since a later one here may follow it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZero;
 
 use loft_copy::pair::Arrears;
 use loft_server::Entry;
@@ -107,7 +108,8 @@ impl Unsaved {
     fn is_needed(&self, writer: u64, tally: &Tally) -> bool {
         let (edits, last) = (self.queue.iter().map(|(_, edit)| edit), tally.writers.last(writer));
         let mut own = edits.filter(|edit| edit.writer == writer).take(self.writers[&writer]);
-        let is_displaced = |edit: &Entry| edit.seq == last.seq && loft_wire::print(&edit.bytes) != last.print;
+        let is_displaced =
+            |edit: &Entry| edit.seq == last.seq && NonZero::new(loft_wire::print(&edit.bytes)) != last.print;
         own.any(is_displaced) && own.any(|edit| edit.seq > last.seq)
     }
 

@@ -217,11 +217,7 @@ fn a_returning_copy_gets_what_it_lacks_and_one_that_is_ahead_waits() {
 fn a_copy_that_may_have_forgotten_the_writer_of_an_edit_it_lacks_must_reload() {
     let mut bench = Bench::serving([]);
     let ruling = Ruling { retired: vec![(Writer::from_random(7), 1)], ..Ruling::default() };
-    let ruling = FeedItem::Ruling {
-        number: 1,
-        ruling: postcard::to_stdvec(&ruling).unwrap().into(),
-        sealed: Vec::new(),
-    };
+    let ruling = FeedItem::Ruling { number: 1, ruling: ruling.encode().into(), sealed: Vec::new() };
     let items = [batch(0, 1, &[edit(7, 1)]), batch(1, 1, &[edit(7, 1)]), ruling];
     bench.hear([feed(&items)]);
     bench.hello(1, Some(vector_after(&items[1..])));

@@ -76,7 +76,7 @@ impl Forecaster {
                 if let Item::Ruling(decision) = &*item
                     && !decision.ruling.is_empty()
                 {
-                    self.forecast.note(&postcard::from_bytes(&decision.ruling)?);
+                    self.forecast.note(&loft_layout::Ruling::decode(&decision.ruling)?);
                 }
             }
             RebuildTask::Begin(_) => {}

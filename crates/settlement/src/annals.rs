@@ -89,7 +89,7 @@ pub(crate) struct Chapter<'a> {
 
 impl Chapter<'_> {
     pub fn notes(&self) -> Result<Notes, DecodeError> {
-        Ok(postcard::from_bytes(self.notes)?)
+        Notes::decode(self.notes)
     }
 }
 
@@ -166,9 +166,7 @@ impl Annals {
             return;
         }
         put(&mut self.open, &(self.next_number, self.upto_us, upto_us));
-        let mut notes = Vec::new();
-        put(&mut notes, &draft.notes);
-        for part in [notes, draft.overdue, draft.on_time] {
+        for part in [draft.notes.encode(), draft.overdue, draft.on_time] {
             put(&mut self.open, &part.len());
             self.open.extend(part);
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use loft_layout::raw::{ConstraintRecord, ShapeRecord, UNWRITTEN};
-use loft_layout::{Field, Freeze, Id, Layout, Op, Priority, Value};
+use loft_layout::{DecodeError, Field, Freeze, Id, Layout, Op, Priority, Value};
 use loft_solver::{Attr, Con, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -30,18 +30,25 @@ pub(crate) struct Notes {
     pub rejected: Vec<Id>,
     /// By the number of the chapter that each is for.
     pub tracks: Vec<(u64, Track)>,
-    /// The freezes that it thawed. Notes that have none end before this.
-    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "unless_ended")]
+    /// The freezes that it thawed. They are [encoded](Self::encode) after the rest, if there are any.
+    #[serde(skip)]
     pub freezes: Vec<(Id, Arc<Freeze>)>,
 }
 
-fn unless_ended<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Vec<(Id, Arc<Freeze>)>, D::Error> {
-    Ok(Vec::deserialize(deserializer).unwrap_or_default())
-}
-
 impl Notes {
+    pub fn encode(&self) -> Vec<u8> {
+        match &self.freezes[..] {
+            [] => postcard::to_stdvec(self),
+            freezes => postcard::to_stdvec(&(self, freezes)),
+        }
+        .expect("notes are plain data")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (notes, freezes) = loft_layout::decode_extended(bytes)?;
+        Ok(Self { freezes, ..notes })
+    }
+
     /// Notes what an op is about to displace.
     pub fn before(&mut self, layout: &Layout, edit: Priority, op: &Op) {
         match op {

@@ -216,10 +216,7 @@ impl History {
             Check::Order,
             "s{server} skipped to ruling {number}"
         );
-        let ruling = match decision.ruling.is_empty() {
-            true => Ruling::default(),
-            false => postcard::from_bytes(&decision.ruling).expect("a committed ruling decodes"),
-        };
+        let ruling = Ruling::decode(&decision.ruling).expect("a committed ruling decodes");
         tally.work("rulings");
         tally.add(Section::Path, "corrected a keep", ruling.corrections.len() as u64);
         self.seals.record(number, &decision.sealed);

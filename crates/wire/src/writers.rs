@@ -1,6 +1,7 @@
 //! How far each writer has got.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
@@ -36,26 +37,26 @@ pub type Suspects = BTreeMap<u64, Suspicion>;
 
 /// A writer's last edit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(u64, u128)", into = "(u64, u128)")]
+#[serde(from = "StoredLast", into = "StoredLast")]
 pub struct Last {
     /// Its number, or 0.
     pub seq: u64,
     /// The latest time of any so far, counting each side of a fork. An edit may name what either side made.
     pub time_us: u64,
-    /// Its [`print`], or 0 if only a layout or release 0.1.0 has told of it.
-    pub print: u64,
+    /// Its [`print`], unless only a layout or release 0.1.0 has told of it.
+    pub print: Option<NonZeroU64>,
 }
 
 impl Last {
     /// An encoded edit with this number and time.
     pub fn of(seq: u64, time_us: u64, edit: &[u8]) -> Self {
-        Self { seq, time_us, print: print(edit) }
+        Self { seq, time_us, print: NonZeroU64::new(print(edit)) }
     }
 
     /// Moves on to an edit, and returns whether that is new.
     pub fn advance(&mut self, edit: Self) -> bool {
         let is_new = edit.seq > self.seq;
-        if is_new || edit.seq == self.seq && self.print == 0 {
+        if is_new || edit.seq == self.seq && self.print.is_none() {
             (self.seq, self.print) = (edit.seq, edit.print);
         }
         self.time_us = edit.time_us.max(self.time_us);
@@ -65,20 +66,27 @@ impl Last {
     /// Whether no one run of a client could have made both: its times rise with its numbers, and it uses each once.
     pub fn clashes_with(self, other: Self) -> bool {
         self.seq.cmp(&other.seq) != self.time_us.cmp(&other.time_us)
-            || self.seq == other.seq && self.print != other.print && self.print.min(other.print) > 0
+            || self.seq == other.seq && self.print.zip(other.print).is_some_and(|(own, other)| own != other)
     }
 }
 
-/// The print lies above the time in one varint, so a pair that was stored without it reads as it is.
-impl From<Last> for (u64, u128) {
+/// A [`Last`] as it is stored and sent.
+#[derive(Serialize, Deserialize)]
+struct StoredLast {
+    seq: u64,
+    /// The print lies above the time in one varint, so one that release 0.1.0 stored without a print reads as it is.
+    packed: u128,
+}
+
+impl From<Last> for StoredLast {
     fn from(Last { seq, time_us, print }: Last) -> Self {
-        (seq, u128::from(print) << 64 | u128::from(time_us))
+        Self { seq, packed: u128::from(print.map_or(0, NonZeroU64::get)) << 64 | u128::from(time_us) }
     }
 }
 
-impl From<(u64, u128)> for Last {
-    fn from((seq, packed): (u64, u128)) -> Self {
-        Self { seq, time_us: packed as u64, print: (packed >> 64) as u64 }
+impl From<StoredLast> for Last {
+    fn from(StoredLast { seq, packed }: StoredLast) -> Self {
+        Self { seq, time_us: packed as u64, print: NonZeroU64::new((packed >> 64) as u64) }
     }
 }
 
@@ -112,6 +120,6 @@ mod tests {
         let read = |bytes: Vec<u8>| postcard::from_bytes::<Last>(&bytes).unwrap();
         let last = Last::of(7, 1 << 52, b"an edit");
         assert_eq!(read(postcard::to_stdvec(&last).unwrap()), last);
-        assert_eq!(read(postcard::to_stdvec(&(7u64, 1u64 << 52)).unwrap()), Last { print: 0, ..last });
+        assert_eq!(read(postcard::to_stdvec(&(7u64, 1u64 << 52)).unwrap()), Last { print: None, ..last });
     }
 }

@@ -418,8 +418,8 @@ async fn a_repeat_has_the_first_trys_rejections_from_the_record_or_says_that_the
     let file = "{\"shape\":\"B\",\"kind\":\"box\"}\n{\"constraint\":\"level\",\"eq\":\"B.y = A.y\"}";
     unjudged_beside(&server, file, r#"{"op":"delete","shape":"A"}"#).await;
     server.judge();
-    let retired = Vec::from_iter(server.script().layout.stale_rejections(u64::MAX));
-    server.script().layout.apply_ruling(&Ruling { retired, ..Ruling::default() });
+    let forgets_before_us = server.script().layout.stale_rejections(u64::MAX);
+    server.script().layout.apply_ruling(&Ruling { forgets_before_us, ..Ruling::default() });
     let rejected = async || {
         server.script().lines = [ToCopy::CaughtUp].into();
         answer(&server, "", file).await["rejected"].take()

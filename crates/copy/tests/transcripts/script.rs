@@ -187,7 +187,7 @@ impl Script {
         self.saved.apply_ruling(&ruling);
         self.saved.solve();
         self.vector.rulings += 1;
-        let ruling = postcard::to_stdvec(&ruling).unwrap().into();
+        let ruling = ruling.encode().into();
         ToCopy::Feed(vec![FeedItem::Ruling { number: self.vector.rulings, ruling, sealed: Vec::new() }])
     }
 
@@ -229,7 +229,11 @@ impl Script {
         named
             .map(|(it, seq, time_us)| ToCopy::Reached {
                 writer: it.get(),
-                last: Last { seq, time_us, print: self.prints.get(&it).copied().unwrap_or(0) },
+                last: Last {
+                    seq,
+                    time_us,
+                    print: self.prints.get(&it).copied().and_then(std::num::NonZero::new),
+                },
             })
             .collect()
     }

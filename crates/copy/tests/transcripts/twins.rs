@@ -530,8 +530,8 @@ fn an_author_who_was_away_hears_of_an_acceptance_whether_or_not_its_writer_has_f
 #[test]
 fn an_author_who_was_away_until_layouts_forgot_a_rejection_still_hears_the_reason() {
     let (mut script, _) = with_a_rejection_that_the_clone_has_heard();
-    let retired = Vec::from_iter(script.saved.stale_rejections(u64::MAX));
-    assert_eq!(retired.len(), 1);
-    script.rule(Ruling { retired, ..Ruling::default() });
+    let forgets_before_us = script.saved.stale_rejections(u64::MAX);
+    assert!(forgets_before_us.is_some());
+    script.rule(Ruling { forgets_before_us, ..Ruling::default() });
     assert_eq!(verdicts_after_a_sync(&mut script, &[]), ["own c: cycle"]);
 }

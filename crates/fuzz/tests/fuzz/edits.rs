@@ -60,13 +60,12 @@ fn edits_under_an_honest_arbiter() {
 #[test]
 fn rulings() {
     let history = sample::history();
-    let encode =
-        |step: &Step| if let Step::Ruling(ruling) = step { postcard::to_stdvec(ruling).ok() } else { None };
+    let encode = |step: &Step| if let Step::Ruling(ruling) = step { Some(ruling.encode()) } else { None };
     fuzz("rulings", history.iter().filter_map(encode).collect(), &|input| {
         let mut pieces = input.iter();
         let substitute = |step: &Step| match step {
             Step::Edit(_) => Some(step.clone()),
-            Step::Ruling(_) => postcard::from_bytes(pieces.next()?).ok().map(Step::Ruling),
+            Step::Ruling(_) => loft_layout::Ruling::decode(pieces.next()?).ok().map(Step::Ruling),
         };
         let Some(steps) = history.iter().map(substitute).collect::<Option<Vec<_>>>() else { return false };
         let (layout, mut trailing) = sample::replay(&steps);

@@ -29,7 +29,7 @@ fn items() -> (Vec<Arc<Item>>, Vector) {
         }
         Step::Ruling(ruling) => {
             vector.rulings += 1;
-            let ruling = postcard::to_stdvec(&ruling).unwrap().into();
+            let ruling = ruling.encode().into();
             Item::Ruling(Decision { number: vector.rulings, ruling, ..Decision::default() })
         }
     };

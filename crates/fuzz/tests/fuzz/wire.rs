@@ -56,7 +56,7 @@ fn frames_to_a_copy() {
         ToCopy::Snapshot { vector: vector(), layout: bytes, mended_upto: 0 },
         ToCopy::Feed(feed),
         ToCopy::Saved { at: position(1, 9), prints: vec![5, 6] },
-        ToCopy::Reached { writer: 5, last: loft_wire::Last { seq: 6, time_us: 7, print: 8 } },
+        ToCopy::Reached { writer: 5, last: loft_wire::Last::of(6, 7, b"edit") },
         ToCopy::Digest { id: 1, digest: [7; 32] },
     ];
     fuzz_messages("to-copy", &messages);

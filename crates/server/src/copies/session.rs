@@ -328,7 +328,7 @@ impl Session {
             ));
         } else if self.is_first_sight(&edit.entry, taken) {
             edit.guarded.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
-            self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: 0 });
+            self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: None });
             host.save(edit);
         }
         Ok(())

@@ -152,10 +152,8 @@ fn judge(layout: &mut Layout, case: Case) -> Judgement {
         verdicts,
         corrections: case.corrections,
         belated: case.belated,
-        retired: case.aged.map_or_else(Vec::new, |aged| {
-            let idle = layout.idle_writers(aged.writers_us).into_iter();
-            idle.chain(layout.stale_rejections(aged.rejections_us)).collect()
-        }),
+        retired: case.aged.map_or_else(Vec::new, |aged| layout.idle_writers(aged.writers_us)),
+        forgets_before_us: case.aged.and_then(|aged| layout.stale_rejections(aged.rejections_us)),
     };
     let trailing = case.rebase.then(|| {
         let mut after = layout.clone();
@@ -163,10 +161,9 @@ fn judge(layout: &mut Layout, case: Case) -> Judgement {
         after.solve();
         Trailing::rebase(after).checkpoint().into()
     });
-    let encode = || postcard::to_stdvec(&ruling).expect("a ruling is plain data").into();
     Judgement {
-        ruling: if ruling.is_empty() { Bytes::new() } else { encode() },
-        retires: ruling.retired.len(),
+        ruling: if ruling.is_empty() { Bytes::new() } else { ruling.encode().into() },
+        retires: ruling.expiries(),
         verdicts: Arc::new(ruling.verdicts),
         trailing,
     }

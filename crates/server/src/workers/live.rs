@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Edit, Frames, Layout};
+use loft_layout::{Base, Edit, Frames, Layout, Ruling};
 use loft_settlement::Understudy;
 use loft_wire::{FeedItem, ToCopy, Vector};
 
 use super::rebuild::NOT_BEGUN;
-use super::{Candidate, Cloned, Failure, Finished, RebuildTask, Task, decode_ruling};
+use super::{Candidate, Cloned, Failure, Finished, RebuildTask, Task};
 use crate::arbiter::Tag;
 use crate::copies::feed_item_bytes;
 use crate::fetch::{Goods, Reader, Ticket};
@@ -203,7 +203,7 @@ pub(super) fn apply(layout: &mut Layout, item: &FeedItem) -> Result<usize, Failu
             layout.solve();
         }
         FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
-        FeedItem::Ruling { ruling, .. } => _ = layout.apply_ruling(&decode_ruling(ruling)?),
+        FeedItem::Ruling { ruling, .. } => _ = layout.apply_ruling(&Ruling::decode(ruling)?),
     }
     Ok(0)
 }

@@ -20,7 +20,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Base, Layout, Ruling, Writer};
+use loft_layout::{Base, Layout, Writer};
 use loft_record::{Forecast, Record};
 use loft_settlement::{Trailing, Understudy};
 use loft_wire::{Page, Reading, Vector};
@@ -391,8 +391,4 @@ impl Machine {
         }
         Ok(())
     }
-}
-
-fn decode_ruling(bytes: &[u8]) -> Result<Ruling, Failure> {
-    if bytes.is_empty() { Ok(Ruling::default()) } else { Ok(postcard::from_bytes(bytes)?) }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::Edit;
+use loft_layout::{Edit, Ruling};
 use loft_settlement::Understudy;
 
-use super::{Failure, decode_ruling};
+use super::Failure;
 use crate::item::{ENTRY_BYTES, Item};
 
 pub(super) const NOT_BEGUN: &str = "no rebuild has begun";
@@ -46,7 +46,7 @@ impl RebuildTask {
             RebuildTask::Ruling(item) => {
                 if let Item::Ruling(decision) = &*item {
                     let layout = understudy.as_mut().expect(NOT_BEGUN).layout_mut();
-                    layout.apply_ruling(&decode_ruling(&decision.ruling)?);
+                    layout.apply_ruling(&Ruling::decode(&decision.ruling)?);
                 }
             }
         }

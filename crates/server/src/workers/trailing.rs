@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout};
+use loft_layout::{Edit, Layout, Ruling};
 use loft_record::{Inboxes, Record};
 use loft_settlement::lost::Row;
 use loft_settlement::{Settlement, Trailing};
@@ -20,7 +20,7 @@ use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::library::{Shelved, Stacks};
-use super::{Blobs, Failure, Finished, Lookups, Past, Task, decode_ruling};
+use super::{Blobs, Failure, Finished, Lookups, Past, Task};
 use crate::fetch::Purpose;
 use crate::files::POINT_KEY;
 use crate::item::{BySource, Cut, Decision, Item, Source};
@@ -389,7 +389,7 @@ impl Settler {
             watcher(self.trailing.layout(), decision.number);
         }
         decision.cut.inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
-        self.trailing.note(&decode_ruling(&decision.ruling)?);
+        self.trailing.note(&Ruling::decode(&decision.ruling)?);
         self.place.judged.join(&decision.deps);
         self.place.outcomes.retain(|outcome| outcome.number > decision.released);
         match decision.cut {

@@ -217,7 +217,7 @@ impl Copy {
             }
             FeedItem::Ruling { ruling, .. } if ruling.is_empty() => {}
             FeedItem::Ruling { ruling, .. } => {
-                self.verdicts.extend(self.layout.apply_ruling(&postcard::from_bytes(ruling).unwrap()));
+                self.verdicts.extend(self.layout.apply_ruling(&loft_layout::Ruling::decode(ruling).unwrap()));
             }
         }
     }
