@@ -48,3 +48,23 @@ them only for users who have a copy away, since a stored copy can begin a new wr
 | A bounded table in memory, filled from dropped volumes | It would pass the simulator, whose pasts are tiny. A real server's annals already reach further than such a table could |
 | A topic of the record | It gets a sixteenth of the budget, and takes that from graves |
 | Sorted runs on disk, merged so that each pair is there once | The furthest reach, but a new kind of volume to merge inside cuts, copy and mend |
+
+## A second reader's check
+
+Somebody who had written none of this tried to refute it, by looking for anywhere else that the answer could be kept.
+
+| attempt | why it fails |
+|---|---|
+| Let the laptop say it | It has been away since before the desk wrote, so its edit has the same bytes in both pasts |
+| Let the desk say it | It may never run again, and it keeps no past |
+| Let the colleague's edit say whose write it displaced | It does, by naming it. But that edit leaves the annals too, and a slot that kept its names would grow by a user at each turn |
+| Filter when an inbox is read, from the history, so that the record stays a function of the cuts | That answers the objection in the first table, and moves the horizon. The history forgets as well |
+| Keep pairs for living shapes only | "Pairs keep coming" then no longer holds: they are bounded by attributes times users. For the ship's 500,000 positions and 400 people that is 200 million times, and a deleted shape still gets the false notice |
+| Use each writer's last time, which servers have | It shows that a user made no edit at all since, and so only confirms true notices |
+| Refuse an edit from beyond the horizon | That loses work to save a notice |
+| Tell nobody beyond the horizon | If a third person wrote the 6, the 5 is lost and nobody hears of it |
+
+The argument stands, in this form. Create, write and delete *n* shapes, each written either by Ann's desk or by a third person, while her laptop holds an earlier write to each. The 2^*n* pasts end in one layout, and each calls for
+a different inbox. So servers with fewer than *n* bits confuse two of them, and *n* has no bound. It proves that there is a horizon, and not that it must be the annals': the tables above would move it, at their costs.
+
+The scenario now plays both pasts, and holds that beyond the horizon each gives a notice that is not `sure`.

@@ -34,3 +34,28 @@ The first must serve, so the second does.
 | Hear of it from clients | The old server would first rule for any client that has the old file |
 
 `nor_does_it_if_it_stays_cut_off` is still expected to fail.
+
+## Why no upgrade can list the forgotten ends
+
+Take two pasts under 0.2.0, with the same writers and times, in which A and B are made first.
+
+| | the one | the other |
+|---|---|---|
+| then | Ann adds a check on A and B | Ann adds a check on B alone |
+| then | the history forgets that edit, for its age or its budget, or by a restore without it | the same |
+| then | Ben deletes B, and the check goes with it | the same |
+| then | work goes on until the log and the annals have dropped the deletion | the same |
+
+In the first, A's history should list the end of a check at Ben's deletion. In the second it must not. What could tell them apart?
+
+| stored | why it is the same in both |
+|---|---|
+| the layouts | a check leaves nothing behind. A constraint may leave a keep, but that names no constraint, and the next removal replaces it |
+| the deletion's row in the history | format 1 filed it under B alone, and found ends by the definition's rows, which it has forgotten |
+| the table of writers | it has only each one's last edit |
+| releases and backups | none need have been made while the check stood |
+| peers | they forget by the same rule |
+
+So any upgrade gives both the same answer. An answer that claims to be whole is wrong for one of them, and `INCOMPLETE` is the only one that is true of both.
+
+This does not say that nothing more could be listed. Annals that still reach back before the upgrade have the ends of their few hours, and two releases show what went between them. Neither shows that there was no other, so neither removes the mark.

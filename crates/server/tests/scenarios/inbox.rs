@@ -243,22 +243,28 @@ fn a_rebase_keeps_the_entries_and_a_later_write_still_closes_one() {
 
 #[test]
 fn a_write_that_arrives_after_its_users_later_one_is_not_lost() {
-    bring_an_earlier_write_last(Cluster::tuned(1, 1, small), 0);
+    assert!(bring_an_earlier_write_last(Cluster::tuned(1, 1, small), ANN, 0).is_empty());
 }
 
-/// A known issue. No server then knows that she wrote again.
+/// No server then knows who wrote in between. If a colleague did, her write is lost, so she must be told either way.
 #[test]
-#[should_panic(expected = "a write that was not her last is called lost")]
-fn nor_is_it_once_the_later_one_has_left_the_stored_past() {
+fn once_the_later_one_has_left_the_stored_past_she_is_told_but_not_for_sure() {
     let with_little_room = |config: &mut Config| {
         small(config);
         config.disk_budget_bytes = 16_000;
     };
-    bring_an_earlier_write_last(Cluster::tuned(1, 1, with_little_room), 1_000);
+    for between in [ANN, Author(3)] {
+        assert_eq!(
+            bring_an_earlier_write_last(Cluster::tuned(1, 1, with_little_room), between, 1_000),
+            [false]
+        );
+    }
+    assert_eq!(bring_an_earlier_write_last(Cluster::tuned(1, 1, small), Author(3), 0), [true]);
 }
 
-fn bring_an_earlier_write_last(mut cluster: Cluster, edits_meanwhile: i64) {
-    let [laptop, desk, bob] = [ANN, ANN, BOB].map(|user| open(&mut cluster, 0, user));
+/// Returns whether each of her entries is sure.
+fn bring_an_earlier_write_last(mut cluster: Cluster, between: Author, edits_meanwhile: i64) -> Vec<bool> {
+    let [laptop, desk, bob] = [ANN, between, BOB].map(|user| open(&mut cluster, 0, user));
     cluster.save(bob, create("S0", 7));
     [laptop, desk].into_iter().for_each(|copy| cluster.sync(copy));
     cluster.copies[laptop].connection = None;
@@ -273,7 +279,7 @@ fn bring_an_earlier_write_last(mut cluster: Cluster, edits_meanwhile: i64) {
     cluster.sync(bob);
     cluster.connect(laptop, 0);
     cluster.sync(laptop);
-    assert_eq!(lost(&cluster, laptop), [], "a write that was not her last is called lost");
+    inbox(&cluster, laptop).entries().map(|it| it.entry.sure).collect()
 }
 
 #[test]
