@@ -1293,6 +1293,7 @@ components:
               event: { const: saved }
               edit: { $ref: "#/components/schemas/EditId" }
               shapes: { type: integer, description: How many it has frozen or brought back. }
+              left_out: { type: array, items: { type: string }, description: Each tie that a mending could not keep. }
     Refused:
       description: |
         400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 405 `malformed`; 409 a request that does
@@ -1496,7 +1497,7 @@ components:
         event: { const: drafted }
         draft: { type: string, description: "Opaque, and at most 4 MiB." }
         later: { type: array, items: { $ref: "#/components/schemas/Edit" }, description: "From `inbox/restore`: ties to shapes that are still deleted." }
-        left_out: { type: array, items: { type: string }, description: "From `inbox/restore`: why each part that it lacks would be refused." }
+        left_out: { type: array, items: { type: string }, description: "From `inbox/restore` or a `mend`: why each part that it lacks would be refused." }
       additionalProperties: false
 
     Edit:

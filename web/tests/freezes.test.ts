@@ -57,6 +57,8 @@ scenario("a laptop's deletion is a breach, which one click mends", { layout }, a
   await bob.select("B");
   await bob.press("Delete");
   await bob.has({ "B.x": null });
+  await bob.select("C");
+  await bob.enter("attr-x", "900");
   await bob.setOnline(true);
   await ann.wasTold(/B was deleted from admin's freeze ballast/);
   await ann.says("problem-count", /1 problem/);
@@ -68,6 +70,7 @@ scenario("a laptop's deletion is a breach, which one click mends", { layout }, a
 
   await ann.the("losses-open").click();
   await ann.the("losses").getByTestId("freeze-mend").click();
+  await ann.wasTold(/mended, but not with every tie: bc, on C and B, no longer fits/);
   await bob.has({ "B.x": 600, "B.label": "Filter" });
   await ann.says("problem-count", /No problems/);
   await bob.choose("freezes");

@@ -50,7 +50,7 @@ impl Live {
             let authored = match next? {
                 Step::Load(load, edit) => {
                     let ops = block_in_place(|| load.ops(edit.priority())).expect("this server encoded it");
-                    Authored { edit: Edit { ops, ..edit }, changed: 0, moved: 0 }
+                    Authored { edit: Edit { ops, ..edit }, changed: 0, moved: 0, left_out: Vec::new() }
                 }
                 Step::Save(authored) => authored,
                 Step::Wait => continue,

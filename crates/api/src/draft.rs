@@ -21,6 +21,9 @@ pub struct Draft {
     pub changed: usize,
     /// How many of its definitions do not hold, and so move their follower.
     pub moved: usize,
+    /// What a mending has left out. It is not sealed.
+    #[serde(skip)]
+    pub left_out: Vec<String>,
     pub(crate) id: EditId,
     pub(crate) edit: Bytes,
     /// What it was made on top of.
@@ -28,9 +31,9 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub(crate) fn new(Authored { edit, changed, moved }: Authored, needs: Vector) -> Self {
+    pub(crate) fn new(Authored { edit, changed, moved, left_out }: Authored, needs: Vector) -> Self {
         let id = EditId { writer: edit.writer, seq: edit.seq };
-        Self { changed, moved, id, edit: edit.encode().into(), needs }
+        Self { changed, moved, left_out, id, edit: edit.encode().into(), needs }
     }
 
     /// Whose edit it is.

@@ -60,7 +60,8 @@ pub(crate) fn drafted(seal: &Seal, draft: &Draft) -> Result<ObjectWriter, Proble
     if sealed.len() > MAX_DRAFT_BYTES {
         return Err(Problem::too_large("the edit's draft", MAX_DRAFT_BYTES));
     }
-    Ok(event::plain("drafted", None).field("draft", &sealed))
+    let left_out = Some(&draft.left_out).filter(|it| !it.is_empty());
+    Ok(event::plain("drafted", None).field("draft", &sealed).optional("left_out", left_out))
 }
 
 pub async fn save(

@@ -75,12 +75,15 @@ async fn make(
     {
         return Err(Problem::new(StatusCode::CONFLICT, rejection.reason.as_str(), rejection.message()));
     }
+    let rejected = verdicts.iter().filter_map(|it| Some(it.rejection.as_ref()?.message()));
+    let left_out = Vec::from_iter(draft.left_out.iter().cloned().chain(rejected));
     let shapes = |op: &loft_layout::Op| {
         if let loft_layout::Op::Freeze(it) = op { Some(it.frozen().len()) } else { None }
     };
     Ok(Json(
         event::plain("saved", None)
             .field("edit", &draft.id.text())
-            .optional("shapes", draft.decode().ops.iter().find_map(shapes)),
+            .optional("shapes", draft.decode().ops.iter().find_map(shapes))
+            .optional("left_out", (!left_out.is_empty()).then_some(left_out)),
     ))
 }

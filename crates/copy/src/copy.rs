@@ -191,6 +191,7 @@ impl LocalCopy {
             seq: self.last_seq,
             changed: authored.changed,
             moved: authored.moved,
+            left_out: authored.left_out,
             edit,
         })
     }

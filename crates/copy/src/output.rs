@@ -75,6 +75,8 @@ pub struct Applied {
     pub changed: usize,
     /// How many of its definitions did not hold, and so moved their follower.
     pub moved: usize,
+    /// In words, each tie that a mending could not bring back, or had to remove.
+    pub left_out: Vec<String>,
     /// The encoded edit.
     pub edit: Bytes,
 }

@@ -7,6 +7,9 @@ use serde::Serialize;
 use crate::explain::Problem;
 use crate::{Editor, Host};
 
+/// How many of the ties that a mending has left out are named.
+const MOST_NAMED: usize = 10;
+
 /// A row of the list of freezes.
 #[derive(Serialize)]
 #[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Freeze"))]
@@ -69,13 +72,21 @@ impl Editor {
         self.change_freeze(host, &Request::Freeze { sign: sign.into(), shapes })
     }
 
-    /// Says why it was refused, if it was.
+    /// Says why it was refused, or what it left out.
     pub(crate) fn change_freeze(&mut self, host: &mut impl Host, request: &Request) -> Option<String> {
         self.end_drag();
-        let outcome = host.edit(request).map(|writer| self.note_writer(writer));
+        let outcome = host.edit_leaving_out(request).inspect(|(writer, _)| self.note_writer(*writer));
         self.trouble.problem = None;
         self.focus.invalidate();
         self.layout_changed(host.layout());
-        outcome.err().map(|refusal| Problem::sentence_of(&refusal))
+        match outcome {
+            Err(refusal) => Some(Problem::sentence_of(&refusal)),
+            Ok((_, left_out)) if left_out.is_empty() => None,
+            Ok((_, left_out)) => {
+                let (named, rest) = left_out.split_at(left_out.len().min(MOST_NAMED));
+                let rest = if rest.is_empty() { String::new() } else { format!("; and {} more", rest.len()) };
+                Some(format!("It is mended, but not with every tie: {}{rest}.", named.join("; ")))
+            }
+        }
     }
 }

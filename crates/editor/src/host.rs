@@ -17,6 +17,11 @@ pub trait Host {
     /// The same, for an edit that was worked out from an earlier sight of the layout.
     fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal>;
 
+    /// The same as `edit`, and also says which ties a mending has left out.
+    fn edit_leaving_out(&mut self, request: &Request) -> Result<(Writer, Vec<String>), Refusal> {
+        Ok((self.edit(request)?, Vec::new()))
+    }
+
     /// What it has learnt from the colleagues' edits that it has merged.
     fn overheard(&self) -> &Overheard;
 
@@ -89,6 +94,11 @@ impl Host for Solo {
         self.lost.note_own(&self.layout, &edit);
         self.edits.push(edit);
         Ok(self.writer)
+    }
+
+    fn edit_leaving_out(&mut self, request: &Request) -> Result<(Writer, Vec<String>), Refusal> {
+        let left_out = self.layout.rehearse(self.writer, self.now_us, request)?.left_out;
+        Ok((self.edit(request)?, left_out))
     }
 
     fn overheard(&self) -> &Overheard {

@@ -9,7 +9,7 @@ use loft_query::Query;
 use serde_json::Value;
 
 use crate::remote::{Target, advising, each, text};
-use crate::terminal::{print, printable, table};
+use crate::terminal::{exit_status, print, printable, table};
 
 const PATIENCE_MS: &str = "60000";
 
@@ -83,7 +83,10 @@ pub fn thaw(freeze: Named) -> Result<ExitCode> {
 
 pub fn mend(freeze: Named) -> Result<ExitCode> {
     let (name, answer) = freeze.ask(Method::POST, Some("mend"), &[])?;
-    print(format!("mended {name}, and brought back {}", shapes_in(&answer)))
+    let left_out = each(&answer["left_out"]).iter().map(|it| format!("\nleft out: {}", printable(&text(it))));
+    let left_out = String::from_iter(left_out);
+    print(format!("mended {name}, and brought back {}{left_out}", shapes_in(&answer)))?;
+    Ok(exit_status(left_out.is_empty()))
 }
 
 #[tokio::main]

@@ -79,19 +79,29 @@ impl Timed {
     }
 }
 
+impl Timed {
+    fn apply(&mut self, request: &Request, sight: Option<&Sight>) -> Result<(Writer, Vec<String>), Refusal> {
+        if self.release.is_some() {
+            return Err(Refusal::new(Reason::Locked, "a release never changes"));
+        }
+        if let Some(outcome) = self.copy.edit_branch(request) {
+            return outcome.map(|()| (loft_branch::View::writer(), Vec::new()));
+        }
+        self.copy.edit_from(self.now_us, request, sight).map(|applied| (applied.writer, applied.left_out))
+    }
+}
+
 impl Host for Timed {
     fn layout(&self) -> &Layout {
         self.release.as_ref().unwrap_or_else(|| self.copy.shown())
     }
 
     fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal> {
-        if self.release.is_some() {
-            return Err(Refusal::new(Reason::Locked, "a release never changes"));
-        }
-        if let Some(outcome) = self.copy.edit_branch(request) {
-            return outcome.map(|()| loft_branch::View::writer());
-        }
-        Ok(self.copy.edit_from(self.now_us, request, sight)?.writer)
+        Ok(self.apply(request, sight)?.0)
+    }
+
+    fn edit_leaving_out(&mut self, request: &Request) -> Result<(Writer, Vec<String>), Refusal> {
+        self.apply(request, None)
     }
 
     fn overheard(&self) -> &loft_layout::Overheard {

@@ -67,6 +67,7 @@ impl Draft<'_> {
     }
 
     /// Brings a freeze's missing shapes back, with those of their ties that still fit and hold, so that nothing else moves.
+    /// It says which others it has left out.
     pub(super) fn mend(&mut self, name: &str) -> Result<(), Refusal> {
         self.solve();
         let freeze = self.accepted_freeze(name)?;
@@ -102,6 +103,8 @@ impl Draft<'_> {
             let Some(con) = attr.and_then(|it| self.layout.raw().solver().flow().computing(it)) else {
                 return Ok(());
             };
+            let name = self.layout.raw().constraint_name(con);
+            self.left_out.push(format!("{name} was removed, since it moved a frozen value"));
             self.remove(con)?;
         }
     }
@@ -157,6 +160,7 @@ impl Draft<'_> {
         let raw = self.layout.raw();
         let Some(slots) = shapes.iter().map(|&it| raw.shape_of_origin(it)).collect::<Option<Vec<u32>>>()
         else {
+            self.left_out.push(format!("{name} names a shape that has been deleted"));
             return Ok(());
         };
         let shapes = slots.iter().map(|&it| self.shape_ref(it)).collect();
@@ -172,20 +176,36 @@ impl Draft<'_> {
             };
         }
         let is_taken = |name: &str| raw.constraint_named(name).is_some();
-        let name = if is_taken(&name) { free_id(&name, is_taken) } else { name }.into();
+        let id = if is_taken(&name) { free_id(&name, is_taken) } else { name.clone() }.into();
         self.solve();
         let relation = self.layout.raw_mut().acquire_template(&template)?;
         let (raw, form) = (self.layout.raw(), self.layout.raw().form(relation));
         let attrs: Option<Vec<Attr>> =
             form.terms.iter().map(|(at, field)| raw.attr(*slots.get(*at)?, field)).collect();
         let adjustable = form.relation.adjustable();
-        let outcome = attrs
-            .filter(|attrs| self.layout.raw_mut().may_tie_again(self.context.edit, relation, attrs, gap))
-            .map_or(Ok(()), |attrs| {
+        let solver = raw.solver();
+        let is_there = attrs.as_ref().is_some_and(|attrs| {
+            let mut there = attrs.iter().take(1).flat_map(|&attr| solver.constraints_at(attr));
+            there.any(|con| {
+                solver.equation(con) == (relation, gap) && solver.terms(con).eq(attrs.iter().copied())
+            })
+        });
+        let fits =
+            |attrs: &Vec<_>| self.layout.raw_mut().may_tie_again(self.context.edit, relation, attrs, gap);
+        let outcome = match attrs.filter(fits) {
+            Some(attrs) => {
                 self.expose(&attrs[..adjustable], Threat::Any);
-                let template = self.state_template(relation, template)?;
-                self.push(Op::Define { name, template, shapes, gap })
-            });
+                let template = self.state_template(relation, template);
+                template.and_then(|template| self.push(Op::Define { name: id, template, shapes, gap }))
+            }
+            None if is_there => Ok(()),
+            None => {
+                let on =
+                    Vec::from_iter(slots.iter().map(|&it| self.layout.raw().shape_name(it))).join(" and ");
+                self.left_out.push(format!("{name}, on {on}, no longer fits"));
+                Ok(())
+            }
+        };
         self.layout.raw_mut().release_template(relation);
         outcome
     }

@@ -39,6 +39,8 @@ pub struct Authored {
     pub changed: usize,
     /// How many of its definitions did not hold on the values that they found.
     pub moved: usize,
+    /// In words, each tie that a mending could not bring back, or had to remove.
+    pub left_out: Vec<String>,
 }
 
 const _: () = assert!(MAX_NEW_OPS + (STARTS.end as usize) < FIRST_OP_TAKING_BACK as usize);
@@ -68,6 +70,7 @@ struct Draft<'a> {
     /// What the formula in hand computes, if its shape does not show that yet.
     new_output: Option<(u32, loft_layout::Field)>,
     has_thaw: bool,
+    left_out: Vec<String>,
     /// If the edit is a shift, where it has found what it writes.
     outset: Option<Outset>,
 }
@@ -179,6 +182,7 @@ fn draft(
         passed_over,
         new_output: None,
         has_thaw: false,
+        left_out: Vec::new(),
         outset: request.is_shift().then(Outset::default),
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
@@ -198,11 +202,11 @@ fn draft(
     } else {
         draft.apply_postponed();
     }
-    let Draft { context, ops, changed, moved, .. } = draft;
+    let Draft { context, ops, changed, moved, left_out, .. } = draft;
     layout.raw_mut().release_templates(context);
     let changed = changed + layout.solve();
     outcome?;
-    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved })
+    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved, left_out })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {

@@ -272,7 +272,8 @@ impl Session {
     fn answer_edit(&mut self, made: Result<(Applied, Vec<String>), Refusal>, id: Option<&str>) -> Result<()> {
         Ok(match made {
             Err(refusal) => self.answers.print(event::refused(&refusal, id)),
-            Ok((Applied { ticket, .. }, left_out)) => {
+            Ok((Applied { ticket, left_out: ties, .. }, mut left_out)) => {
+                left_out.extend(ties);
                 self.ids.insert(ticket, id.map(str::to_owned));
                 let left_out = (!left_out.is_empty()).then_some(left_out);
                 self.answers

@@ -170,3 +170,26 @@ fn a_rejected_freeze_is_in_its_owners_inbox() {
     run(&ann, &["inbox", "--dismiss", told["entries"][0].as_str().unwrap()]);
     assert_eq!(listed(&ann, "inbox", "entries"), json!([]));
 }
+
+#[test]
+fn a_mending_names_the_tie_that_it_leaves_out() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let [mut desk, mut laptop] = [cluster.copy("a"), cluster.copy("a")];
+    lay_out(&mut desk);
+    laptop.sync().ask(json!({"op": "offline"}), "offline");
+    desk.save(json!({"op": "freeze", "freeze": "aft", "shapes": ["C"]}));
+    desk.sync();
+    laptop.edit(json!({"op": "delete", "shape": "C"}));
+    laptop.edit(json!({"op": "set", "values": {"N.x": 500}}));
+    laptop.ask(json!({"op": "online"}), "online");
+    laptop.sync();
+    let (api, mend) = (Api::at(&cluster, "a-1"), json!({"op": "mend", "freeze": "aft"}));
+    desk.sync().ask(json!({"op": "offline"}), "offline");
+    for answer in [
+        desk.ask(mend.clone(), "applied"),
+        api.post("drafts", &mend),
+        api.post("freezes/aft/mend", &json!({})),
+    ] {
+        assert_eq!(answer["left_out"], json!(["cn, on N and C, no longer fits"]));
+    }
+}

@@ -1,0 +1,54 @@
+//! A mending says which ties it could not bring back.
+
+use loft_authoring::Authoring;
+use loft_layout::{Layout, Request, Ruling, Sign, Value, Writer};
+
+fn create(shape: &str) -> Request {
+    Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() }
+}
+
+fn delete(shape: &str) -> Request {
+    Request::Delete { shape: shape.into() }
+}
+
+fn define(constraint: &str, eq: &str) -> Request {
+    Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
+}
+
+fn judge(layout: &mut Layout) {
+    let verdicts = layout.judge(&[]).unwrap();
+    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+    layout.solve();
+}
+
+/// A is frozen and tied to N. A laptop deletes A unseen, and goes on. Returns what is left out, and how many ties there are.
+fn mend_after(more: impl FnOnce(Request) -> Vec<Request>) -> (Vec<String>, usize) {
+    let ([ann, ben], mut layout) = ([1, 2].map(Writer::from_random), Layout::new());
+    layout.author(ann, 1, &Request::Batch(vec![create("A"), create("N"), define("c", "N.x = A.x")])).unwrap();
+    judge(&mut layout);
+    let (mut laptop, origin) = (layout.clone(), layout.shape("A").unwrap().id());
+    let sign = Sign { name: "aft".into(), ..Sign::default() }.into();
+    layout.author(ann, 2, &Request::Freeze { sign, shapes: vec!["A".into()] }).unwrap();
+    judge(&mut layout);
+    let back = Request::Batch(vec![create("A"), Request::Origin { shape: "A".into(), origin }]);
+    for request in [delete("A")].into_iter().chain(more(back)) {
+        layout.apply(&laptop.author(ben, 3, &request).unwrap().edit);
+    }
+    judge(&mut layout);
+    let mended = layout.author(ann, 9, &Request::Mend { freeze: "aft".into() }).unwrap();
+    (mended.left_out, layout.constraints().count())
+}
+
+#[test]
+fn a_tie_that_comes_back_or_is_back_already_is_not_named() {
+    assert_eq!(mend_after(|_| Vec::new()), (Vec::new(), 1));
+    assert_eq!(mend_after(|back| vec![back, define("c", "N.x = A.x")]), (Vec::new(), 1));
+}
+
+#[test]
+fn one_whose_other_shape_has_moved_or_gone_is() {
+    let moved = Request::Set { values: vec![("N.x".into(), Value::Number(5_000))] };
+    assert_eq!(mend_after(|_| vec![moved]), (vec!["c, on N and A, no longer fits".into()], 0));
+    assert_eq!(mend_after(|_| vec![define("lock", "N.x := 7")]).0, ["c, on N and A, no longer fits"]);
+    assert_eq!(mend_after(|_| vec![delete("N")]).0, ["c names a shape that has been deleted"]);
+}
