@@ -45,11 +45,17 @@ class Plan:
     machines: list[Machine]
     work: list[Work]
     shapes: int
+    # Further flags of `loft generate`, such as {"habits": "selections,pastes"} or {"knots": 4}.
+    traffic: dict[str, object]
 
     @classmethod
     def read(cls) -> "Plan":
         found = json.loads(Path("plan.json").read_text())
-        return cls([Machine(**it) for it in found["machines"]], [Work(**it) for it in found["work"]], found["shapes"])
+        machines, work = [Machine(**it) for it in found["machines"]], [Work(**it) for it in found["work"]]
+        return cls(machines, work, found["shapes"], found["traffic"])
+
+    def ship(self) -> dict[str, object]:
+        return {"shapes": self.shapes, **self.traffic}
 
     def sites(self) -> list[str]:
         return list(dict.fromkeys(machine.site for machine in self.machines))
@@ -77,7 +83,7 @@ def generate(args: argparse.Namespace, what: str, **flags: object) -> Path:
 def plan(args: argparse.Namespace) -> None:
     """Reads a description of the yard on standard input. docs/workloads.md has its form."""
     yard = json.load(sys.stdin)
-    made = Plan([], [], yard["shapes"])
+    made = Plan([], [], yard["shapes"], yard.get("traffic", {}))
     for site, addresses in yard["machines"].items():
         for number, address in enumerate(addresses, 1):
             host, _, port = address.rpartition(":")
@@ -104,14 +110,14 @@ def start(args: argparse.Namespace) -> None:
         print(it.name, machine.pid)
 
 
-def create(args: argparse.Namespace, names: list[str], shapes: int, sites: list[list[str]]) -> None:
+def create(args: argparse.Namespace, names: list[str], ship: dict[str, object], sites: list[list[str]]) -> None:
     """Imports a ship into the first layout, and starts the others from its release. Those that exist are kept."""
     began, first = time.monotonic(), names[0]
     existing = {layout["name"] for layout in json.loads(loft(args, "layout", "list", "--json"))["layouts"]}
     wanted = [(name, f"--sites={','.join(at)}") for name, at in zip(names, cycle(sites)) if name not in existing]
     if first not in existing:
         loft(args, "layout", "create", *wanted.pop(0))
-        loft(args, "import", f"--layout={first}", generate(args, "layout", shapes=shapes))
+        loft(args, "import", f"--layout={first}", generate(args, "layout", **ship))
         loft(args, "release", "create", f"--layout={first}", "start")
         print(f"{first} is released after {time.monotonic() - began:.0f} s", flush=True)
     with ThreadPoolExecutor(args.at_once) as pool:
@@ -122,14 +128,14 @@ def create(args: argparse.Namespace, names: list[str], shapes: int, sites: list[
 def fill(args: argparse.Namespace) -> None:
     """Creates the layouts in work. Run it on one host."""
     yard = Plan.read()
-    create(args, [work.layout for work in yard.work[: args.layouts]], yard.shapes, [yard.sites()])
+    create(args, [work.layout for work in yard.work[: args.layouts]], yard.ship(), [yard.sites()])
 
 
 def deliver(args: argparse.Namespace) -> None:
     """Creates layouts that nobody opens, each at three sites. Run it on one host."""
     sites = Plan.read().sites()
     threes = [(sites[first:] + sites[:first])[:3] for first in range(len(sites))]
-    create(args, [f"delivered-{number + 1}" for number in range(args.layouts)], args.shapes, threes)
+    create(args, [f"delivered-{number + 1}" for number in range(args.layouts)], {"shapes": args.shapes}, threes)
 
 
 def probe(machine: Machine, seconds: float) -> list[float]:
@@ -145,7 +151,7 @@ def probe(machine: Machine, seconds: float) -> list[float]:
 
 
 def play_part(args: argparse.Namespace, yard: Plan, work: Work, part: int) -> int:
-    size = {"shapes": yard.shapes, "clients": work.copies, "sites": len(yard.sites()), "laptops": 0, "joiners": 0}
+    size = {**yard.ship(), "clients": work.copies, "sites": len(yard.sites()), "laptops": 0, "joiners": 0}
     seed, rate = args.seed * 1_000 + yard.work.index(work), round(work.rate * args.times)
     script = generate(args, "script", **size, rate=rate, seconds=args.seconds, script_seed=seed)
     stem = Path(args.out, f"{work.layout}.{part}")

@@ -5,6 +5,7 @@
 //! there, and in case too few of those are left, a few of its neighbours.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use loft_roster::{Roster, Stage, machine_of};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::{Crowd, Directory, Layout};
 const MISSED_REPORTS: u64 = 3;
 const NEIGHBOURS: usize = 3;
 /// For so many reports after a failure, a machine is the last choice. It would otherwise be the first, being the emptiest.
-const SHUNNED_REPORTS: u64 = 360;
+const SHUNNED_REPORTS: u64 = 720;
 
 /// An amount of memory and processor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +121,8 @@ pub(crate) struct Health {
     heard: BTreeMap<String, Heard>,
     /// For how long most of a site's machines have been reporting.
     in_touch_ms: BTreeMap<String, u64>,
+    /// The sites that will be out of touch unless their late machines report.
+    fading: BTreeSet<String>,
     /// When a machine last had a failure, if that was lately.
     failed_ms: BTreeMap<String, u64>,
     now_ms: u64,
@@ -153,13 +156,21 @@ impl Health {
         // A silent machine that no layout counts on has probably been dead for long.
         let rosters = directory.layouts.values().filter_map(Layout::placement).map(|it| &it.roster);
         let seats = rosters.flat_map(|it| &it.seats).filter(|it| it.stage.is_old() || it.stage.is_new());
-        let silent =
-            BTreeSet::from_iter(seats.map(|it| machine_of(&it.name)).filter(|it| self.report(it).is_none()));
-        let mut leads = BTreeMap::<&String, isize>::new();
-        for (name, machine) in &directory.machines {
-            *leads.entry(&machine.site).or_default() +=
-                isize::from(self.report(name).is_some()) - isize::from(silent.contains(name.as_str()));
-        }
+        let late = BTreeSet::from_iter(
+            seats.map(|it| machine_of(&it.name)).filter(|it| self.is_overdue(directory, it)),
+        );
+        let leads = |counts: &dyn Fn(&str) -> bool| {
+            let mut leads = BTreeMap::<&String, isize>::new();
+            for (name, machine) in &directory.machines {
+                *leads.entry(&machine.site).or_default() +=
+                    if counts(name) { 1 } else { -isize::from(late.contains(name.as_str())) };
+            }
+            leads
+        };
+        let (punctual, leads) =
+            (leads(&|it| !self.is_overdue(directory, it)), leads(&|it| self.report(it).is_some()));
+        self.fading =
+            punctual.into_iter().filter(|&(_, lead)| lead <= 0).map(|(site, _)| site.clone()).collect();
         let lasted = |site: &String| {
             let remembered_ms = || {
                 let machines = directory.machines.iter().filter(|(_, it)| is_new && it.site == *site);
@@ -181,6 +192,12 @@ impl Health {
     /// `None` for a suspect.
     pub fn report(&self, machine: &str) -> Option<&Report> {
         self.heard.get(machine).map(|heard| &heard.report)
+    }
+
+    /// Whether a machine's report is late. It is called from then on, so that the answers are in when it becomes a suspect.
+    pub fn is_overdue(&self, directory: &Directory, machine: &str) -> bool {
+        let late_ms = directory.report_interval_ms() * 5 / 4;
+        self.heard.get(machine).is_none_or(|heard| self.now_ms > heard.at_ms + late_ms)
     }
 
     /// Whether most of these servers are on machines that report.
@@ -219,12 +236,16 @@ impl Health {
         self.report(suspect).is_none() && is_majority(roster, roster.set(site, Stage::is_old), has_missed)
     }
 
-    /// Whether, for the whole time, most of a suspect's site has been in touch and all its neighbours have missed it.
-    pub fn is_gone(&self, directory: &Directory, suspect: &str) -> bool {
-        let for_ms = directory.replace_after_ms;
-        let in_touch_ms = directory.machines.get(suspect).and_then(|it| self.in_touch_ms.get(&it.site));
+    /// Whether all a suspect's neighbours have missed it for so long. Most of its site must have been in touch for the whole
+    /// time after which servers are replaced, or it may only be slow to start.
+    pub fn is_gone(&self, directory: &Directory, suspect: &str, for_ms: u64) -> bool {
+        let in_touch_ms = directory
+            .machines
+            .get(suspect)
+            .filter(|it| !self.fading.contains(&it.site))
+            .and_then(|it| self.in_touch_ms.get(&it.site));
         self.report(suspect).is_none()
-            && in_touch_ms.is_some_and(|&lasted_ms| lasted_ms >= for_ms)
+            && in_touch_ms.is_some_and(|&lasted_ms| lasted_ms >= directory.replace_after_ms)
             && self
                 .neighbours(directory, suspect)
                 .all(|it| self.has_had(it, &Trouble::Misses(suspect.into()), for_ms))
@@ -234,7 +255,7 @@ impl Health {
     pub fn neighbours<'a>(&self, directory: &'a Directory, suspect: &str) -> impl Iterator<Item = &'a str> {
         let (machines, name) = (&directory.machines, suspect.to_owned());
         let site = machines.get(suspect).map(|it| &it.site);
-        let ring = machines.range(name.clone()..).chain(machines.range(..name));
+        let ring = machines.range((Excluded(name.clone()), Unbounded)).chain(machines.range(..name));
         let heard = ring.filter(move |(name, it)| Some(&it.site) == site && self.report(name).is_some());
         heard.take(NEIGHBOURS).map(|(name, _)| name.as_str())
     }

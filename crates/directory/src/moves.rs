@@ -14,6 +14,8 @@ use crate::{Directory, Duty, Layout, Placement};
 
 /// A machine receives one server at a time. At a site, this many do at once, or half of all if that is more.
 pub const MOVES_PER_SITE: usize = 4;
+/// Every `sync` of a layout waits while a site lacks its majority. So for one in work, that site's dead are given up this many times as soon.
+const HASTE: u64 = 30;
 
 /// What to ask of a layout's servers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,7 +127,9 @@ impl<'a> Case<'a> {
         if roster.is_changing() {
             let is_lost = |seat| {
                 self.is_run_by_machine(seat)
-                    && (self.is_dead(seat) || self.is_gone(seat) || self.keeps_failing(seat))
+                    && (self.is_dead(seat)
+                        || self.is_gone(seat, self.directory.replace_after_ms)
+                        || self.keeps_failing(seat))
             };
             let is_hopeless = roster.servers(|stage| stage == Stage::Joining).any(is_lost);
             return (is_hopeless && roster.cancel().is_ok()).then_some(Step::Cancel);
@@ -145,8 +149,8 @@ impl<'a> Case<'a> {
             .then(|| Step::Begin(Request { close: Some(close.into()), ..self.request() }))
     }
 
-    fn is_gone(&self, seat: usize) -> bool {
-        self.health.is_gone(self.directory, self.machine(seat))
+    fn is_gone(&self, seat: usize, for_ms: u64) -> bool {
+        self.health.is_gone(self.directory, self.machine(seat), for_ms)
     }
 
     fn needs(&self, loads: &Loads<'a>) -> Vec<Need<'a>> {
@@ -199,7 +203,8 @@ impl<'a> Case<'a> {
             leaving.into_iter().filter(|&seat| !has_old_majority || !roster.seats[seat].stage.is_old()),
         );
         let coming = leaving.iter().filter(|&&seat| roster.seats[seat].stage.is_new()).count();
-        let is_sure = !leaving.is_empty() && leaving.iter().all(|&seat| self.is_gone(seat));
+        let for_ms = || self.directory.replace_after_ms / if self.is_in_work() { HASTE } else { 1 };
+        let is_sure = !leaving.is_empty() && leaving.iter().all(|&seat| self.is_gone(seat, for_ms()));
         is_sure.then(|| Need { cause: Cause::LostMajority, site: &roster.sites[site], leaving, coming })
     }
 
@@ -222,7 +227,8 @@ impl<'a> Case<'a> {
         free.retain(|it| self.health.is_fit(it) && !used.contains(it) && !receiving.contains(it));
         free.retain(|machine| {
             need.cause != Cause::Overload
-                || loads.gain(self.machine(need.leaving[0]), machine, usage).is_some()
+                || self.roster().relay_on(machine).is_none()
+                    && loads.gain(self.machine(need.leaving[0]), machine, usage).is_some()
         });
         if self.is_in_work() {
             loads.prefer_idle(&mut free, usage);

@@ -13,11 +13,14 @@ const RELAY: Usage = Usage { memory_mib: 128, millicores: 300 };
 /// The unit of shares.
 pub(crate) const PERCENT: u64 = 10_000;
 const WHOLE: u64 = 100 * PERCENT;
-/// A node leaves a machine only if more than this is taken of its memory, or else of its processor.
+/// A server leaves a machine only if more than this is taken of its memory, or else of its processor.
 const BUSY: [u64; 2] = [FULL, 30 * PERCENT];
 pub(crate) const FULL: u64 = 85 * PERCENT;
 /// The machine that gets it must be less busy by this much even then, so that none goes to and fro.
 const MARGIN: u64 = 10 * PERCENT;
+/// So it must be by one part in this many. While measurements stay within a tenth of what layouts need, each move then lowers
+/// the sum of the squares of the machines' true loads, and so levelling ends.
+const DOUBT: u64 = 4;
 /// It is not worth moving one that takes less.
 const TRIFLE: u64 = 3 * PERCENT;
 
@@ -28,7 +31,7 @@ pub(crate) struct Loads<'a> {
     carried: BTreeMap<&'a str, Usage>,
     /// How many servers that is.
     counts: BTreeMap<&'a str, u32>,
-    /// By machine, the [layout](Self::relief_for) whose node is due to leave it.
+    /// By machine, the [layout](Self::relief_for) whose server is due to leave it.
     pub reliefs: BTreeMap<&'a str, &'a str>,
 }
 
@@ -72,18 +75,29 @@ impl<'a> Loads<'a> {
             {
                 loads.release(machine_of(&seat.name), need);
             }
-            for relay in layout.placement().into_iter().flat_map(|it| it.roster.placed_relays()) {
-                let machine = machine_of(&relay.name);
-                loads.carry(machine, loads.need_of_relay(id, machine));
-            }
+            let relays = layout.placement().into_iter().flat_map(|it| it.roster.placed_relays());
+            let machines = Vec::from_iter(relays.map(|relay| machine_of(&relay.name)));
+            let need = loads.need_on(id, &machines).combine(RELAY, u32::max);
+            machines.into_iter().for_each(|machine| loads.carry(machine, need));
         }
         loads
     }
 
-    /// Each server of a layout counts for as much as its busiest, since it may have to take over from that.
+    /// What each server of a layout counts for.
     pub fn need(&self, id: &str, layout: &Layout) -> Usage {
-        let reported = layout.machines().into_iter().filter_map(|it| self.health.report(it)?.servers.get(id));
-        reported.fold(Usage::default(), |most, usage| most.combine(*usage, u32::max))
+        self.need_on(id, &layout.machines())
+    }
+
+    /// The most memory of any of these nodes, since another may have to take over from that, and their median of processor time.
+    /// One on a slow machine, or one that is catching up after a move, says nothing of what the layout needs.
+    fn need_on(&self, id: &str, machines: &[&str]) -> Usage {
+        let mut reported =
+            Vec::from_iter(machines.iter().filter_map(|it| self.health.report(it)?.servers.get(id)));
+        reported.sort_unstable_by_key(|it| it.millicores);
+        Usage {
+            memory_mib: reported.iter().map(|it| it.memory_mib).max().unwrap_or(0),
+            millicores: reported.get(reported.len().saturating_sub(1) / 2).map_or(0, |it| it.millicores),
+        }
     }
 
     pub fn add(&mut self, machine: &'a str, need: Usage) {
@@ -124,33 +138,32 @@ impl<'a> Loads<'a> {
         let scarce = (0..BUSY.len()).find(|&it| before[it] > BUSY[it])?;
         let own = need.shares_of(self.health.report(from)?.capacity)[scarce];
         let is_sound = self.health.is_fit(to) && !self.health.has_failed_lately(to);
-        (is_sound && own > TRIFLE && after[scarce] + MARGIN < before[scarce] && after[0] + MARGIN < FULL)
+        (is_sound
+            && own > TRIFLE
+            && after[scarce] + MARGIN.max(after[scarce] / DOUBT) < before[scarce]
+            && after[0] + MARGIN < FULL)
             .then(|| own.min(before[scarce] - after[scarce]))
     }
 
-    /// The layout whose server or relay it would do most good to move off a machine. One that is only awake for a moment stays.
+    /// The layout whose server it would do most good to move off a machine. One that is only awake for a moment stays, and so
+    /// do relays, whose copies would have to move too.
     pub fn relief_for(&self, machine: &str) -> Option<&'a str> {
         let (report, site) = (self.health.report(machine)?, &self.directory.machines.get(machine)?.site);
         let gains = report.servers.keys().filter_map(|id| {
             let (layout, roster) = (self.directory.layouts.get(id)?, self.directory.roster(id)?);
-            let (used, is_relay) = (layout.machines(), roster.relay_on(machine).is_some());
+            let used = layout.machines();
             let stays = |seat: &Seat| seat.stage == Stage::Serving && machine_of(&seat.name) == machine;
-            if !(is_relay || roster.seats.iter().any(stays)) || !self.health.is_in_work(id, roster) {
+            if !roster.seats.iter().any(stays) || !self.health.is_in_work(id, roster) {
                 return None;
             }
-            let need = if is_relay { self.need_of_relay(id, machine) } else { self.need(id, layout) };
+            let need = self.need(id, layout);
             let free = self
                 .directory
                 .working_at(site)
-                .filter(|it| !(used.contains(it) || is_relay && roster.relay_on(it).is_some()));
+                .filter(|it| !used.contains(it) && roster.relay_on(it).is_none());
             Some((free.filter_map(|to| self.gain(machine, to, need)).max()?, id.as_str()))
         });
         gains.max().map(|(_, id)| id)
-    }
-
-    fn need_of_relay(&self, id: &str, machine: &str) -> Usage {
-        let reported = self.health.report(machine).and_then(|it| it.servers.get(id));
-        reported.map_or(RELAY, |it| it.combine(RELAY, u32::max))
     }
 
     /// Puts the least busy first, however many resting servers they have.

@@ -32,7 +32,7 @@ pub struct Planner {
     seen: BTreeMap<String, Roster>,
     /// Since when each layout that is being founded could have opened.
     ready_since_ms: BTreeMap<String, u64>,
-    /// Since when each machine has had a node that would be better off on another. Its next report must bear that out.
+    /// Since when each machine has had a node that would be better off on another. Its next reports must bear that out.
     uneven_since_ms: BTreeMap<String, u64>,
 }
 
@@ -145,7 +145,7 @@ impl Planner {
             let Some(id) = loads.relief_for(machine) else { continue };
             let since_ms = *uneven_since_ms.get(machine).unwrap_or(&now_ms);
             self.uneven_since_ms.insert(machine.clone(), since_ms);
-            if now_ms >= since_ms + directory.report_interval_ms() * 3 / 2 {
+            if now_ms >= since_ms + directory.report_interval_ms() * 3 {
                 loads.reliefs.insert(machine, id);
             }
         }
@@ -181,10 +181,12 @@ impl Planner {
             let servers = servers.map(|it| (machine_of(&it.name), &roster.sites[it.site]));
             let nodes =
                 servers.clone().chain(roster.placed_relays().map(|it| (machine_of(&it.name), &it.site)));
-            for (suspect, site) in nodes.filter(|(name, _)| !self.is_heard(name)) {
+            for (suspect, site) in nodes.filter(|(name, _)| self.health.is_overdue(directory, name)) {
                 let neighbours = || self.health.neighbours(directory, suspect).collect();
-                let peers =
-                    servers.clone().filter(|it| it.1 == site && self.is_heard(it.0)).map(|(name, _)| name);
+                let peers = servers
+                    .clone()
+                    .filter(|it| it.1 == site && it.0 != suspect && self.is_heard(it.0))
+                    .map(|(name, _)| name);
                 accusers.entry(suspect).or_insert_with(neighbours).extend(peers);
             }
         }
@@ -237,7 +239,10 @@ impl Planner {
             let can_give_up = founded.clone().count() > roster.seats.len() / 2 + 1
                 && BTreeSet::from_iter(founded.map(|seat| seat.site)).len() > 1;
             at_each_site(&has_founded)
-                || can_give_up && at_each_site(&|it| has_founded(it) || self.health.is_gone(directory, it))
+                || can_give_up
+                    && at_each_site(&|it| {
+                        has_founded(it) || self.health.is_gone(directory, it, directory.replace_after_ms)
+                    })
         });
         ready.map(|(id, _)| (id.clone(), self.ready_since_ms.get(id).copied().unwrap_or(now_ms))).collect()
     }

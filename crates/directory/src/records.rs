@@ -291,7 +291,7 @@ impl Directory {
 
     /// How often each machine reports.
     pub fn report_interval_ms(&self) -> u64 {
-        (self.replace_after_ms / 12).clamp(500, 10_000)
+        (self.replace_after_ms / 12).clamp(500, 5_000)
     }
 }
 

@@ -14,12 +14,14 @@ use crate::{Directory, Duty, Layout};
 
 /// A node that sends its copies more edits a second than this must hold each back for over 5 ms.
 const SENT_EDITS_PER_S: u32 = 160_000;
+/// What each copy of a layout makes at the peak. Relays take seconds to come, so they must be there before it.
+const PEAK_EDITS_PER_S: u32 = 7;
 /// For one node, whatever the rate.
 const MIN_COPIES: u32 = 16;
 const MAX_COPIES: u32 = 100;
 const MAX_SITE_RELAYS: usize = 40;
 /// For so many reports, a site keeps relays that it no longer needs.
-const LINGERING_REPORTS: u64 = 6;
+const LINGERING_REPORTS: u64 = 12;
 
 /// The copies that a server feeds, by itself or through relays.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,11 @@ impl Crowd {
     pub fn nodes(self) -> usize {
         let each = (SENT_EDITS_PER_S / self.edits_per_s.max(1)).clamp(MIN_COPIES, MAX_COPIES);
         self.copies.div_ceil(each) as usize
+    }
+
+    /// The same when a layout with so many copies in all is at its peak, unless it is busier now.
+    fn at_peak(self, all_copies: u32) -> Self {
+        Self { edits_per_s: self.edits_per_s.max(all_copies.saturating_mul(PEAK_EDITS_PER_S)), ..self }
     }
 
     fn plus(self, other: Self) -> Self {
@@ -83,6 +90,12 @@ impl Relays {
         let lingering_ms = LINGERING_REPORTS * directory.report_interval_ms();
         for (id, layout) in &directory.layouts {
             let Some(roster) = layout.placement().map(|it| &it.roster) else { continue };
+            let crowd_at = |site| {
+                let machines = roster.set(site, Stage::is_old).map(|it| machine_of(&roster.seats[it].name));
+                let crowds = machines.filter_map(|it| health.report(it)?.crowds.get(id).copied());
+                crowds.fold(Crowd::default(), Crowd::plus)
+            };
+            let all = roster.serving_sites().map(crowd_at).fold(Crowd::default(), Crowd::plus);
             let mut plan = Vec::new();
             for site in roster.serving_sites().filter(|&it| roster.set(it, Stage::is_new).next().is_some()) {
                 let servers = roster.set(site, Stage::is_old);
@@ -93,10 +106,7 @@ impl Relays {
                     plan.extend(present.iter().map(|it| machine_of(&it.name)));
                     continue;
                 }
-                let reports =
-                    servers.clone().filter_map(|it| health.report(machine_of(&roster.seats[it].name)));
-                let crowd =
-                    reports.filter_map(|it| it.crowds.get(id).copied()).fold(Crowd::default(), Crowd::plus);
+                let crowd = crowd_at(site).at_peak(all.copies);
                 let servers = servers.count();
                 let needed = Some(crowd.nodes()).filter(|&nodes| nodes > servers).unwrap_or(0);
                 let key = (id.clone(), site);
@@ -115,10 +125,6 @@ impl Relays {
                 let fit = present.iter().filter(|it| may_stay(directory, layout, it) && !is_dead(it));
                 let mut chosen = Vec::from_iter(fit.map(|it| machine_of(&it.name)));
                 // One goes at a time, so that no copy loses both its connections.
-                let crowded = chosen.iter().position(|it| loads.reliefs.get(it) == Some(&id.as_str()));
-                if let Some(index) = crowded.filter(|_| chosen.len() == present.len()) {
-                    chosen.remove(index);
-                }
                 chosen.truncate(quota.count.max(present.len().saturating_sub(1)));
                 let (used, name) = (layout.machines(), &roster.sites[site]);
                 let mut free = loads.with_room_for_a_relay(name);

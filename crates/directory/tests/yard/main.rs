@@ -93,6 +93,63 @@ fn relays_follow_the_copies_and_outlast_a_cut_and_a_new_planner() {
 }
 
 #[test]
+fn idle_copies_have_the_relays_that_their_peak_will_need() {
+    let mut world = World::new(8, 6, 180);
+    world.sites_each = 6;
+    let mut world = with_layouts(world, 2);
+    for (edits_per_s, time_ms) in [(0, 15_000), (10_000, 2 * MINUTE_MS), (0, 5 * MINUTE_MS)] {
+        for site in (0..6).map(|it| format!("s{it}")) {
+            world.open_copies("hull-0", &site, 252, edits_per_s);
+            world.open_copies("hull-1", &site, 30, edits_per_s / 20);
+        }
+        world.run(time_ms);
+        assert_eq!((world.relays("hull-0").len() / 6 >= 16, world.relays("hull-1").len()), (true, 0));
+    }
+}
+
+#[test]
+fn levelling_ends_on_machines_whose_speed_keeps_changing() {
+    let mut world = World::new(15, 6, 180);
+    world.sites_each = 6;
+    let mut world = with_layouts(world, 60);
+    for id in (0..60).map(|it| format!("hull-{it}")).choose_multiple(&mut world.random, 20) {
+        world
+            .usage
+            .insert(id.clone(), Usage { memory_mib: 300, millicores: world.random.random_range(180..260) });
+        world.open_copies(&id, "s0", 30, 500);
+    }
+    let moves = [3, 10].map(|minutes| {
+        for _ in 0..6 * minutes {
+            world.machines.values_mut().for_each(|it| {
+                it.slowness_percent = {
+                    let most = if world.random.random_bool(0.05) { 150 } else { 20 };
+                    world.random.random_range(0..most)
+                }
+            });
+            world.run(10_000);
+        }
+        std::mem::take(&mut world.moves)
+    });
+    println!("moves in the first 3 minutes, and in the next 10: {moves:?}");
+    assert!(moves[0] > 0 && moves[1] == 0, "{moves:?}");
+}
+
+#[test]
+fn a_layout_in_work_that_loses_most_of_a_site_is_whole_within_45_seconds() {
+    for seed in 0..20 {
+        let mut world = yard(seed, 3, 36, 6);
+        world.open_copies("main", "s1", 30, 500);
+        world.run(3 * MINUTE_MS);
+        ["s0-0", "s0-1"].into_iter().for_each(|name| world.machine(name).down_until_ms = u64::MAX);
+        let seconds = (0..45).position(|_| {
+            world.run(1_000);
+            world.is_layout_whole("main")
+        });
+        println!("whole after {} s", seconds.expect("it is whole"));
+    }
+}
+
+#[test]
 fn relays_go_only_where_there_is_room_and_only_if_there_is_room_for_enough() {
     for (machines, expected) in [(24, 0), (30, 4)] {
         let mut world = yard(9, 3, machines, 1);
@@ -167,6 +224,8 @@ fn two_dead_servers_of_one_site_are_replaced_too() {
 #[test]
 fn all_three_are_replaced_but_not_while_half_of_their_site_is_silent() {
     let mut world = yard(10, 3, 36, 6);
+    world.open_copies("main", "s1", 30, 500);
+    world.run(3 * MINUTE_MS);
     let until_ms = world.now_ms + 20 * MINUTE_MS;
     (0..6).for_each(|it| {
         world.machine(&format!("s0-{it}")).down_until_ms = if it < 3 { u64::MAX } else { until_ms }
@@ -267,7 +326,7 @@ fn while_all_is_well_nothing_is_written_and_a_machine_does_the_same_however_many
         world.machines.values_mut().for_each(|it| (it.reports, it.calls) = (0, 0));
         world.run(MINUTE_MS);
         assert_eq!(world.writes, 0);
-        assert!(world.machines.values().all(|it| (it.reports, it.calls) == (6, 0)));
+        assert!(world.machines.values().all(|it| (it.reports, it.calls) == (12, 0)));
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Machine {
     /// It reaches its own site, and not the planner.
     pub unheard_until_ms: u64,
     pub has_disk_failed: bool,
+    /// How much longer than elsewhere work takes on it.
+    pub slowness_percent: u32,
     pub failing: BTreeSet<String>,
     /// Whether it was up at each step so far.
     was_up: Vec<bool>,
@@ -37,10 +39,9 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// Whether, for the whole time up to some report that is still fresh, it was never up from one call to the next.
-    fn was_dead(&self, directory: &Directory) -> bool {
-        let [time, interval] =
-            [directory.replace_after_ms, directory.report_interval_ms()].map(|it| (it / STEP_MS) as usize);
+    /// Whether, for so long up to some report that is still fresh, it was never up from one call to the next.
+    fn was_dead(&self, directory: &Directory, for_ms: u64) -> bool {
+        let [time, interval] = [for_ms, directory.report_interval_ms()].map(|it| (it / STEP_MS) as usize);
         let was_never_up = |steps: &[bool]| steps.windows(interval).all(|it| it.contains(&false));
         self.was_up.windows(time).rev().take(3 * interval).any(was_never_up)
     }
@@ -230,7 +231,16 @@ impl World {
                 match (reports.get_mut(machine), &layout.life) {
                     (Some(report), Life::Founding(..)) => _ = report.founded.insert(id.clone()),
                     (Some(report), _) => {
-                        report.servers.extend(self.usage.get(id).map(|it| (id.clone(), *it)));
+                        let mut seats = self.directory.roster(id).into_iter().flat_map(|it| &it.seats);
+                        let is_joining =
+                            seats.any(|it| it.stage == Stage::Joining && machine_of(&it.name) == machine);
+                        let percent =
+                            100 + self.machines[machine].slowness_percent + 100 * u32::from(is_joining);
+                        let usage = self
+                            .usage
+                            .get(id)
+                            .map(|it| Usage { millicores: it.millicores * percent / 100, ..*it });
+                        report.servers.extend(usage.map(|it| (id.clone(), it)));
                         let crowd = self.crowds.get(&(id.clone(), self.machines[machine].site.clone()));
                         report
                             .crowds
@@ -302,10 +312,15 @@ impl World {
                 (&self.machines[name], directory.machines[name].duty == Duty::Draining);
             let has_trouble =
                 machine.has_disk_failed || machine.failing.contains(id) || self.usage.contains_key(id);
-            assert!(is_drained || has_trouble || machine.was_dead(directory), "{name} was taken for dead");
+            assert!(
+                is_drained || has_trouble || machine.was_dead(directory, directory.replace_after_ms),
+                "{name} was taken for dead"
+            );
         }
+        let is_in_work = self.crowds.keys().any(|(it, _)| it == id);
+        let for_ms = if is_in_work { 10_000 } else { directory.replace_after_ms };
         for name in &request.give_up {
-            assert!(self.machines[machine_of(name)].was_dead(directory), "{name} was given up");
+            assert!(self.machines[machine_of(name)].was_dead(directory, for_ms), "{name} was given up");
         }
     }
 
