@@ -120,6 +120,12 @@ impl Replica {
         self.drain();
     }
 
+    /// Starts an election without trial votes.
+    pub fn campaign_outright(&mut self) {
+        self.node.raft.campaign(raft::CAMPAIGN_ELECTION);
+        self.drain();
+    }
+
     /// Stops leading or campaigning.
     pub fn stand_down(&mut self) {
         if self.role() != StateRole::Follower {

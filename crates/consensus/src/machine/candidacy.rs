@@ -13,8 +13,28 @@ const STUCK_DISK_TICKS: u64 = 300;
 const MAKING_WAY_TICKS: u64 = 200;
 /// One that is unfit stands only after this much silence, since it may have the only log that can win.
 const UNFIT_TICKS: usize = 200;
+/// An heir leaves the others this long to end their own rounds of asking.
+const HEIR_DELAY_TICKS: usize = 2;
 
 impl Consensus {
+    /// Makes this server the one that is expected to lead a new log. It stands as soon as it can vote.
+    pub fn inherit(&mut self) {
+        self.heir_ticks = Some(0);
+    }
+
+    fn tick_heir(&mut self) {
+        let is_decided = self.leader().is_some()
+            || self.ticks > QUORUM_TICKS as u64
+            || self.ticks < self.abstains_until_tick;
+        self.heir_ticks.take_if(|_| is_decided || !self.is_fit);
+        let can_stand = self.is_voting() && self.replica.outbox.is_synced();
+        let Some(ticks) = self.heir_ticks.as_mut().filter(|_| can_stand) else { return };
+        *ticks += 1;
+        if *ticks == HEIR_DELAY_TICKS && self.term() == 0 {
+            self.replica.campaign_outright();
+        }
+    }
+
     /// Stops leading, and leaves the next few elections to the others.
     pub fn make_way(&mut self) {
         self.abstains_until_tick = self.ticks + MAKING_WAY_TICKS;
@@ -75,6 +95,7 @@ impl Consensus {
     pub(super) fn tick_leadership(&mut self) {
         self.timer.tick(self.ticks);
         self.count_backers();
+        self.tick_heir();
         let (role, is_synced) = (self.replica.role(), self.replica.outbox.is_synced());
         if is_synced {
             self.disk_tick = self.ticks;

@@ -50,6 +50,8 @@ pub struct Consensus {
     /// The last tick at which the disk was idle or completed a record.
     disk_tick: u64,
     abstains_until_tick: u64,
+    /// While it is the [heir](Self::inherit): for how many ticks it has been able to stand.
+    heir_ticks: Option<usize>,
     #[cfg(feature = "planted")]
     trusts_any_disk: bool,
 }
@@ -98,6 +100,7 @@ impl Consensus {
             is_fit: true,
             disk_tick: 0,
             abstains_until_tick: 0,
+            heir_ticks: None,
             #[cfg(feature = "planted")]
             trusts_any_disk: false,
         };
@@ -211,9 +214,10 @@ impl Consensus {
         self.replica.is_leading()
     }
 
-    /// Whether a majority has backed this server, so that it leads or is likely to soon.
+    /// Whether a majority has backed this server, or it is the heir, so that it leads or is likely to soon.
     pub fn is_backed(&self) -> bool {
-        matches!(self.replica.role(), raft::StateRole::Candidate | raft::StateRole::Leader)
+        self.heir_ticks.is_some()
+            || matches!(self.replica.role(), raft::StateRole::Candidate | raft::StateRole::Leader)
     }
 
     /// Whether this server has rejoined: its disk again holds all that it ever promised.

@@ -165,6 +165,16 @@ impl Office {
         }
     }
 
+    /// Whether it hears nothing more, since it is to hand over.
+    pub fn is_ending(&self) -> bool {
+        self.successor.is_some()
+    }
+
+    /// Whether it has handed over, and this ruling was its last.
+    pub fn has_ended_with(&self, head: Link) -> bool {
+        self.has_handed_over && self.last_proposed == head
+    }
+
     /// It can be taken back until it has been proposed.
     pub fn hand_over(&mut self, successor: Option<Membership>) {
         if !self.has_handed_over {

@@ -125,6 +125,15 @@ impl Membership {
         (next.version == now.version + 1 && retires && !heirs.is_empty()).then_some(heirs)
     }
 
+    /// Who is to lead its panel first, after this arbiter of the last: the same server, or else a neighbour that is not new.
+    pub fn heir_of(&self, arbiter: usize) -> Option<usize> {
+        let seats = &self.roster.seats;
+        let distance = |&voter: &usize| {
+            (voter != arbiter, seats[voter].stage != Stage::Serving, seats[voter].site != seats[arbiter].site)
+        };
+        self.panel.voters.iter().copied().min_by_key(distance)
+    }
+
     /// Roughly the memory that it takes.
     pub fn size_bytes(&self) -> usize {
         128 * (self.roster.seats.len() + self.roster.relays.len())

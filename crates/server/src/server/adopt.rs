@@ -67,11 +67,23 @@ impl Server {
             cx.notice(Notice::Roster(next.roster.clone()));
         }
         if next.panel.number > before.panel.number {
+            let is_heir = self.chain.arbiter().and_then(|it| next.heir_of(it)) == Some(cx.config.me);
             self.is_leading = false;
+            // Its judge's layout serves for the next term too, unless that is being rebuilt, which only an office does.
+            if let Some(office) = self
+                .office
+                .take_if(|it| is_heir && it.has_ended_with(next.panel.head) && it.docket.rebuild.is_none())
+            {
+                self.next_docket = Some(office.docket);
+                self.cx.notice(Notice::Arbiter(false));
+            }
             self.leave_office();
             self.chain.dissolve();
             if self.cx.is_member() {
                 self.take_seat()?;
+            }
+            if is_heir {
+                self.chain.with(loft_consensus::Consensus::inherit);
             }
         }
         Ok(())

@@ -277,7 +277,11 @@ fn a_forked_suffix_across_a_partition_that_heals_by_patches() {
 
 #[test]
 fn a_side_is_read_from_a_server_that_lacked_it_when_first_asked() {
-    let (mut cluster, honest, twins) = start(by_patches);
+    let (mut cluster, honest, twins) = start(|config| {
+        by_patches(config);
+        // Servers that mend one after another can use up the free reloads, and the usual pause outlasts any wait here.
+        config.reload_pause_us = 10 * SECOND;
+    });
     let gone = usize::from(cluster.arbiter() == Some(0));
     cluster.isolate(&[gone]);
     cluster.save(twins[0], create("West", 1));
