@@ -10,6 +10,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
 use axum::{Extension, Router};
+use futures_util::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ enum Guest {
     PassedOn { address: SocketAddr, called: Option<SocketAddr>, node: Option<Arc<str>>, is_spare: bool },
     /// The caller's own connection follows.
     HandedOver,
+    /// A caller is about to come. One byte answers that the child will be there for it.
+    Herald,
 }
 
 fn check_peer(stream: &UnixStream, pid: u32) -> Result<()> {
@@ -66,6 +69,11 @@ impl Child {
         self.introduce(Guest::PassedOn { address, called, node: node.clone(), is_spare }).await.map(Inward)
     }
 
+    /// Returns once the child is sure to stay for a caller, or has ended.
+    pub async fn rouse(&self) -> Result<()> {
+        self.introduce(Guest::Herald).await?.read_u8().await.map(drop)
+    }
+
     pub(crate) async fn hand_over(&self, stream: TcpStream) -> Result<()> {
         shortcut::hand_over(&self.introduce(Guest::HandedOver).await?, stream).await
     }
@@ -90,12 +98,14 @@ impl Inward {
 }
 
 /// Serves `router` to this process's parent, and to the callers that it hands over. `heard` is the number of its last news.
+/// It answers [`Child::rouse`] once `roused` has returned.
 pub fn serve_behind(
     socket: &str,
     router: Router,
     acceptor: Acceptor,
     max_connections: usize,
     heard: watch::Receiver<u64>,
+    roused: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static,
 ) -> Result<()> {
     let (listener, parent) =
         (UnixListener::bind(format!("\0{socket}"))?, std::os::unix::process::parent_id());
@@ -116,6 +126,10 @@ pub fn serve_behind(
         let mut text = vec![0; stream.read_u32().await? as usize];
         stream.read_exact(&mut text).await?;
         let Introduction { news, guest } = serde_json::from_slice(&text)?;
+        if let Guest::Herald = guest {
+            roused().await;
+            return Ok(stream.write_u8(0).await?);
+        }
         heard.clone().wait_for(|&heard| heard >= news).await?;
         let Guest::PassedOn { address, called, node, is_spare } = guest else {
             let own = shortcut::take_over(&stream).await?;

@@ -326,7 +326,10 @@ async fn serve(options: Options) -> Result<Ending> {
             ));
         }
         Entrance::Behind(socket, heard) => {
-            loft_link::serve_behind(&socket, router, acceptor, max_connections, heard)?;
+            let own = node.clone();
+            loft_link::serve_behind(&socket, router, acceptor, max_connections, heard, move || {
+                Box::pin(crate::rest::stay(own.clone()))
+            })?;
             // Its first line tells the machine that it listens.
             tokio::spawn(brief::keep_telling(node.clone()));
         }

@@ -71,6 +71,18 @@ pub(crate) fn heed(node: &Node, server: &mut Server) {
     }
 }
 
+/// Keeps the server from resting for some seconds at least. If it is too late for that, this never returns.
+pub(crate) async fn stay(node: Arc<Node>) {
+    let is_too_late = |server: &mut Server| {
+        server.note_use();
+        server.is_resting()
+    };
+    let is_parting = *node.rest.is_parting.borrow();
+    if is_parting && inspect(&node, is_too_late).await == Some(true) {
+        std::future::pending().await
+    }
+}
+
 /// Holds a request back while the server wakes, and keeps that awake until the whole answer has gone.
 pub(crate) async fn attend(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     if !is_use(request.method(), route_of(request.uri().path())) {
@@ -92,7 +104,7 @@ pub(crate) async fn attend(State(node): State<Arc<Node>>, request: Request, next
     })
 }
 
-/// Waits until the server has come to rest. Callers are refused from then until this returns, so slow work is done ahead.
+/// Waits until the server has come to rest. Callers wait from then until this returns, so slow work is done ahead.
 pub(crate) async fn keepsake(node: &Arc<Node>) -> Keepsake {
     let (mut rested, mut is_parting) = (node.rest.bookmark.subscribe(), node.rest.is_parting.subscribe());
     loop {

@@ -11,6 +11,7 @@ use loft_directory::Crowd;
 use loft_roster::{Roster, Stage};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
+use tokio::sync::Notify;
 
 use super::keeper::{make_folder, on_disk};
 use super::view::View;
@@ -27,6 +28,8 @@ pub struct Running {
     /// The one that it goes by.
     pub roster: Arc<Roster>,
     pub crowd: Crowd,
+    /// Ends it, for taking too much [memory](super::memory).
+    pub outgrown: Arc<Notify>,
 }
 
 /// Whether a child may come to rest.
@@ -75,6 +78,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
         .spawn()
         .context("cannot start its server")?;
     let pid = child.id().expect("it has not been waited for");
+    let outgrown = Arc::new(Notify::new());
     machine.children.send_modify(|all| {
         _ = all.insert(
             id.into(),
@@ -84,6 +88,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
                 shortcut: file.shortcut,
                 roster: file.roster().into(),
                 crowd: Crowd::default(),
+                outgrown: outgrown.clone(),
             },
         )
     });
@@ -120,6 +125,7 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
             false => Err(anyhow!("its server {server} has ended ({status})")),
         }),
         outcome = outdated => outcome,
+        () = outgrown.notified() => Err(anyhow!("{server} was ended, as the largest on a machine that is out of memory")),
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => Ok(()),
         () = hear(machine, id, output) => Ok(()),
         never = keep_briefed(machine, id, input) => match never {},

@@ -18,6 +18,7 @@ mod following;
 mod founding;
 mod keeper;
 mod layouts;
+mod memory;
 mod passing;
 mod reporting;
 mod restart;
@@ -121,6 +122,7 @@ impl Machine {
         });
         following::start(&machine);
         tokio::spawn(keeper::keep_all(machine.clone()));
+        tokio::spawn(memory::keep_within_bounds(machine.clone()));
         tokio::spawn(reporting::keep_reporting(machine.clone()));
         Ok((machine.clone(), door::router(&machine)))
     }
@@ -131,13 +133,19 @@ impl Machine {
         Arc::new(move |loft_link::Knock { shortcut, wakes }| {
             let machine = machine.clone();
             Box::pin(async move {
+                let running = machine
+                    .children
+                    .borrow()
+                    .iter()
+                    .find(|(_, it)| it.shortcut == Some(shortcut))
+                    .map(|it| it.0.clone());
                 let resting = machine
                     .resting
                     .borrow()
                     .iter()
                     .find(|(_, it)| it.shortcut == Some(shortcut))
                     .map(|it| it.0.clone());
-                if let Some(id) = resting.filter(|_| wakes) {
+                if let Some(id) = resting.or(running).filter(|_| wakes) {
                     machine.wake(&id).await;
                 }
                 let child =

@@ -119,8 +119,12 @@ impl Machine {
         self.resting.send_if_modified(|all| all.remove(id).is_some());
     }
 
-    /// Starts this machine's server of a layout, if that rests, and waits until it listens.
+    /// Starts this machine's server of a layout, if that rests or is just coming to, and waits until it listens.
     pub(super) async fn wake(&self, id: &str) {
+        let child = self.children.borrow().get(id).cloned();
+        if let Some(child) = child {
+            _ = timeout(START_TIMEOUT, self.reach(child).rouse()).await;
+        }
         let Some(call) = self.resting.borrow().get(id).map(|it| it.call.clone()) else { return };
         call.notify_one();
         _ = timeout(START_TIMEOUT, self.resting.subscribe().wait_for(|all| !all.contains_key(id))).await;

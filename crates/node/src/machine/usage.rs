@@ -18,6 +18,10 @@ fn mib_in(path: &str, label: &str) -> Option<u32> {
     (kib >> 10).try_into().ok()
 }
 
+pub fn resident_mib(pid: u32) -> Option<u32> {
+    mib_in(&format!("/proc/{pid}/status"), "VmRSS:")
+}
+
 fn processor_ms(pid: u32) -> Option<u64> {
     let text = read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let user_and_system = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
@@ -70,7 +74,7 @@ impl Meter {
         let read = |(key, pid)| {
             let load = Load::after(before.get(&pid).copied(), processor_ms(pid)?);
             self.processes.insert(pid, load);
-            Some((key, mib_in(&format!("/proc/{pid}/status"), "VmRSS:")?, load.millicores))
+            Some((key, resident_mib(pid)?, load.millicores))
         };
         let own = Vec::from_iter(processes.filter_map(read));
         self.machine = machine_ms().map(|used_ms| Load::after(self.machine, used_ms));

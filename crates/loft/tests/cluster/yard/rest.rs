@@ -1,11 +1,13 @@
 //! Layouts that come to rest, and wake.
 
 use std::path::Path;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{api, command, copy, listed, restart, run};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, signal};
 
 pub fn status(file: &Path) -> Value {
     let output = command(file, "status --layout hull --json").output().unwrap();
@@ -78,4 +80,27 @@ fn a_layout_rests_again_after_a_drain_a_lost_disk_and_a_dead_machine() {
     run(file, "machine replace-after 2m");
     wait_until_it_rests(file);
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}
+
+#[test]
+fn a_request_that_finds_a_server_in_its_last_moment_is_answered_by_the_next() {
+    let cluster =
+        Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "1", "--rest-after", "1s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    let hull = api(&cluster, "a-1", file, "hull");
+    for _ in 0..3 {
+        assert_eq!(hull.text("shapes", None).0, 200);
+        // While the machine stands still, its child comes to rest unknown to it.
+        signal(cluster.pid("a-1"), Signal::STOP);
+        std::thread::scope(|scope| {
+            std::thread::sleep(Duration::from_secs(3));
+            let calls = [(); 8].map(|()| scope.spawn(|| hull.text("shapes", None)));
+            std::thread::sleep(Duration::from_millis(500));
+            signal(cluster.pid("a-1"), Signal::CONT);
+            for (status, text) in calls.map(|call| call.join().unwrap()) {
+                assert_eq!(status, 200, "{text}");
+            }
+        });
+    }
 }
