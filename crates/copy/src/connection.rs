@@ -49,6 +49,8 @@ pub(crate) struct Connection {
     pub(crate) dialled_time_us: u64,
     pub(crate) phase: Phase,
     pub(crate) arrears: Arrears,
+    /// Whether its node has another site save.
+    pub(crate) is_elsewhere: bool,
     /// The writers that the hello named, each with its last saved edit as far as the server has said.
     pub(crate) writers: Vec<(Writer, Last)>,
     /// Whether it has asked for the sync that [parting](crate::twins) waits for.
@@ -92,6 +94,7 @@ impl Connection {
             dialled_time_us: time_us,
             phase: Phase::Greeting,
             arrears: Arrears::default(),
+            is_elsewhere: false,
             writers: writers.iter().map(|&writer| (writer, Last::default())).collect(),
             has_asked_to_part: false,
             loads_stored: false,
@@ -230,6 +233,7 @@ impl Connection {
             progress_us: self.progress_us,
             unsaved_bytes: in_flight_bytes,
             slowness,
+            is_elsewhere: self.is_elsewhere,
         };
         wait.deadline(config.silence_us, config.stall_us, patience)
     }

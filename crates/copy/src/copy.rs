@@ -331,7 +331,11 @@ impl LocalCopy {
             None => self.is_online().then_some(self.dialer.retry_us),
         };
         let clock_us = self.state.is_open().then(|| self.clock.timer_us());
-        [network_us, clock_us, self.opening_timer(), self.keeping_timer()].into_iter().flatten().min()
+        let third_us = self.third_due().map(|(due_us, _)| due_us);
+        [network_us, third_us, clock_us, self.opening_timer(), self.keeping_timer()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Advances, and gives up on a server that is overdue. Hand over any waiting frames first.

@@ -151,6 +151,11 @@ impl Dialer {
         others.choose(random).or(avoided.first()).copied()
     }
 
+    /// Whether a second connection has a choice of nodes.
+    pub fn has_third(&self) -> bool {
+        self.preferred().len() > 2
+    }
+
     /// The second connection, to `node`, has become the first.
     pub fn adopt(&mut self, node: usize, random: &mut impl Rng) {
         self.homecomings += usize::from(self.is_far() && !self.far.contains(&node));

@@ -89,6 +89,11 @@ pub fn is_outrun(now_us: u64, first: &Arrears, first_heard_us: u64, second_heard
         || second_heard_us >= first_heard_us + QUIETER_US
 }
 
+/// When two connections have both been silent for so long that the second does better to try a third node.
+pub fn both_silent_us(first_heard_us: u64, second_heard_us: u64, patience: u64) -> u64 {
+    first_heard_us.max(second_heard_us) + QUIETER_US * patience
+}
+
 /// When to open a second connection, and where not.
 #[derive(Clone, Debug, Default)]
 pub struct Redial {
@@ -100,6 +105,11 @@ pub struct Redial {
 }
 
 impl Redial {
+    /// At once, and not to this node.
+    pub fn avoiding(node: usize) -> Self {
+        Self { avoid: Some(node), ..Self::default() }
+    }
+
     /// One to `node`, which was dialled at `dialled_us`, has failed.
     pub fn fail(&mut self, now_us: u64, node: usize, dialled_us: u64, random: &mut impl Rng) {
         if now_us >= dialled_us + FORGIVE_US {

@@ -104,6 +104,10 @@ impl LocalCopy {
                 self.hear_forbidden(loft_layout::Priority::new(time_us, writer, 0), cause)?
             }
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
+            (ToCopy::Elsewhere(is_elsewhere), _) => {
+                (self.connection().is_elsewhere, self.elsewhere_ticket) =
+                    (is_elsewhere, self.outbox.last_ticket())
+            }
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
                 self.state.drop_stored();

@@ -6,7 +6,7 @@
 use loft_wire::{FeedItem, ToCopy, ToServer};
 
 use crate::connection::{Connection, Failure};
-use crate::pair::{SECOND_PATIENCE_US, is_outrun};
+use crate::pair::{Redial, SECOND_PATIENCE_US, both_silent_us, is_outrun};
 use crate::twins::Parting;
 use crate::wait::Phase;
 use crate::{Action, Event, LocalCopy};
@@ -38,6 +38,9 @@ impl LocalCopy {
                 (_, ToCopy::Permit(permit)) => self.hear_permit(permit),
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
                 (_, ToCopy::KeepNothing) => self.forbid_keeping(),
+                (_, ToCopy::Elsewhere(is_elsewhere)) => {
+                    (second.is_elsewhere, self.elsewhere_ticket) = (is_elsewhere, self.outbox.last_ticket())
+                }
                 // The inbox is followed on the first, which is asked for every sync again.
                 (_, ToCopy::Inbox { .. }) => {}
                 (_, ToCopy::Synced { .. }) if self.inbox.is_wanted() => {}
@@ -78,8 +81,19 @@ impl LocalCopy {
         items.retain_mut(|item| first.arrears.sift(now_us, item, second.as_deref_mut()));
     }
 
+    /// When to try a third node, unless either connection is heard by then, and the node to leave for it.
+    pub(crate) fn third_due(&self) -> Option<(u64, usize)> {
+        let (first, second) = (self.connection.as_ref()?, self.second.as_ref()?);
+        (second.phase == Phase::Live && self.dialer.has_third())
+            .then(|| (both_silent_us(first.heard_us, second.heard_us, self.dialer.patience()), second.node))
+    }
+
     /// Opens or ends the second connection, or has it change places with the first.
     pub(crate) fn tend_second(&mut self, now_us: u64) {
+        if let Some((_, silent)) = self.third_due().filter(|&(due_us, _)| now_us >= due_us) {
+            self.redial = Redial::avoiding(silent);
+            self.close_second();
+        }
         let Some(first) = self.connection.as_ref().filter(|it| it.phase == Phase::Live && !it.is_loading())
         else {
             return;

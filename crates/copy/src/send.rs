@@ -17,8 +17,11 @@ const REFUSED_PAUSE_US: u64 = 5_000_000;
 impl LocalCopy {
     pub(crate) fn deadline(&self) -> Option<(u64, &'static str)> {
         // If the second connection is no better, the trouble is likely to be at this end.
-        let has_second = self.second.as_ref().is_some_and(|it| it.phase == Phase::Live);
         let connection = self.connection.as_ref()?;
+        let has_second = self
+            .second
+            .as_ref()
+            .is_some_and(|it| it.phase == Phase::Live || it.dialled_us > connection.heard_us);
         let patience = self.dialer.patience() << u8::from(has_second);
         let (limits, in_flight_bytes) = ((patience, self.dialer.slowness()), self.outbox.in_flight_bytes());
         let deadline = connection.deadline(&self.config, limits, &self.state, in_flight_bytes);
@@ -85,7 +88,10 @@ impl LocalCopy {
             }
             return;
         }
-        if self.dialer.is_far() {
+        if self.dialer.is_far()
+            || connection.is_elsewhere
+            || self.second.as_ref().is_some_and(|it| it.is_elsewhere)
+        {
             self.elsewhere_ticket = self.outbox.last_ticket();
         }
         let edits = self.outbox.take_sendable(now_us, self.config.send_unstored);

@@ -45,6 +45,10 @@ impl Relay {
                 uplink.unmended = writers;
             }
             (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => uplink.has_missing = has_missing,
+            (_, ToCopy::Elsewhere(is_elsewhere)) => {
+                uplink.is_elsewhere = is_elsewhere;
+                self.audience.set_elsewhere(desk, true);
+            }
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
                 let mut items = uplink.line.unpack(&packed)?;

@@ -32,6 +32,8 @@ pub(crate) struct Uplink {
     pub unmended: Suspects,
     /// Whether its server says that another is missing.
     pub has_missing: bool,
+    /// Whether its server has another site save.
+    pub is_elsewhere: bool,
 }
 
 impl Uplink {
@@ -46,6 +48,7 @@ impl Uplink {
             marked: None,
             unmended: Suspects::new(),
             has_missing: false,
+            is_elsewhere: false,
         }
     }
 }
@@ -205,6 +208,8 @@ impl Relay {
         if let Some(uplink) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) {
             self.audience.set_unmended(&mut self.desk, &uplink.unmended);
             self.audience.set_missing(&mut self.desk, uplink.has_missing);
+            let is_elsewhere = uplink.is_elsewhere || self.second.as_ref().is_some_and(|it| it.is_elsewhere);
+            self.audience.set_elsewhere(&mut self.desk, is_elsewhere);
         }
         self.finish_fetch();
         self.audience.poll(&mut self.desk);
@@ -289,15 +294,24 @@ impl Relay {
 
     /// When to give up on the server, and what it will then have failed to do.
     fn deadline(&self) -> Option<(u64, &'static str)> {
-        let (Uplink { line, phase, .. }, config) = (self.uplink.as_ref()?, &self.desk.config);
+        let (Uplink { line, phase, is_elsewhere, .. }, config) = (self.uplink.as_ref()?, &self.desk.config);
         let (heard_us, progress_us) = (line.heard_us, line.progress_us);
         let (unsaved_bytes, slowness) = (self.desk.unsaved.size_bytes(), self.dialer.slowness());
-        let wait = Wait { phase: *phase, heard_us, progress_us, unsaved_bytes, slowness };
+        let wait = Wait {
+            phase: *phase,
+            heard_us,
+            progress_us,
+            unsaved_bytes,
+            slowness,
+            is_elsewhere: *is_elsewhere,
+        };
         // If the second connection is no better, the trouble is likely to be at this end.
+        let has_second =
+            self.second.as_ref().is_some_and(|it| it.phase == Phase::Live || it.dialled_us > heard_us);
         Some(wait.deadline(
             config.silence_us,
             config.stall_us,
-            self.dialer.patience() << u8::from(self.has_live_second()),
+            self.dialer.patience() << u8::from(has_second),
         ))
     }
 

@@ -1,6 +1,6 @@
 //! The relay's second connection, to another server. It works as [a copy's](loft_copy::pair) does.
 
-use loft_copy::pair::{SECOND_PATIENCE_US, is_outrun};
+use loft_copy::pair::{Redial, SECOND_PATIENCE_US, both_silent_us, is_outrun};
 use loft_copy::wait::Phase;
 use loft_wire::{FeedItem, ToCopy, ToRelay, ToServer};
 
@@ -36,6 +36,10 @@ impl Relay {
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
             (_, ToCopy::Relay(ToRelay::Unmended(writers))) => second.unmended = writers,
             (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => second.has_missing = has_missing,
+            (_, ToCopy::Elsewhere(is_elsewhere)) => {
+                second.is_elsewhere = is_elsewhere;
+                self.audience.set_elsewhere(&mut self.desk, true);
+            }
             (_, ToCopy::Forked(forked)) => self.desk.forked = forked,
             (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
             (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),
@@ -48,6 +52,13 @@ impl Relay {
     /// Opens or ends the second connection, or has it change places with the first.
     pub(crate) fn tend_second(&mut self) {
         let now_us = self.desk.now_us;
+        if let (Some(first), Some(second @ Uplink { phase: Phase::Live, .. })) = (&self.uplink, &self.second)
+            && self.dialer.has_third()
+            && now_us >= both_silent_us(first.line.heard_us, second.line.heard_us, self.dialer.patience())
+        {
+            self.redial = Redial::avoiding(second.server);
+            self.close_second();
+        }
         let Some(first) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) else { return };
         let Some(second) = &self.second else {
             if self.desk.config.has_second

@@ -170,13 +170,17 @@ impl Clock {
         lead_us.try_into().ok().filter(|_| cx.is_member() && self.waking.is_none())
     }
 
-    /// The median of what it and the neighbours in reach reckon.
+    /// The median of what it and those of a site's servers that are in reach reckon.
     ///
     /// Between two middle ones the latest of their wall clocks decides, since a machine is more often suspended than fast.
-    fn vote_us(&self, cx: &Context) -> i128 {
+    fn vote_us(&self, cx: &Context, site: usize) -> i128 {
         let mut votes_us = vec![self.reckoned_us()];
         let mut latest_us = own_offset_us(cx);
-        for peer in cx.reachable().filter(|&peer| cx.config.is_near(peer)).map(|peer| &cx.peers[peer]) {
+        for peer in cx
+            .reachable()
+            .filter(|&peer| cx.config.roster.seats[peer].site == site)
+            .map(|peer| &cx.peers[peer])
+        {
             if let Some((offset_us, lead_us)) = peer.offset_us.zip(peer.lead_us) {
                 votes_us.push(offset_us + i128::from(lead_us));
                 latest_us = latest_us.max(offset_us);
@@ -211,11 +215,15 @@ impl Clock {
         // One that the median meets is not kept, or it would gain with a monotonic clock that runs fast.
         self.least_us =
             Some(self.least_us.max(demanded_us)).filter(|&it| it > self.median_us).unwrap_or(i128::MIN);
-        self.told_us = self.vote_us(cx).max(demanded_us);
         let votes =
             |server| server == cx.config.me || cx.reaches(server) && cx.peers[server].lead_us.is_some();
-        self.has_quorum = cx.majority_at(cx.config.site(), |server| votes(server).into()) > 0;
-        if are_most_silent && self.is_sure() {
+        // One that saves by proxy has no neighbours to ask.
+        let own = cx.config.site();
+        let mut sites = [own].into_iter().chain(cx.members.serving_sites.iter().copied());
+        let voting = sites.find(|&site| cx.majority_at(site, |server| votes(server).into()) > 0);
+        self.told_us = self.vote_us(cx, voting.unwrap_or(own)).max(demanded_us);
+        self.has_quorum = voting.is_some();
+        if are_most_silent && voting == Some(own) && self.is_sure() {
             // An edit from ahead moves only votes, and a date that is set moves only clocks.
             let site_us = i128::from(cx.majority_at(cx.config.site(), |server| wall_us(cx, server))) - now_us;
             let behind_us = (self.told_us - self.reckoned_us()).min(site_us - self.median_us);

@@ -78,6 +78,7 @@ impl Message {
                 Message::Bundle(bundle) => bundle.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
                 Message::Change(change) => change.size_bytes(),
+                Message::Entrust(consignment) => consignment.size_bytes(),
                 _ => 0,
             }
     }
@@ -122,6 +123,8 @@ pub(crate) enum Message {
     },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
+    /// Edits to save for a server whose site cannot.
+    Entrust(Box<crate::copies::Consignment>),
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.

@@ -38,6 +38,8 @@ pub(crate) struct Peer {
     pub sent_us: u64,
     /// When it last reported, or said what it holds.
     pub heard_us: u64,
+    /// When any message last came from it.
+    pub spoke_us: u64,
     /// Its reports reflect its state at or after this moment on our clock.
     pub answered_us: Option<u64>,
     /// When it last showed that it hears us.

@@ -52,9 +52,9 @@ fn a_lone_edit_needs_no_other_traffic_to_get_round_a_server_that_stands_still() 
 
 #[test]
 fn copies_save_at_another_site_while_theirs_cannot_and_then_come_back() {
-    for relays in [0, 2] {
-        let delays = measure(Setting { relays, ..DIRECT }, Trouble::SiteDown);
-        assert!(delays.within_us(1_000) < 2_000 * MS, "with {relays} relays: {}", delays.within_us(1_000));
+    for (sites, relays) in [(3, 0), (3, 2), (6, 0), (3, 4)] {
+        let delays = measure(Setting { sites, relays, ..DIRECT }, Trouble::SiteDown);
+        assert!(delays.within_us(1_000) < 200 * MS, "with {relays} relays: {}", delays.within_us(1_000));
         assert_eq!(delays.away, 0);
     }
 }

@@ -241,6 +241,8 @@ pub enum ToCopy {
         /// Why not.
         cause: String,
     },
+    /// Whether the edits that it shows or acknowledges from now on may be saved at another site, and not yet at this.
+    Elsewhere(bool),
 }
 
 /// One step of the feed.

@@ -55,6 +55,7 @@ pub struct Audience {
     is_snapshot_void: bool,
     unmended: Unmended,
     has_missing: bool,
+    is_elsewhere: bool,
 }
 
 impl Audience {
@@ -269,6 +270,15 @@ impl Audience {
         }
     }
 
+    /// Takes whether what is shown from now on may be on no majority of this site's disks.
+    pub fn set_elsewhere(&mut self, host: &mut impl Host, is_elsewhere: bool) {
+        if std::mem::replace(&mut self.is_elsewhere, is_elsewhere) != is_elsewhere {
+            self.send_feed(host);
+            let welcomed = self.sessions.values_mut().filter(|it| !matches!(it.stage, Stage::Waiting { .. }));
+            welcomed.for_each(|session| session.send(host, &ToCopy::Elsewhere(is_elsewhere)));
+        }
+    }
+
     fn tell_relays(&mut self, host: &mut impl Host, news: ToRelay) {
         let is_welcomed = |it: &&mut Session| it.is_relay && !matches!(it.stage, Stage::Waiting { .. });
         let news = ToCopy::Relay(news);
@@ -363,7 +373,8 @@ impl Audience {
             if session.is_due(host) {
                 if session.is_live() {
                     session.pay(host);
-                } else if let Some(have) = welcome(host, session, &self.unmended, self.has_missing)
+                } else if let Some(have) =
+                    welcome(host, session, &self.unmended, self.has_missing, self.is_elsewhere)
                     && let Some(feed) = match session.is_relay {
                         true => self.feed.since(&have),
                         false => self.feed.since_sparingly(host.now_us(), &have),
@@ -512,8 +523,12 @@ fn welcome(
     session: &mut Session,
     unmended: &Unmended,
     has_missing: bool,
+    is_elsewhere: bool,
 ) -> Option<Vector> {
     let have = session.welcome(host);
+    if is_elsewhere {
+        session.send(host, &ToCopy::Elsewhere(true));
+    }
     if session.is_relay && !unmended.writers.is_empty() {
         session.send(host, &ToCopy::Relay(ToRelay::Unmended(unmended.writers.clone())));
     }

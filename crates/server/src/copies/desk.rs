@@ -84,7 +84,9 @@ impl Host for Desk<'_> {
     }
 
     fn is_behind(&self) -> bool {
-        self.cx.is_backlogged() || self.cx.replica.pending_bytes() > self.cx.config.backlog_bytes
+        let entrusted_bytes = self.duties.intake.entrusted.as_ref().map_or(0, |it| it.size_bytes());
+        self.cx.is_backlogged()
+            || self.cx.replica.pending_bytes() + entrusted_bytes > self.cx.config.backlog_bytes
     }
 
     fn spare_us(&self) -> u64 {
@@ -94,7 +96,8 @@ impl Host for Desk<'_> {
     fn is_saving(&self, edit: &Entry) -> bool {
         let is_it = |other: &Entry| (other.writer, other.seq) == (edit.writer, edit.seq);
         let mut newest = self.cx.replica.pending().iter().rev().take(SEARCHED_BATCHES);
-        newest.any(|item| matches!(&**item, Item::Batch(batch) if batch.edits.iter().any(is_it)))
+        self.duties.intake.entrusted.is_none()
+            && newest.any(|item| matches!(&**item, Item::Batch(batch) if batch.edits.iter().any(is_it)))
     }
 
     fn send(&mut self, copy: CopyId, frame: Bytes) {

@@ -10,6 +10,7 @@ use loft_layout::{Edit, Op, Writer};
 use loft_wire::Vector;
 
 use super::pace::Pace;
+use super::proxy::Entrusted;
 use crate::config::planted;
 use crate::context::Context;
 use crate::item::{Batch, BySource, ENTRY_BYTES, Entry, Item, Source};
@@ -67,6 +68,8 @@ pub(super) struct Intake {
     /// When the next batch may be closed.
     next_us: u64,
     pub pace: Pace,
+    /// While there is this, it takes the edits in place of the stream.
+    pub entrusted: Option<Entrusted>,
 }
 
 impl Intake {
@@ -109,6 +112,13 @@ impl Intake {
     /// can ever have its place in the stream.
     pub fn close(&mut self, cx: &mut Context) {
         if self.open.is_empty() {
+            return;
+        }
+        if let Some(entrusted) = &mut self.entrusted {
+            self.open.drain(..).for_each(|entry| entrusted.add(entry));
+            entrusted.send(cx);
+            (self.open_bytes, self.settles) = (0, false);
+            self.next_us = cx.now_us() + cx.config.tick_us / 2;
             return;
         }
         let (stream, ledger) = (cx.stream, cx.replica.ledger());

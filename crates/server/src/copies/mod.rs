@@ -11,6 +11,7 @@ mod followers;
 mod host;
 mod intake;
 mod pace;
+mod proxy;
 mod readings;
 mod rhythm;
 mod session;
@@ -31,6 +32,8 @@ use self::desk::Duties;
 pub(crate) use self::feed::{Feed, feed_item_bytes};
 pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
+pub(crate) use self::proxy::Consignment;
+use self::proxy::{Charges, Entrusted, Lookout};
 pub use self::spread::Spread;
 use crate::context::Context;
 use crate::item::Item;
@@ -59,6 +62,10 @@ pub(crate) struct Copies {
     spread: Spread,
     /// When it last asked for a cut.
     asked_cut_us: u64,
+    lookout: Lookout,
+    charges: Charges,
+    /// What was visible when it last saved by proxy, until the site holds that.
+    shown_ahead: Option<Vector>,
 }
 
 impl Copies {
@@ -137,6 +144,7 @@ impl Copies {
     }
 
     pub fn close_all(&mut self, cx: &mut Context, problem: &str) {
+        self.charges = Charges::default();
         self.audience.close_all(&mut self.duties.desk(cx), problem);
     }
 
@@ -167,7 +175,48 @@ impl Copies {
     }
 
     pub fn poll_intake(&mut self, cx: &mut Context) {
+        self.charges.take_due(cx).into_iter().for_each(|edit| self.duties.intake.add(cx, edit));
         self.duties.intake.poll(cx);
+    }
+
+    /// Whether another site saves its copies' edits.
+    pub fn has_proxy(&self) -> bool {
+        self.duties.intake.entrusted.is_some()
+    }
+
+    /// Takes edits to save for a peer.
+    pub fn take_charge(&mut self, cx: &Context, from: usize, consignment: Consignment) {
+        if !self.has_proxy() && !cx.is_backlogged() {
+            self.charges.take(cx, from, consignment);
+        }
+    }
+
+    /// Begins or ends saving by proxy.
+    pub fn tick_proxy(&mut self, cx: &mut Context) {
+        let intake = &mut self.duties.intake;
+        if self.lookout.tick(cx) {
+            let entrusted = intake.entrusted.get_or_insert_with(|| Entrusted::new(cx));
+            entrusted.drop_saved(cx, &[]);
+            entrusted.send(cx);
+        } else if intake.entrusted.is_some() {
+            intake.close(cx);
+            let unbatched = intake.entrusted.take().into_iter().flat_map(Entrusted::into_unbatched);
+            // Such a site must not save, and its copies are sent away in this tick.
+            if !cx.config.roster.is_rebuilding(cx.config.site()) {
+                unbatched.for_each(|edit| intake.add(cx, edit));
+                intake.close(cx);
+            }
+            self.duties.syncs.values_mut().for_each(|syncs| syncs.await_stream(cx));
+            self.shown_ahead = Some(cx.replica.ledger().compact(cx.replica.visible()));
+        }
+        self.shown_ahead.take_if(|shown| {
+            let holds = |server| {
+                cx.held_by(server).is_some_and(|held| cx.replica.ledger().expand(held).covers(shown))
+            };
+            cx.majority_at(cx.config.site(), |server| holds(server).into()) > 0
+        });
+        let is_elsewhere = self.has_proxy() || self.shown_ahead.is_some();
+        self.audience.set_elsewhere(&mut self.duties.desk(cx), is_elsewhere);
     }
 
     /// Takes an item that has become visible, and the form that copies are given it in.
@@ -176,6 +225,7 @@ impl Copies {
         match item {
             Item::Batch(batch) => {
                 self.duties.intake.pace.count(cx.now_us(), batch.edits.len());
+                self.duties.intake.entrusted.iter_mut().for_each(|it| it.drop_saved(cx, &batch.edits));
                 let at = Position { stream: batch.stream, seq: batch.seq };
                 if batch.settles && item.size_bytes() > LARGE_BATCH_BYTES {
                     self.unjudged = Some(at);
@@ -298,10 +348,12 @@ impl Copies {
         audience.expire(&duties.desk_at(cx, time_us));
         relays.retain(|&relay, _| audience.has(relay));
         duties.readings.tick(|copy| relays.contains_key(&copy), |copy, it| audience.awaits_page(copy, it));
-        let mut finished = Vec::new();
+        let (mut finished, has_proxy) = (Vec::new(), duties.intake.entrusted.is_some());
         duties.syncs.retain(|&copy, syncs| {
             let record = (relays.contains_key(&copy) || audience.follows_inbox(copy)).then_some(settlement);
-            finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
+            if !has_proxy {
+                finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
+            }
             audience.has(copy) && !syncs.is_empty()
         });
         let mended_upto = sync::mended_upto(cx);

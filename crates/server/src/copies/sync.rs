@@ -45,6 +45,13 @@ impl Syncs {
         *(if self.is_empty() { &mut self.in_hand } else { &mut self.next }) = Some(Sync::new(cx, id));
     }
 
+    /// Has the requests wait for all of this server's stream, which has just taken edits that were sent before them.
+    pub fn await_stream(&mut self, cx: &Context) {
+        for sync in self.in_hand.iter_mut().chain(&mut self.next) {
+            sync.own_seq = cx.replica.accepted().get(cx.stream);
+        }
+    }
+
     /// The time of the newest edit that the request in hand waits to have settled or recorded, unless a cut has all of those.
     pub fn uncut(&self, cx: &Context) -> Option<u64> {
         let edits = match self.in_hand.as_ref()? {

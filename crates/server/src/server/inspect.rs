@@ -157,12 +157,17 @@ impl Server {
 
     /// Why it cannot take copies, if it cannot.
     pub(super) fn problem(&self) -> Option<String> {
+        self.hindrance(false)
+    }
+
+    /// Why it takes no copies, if it does not.
+    pub(super) fn refusal(&self) -> Option<String> {
+        self.hindrance(self.copies.has_proxy())
+    }
+
+    fn hindrance(&self, has_proxy: bool) -> Option<String> {
         let cx = &self.cx;
-        let can_save = |server: usize| {
-            let peer = &cx.peers[server];
-            server == cx.config.me || cx.is_linked(server) && peer.is_member() && !peer.is_hung
-        };
-        let is_cut_off = cx.majority_at(cx.config.site(), |server| can_save(server).into()) == 0;
+        let is_cut_off = !has_proxy && !cx.can_save_at(cx.config.site());
         let is = |stage| cx.stage(cx.config.me) == stage;
         (self.failure.clone())
             .or_else(|| is(Stage::Retired).then(|| super::adopt::RETIRED.into()))
@@ -182,9 +187,7 @@ impl Server {
             })
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| {
-                cx.config
-                    .roster
-                    .is_rebuilding(cx.config.site())
+                (!has_proxy && cx.config.roster.is_rebuilding(cx.config.site()))
                     .then(|| "most of the site's servers are being replaced".into())
             })
             .or_else(|| is_cut_off.then(|| "the server cannot reach a majority of its site".into()))

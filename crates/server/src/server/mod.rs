@@ -179,7 +179,7 @@ impl Server {
     pub fn handle_hello(&mut self, now: Now, copy: CopyId, hello: Hello) {
         self.clock.watch(&mut self.cx, now);
         self.note_use();
-        match self.problem() {
+        match self.refusal() {
             Some(problem) => self.copies.refuse(&mut self.cx, copy, problem),
             None => self.copies.hello(&mut self.cx, copy, hello),
         }
@@ -190,7 +190,7 @@ impl Server {
     pub fn handle_relay_hello(&mut self, now: Now, relay: CopyId, hello: Hello) {
         self.clock.watch(&mut self.cx, now);
         self.note_use();
-        match self.problem() {
+        match self.refusal() {
             Some(problem) => self.copies.refuse(&mut self.cx, relay, problem),
             None => self.copies.relay_hello(&mut self.cx, relay, hello),
         }
@@ -245,6 +245,9 @@ impl Server {
         if !cx.admits(from, &message) {
             return;
         }
+        if is_peer {
+            cx.peers[from].spoke_us = cx.now_us();
+        }
         match message.0 {
             _ if cx.config.roster.is_retired(from) => cx.inform(from),
             Message::Membership(news) => self.adopt(&news).unwrap_or_else(|cause| self.fail(cause)),
@@ -294,6 +297,11 @@ impl Server {
             Message::Change(change) => {
                 if let Some(office) = &mut self.office {
                     office.request(change);
+                }
+            }
+            Message::Entrust(consignment) => {
+                if self.is_serving() {
+                    self.copies.take_charge(&self.cx, from, *consignment);
                 }
             }
             Message::Stock(stock) => cx.peers[from].take_stock(stock),

@@ -133,7 +133,8 @@ impl Server {
     /// Makes visible whatever is saved, and passes it on to copies, the live lane and other sites.
     ///
     /// While it serves or has copies left, it shows nothing that a majority of its own site does not hold, wherever that was
-    /// saved. Its copies could otherwise build on what no server here has after a crash, and be unable to save.
+    /// saved. Its copies could otherwise build on what no server here has after a crash, and be unable to save. While it saves
+    /// by proxy, its own disk stands for the site.
     fn show(&mut self) {
         let cx = &self.cx;
         let mut site_holds = Vector::default();
@@ -158,6 +159,9 @@ impl Server {
         let is_bound = !cx.replica.pending().is_empty() && (self.copies.len() > 0 || self.is_serving());
         let cx = &mut self.cx;
         cx.replica.learn_saved(&site_holds);
+        if self.copies.has_proxy() {
+            site_holds.join(cx.replica.held());
+        }
         let is_own =
             |item: &Item| matches!(item, Item::Batch(it) if cx.config.is_near(it.stream.server.into()));
         let is_turn = cx.now_us() >= cx.lines.turn_us;
@@ -289,7 +293,8 @@ impl Server {
         self.tick_standing();
         self.tick_audit();
         self.tick_damage();
-        if let Some(problem) = self.problem() {
+        self.copies.tick_proxy(&mut self.cx);
+        if let Some(problem) = self.refusal() {
             self.copies.close_all(&mut self.cx, &problem);
         }
         let whole = self.office.as_ref().and_then(|_| self.whole().ok());

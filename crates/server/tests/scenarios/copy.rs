@@ -155,6 +155,7 @@ impl Copy {
                 self.unpacker.unpack(&packed).unwrap().iter().for_each(|item| self.apply(item))
             }
             ToCopy::Feed(items) => items.iter().for_each(|item| self.apply(item)),
+            ToCopy::Elsewhere(_) => {}
             ToCopy::CaughtUp => {
                 self.unsaved.iter().for_each(|edit| _ = self.layout.apply(edit));
                 (self.is_caught_up, self.is_open) = (true, true);

@@ -17,6 +17,7 @@ mod lasting;
 mod members;
 mod missing;
 mod overdue;
+mod proxy;
 mod register;
 mod rest;
 mod restart;

@@ -225,7 +225,10 @@ fn nor_does_one_that_finds_itself_cut_off_from_its_site() {
     let (copy, colleague) = (cluster.open(0), cluster.open(3));
     cluster.save(colleague, create("A", 1));
     cluster.sync(copy);
-    cluster.isolate(&[1, 2]);
+    // It could save through no proxy either.
+    cluster.part(&[0], &[4, 5]);
+    cluster.run(2 * SECOND);
+    cluster.part(&[1, 2], &[0, 3, 4, 5]);
     cluster.save(colleague, set("A.x", 2));
     cluster.until("the copy is sent away", |it| it.copies[copy].connection.is_none());
     cluster.connect(copy, 1);
@@ -633,5 +636,26 @@ fn an_idle_server_sends_little_even_among_forty_and_less_once_it_rests() {
             let sent = (cluster.messages_sent - before) / (sites * servers);
             assert!(sent <= most, "{sent} messages a second among {sites} sites, after {wait_us} µs");
         }
+    }
+}
+
+#[test]
+fn a_move_leaves_the_office_empty_for_no_election_timeout() {
+    for is_arbiter_leaving in [false, true] {
+        let mut cluster = Cluster::new(3, 3);
+        cluster.run(SECOND);
+        let arbiter = cluster.arbiter().unwrap();
+        let leaving = if is_arbiter_leaving { arbiter } else { (arbiter + 3) % 9 };
+        begin(&mut cluster, &[leaving / 3], &[leaving]);
+        let mut empty_us = 0;
+        let is_over = |_: &u64| {
+            cluster.run(STEP_US);
+            empty_us += STEP_US * u64::from(cluster.arbiter().is_none());
+            cluster.server((leaving + 1) % 9).roster().is_retired(leaving)
+        };
+        (0..60 * SECOND / STEP_US).find(is_over).expect("the change ends");
+        println!("the office was empty for {empty_us} µs");
+        assert!(empty_us < SECOND / 10, "{empty_us}");
+        assert_eq!(cluster.arbiter() == Some(arbiter), !is_arbiter_leaving);
     }
 }
