@@ -34,6 +34,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Large edits](large-edits.md)
 - [What wide edits cost](what-wide-edits-cost.md)
 - [Moves without a record](moves-without-a-record.md)
+- [Levelling that ends, and relays that come first](levelling-that-ends.md)
 - [An import behind a curtain](an-import-behind-a-curtain.md)
 - [A stored copy](a-stored-copy.md)
 
@@ -106,6 +107,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Changing servers under a quorum that has no leader](changing-servers-under-a-leaderless-quorum.md)
 - [Withdrawn before retired](withdrawn-before-retired.md)
 - [Servers that are given up](servers-that-are-given-up.md)
+- [A site that saves by proxy](a-site-that-saves-by-proxy.md)
 - [Levels: upgrading node by node](levels.md)
 - [Many layouts on one cluster](many-layouts.md)
 - [Rest](rest.md)
