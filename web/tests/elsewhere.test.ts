@@ -10,12 +10,15 @@ scenario("a tab saves at another site while its own cannot", setup, async ({ ann
   await Promise.all(["a-1", "a-2"].map((name) => cluster.kill(name)));
   await ann.move("A", [50, 0]);
   await bob.has({ "A.x": 500 });
-  await becomes(isAtHome, false);
-
-  await cluster.restart("a-1");
   await becomes(isAtHome, true);
+
+  await cluster.kill("a-3");
   await ann.move("A", [50, 0]);
   await bob.has({ "A.x": 550 });
-  // A restarted server vouches for no sync until it has heard from its whole site.
-  await cluster.restart("a-2");
+  await becomes(isAtHome, false);
+
+  await Promise.all(["a-1", "a-2", "a-3"].map((name) => cluster.restart(name)));
+  await becomes(isAtHome, true);
+  await ann.move("A", [50, 0]);
+  await bob.has({ "A.x": 600 });
 });
