@@ -1,7 +1,7 @@
 //! Opening from a stored copy: as a cache while some node serves, and apart once none does.
 
 use loft_layout::{DecodeError, Edit, Trace};
-use loft_wire::{LACKS_EDITS, Last, Vector};
+use loft_wire::{LACKS_EDITS, Vector};
 
 use super::{Keeper, Owner, StoredCopy};
 use crate::connection::Failure;
@@ -116,9 +116,7 @@ impl LocalCopy {
         self.keep_loaded(now_us, &mut reload);
         self.keeper.iter_mut().for_each(|keeper| keeper.build_on(&stored));
         self.needs = stored.needs();
-        let last_of =
-            |writer| stored.base.lasts.iter().find(|it| it.0 == writer).map_or(Last::default(), |it| it.1);
-        let writers = self.outbox.writers().into_iter().map(|writer| (writer, last_of(writer))).collect();
+        let writers = stored.lasts_of(self.outbox.writers());
         // An error would only end a connection.
         _ = self.take_over(now_us, reload, writers);
     }

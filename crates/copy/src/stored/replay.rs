@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::Layout;
-use loft_wire::{FeedItem, Position, Vector};
+use loft_layout::{Layout, Writer};
+use loft_wire::{FeedItem, Last, Position, Vector};
 
 use super::entry::{Base, Entry, Owner, Receipt, Stretch, receipt};
 use crate::connection::Failure;
@@ -134,6 +134,21 @@ impl StoredCopy {
     /// The batches of the [acknowledged](Self::acknowledged) edits.
     pub(super) fn needs(&self) -> Vector {
         self.feed.acknowledged.iter().map(|&(at, _)| at).collect()
+    }
+
+    /// The last edit of each of these writers, with its print. A layout alone cannot tell that from a clone's of the same time.
+    pub(super) fn lasts_of(&self, writers: Vec<Writer>) -> Vec<(Writer, Last)> {
+        let in_base =
+            |writer| self.base.lasts.iter().find(|it| it.0 == writer).map_or(Last::default(), |it| it.1);
+        let mut lasts = Vec::from_iter(writers.iter().map(|&writer| (writer, in_base(writer))));
+        for item in self.feed.items.iter().filter(|_| !writers.is_empty()) {
+            let FeedItem::Batch { edits, .. } = item else { continue };
+            for (edit, bytes) in edits_in(item).into_iter().flatten().zip(edits) {
+                let own = lasts.iter_mut().filter(|(writer, _)| *writer == edit.writer);
+                own.for_each(|(_, last)| _ = last.advance(Last::of(edit.seq, edit.time, bytes)));
+            }
+        }
+        lasts
     }
 
     pub(super) fn load(&self) -> Result<Reload, Failure> {
