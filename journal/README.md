@@ -100,6 +100,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Undo and Bring it back go by origin](undo-by-origin.md)
 - [What an undo promises](what-an-undo-promises.md)
 - [Who moved it: activity by going back](activity.md)
+- [A forecast of settlement](a-forecast-of-settlement.md)
 - [Taking a change back, restoring shapes, and sisters](taking-back.md)
 
 ### Clusters, and many layouts

@@ -59,3 +59,10 @@ It is now held unless the audit is stuck for logs that are out of reach. There a
 A later try held it always. Of 231 scenarios, that mended the clone's and broke only the honest resender's. A new run names an old writer only while its journal has that writer's edits, so an honest user would be shut out
 until the heal, however often they started again. That is worse than a clone which starts from what its server has, as any new client does. Not tried: the patch's sender could look in its own log for the
 receiver's last edit of that writer. That would tell the two apart, unless the sender has shed that part of its log, or had it by a patch too.
+
+That idea was later worked through on paper, and not built.
+
+- The sender can look only if its side of the writer is the longer. Otherwise the receiver must look in its own log, so there are two searches, before a patch is sent and before it is merged.
+- The edit may be anywhere in the log of the whole partition. Every honest copy that changed sites during one would hold up its heal for that search, to spare a clone a stale view.
+- No summary can stand in for the log. To say whether any one of *m* edits is the same as another takes about *m* bits. The prints that a server keeps would pass the scenario, but cover under 90 s at the peak.
+- The new run's own journal shows only that the other twin has gone further. The twin that went further looks honest to itself, and can lack its first edits all the same.
