@@ -116,6 +116,22 @@ fn each_change_in_a_long_group_walks_a_few_parts() {
 }
 
 #[test]
+fn a_change_that_alters_few_claims_does_not_make_the_next_drag_walk_the_group() {
+    let mut chain = Chain::new(LINKS[0]);
+    for turn in 0..3 {
+        if turn > 0 {
+            chain.walked(|chain| chain.write(chain.links.len()));
+            chain.walked(|chain| chain.write(0));
+        }
+        let link = chain.links.pop().unwrap();
+        chain.walked(|chain| chain.solver.deactivate(link, None));
+        let walked = chain.walked(|chain| chain.write(0));
+        assert!(walked < few_parts() || turn == 0, "{walked} nodes");
+        chain.solver.self_check().unwrap();
+    }
+}
+
+#[test]
 fn a_batch_walks_a_group_a_bounded_number_of_times() {
     for coefficients in LINKS {
         let mut chain = Chain::new(coefficients);

@@ -4,6 +4,7 @@
 //!   need spread only as far as it finds fresh ones, and all but the first step of a drag finds none.
 //! - A part remembers the path between two of its ends as a *bypass*, and then passes a claim along it in constant
 //!   time. That lasts until the part changes, or an offer at a third end does.
+//! - Most changes alter few of the claims that they make stale. So a part is not walked again for the same offers.
 
 use super::Parts;
 use crate::claim::{Claim, Transfer};
@@ -54,7 +55,10 @@ impl Parts {
     pub(super) fn stir_part(&mut self, part: u32) {
         if let Some(vertex) = self.vertex(part) {
             self.vertices[vertex].bypassed = [NONE; 2];
-            self.stack.extend(self.vertices[vertex].ends.iter().filter(|&&end| self.ends[end].is_fresh));
+            for &end in &self.vertices[vertex].ends {
+                self.ends[end].walked = None;
+                self.stack.extend(self.ends[end].is_fresh.then_some(end));
+            }
             self.spread();
         }
     }
@@ -195,10 +199,22 @@ impl Parts {
         } else if let Some((claim, from)) = self.ruling_claim(piece, end) {
             (*claim, from)
         } else {
-            self.walk_to(graph, end)
+            self.recall_walk(end).unwrap_or_else(|| self.walk_to(graph, end))
         };
         let end = &mut self.ends[end];
         (end.claim, end.decided_by, end.is_fresh) = (claim, decided_by, true);
+    }
+
+    /// Notes the offers that a claim is made of, and returns what a walk has made of the same.
+    fn recall_walk(&mut self, to: u32) -> Option<(Claim, u32)> {
+        let ends = &self.vertices[self.ends[to].piece].ends;
+        for &from in ends.iter().filter(|&&from| from != to) {
+            let offer = Some(*self.offer(from));
+            if std::mem::replace(&mut self.ends[from].offered, offer) != offer {
+                ends.iter().filter(|&&end| end != from).for_each(|&end| self.ends[end].walked = None);
+            }
+        }
+        self.ends[to].walked
     }
 
     /// The claim at one end of a bypass, and the other end if its offer decides that, or else `NONE`.
@@ -221,6 +237,10 @@ impl Parts {
             if !self.ends[end].is_fresh {
                 self.refresh(graph, end);
             }
+        }
+        for &end in &self.vertices[piece].ends {
+            let (offer, end) = (*self.offer(end), &mut self.ends[end]);
+            (end.offered, end.walked) = (Some(offer), Some((end.claim, end.decided_by)));
         }
         if self.is_unsummed(part) {
             let mut tree = std::mem::take(&mut self.tree);
@@ -253,6 +273,7 @@ impl Parts {
             self.pass(handle, to)
         };
         self.tree = tree;
+        self.ends[to].walked = Some(found);
         found
     }
 

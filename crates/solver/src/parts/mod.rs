@@ -91,6 +91,12 @@ pub(crate) struct End {
     is_fresh: bool,
     /// The end of a bypass whose offer decided that claim, or `NONE`.
     decided_by: u32,
+    /// Those two as a walk last found them, for as long as the part and its other ends' `offered` stay the same.
+    #[serde(skip)]
+    walked: Option<(Claim, u32)>,
+    /// What the node offered the part in those walks.
+    #[serde(skip)]
+    offered: Option<Claim>,
     /// What the node offers the part may have changed since the part was planned.
     is_stirred: bool,
     /// In the plan as it stands, the part computes the node.
@@ -281,6 +287,8 @@ impl Parts {
             claim: Claim::NOTHING,
             is_fresh: false,
             decided_by: NONE,
+            walked: None,
+            offered: None,
             is_stirred: true,
             takes: false,
         });
