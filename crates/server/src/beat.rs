@@ -33,7 +33,7 @@ impl Beat {
         if self.wait_us(wall_us) < HOP_US { self.wait_us(wall_us) } else { 0 }
     }
 
-    /// The least time between two sends of the feed. It is under a beat, so what has waited for one does not wait again.
+    /// The least time between two batches, or two sends of the feed. It is under a beat, so what has waited for one does not wait again.
     pub(crate) fn spacing_us(self) -> u64 {
         self.period_us / 2
     }

@@ -78,9 +78,9 @@ impl Intake {
         self.latest_us.max(cx.replica.ledger().latest_us)
     }
 
-    /// How far apart batches are now, here and at any other server.
+    /// How far apart batches are now.
     pub fn interval_us(&self, cx: &Context) -> u64 {
-        self.pace.interval_us(cx.now_us(), cx.config.batch_interval_us, cx.config.peers().count() + 1)
+        cx.config.batch_interval_us.max(cx.config.beat.spacing_us())
     }
 
     pub fn unbatched(&self) -> &[Entry] {

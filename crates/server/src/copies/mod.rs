@@ -48,6 +48,9 @@ pub const LARGE_BATCH_BYTES: usize = 64 << 10;
 /// back to it together after an outage, and would otherwise cause the next one.
 const DIRECT_EDITS_PER_S: u64 = 1_000_000;
 const MIN_DIRECT_COPIES: u64 = 8;
+/// For this long after a batch of another site, this site's wait to be sent with the next. They are here long before they reach
+/// their last copy, and would use up the [packets](rhythm) that the others then wait for.
+const COMPANY_US: u64 = 3_000;
 const USE_A_RELAY: &str = "the server is too busy for more copies, and the site has relays";
 
 #[derive(Default)]
@@ -60,6 +63,8 @@ pub(crate) struct Copies {
     /// snapshot from before them is not kept for later copies.
     unjudged: Option<Position>,
     spread: Spread,
+    /// Until when another site's next batch is expected.
+    company_us: u64,
     /// When it last asked for a cut.
     asked_cut_us: u64,
     lookout: Lookout,
@@ -221,7 +226,16 @@ impl Copies {
 
     /// Takes an item that has become visible, and the form that copies are given it in.
     pub fn show(&mut self, cx: &mut Context, item: &Item, shown: FeedItem) {
-        self.audience.show(shown, item.retires());
+        match item {
+            Item::Batch(batch) if cx.config.is_near(batch.stream.server.into()) => {
+                self.audience.show_by(shown, false, self.company_us)
+            }
+            Item::Batch(_) => {
+                self.company_us = cx.now_us() + COMPANY_US;
+                self.audience.show(shown, false);
+            }
+            Item::Ruling(_) => self.audience.show(shown, item.retires()),
+        }
         match item {
             Item::Batch(batch) => {
                 self.duties.intake.pace.count(cx.now_us(), batch.edits.len());
