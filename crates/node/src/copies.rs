@@ -10,7 +10,7 @@ use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
-use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use loft_access::{Denied, Pass};
 use loft_server::CopyId;
 use loft_wire::{ErrorKind, Hello, ToCopy, WireError};
@@ -68,11 +68,17 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
 
     let (mut sink, source) = socket.split();
     let mut reader = Reader::new(source, ALLOWANCE_BYTES, node.large_turns.clone());
+    let ending = async {
+        tokio::select! {
+            Some(denied) = OptionFuture::from(pass.as_ref().map(|pass| node.gate.ended(&pass.user))) => denied.into(),
+            Ok(()) = aborted => anyhow!("it fell {} MiB behind", OUTBOX_BYTES >> 20),
+            else => std::future::pending().await,
+        }
+    };
     let outcome = tokio::select! {
-        outcome = write(node, pass.is_some(), bundles, &is_second, &mut sink, drain) => outcome,
-        outcome = read(node, copy, pass.as_ref(), bar, &is_second, &mut reader) => outcome,
-        Some(denied) = OptionFuture::from(pass.as_ref().map(|pass| node.gate.ended(&pass.user))) => Err(denied.into()),
-        Ok(()) = aborted => Err(anyhow!("it fell {} MiB behind", OUTBOX_BYTES >> 20)),
+        outcome = when_woken(write(node, pass.is_some(), bundles, &is_second, &mut sink, drain)) => outcome,
+        outcome = when_woken(read(node, copy, pass.as_ref(), bar, &is_second, &mut reader)) => outcome,
+        error = when_woken(ending) => Err(error),
     };
     node.send(Input::CopyClosed(copy));
     socket::log_end(format_args!("{who} at {}", caller.address), &outcome);
@@ -86,6 +92,11 @@ pub async fn converse(node: &Node, caller: &Caller, guest: Guest, hello: Hello, 
             }
         }
     }
+}
+
+/// Polls a future only when it is woken, and not whenever its task is, which is for every packet.
+async fn when_woken<T>(future: impl Future<Output = T>) -> T {
+    FuturesUnordered::from_iter([future]).next().await.expect("there is one")
 }
 
 async fn greet(
