@@ -24,6 +24,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Checks that cost an edit nothing](checks-that-cost-an-edit-nothing.md)
 - [Freezes](freezes.md)
 - [Posts, which carry comments and branches](posts.md)
+- [Turning and mirroring](turning.md)
 
 ### The layout, and its size
 

@@ -37,3 +37,14 @@ Comments and branches have separate room, so that no viewer can keep editors fro
 - Resolving lists the comments that were seen. Going by time would hide an older offline reply under a newer resolution. Dismissing a mention works alike.
 - A mention is found by its reader, in the text. So writing one needs no list of users, and a misspelt name tells nobody.
 - A viewer's tab had no journal, so that a former editor's edits would wait. It now shares the one journal under keys of its own, and a promoted viewer's comments are still delivered.
+
+## Cost
+
+An edit without posts meets no new code. These are native, with debug assertions, on a busy machine. Each comment has 16 words and its own open thread.
+
+| comments | snapshot | an editor's first reading | each look for pins | a search |
+|---|---|---|---|---|
+| 1,000 | +79 kB | 3 ms | 0.1 ms | 0.6 ms |
+| 47,523, the limit | +3.7 MB | 275 ms | 1 ms | 36 ms |
+
+A look at first found every open thread's shape, which took 1.6 and 162 ms, five times a second. It now finds 256 in turn. Pins that are in view follow their shapes in every frame.

@@ -79,3 +79,33 @@ scenario("a viewer's offline comment outlasts its tab, and mentions an editor", 
   await ann.the("losses-open").waitFor({ state: "hidden" });
   await ann.is("saved");
 });
+
+scenario(
+  "a branch is discussed, and a thread on its new shape outlasts its publishing",
+  { layout },
+  async (scene) => {
+    const { ann, bob, cluster } = scene;
+    await ann.choose("branches");
+    await ann.enter("branch-name", "aft");
+    await ann.the("branch-comments").click();
+    await ann.enter("comment-text", "Will this do?");
+    await ann.says("branch-comments", /\(1\)/);
+    await ann.the("tool-ellipse").click();
+    await ann.move([500, 500], [60, 40]);
+    await comment(ann, [530, 520], "A new one");
+    await ann.select("B");
+    await ann.the("clockwise").click();
+    await ann.move([530, 520], [100, 0]);
+    await becomes(() => pinned(ann), ["630px 520px"]);
+    await ann.says("branch-bar", /3 steps/);
+    await ann.sync();
+    const [{ thread }] = JSON.parse(cluster.command("comment", "list", "--branch", "aft", "--json")).threads;
+    cluster.command("comment", "resolve", thread);
+    await ann.says("branch-comments", /^Comments$/);
+
+    await becomes(() => pinned(bob), ["530px 520px"]);
+    cluster.command("branch", "publish", "aft");
+    await becomes(() => pinned(bob), ["630px 520px"]);
+    await bob.has({ "B.w": 60 });
+  },
+);

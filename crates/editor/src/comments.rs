@@ -2,13 +2,16 @@
 
 use loft_comments::{Act, Sought, State, Subject, Thread, Threads, User};
 use loft_layout::Layout;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::explain::Problem;
-use crate::geometry::{Point, Rect};
+use crate::geometry::Point;
 use crate::{Editor, Host};
 
 const MOST_PINS: usize = 200;
+/// Each look finds the places of so many threads afresh, in turn.
+const PLACED_AT_ONCE: usize = 256;
 const MOST_LISTED: usize = 100;
 /// A thread this far outside the view has a pin too, ready for a pan.
 const MARGIN_PX: f64 = 200.0;
@@ -19,8 +22,10 @@ const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct Comments {
     threads: Threads,
     version: u32,
-    /// The open threads, newest first, and those of them that are in view.
-    open: Vec<String>,
+    /// The open threads, newest first, each with where it was last found, unless it is on a branch.
+    open: Vec<(String, Option<Point>)>,
+    next_placed: usize,
+    /// Those that are in view.
     pinned: Vec<String>,
     random: u64,
 }
@@ -61,6 +66,10 @@ pub enum Acted {
     Refusal(String),
 }
 
+fn place_of(threads: &Threads, layout: &Layout, thread: &str) -> Option<Point> {
+    threads.pin(layout, thread).map(|(at, _)| at.into())
+}
+
 impl Comments {
     pub fn new(seed: u64) -> Self {
         Self { random: seed, ..Self::default() }
@@ -70,7 +79,9 @@ impl Comments {
         if self.threads.follow(layout) > 0 {
             let open =
                 self.threads.find_newest(layout, &Sought { state: Some(State::Open), ..Sought::default() });
-            self.open = open.into_iter().map(String::from).collect();
+            let mut known = FxHashMap::from_iter(self.open.drain(..));
+            let placed = |thread: &str| (thread.into(), place_of(&self.threads, layout, thread));
+            self.open.extend(open.into_iter().map(|it| known.remove_entry(it).unwrap_or_else(|| placed(it))));
             self.version += 1;
         }
         &self.threads
@@ -96,14 +107,14 @@ impl Comments {
 impl Editor {
     pub(crate) fn discussion(&mut self, layout: &Layout) -> Discussion {
         self.comments.threads(layout);
-        let Comments { threads, open, pinned, version, .. } = &mut self.comments;
-        if self.drag.is_none() {
-            let view = self.camera.view().grown(self.camera.length(MARGIN_PX));
-            let is_in_view = |it: &&String| {
-                threads.pin(layout, it).is_some_and(|(at, _)| view.contains(Rect::around(at.into(), 0)))
-            };
-            *pinned = open.iter().filter(is_in_view).take(MOST_PINS).cloned().collect();
+        let Comments { threads, open, next_placed, pinned, version, .. } = &mut self.comments;
+        for _ in 0..open.len().min(PLACED_AT_ONCE) {
+            *next_placed = (*next_placed + 1) % open.len();
+            open[*next_placed].1 = place_of(threads, layout, &open[*next_placed].0);
         }
+        let view = self.camera.view().grown(self.camera.length(MARGIN_PX));
+        let in_view = open.iter().filter(|(_, at)| at.is_some_and(|at| view.nearest(at) == at));
+        *pinned = in_view.take(MOST_PINS).map(|(thread, _)| thread.clone()).collect();
         Discussion { version: *version, open: open.len() }
     }
 

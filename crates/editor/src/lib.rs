@@ -45,6 +45,7 @@ mod search;
 mod selection;
 mod survivors;
 mod ties;
+mod turn;
 
 use loft_layout::{Refusal, Request, Role, Sight, Writer};
 
@@ -74,6 +75,7 @@ pub struct Editor {
     copied: Option<clipboard::Copied>,
     removals: survivors::Removals,
     comments: comments::Comments,
+    turned: Option<turn::Turned>,
 }
 
 impl Editor {
@@ -96,6 +98,7 @@ impl Editor {
             copied: None,
             removals: survivors::Removals::default(),
             comments: comments::Comments::new(seed),
+            turned: None,
         }
     }
 

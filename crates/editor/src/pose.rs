@@ -71,7 +71,7 @@ impl Pose {
         }
     }
 
-    fn is_straight(self, symbol: Symbol) -> bool {
+    pub(crate) fn is_straight(self, symbol: Symbol) -> bool {
         matches!(symbol, Symbol::Valve | Symbol::Flange)
             && !matches!(VALVE_TYPES[self.variant], "angle" | "three-way")
     }

@@ -76,7 +76,7 @@ pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, M
 pub use equation::{
     MAX_EQUATION_BYTES, MAX_NESTING, Template, attribute_name, shift_equation, split_attribute,
 };
-pub use equation::{NormalForm, adds_constant, plain_equation};
+pub use equation::{NormalForm, Successor, adds_constant, plain_equation, turn_equation};
 pub use field::Field;
 pub use frames::Frames;
 pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw, is_thawed};

@@ -117,6 +117,8 @@ export type Trace = { isPipe: boolean, isPlanned: boolean, before: [Point, Point
 
 export type Traced = { traces: Array<Trace>, bounds: Rect | null, };
 
+export type Turn = "clockwise" | "anticlockwise" | "mirror-across" | "mirror-down";
+
 export type User = { name: string, isAdministrator: boolean, };
 
 export type Why = { steps: Array<Constraint>, skipped: number, source: Source, offset: Source | null, path: Array<string>, };
@@ -185,6 +187,7 @@ export type Calls = {
   delete: [Record<symbol, never>, boolean];
   copy: [Record<symbol, never>, string | null];
   paste: [{ text: string, at: Point, }, boolean];
+  turn: [{ turn: Turn, }, boolean];
   duplicate: [Record<symbol, never>, boolean];
   import: [{ text: string, }, boolean];
   constrain: [{ recipe: Recipe, gap: string, }, boolean];

@@ -13,6 +13,7 @@ import { toggleProblems } from "./panels/problem-list";
 import { openSearch } from "./panels/search";
 import { toast } from "./panels/toasts";
 import { chooseTool, currentTool, TOOLS } from "./panels/toolbar";
+import { TURNS } from "./panels/turning";
 import { holdKeysUntil } from "./typeahead";
 import { ask, call, latest, send } from "./worker";
 
@@ -44,6 +45,7 @@ export function commands(): Record<string, Command[]> {
       { label: "Paste at the pointer", keys: ["Mod+V"] },
       { label: "Duplicate", keys: ["Mod+D"], run: () => call("duplicate", {}) },
       { label: "Delete", keys: ["Delete", "Backspace"], run: () => deleteSelection() },
+      ...TURNS.map(({ turn, label, key }) => ({ label, keys: [key], run: () => call("turn", { turn }) })),
       { label: "Relabel", keys: ["Enter", "F2"], run: confirm },
       { label: "Nudge", keys: ["Arrows"] },
       { label: "Nudge ten times as far", keys: ["Shift+Arrows"] },

@@ -23,6 +23,7 @@ use crate::recipes::{Preview, Recipe};
 use crate::search::{Completion, Found, Matches, matching, search};
 use crate::selection::Mode;
 use crate::ties::Tie;
+use crate::turn::Turn;
 use crate::{Editor, Host, freezes, plans};
 
 /// One thing to do or to find out.
@@ -195,6 +196,7 @@ calls! { |editor, host, layout|
     Delete() -> bool = editor.delete(host);
     Copy() -> Option<String> = editor.copy(layout);
     Paste(text: String, at: Point) -> bool = editor.paste(host, &text, at);
+    Turn(turn: Turn) -> bool = editor.turn(host, turn);
     Duplicate() -> bool = editor.duplicate(host);
     Import(text: String) -> bool = editor.import(host, &text);
     Constrain(recipe: Recipe, #[serde(default)] gap: String) -> bool = editor.constrain(host, recipe, &gap);

@@ -22,4 +22,5 @@ mod scene;
 mod sparing;
 mod together;
 mod truth;
+mod turning;
 mod typing;

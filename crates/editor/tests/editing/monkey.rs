@@ -13,7 +13,7 @@ use crate::desk::{Desk, RUN};
 const OPS: &str = "overlay panel extent shapes search complete why dragReach hover pointAt previewDrag previewRecipe \
     previewEquation dismiss select select select selectArea beginDrag beginDrag dragTo dragTo drop cancelDrag nudge \
     placement place route drawPipe setValue setValue setSystem delete copy paste duplicate constrain constrain define \
-    define setGap remove fix watch removeCheck problems tally setFilter tick facets filter filterBounds selectMatches setAll undo undo redo";
+    define setGap remove fix watch removeCheck problems tally setFilter tick facets filter filterBounds selectMatches setAll turn undo undo redo";
 const RECIPES: &str = "right-of above align-centre same-size distribute-across attach-pipe attach-label \
     label-matches-part lock unlock";
 const FIELDS: &str = "x y w h x1 y2 bore label part system dx dy right note";
@@ -57,7 +57,7 @@ fn arguments(random: &mut ChaCha8Rng, desk: &Desk) -> Json {
         "at": at, "from": from, "to": to, "delta": at, "points": [from, at, to], "axis": "x", "system": "fuel",
         "mode": word(random, "replace replace add toggle"), "kind": word(random, "valve text frame tank pipe"),
         "handle": random.random_bool(0.5).then(|| [(); 2].map(|()| word(random, "low middle high"))),
-        "recipe": word(random, RECIPES),
+        "recipe": word(random, RECIPES), "turn": word(random, "clockwise anticlockwise mirror-across mirror-down"),
     })
 }
 

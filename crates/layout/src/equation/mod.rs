@@ -9,6 +9,7 @@ mod parser;
 mod rule;
 mod shift;
 mod template;
+mod turn;
 mod typed;
 
 pub(crate) use compile::compile;
@@ -20,6 +21,7 @@ pub(crate) use rule::Rule;
 pub use shift::shift_equation;
 pub(crate) use template::slot_of;
 pub use template::{Slotted, Statement, Template};
+pub use turn::{Successor, turn_equation};
 pub use typed::plain_equation;
 
 /// The longest equation.

@@ -61,6 +61,26 @@ fn growth(expr: &Expr, by: &[i64]) -> Option<Fraction> {
     }
 }
 
+/// Whether an equation can be read, and says the same wherever its shapes are, as long as they move together.
+pub(super) fn is_relative(text: &str, tokens: &[Token]) -> bool {
+    fn quotes_a_place(expr: &Expr, by: &[i64]) -> bool {
+        let is_fixed = |it| growth(it, by).is_some_and(Fraction::is_zero) && !quotes_a_place(it, by);
+        matches!(expr, Expr::Join(items) if !items.iter().all(is_fixed))
+    }
+    let stays = |by| {
+        let mut distances = Vec::new();
+        let resolve = |_: &str, field: &str| {
+            let field = Field::named(field, false);
+            distances.push(distance(&field, by));
+            Some((distances.len() - 1, field))
+        };
+        let equation = parse(text, tokens, resolve).ok()?;
+        let order = growth(&equation.left, &distances)?.compare(growth(&equation.right, &distances)?)?;
+        Some(order.is_eq() && !quotes_a_place(&equation.right, &distances))
+    };
+    [[1_000, 0], [0, 1_000]].into_iter().all(|by| stays(by) == Some(true))
+}
+
 fn signed(amount: i64) -> String {
     if amount == 0 {
         String::new()
@@ -69,7 +89,7 @@ fn signed(amount: i64) -> String {
     }
 }
 
-fn is_symbol(token: &Token, symbols: &[&str]) -> bool {
+pub(super) fn is_symbol(token: &Token, symbols: &[&str]) -> bool {
     matches!(token.kind, Kind::Symbol(symbol) if symbols.contains(&symbol))
 }
 

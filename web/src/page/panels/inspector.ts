@@ -22,6 +22,7 @@ import { recipesSection } from "./recipes";
 import { setAllSection } from "./set-all";
 import { swatches } from "./swatches";
 import { TOOLS } from "./toolbar";
+import { turningSection } from "./turning";
 
 type Heading = [Pick<NonNullable<Panel["shape"]>, "name" | "kind" | "symbol"> | null, number, string];
 
@@ -60,6 +61,7 @@ export function inspector(): HTMLElement {
     wrongsSection(),
     system,
     reachSection(),
+    canEdit() && turningSection(),
     canEdit() && recipesSection(),
     constraintsSection(),
     checksSection(),

@@ -1,0 +1,87 @@
+//! Turning a selection by a quarter, or mirroring it, as one step. It is tried out first, and made only if every shape lands
+//! where the turn puts it.
+
+mod facing;
+mod load;
+mod motion;
+mod plan;
+
+use loft_layout::{Layout, Reason, Refusal, Request};
+
+pub use self::motion::Turn;
+use self::plan::{Plan, unstatable};
+use crate::explain::Problem;
+use crate::figure::{Figure, Symbol};
+use crate::geometry::Rect;
+use crate::{Editor, Host};
+
+/// The bounds that the last turn left, and what those would be but for rounding. The next goes on from the latter.
+pub(crate) struct Turned {
+    shown: Option<Rect>,
+    exact: Rect,
+}
+
+impl Editor {
+    pub(crate) fn turn(&mut self, host: &mut impl Host, turn: Turn) -> bool {
+        let (label, done) = if turn.swaps_axes() { ("Turn", "turned") } else { ("Mirror", "mirrored") };
+        let Some(bounds) = self.turning_bounds(host.layout()).filter(|_| self.can_be(done)) else {
+            return false;
+        };
+        let about = self.turned.as_ref().filter(|it| it.shown == Some(bounds)).map_or(bounds, |it| it.exact);
+        match self.turning(host, turn, about) {
+            Ok(edit) if edit.is_empty() => true,
+            Ok(edit) => {
+                let is_done = self.commit(host, label, &Request::Batch(edit));
+                if is_done {
+                    self.turned =
+                        Some(Turned { shown: self.turning_bounds(host.layout()), exact: turn.rect(about) });
+                }
+                is_done
+            }
+            Err(cause) => self.commit_parsed(host, label, Err(format!("this cannot be {done}: {cause}"))),
+        }
+    }
+
+    /// Texts stay upright, so they count only if nothing else is selected, and then by their centres.
+    fn turning_bounds(&self, layout: &Layout) -> Option<Rect> {
+        let figures = self.selection.shapes(layout).into_iter().map(|shape| Figure::of(layout, shape));
+        let (texts, others): (Vec<_>, Vec<_>) = figures.partition(|it| it.symbol == Symbol::Text);
+        let centres = texts.iter().map(|it| Rect::around(it.bounds().centre(), 0));
+        others.iter().map(Figure::bounds).reduce(Rect::union).or(centres.reduce(Rect::union))
+    }
+
+    fn turning(&mut self, host: &mut impl Host, turn: Turn, about: Rect) -> Result<Vec<Request>, String> {
+        let layout = host.layout();
+        let shapes = load::with_load(&self.selection.shapes(layout));
+        for &shape in &shapes {
+            if let Some(freeze) = shape.freeze() {
+                return Err(format!("{} is in {}", shape.name(), freeze.sign()));
+            } else if Figure::of(layout, shape).broken {
+                return Err(format!("a value of {} is an error", shape.name()));
+            }
+        }
+        let mut plan = Plan::new(layout, &shapes, turn, about);
+        while !plan.edit.is_empty() {
+            let mut fault = None;
+            let outcome =
+                host.foresee(&Request::Batch(plan.edit.clone()), &mut |layout| fault = plan.fault_in(layout));
+            match outcome {
+                Ok(()) => return fault.map_or(Ok(plan.edit), Err),
+                // A colleague's namesake has come into the id.
+                Err(Refusal { reason: Reason::Duplicate, item: Some(item), .. })
+                    if let Request::Define { constraint: id, .. } | Request::Check { check: id, .. } =
+                        &mut plan.edit[item] =>
+                {
+                    *id = self.names.fresh(host.layout(), "c");
+                }
+                Err(refusal) => {
+                    let restated = plan.restated.iter().find(|it| Some(it.0) == refusal.item);
+                    return Err(
+                        restated.map_or_else(|| Problem::sentence_of(&refusal), |it| unstatable(&it.2))
+                    );
+                }
+            }
+        }
+        Ok(Vec::new())
+    }
+}

@@ -1,0 +1,245 @@
+//! The edit that turns some shapes, and the test of what it comes to.
+//!
+//! A tie among the turned shapes is restated. One that names the position of another shape, or a fixed place, is a
+//! **mooring**. It stays as it is, and must hold afterwards with nothing else moved.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{
+    ConstraintView, Layout, Request, ShapeView, Successor, Value, attribute_name, attributes_in,
+    split_attribute,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::facing::facing_writes;
+use super::motion::{OFFSETS, SIZES, Turn};
+use crate::figure::{Figure, Symbol, axis_of, term};
+use crate::geometry::Rect;
+use crate::history::definition_of;
+use crate::rules::Rule;
+
+/// A half micrometre rounds the other way in a mirror, and that can add up along a run.
+const ROUNDING: u64 = 50;
+
+/// Each attribute that must have a value afterwards, with that, in micrometres.
+type Aims = FxHashMap<String, i64>;
+
+pub struct Plan {
+    turn: Turn,
+    /// The ids of the turned shapes, and of those whose offsets turn too.
+    shapes: FxHashSet<String>,
+    riders: FxHashSet<String>,
+    aims: Aims,
+    /// Each restated constraint: its place in the edit, the follower that it must have, and its old equation.
+    pub restated: Vec<(usize, String, String)>,
+    /// What may be in the way: the attributes that would then miss their aims, and what to say.
+    obstacles: Vec<(Vec<String>, String)>,
+    pub edit: Vec<Request>,
+}
+
+fn is_geometry(field: &str) -> bool {
+    axis_of(field).is_some() || SIZES.contains(&field)
+}
+
+/// A text keeps its size, so its edges land wherever its ties put them.
+fn has_aim(shape: ShapeView, field: &str) -> bool {
+    SIZES.contains(&field) || (axis_of(field).is_some() && Symbol::of(shape.kind()) != Symbol::Text)
+}
+
+/// Whether a constraint holds a fitting on a pipe that is too short for it. That stands at the pipe's low end, whichever that is.
+fn overhangs(layout: &Layout, tie: &ConstraintView) -> bool {
+    let Some((Rule::BodyRides, axis)) = (tie.adjustable() == 1).then(|| Rule::of(&tie.eq())).flatten() else {
+        return false;
+    };
+    let mut lengths = tie.shapes().map(|shape| Figure::of(layout, shape).bounds().size()[axis]);
+    lengths.next() > lengths.next()
+}
+
+fn setting(values: Vec<(String, Value)>) -> Option<Request> {
+    (!values.is_empty()).then_some(Request::Set { values })
+}
+
+impl Plan {
+    pub fn new(layout: &Layout, shapes: &[ShapeView], turn: Turn, about: Rect) -> Self {
+        let (riders, aims, restated, obstacles, edit) = Default::default();
+        let names = shapes.iter().map(|it| it.name().into()).collect();
+        let mut plan = Self { turn, shapes: names, riders, aims, restated, obstacles, edit };
+        let ties =
+            BTreeMap::from_iter(shapes.iter().flat_map(ShapeView::constraints).map(|it| (it.id(), it)));
+        for tie in ties.values() {
+            let offsets =
+                tie.terms().filter(|it| OFFSETS.contains(&it.field().name()) && !it.field().is_text());
+            let riders = Vec::from_iter(offsets.map(|it| it.shape().name().into_owned()));
+            let places = tie.terms().any(|it| axis_of(it.field().name()).is_some());
+            if places && !riders.is_empty() && plan.restate(&tie.eq()).is_some() {
+                plan.riders.extend(riders);
+            }
+        }
+        let (mut definitions, mut rules) = (Vec::new(), Vec::new());
+        for tie in ties.values() {
+            match plan.redefinition(tie) {
+                None => plan.moor(tie),
+                Some(definition) if definition == definition_of(tie) => {}
+                Some(definition) => {
+                    plan.edit.push(Request::Remove { constraint: tie.name().into() });
+                    definitions.push((tie, definition));
+                }
+            }
+        }
+        for check in
+            BTreeMap::from_iter(shapes.iter().flat_map(ShapeView::checks).map(|it| (it.id(), it))).values()
+        {
+            if let Some(rule) = plan.restate(&check.rule()).filter(|it| *it != check.rule()) {
+                plan.edit.push(Request::Uncheck { check: check.name().into() });
+                rules.push(Request::Check { check: check.name().into(), rule });
+            }
+        }
+        let (mut values, mut sources) = (Vec::new(), Vec::new());
+        shapes.iter().for_each(|&shape| plan.place(layout, shape, about, [&mut values, &mut sources]));
+        for position in ties.values().filter(|tie| overhangs(layout, tie)).filter_map(|tie| tie.output()) {
+            let cause =
+                format!("{} does not fit on its pipe. Make room for it first", position.shape().name());
+            plan.obstacles.push((vec![plan.rename(&position.name())], cause));
+        }
+        plan.edit.extend(setting(values));
+        for (tie, definition) in definitions {
+            let follower = tie.terms().next().map(|it| plan.rename(&it.name())).unwrap_or_default();
+            plan.restated.push((plan.edit.len(), follower, tie.eq()));
+            plan.edit.push(definition);
+        }
+        plan.edit.extend(rules);
+        // A new definition would compute its follower. This has each flow as the old one did.
+        let flows = setting(sources).filter(|_| !plan.restated.is_empty());
+        plan.edit.extend(flows.into_iter().flat_map(|it| [Request::Incidental, it]));
+        plan
+    }
+
+    fn successor(&self, shape: &str, field: &str) -> Option<Successor> {
+        let turns = self.shapes.contains(shape) && (!OFFSETS.contains(&field) || self.riders.contains(shape));
+        self.turn.field(field).filter(|_| turns)
+    }
+
+    /// The attribute that takes the part of another in a constraint. For a far edge, that is the position.
+    fn rename(&self, attribute: &str) -> String {
+        let renamed = split_attribute(attribute).ok().and_then(|(shape, field)| {
+            let field = self.successor(&shape, &field)?.field;
+            let position = [("right", "x"), ("bottom", "y")].into_iter().find(|it| it.0 == field);
+            Some(attribute_name(&shape, position.map_or(field, |it| it.1)))
+        });
+        renamed.unwrap_or_else(|| attribute.into())
+    }
+
+    /// `None` for a mooring. The tools' rules stay in the words by which they are known.
+    fn restate(&self, text: &str) -> Option<String> {
+        let named = attributes_in(text).ok()?;
+        named
+            .iter()
+            .all(|(shape, field)| axis_of(field).is_none() || self.shapes.contains(shape))
+            .then_some(())?;
+        let Some((rule, axis)) = Rule::of(text) else {
+            return loft_layout::turn_equation(text, |shape, field| self.successor(shape, field));
+        };
+        let (rule, axis) = match (rule, self.turn.axis(axis)) {
+            (Rule::Clear, _) => (rule, axis),
+            (Rule::Forwards, (axis, true)) => (Rule::Backwards, axis),
+            (Rule::Backwards, (axis, true)) => (Rule::Forwards, axis),
+            (_, (axis, _)) => (rule, axis),
+        };
+        let first = &*named[0].0;
+        Some(
+            rule.text(axis, &[first, named.iter().map(|it| &*it.0).find(|it| *it != first).unwrap_or(first)]),
+        )
+    }
+
+    fn redefinition(&self, tie: &ConstraintView) -> Option<Request> {
+        let Request::Define { constraint, eq, adjust, computes } = definition_of(tie) else { return None };
+        let adjust = adjust.map(|list| list.iter().map(|it| self.rename(it)).collect());
+        Some(Request::Define {
+            constraint,
+            eq: self.restate(&eq)?,
+            adjust,
+            computes: computes.map(|it| self.rename(&it)),
+        })
+    }
+
+    fn moor(&mut self, tie: &ConstraintView) {
+        let mut adjustable = tie.terms().take(tie.adjustable());
+        if tie.output().is_none() || !adjustable.any(|it| has_aim(it.shape(), it.field().name())) {
+            return;
+        }
+        let terms = Vec::from_iter(tie.terms().filter(|it| is_geometry(it.field().name())));
+        let (own, others): (Vec<_>, Vec<_>) =
+            terms.iter().copied().partition(|it| self.shapes.contains(&*it.shape().name()));
+        let Some(own) = own.first().map(|it| it.shape().name()) else { return };
+        let cause = match others.first().map(|it| it.shape().name()) {
+            Some(other) => format!(
+                "{own} is tied to {other} by “{:.80}”. Select what it is tied to as well, or remove that constraint",
+                tie.eq()
+            ),
+            None => format!("{own} is held in place by “{:.80}”. Remove that constraint first", tie.eq()),
+        };
+        for other in others {
+            if let Value::Number(number) = other.value() {
+                self.aims.insert(other.name(), number);
+            }
+        }
+        self.obstacles.push((terms.iter().map(|it| it.name()).collect(), cause));
+    }
+
+    /// Adds a shape's values that change, and its new positions and sizes that are to lead others.
+    fn place(
+        &mut self,
+        layout: &Layout,
+        shape: ShapeView,
+        about: Rect,
+        [values, sources]: [&mut Vec<(String, Value)>; 2],
+    ) {
+        let numbers = self.turn.numbers(about, Figure::of(layout, shape));
+        let leaders = shape.attributes().take(4).filter(|it| it.is_source() && it.ties().next().is_some());
+        let leaders = Vec::from_iter(leaders.map(|it| self.rename(&it.name())));
+        let mut fields = Vec::from_iter(numbers.map(|(field, number)| (field, Some(Value::Number(number)))));
+        for (field, number) in numbers {
+            let name = term(shape, field);
+            sources.extend(leaders.contains(&name).then(|| (name.clone(), Value::Number(number))));
+            self.aims.extend(has_aim(shape, field).then_some((name, number)));
+        }
+        for (old, new) in OFFSETS.into_iter().filter_map(|it| Some((it, self.successor(&shape.name(), it)?)))
+        {
+            let distance = if let Some(Value::Number(it)) = shape.value(old) { Some(it) } else { None };
+            fields
+                .push((new.field, distance.map(|it| Value::Number(if new.is_reversed { -it } else { it }))));
+        }
+        fields.retain(|(field, value)| shape.value(field) != *value);
+        values.extend(
+            fields.into_iter().map(|(field, value)| (term(shape, field), value.unwrap_or(Value::Absent))),
+        );
+        values.extend(facing_writes(shape, self.turn, [numbers[2].1, numbers[3].1]));
+    }
+
+    /// What is wrong with the layout that the edit would leave, if anything is.
+    pub fn fault_in(&self, layout: &Layout) -> Option<String> {
+        let follows = |(item, follower, _): &&(usize, String, String)| {
+            let tie = self.edit[*item].stated().and_then(|(name, _)| layout.constraint(name));
+            tie.and_then(|it| it.terms().next()).is_some_and(|it| it.name() == *follower)
+        };
+        if let Some((.., eq)) = self.restated.iter().find(|it| !follows(it)) {
+            return Some(unstatable(eq));
+        }
+        let misses = |name: &&String| {
+            let is_near = |aim: &i64| matches!(layout.get(name), Some(Value::Number(it)) if it.abs_diff(*aim) <= ROUNDING);
+            !self.aims.get(*name).is_none_or(is_near)
+        };
+        let missed = self.aims.keys().filter(misses).min()?;
+        let obstacle = self.obstacles.iter().find(|(terms, _)| terms.iter().any(|it| misses(&it)));
+        Some(
+            obstacle.map_or_else(
+                || format!("its constraints would put {missed} somewhere else"),
+                |it| it.1.clone(),
+            ),
+        )
+    }
+}
+
+pub fn unstatable(eq: &str) -> String {
+    format!("“{eq:.80}” could not be enforced the other way round. Remove that constraint first")
+}
