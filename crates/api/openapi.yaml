@@ -1260,7 +1260,7 @@ components:
               question_count: { type: integer }
               questions:
                 type: array
-                items: { type: object, properties: { kind: { enum: [frozen, misfit, changed, missed] }, message: { type: string } } }
+                items: { type: object, properties: { kind: { enum: [frozen, misfit, changed, missed] }, message: { type: string }, shape: { type: string } } }
               shapes:
                 type: array
                 items:

@@ -25,6 +25,9 @@ scenario("a branch is reviewed by its link, published, and taken back", { layout
   await start(ann, "Aft <b> & 1?");
   await ann.move("A", [200, 0]);
   await ann.says("branch-bar", /Aft <b> & 1\?.*1 step/s);
+  await ann.the("branch-comments").click();
+  await ann.enter("comment-text", "Is there room?");
+  await ann.says("branch-comments", /\(1\)/);
   await bob.move("C", [100, 0]);
   await ann.has({ "B.x": 780, "C.x": 550 });
   await ann.sync();
@@ -39,9 +42,12 @@ scenario("a branch is reviewed by its link, published, and taken back", { layout
   await bob.sync();
   await ann.the("review-publish").click();
   await ann.says("review", /Look again.*A\.x has since been changed from 450 to 500, and would become 650/s);
+  await ann.the("plan-show").click();
+  assert.deepEqual(await ann.selection(), ["A"]);
 
   await bob.page.goto(new URL(new URL(ann.page.url()).search, bob.page.url()).href);
   await bob.says("review", /Publish anyway/);
+  await bob.says("branch-comments", /\(1\)/);
   await bob.the("review-publish").click();
   await ann.wasTold(/has been published/);
   for (const tab of [ann, bob]) {

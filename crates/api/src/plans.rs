@@ -112,7 +112,11 @@ pub(crate) fn describe(answer: ObjectWriter, plan: &Plan, outcome: &str, limit: 
     let count = |did| plan.deeds.iter().filter(|it| it.did == did).count();
     let list = |items: Vec<String>| format!("[{}]", items.join(","));
     let question = |it: &Question| {
-        ObjectWriter::default().field("kind", it.doubt.as_str()).field("message", &it.message).finish()
+        ObjectWriter::default()
+            .field("kind", it.doubt.as_str())
+            .field("message", &it.message)
+            .optional("shape", it.shape.as_ref())
+            .finish()
     };
     answer
         .field("outcome", outcome)

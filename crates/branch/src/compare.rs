@@ -79,7 +79,7 @@ fn clashes(live: &Layout, after: &Layout, steps: &[Step]) -> Vec<Question> {
     let (mut written, mut deleted, mut questions) = (FxHashSet::default(), FxHashSet::default(), Vec::new());
     for part in steps.iter().flat_map(|it| &it.parts) {
         match part {
-            Part::Write(writes) => {
+            Part::Write(writes) | Part::Pulled(writes) => {
                 let first = writes.iter().filter(|it| written.insert((it.shape.1, &it.field)));
                 questions.extend(first.filter_map(|write| {
                     let (shape, replaced) = (find(live, write.shape.1)?, write.replaced.as_ref()?);
@@ -103,7 +103,7 @@ fn clashes(live: &Layout, after: &Layout, steps: &[Step]) -> Vec<Question> {
                 });
                 let words =
                     |it: ShapeView| format!("{} has since been changed, and would be deleted", it.name());
-                questions.extend(changed.map(words).map(Question::changed))
+                questions.extend(changed.map(|it| Question::changed(words(it)).at(it)))
             }
             _ => {}
         }

@@ -7,9 +7,9 @@ use loft_layout::{Hold, Layout, Piece, Request, attribute_name};
 use crate::step::{Part, Step, Write, find};
 
 /// A view's edits are dated this far ahead, so that they outrank the live edits which it merges later.
-pub(crate) const AHEAD_US: u64 = 1 << 52;
-/// That leaves steps room until the year 2076.
-pub(crate) const MAX_TIME_US: u64 = 3 << 50;
+pub(crate) const AHEAD_US: u64 = 3 << 50;
+/// That leaves steps room until the year 2130.
+pub(crate) const MAX_TIME_US: u64 = 9 << 49;
 
 pub(crate) fn lay_all<'a>(live: &Layout, steps: impl IntoIterator<Item = &'a Step>) -> Trial {
     let mut trial = Trial::on(live, 0);
@@ -34,6 +34,7 @@ pub(crate) fn lay(trial: &mut Trial, time_us: u64, part: &Part) {
             found.map(|it| Request::Delete { shape: it.name().into() }).collect()
         }
         Part::Write(writes) => Vec::from_iter(set(layout, writes, questions)),
+        Part::Pulled(_) => Vec::new(),
         Part::Caution(message) => {
             questions.push(misfit(message.clone()));
             Vec::new()
@@ -44,7 +45,7 @@ pub(crate) fn lay(trial: &mut Trial, time_us: u64, part: &Part) {
 }
 
 fn misfit(message: String) -> Question {
-    Question { doubt: Doubt::Misfit, message }
+    Question::new(Doubt::Misfit, message)
 }
 
 fn creations(layout: &Layout, pieces: &[Piece], questions: &mut Vec<Question>) -> Vec<Request> {
@@ -88,13 +89,15 @@ fn set(layout: &Layout, writes: &[Write], questions: &mut Vec<Question>) -> Opti
         if attribute.map_or_else(|| !found.is_frozen(), |it| holds.on(it.attr()) == Hold::Free) {
             values.push((name, value.clone()));
         } else if attribute.is_none_or(|it| it.value() != *value) {
-            questions.push(match attribute.and_then(|it| it.held_by()).or(found.freeze()) {
-                Some(freeze) => Question {
-                    doubt: Doubt::Frozen,
-                    message: freeze.refusal(&cannot(&name, "it is held by")).message,
-                },
-                None => misfit(cannot(&name, "a constraint holds it")),
-            });
+            questions.push(
+                match attribute.and_then(|it| it.held_by()).or(found.freeze()) {
+                    Some(freeze) => {
+                        Question::new(Doubt::Frozen, freeze.refusal(&cannot(&name, "it is held by")).message)
+                    }
+                    None => misfit(cannot(&name, "a constraint holds it")),
+                }
+                .at(found),
+            );
         }
     }
     (!values.is_empty()).then_some(Request::Set { values })

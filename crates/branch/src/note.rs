@@ -2,7 +2,7 @@
 
 use loft_authoring::Authoring;
 use loft_difference::{Trial, value_of};
-use loft_layout::{Handle, Hold, Id, Layout, Op, Piece, Reason, Refusal, Request};
+use loft_layout::{Handle, Hold, Id, Layout, Op, Piece, Reason, Refusal, Request, attributes_in};
 use rustc_hash::FxHashSet;
 
 use crate::step::{Part, Shape, Write, find, line_of, print_of};
@@ -101,4 +101,27 @@ fn writes_of(shown: &mut Layout, live: &Layout, request: &Request) -> Vec<Write>
         })
     };
     authored.edit.ops.into_iter().rev().filter_map(write).collect()
+}
+
+/// The attributes of the live shapes that some definitions name, each with the value that it shows.
+pub(crate) fn terms_of(shown: &Layout, live: &Layout, run: &[&Request]) -> Vec<Write> {
+    let named = run
+        .iter()
+        .filter_map(|it| if let Request::Define { eq, .. } = it { attributes_in(eq).ok() } else { None });
+    let names = std::collections::BTreeSet::from_iter(named.flatten().map(|(shape, _)| shape));
+    let shapes = names.iter().filter_map(|name| shown.shape(name));
+    let pairs = shapes.filter_map(|shape| Some((shape, find(live, line_of(shape))?)));
+    let terms = pairs.flat_map(|(shape, twin)| {
+        shape.attributes().map(move |it| {
+            let (field, replaced) = (it.field().clone(), Some(value_of(twin, it.field())));
+            Write { shape: Shape::of(shape), field, value: it.value(), replaced }
+        })
+    });
+    terms.collect()
+}
+
+/// The part for those of the terms that have changed since, if any have.
+pub(crate) fn pulled(shown: &Layout, mut terms: Vec<Write>) -> Option<Part> {
+    terms.retain(|term| find(shown, term.shape.1).is_some_and(|it| value_of(it, &term.field) != term.value));
+    (!terms.is_empty()).then_some(Part::Pulled(terms))
 }

@@ -32,6 +32,8 @@ pub(crate) enum Part {
     Delete(Vec<(Shape, Option<u64>)>),
     /// As in one `set`.
     Write(Vec<Write>),
+    /// The terms that gave way to the constraints before it. They are only compared.
+    Pulled(Vec<Write>),
     /// Something that a person must read before publishing.
     Caution(String),
 }
@@ -80,7 +82,7 @@ impl Part {
                 pieces.iter().flat_map(|it| it.shapes()).map(|it| it.1.origin).collect()
             }
             Self::Delete(shapes) => shapes.iter().map(|(shape, _)| shape.1).collect(),
-            Self::Write(writes) => writes.iter().map(|it| it.shape.1).collect(),
+            Self::Write(writes) | Self::Pulled(writes) => writes.iter().map(|it| it.shape.1).collect(),
             Self::Caution(_) => Vec::new(),
         }
     }

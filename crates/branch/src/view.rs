@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use loft_authoring::Authoring;
 use loft_difference::Trial;
-use loft_layout::{Edit, Gesture, Id, Layout, Priority, Refusal, Request, Role, Writer};
+use loft_layout::{Board, Edit, Gesture, Id, Layout, Priority, Refusal, Request, Role, Writer};
 
 use crate::Branch;
 use crate::compare::{named_by, reach};
 use crate::lay::{AHEAD_US, lay, lay_all};
-use crate::note::{Asked, part_for};
+use crate::note::{Asked, part_for, pulled, terms_of};
 use crate::step::{Part, Step, find, print_of};
 
 /// One person's view of a branch. Every `live` is the solved layout that holds the branch.
@@ -26,6 +26,8 @@ pub struct View {
     writer: Writer,
     shapes_made: u32,
     generation: u64,
+    /// The version of the live posts that its steps are known to match.
+    followed: Option<u64>,
 }
 
 impl View {
@@ -33,7 +35,17 @@ impl View {
     pub fn new(live: &Layout, name: &str, seed: u64) -> Self {
         let (trial, writer) = (Trial::on(&Layout::new(), 0), Writer::from_random(seed));
         let (steps, open, own, shapes_made, generation) = Default::default();
-        let mut view = Self { name: name.into(), trial, steps, open, own, writer, shapes_made, generation };
+        let mut view = Self {
+            name: name.into(),
+            trial,
+            steps,
+            open,
+            own,
+            writer,
+            shapes_made,
+            generation,
+            followed: None,
+        };
         view.renew(live);
         view
     }
@@ -69,9 +81,22 @@ impl View {
         self.trial.layout.solve();
     }
 
-    /// Whether the branch has other steps than those that are laid.
-    pub fn has_other_steps(&self, live: &Layout) -> bool {
-        !Branch::of(live, &self.name).steps().map(|it| it.name).eq(self.steps.keys())
+    /// Takes in the steps that have come or gone. Those that only follow its own are laid with no new clone.
+    pub fn follow_steps(&mut self, live: &Layout) {
+        let version = Some(live.board_version(Board::Branches));
+        if std::mem::replace(&mut self.followed, version) == version {
+            return;
+        }
+        let mut posts = Vec::from_iter(Branch::of(live, &self.name).steps());
+        let new = posts.split_off(self.steps.len().min(posts.len()));
+        if !posts.iter().map(|it| it.name).eq(self.steps.keys()) {
+            return self.renew(live);
+        }
+        for post in new {
+            let step = self.steps.entry(post.name.into()).or_insert(Step::decode(post.body));
+            step.parts.iter().for_each(|part| lay(&mut self.trial, step.time_us, part));
+        }
+        self.forget_requests();
     }
 
     /// Whether there are edits that have not been [posted](Self::post).
@@ -105,13 +130,15 @@ impl View {
                 })
             };
             let part = part_for((&mut trial.layout, live), (*kind, run), origin);
+            let terms = terms_of(self.layout(), live, run);
             self.add(live, part);
+            pulled(self.layout(), terms).into_iter().for_each(|part| self.add(live, part));
         }
         self.open_step(live).1 = asked.gesture;
         Ok(())
     }
 
-    pub(crate) fn add(&mut self, live: &Layout, part: Part) {
+    fn add(&mut self, live: &Layout, part: Part) {
         let time_us = self.open_step(live).0.time_us;
         lay(&mut self.trial, time_us, &part);
         self.forget_requests();
@@ -121,6 +148,7 @@ impl View {
     /// Ends the open step, and gives the edit of the live layout that saves it. If that is refused, [renew](Self::renew) the view.
     pub fn post(&mut self, live: &Layout) -> Option<Request> {
         let (step, gesture) = self.open.take()?;
+        self.followed = None;
         if let Some(undone) = gesture.and_then(|gesture| self.take_undone(live, &step, gesture)) {
             return Some(Request::Batch(undone.into_iter().map(|name| Request::Unpost { name }).collect()));
         }

@@ -263,3 +263,40 @@ fn a_step_that_cannot_be_read_is_asked_about() {
     desk.colleague(r#"{"op":"post","name":"branches/b/steps/0","body":"?"}"#);
     assert_eq!(desk.questions(), ["left out: a step that cannot be read"]);
 }
+
+#[test]
+fn a_constraint_clashes_with_newer_work_on_its_follower_and_not_on_its_leader() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"define","constraint":"ca","eq":"C.y = A.y + 5"}"#);
+    desk.colleague(r#"{"op":"set","values":{"A.y":1}}"#);
+    assert_eq!(desk.questions(), [""; 0]);
+    desk.colleague(r#"{"op":"set","values":{"C.y":2}}"#);
+    assert_eq!(desk.questions(), ["C.y has since been changed from 0 to 2, and would become 6"]);
+}
+
+#[test]
+fn two_people_on_one_branch_come_to_see_the_same() {
+    let mut ann = Desk::new();
+    let mut bob = View::new(&ann.live, "b", 1);
+    bob.edit(&ann.live, &parse(r#"{"op":"set","values":{"B.x":1,"C.x":1}}"#)).unwrap();
+    let concurrent = bob.post(&ann.live).unwrap();
+    ann.step(r#"{"op":"set","values":{"A.x":2}}"#);
+    make(&mut ann.live, 3, &concurrent);
+    for (view, clones) in [(&mut ann.view, 2), (&mut bob, 1)] {
+        view.follow_steps(&ann.live);
+        assert_eq!((xs(view.layout(), ["B", "C"]), view.generation()), ([102, 1], clones));
+    }
+}
+
+/// Release 0.4.0 stored this step, which has every kind of request.
+#[test]
+fn a_stored_step_is_read() {
+    let mut desk = Desk::new();
+    let body = include_str!("step-0.4.0.txt").trim().into();
+    make(&mut desk.live, 2, &Request::Post { name: "branches/b/steps/1".into(), body });
+    assert_eq!(desk.questions(), [""; 0]);
+    desk.publish();
+    let live = &desk.live;
+    assert_eq!(xs(live, ["A", "B", "N"]), [0, 8, 7]);
+    assert_eq!([live.shape_count(), live.constraint_count(), live.check_count()], [3, 1, 1]);
+}

@@ -104,9 +104,13 @@ impl LocalCopy {
             }
             Lag::Great => true,
         };
-        if !view.has_open_step() && (is_due || view.has_other_steps(&self.layout)) {
-            view.renew(&self.layout);
-            (*laid_us, *lag) = (now_us, Lag::None);
+        match is_due {
+            _ if view.has_open_step() => {}
+            true => {
+                view.renew(&self.layout);
+                (*laid_us, *lag) = (now_us, Lag::None);
+            }
+            false => view.follow_steps(&self.layout),
         }
         view.solve();
     }

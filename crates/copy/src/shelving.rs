@@ -2,8 +2,10 @@
 //!
 //! The step is an edit like any other. It is made before the journal next changes, so that always holds one or the other.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use loft_branch::Branch;
-use loft_layout::{Edit, Op, Request};
+use loft_layout::{Edit, Op, Reason, Refusal, Request};
 
 use crate::{Event, LocalCopy};
 
@@ -18,6 +20,8 @@ pub(crate) struct Shelving {
     handed_back: Vec<Edit>,
     /// The branch for the edits that are set aside.
     aside: Option<String>,
+    /// The names that have been posted again. That is tried only once, since a node may forbid it every time.
+    reposted: BTreeSet<String>,
 }
 
 fn name_for(what: &str, first: &Edit) -> String {
@@ -54,13 +58,17 @@ impl LocalCopy {
         // A tab that is closed during a drag leaves such steps behind.
         edits.retain(|it| !self.layout.has_superseded(it));
         let Some(name) = edits.first().map(|first| name_for("unsaved", first)) else { return };
-        let mut posts = std::collections::BTreeMap::new();
+        let mut posts = BTreeMap::new();
         for op in edits.iter().flat_map(|it| &it.ops) {
             match op {
                 Op::Post(post) => _ = posts.insert(&*post.name, post.body.clone()),
                 Op::Unpost { name, .. } => _ = posts.remove(&**name),
                 _ => {}
             }
+        }
+        for (name, _) in posts.extract_if(.., |&name, _| !self.shelving.reposted.insert(name.into())) {
+            let refusal = Refusal::new(Reason::Forbidden, format!("{name} has been handed back twice"));
+            self.events.push_back(Event::Shelved { branch: None, outcome: Err(refusal.into()) });
         }
         let posts =
             Vec::from_iter(posts.into_iter().map(|(name, body)| Request::Post { name: name.into(), body }));

@@ -93,7 +93,7 @@ impl Difference {
 
     fn bring(&self, trial: &mut Trial) {
         let (mut fitter, mut requests) = (Refitter::new(&trial.layout), Vec::new());
-        let mut misfit = |message| trial.questions.push(Question { doubt: Doubt::Misfit, message });
+        let mut misfit = |message| trial.questions.push(Question::new(Doubt::Misfit, message));
         for piece in &self.make {
             if piece.shapes().iter().all(|it| fitter.shape(it.1).is_none()) {
                 requests.extend(fitter.remake(piece));
@@ -152,7 +152,7 @@ fn frozen_with(layout: &Layout, tie: &Piece, is_doomed: impl Fn(Id) -> bool) -> 
     let freeze =
         shapes.iter().filter(|it| are_all_frozen || is_doomed(it.id())).find_map(|it| it.freeze())?;
     let what = format!("{} stays: it ties a shape in", tie.request().stated()?.0);
-    Some(Question { doubt: Doubt::Frozen, message: freeze.refusal(&what).message })
+    Some(Question::new(Doubt::Frozen, freeze.refusal(&what).message))
 }
 
 /// Writes each target that is missed, at most once. Returns whether all are then met.
@@ -216,7 +216,7 @@ fn miss(
                 "{} cannot become {wanted}: it is held by",
                 attribute_name(&shape.name(), field.name())
             );
-            Question { doubt: Doubt::Frozen, message: freeze.refusal(&what).message }
+            Question::new(Doubt::Frozen, freeze.refusal(&what).message)
         }
         None if is_aim => {
             Question::about(Doubt::Missed, shape, field, &format!("would be {found}, and not {wanted}"))

@@ -68,17 +68,29 @@ pub struct Question {
     pub doubt: Doubt,
     /// What is the matter, and what the edit does about it.
     pub message: String,
+    /// The id of the shape to look at, if there is one.
+    pub shape: Option<String>,
 }
 
 impl Question {
+    /// One that is about no shape in particular.
+    pub fn new(doubt: Doubt, message: String) -> Self {
+        Self { doubt, message, shape: None }
+    }
+
+    /// The same, about a shape.
+    pub fn at(self, shape: ShapeView) -> Self {
+        Self { shape: Some(shape.name().into()), ..self }
+    }
+
     /// One whose message goes on from an attribute's name.
     pub fn about(doubt: Doubt, shape: ShapeView, field: &Field, rest: &str) -> Self {
-        Self { doubt, message: format!("{} {rest}", attribute_name(&shape.name(), field.name())) }
+        Self::new(doubt, format!("{} {rest}", attribute_name(&shape.name(), field.name()))).at(shape)
     }
 
     /// One about other work.
     pub fn changed(message: String) -> Self {
-        Self { doubt: Doubt::Changed, message }
+        Self::new(Doubt::Changed, message)
     }
 }
 

@@ -33,7 +33,7 @@ impl Difference {
             fits
         });
         let absent = absent.into_iter().map(|name| format!("left out: there is no {name} here"));
-        questions.extend(absent.map(|message| Question { doubt: Doubt::Misfit, message }));
+        questions.extend(absent.map(|message| Question::new(Doubt::Misfit, message)));
 
         let mut fitter = Refitter::new(sister);
         let known = FxHashSet::from_iter(self.untie.iter().filter_map(|it| fitter.find_tie(it)));

@@ -44,7 +44,10 @@ impl Trial {
             Err(refusal) if parts.len() == 1 => {
                 let is_frozen = refusal.reason == Reason::Frozen || refusal.freeze.is_some();
                 let doubt = if is_frozen { Doubt::Frozen } else { Doubt::Misfit };
-                self.questions.push(Question { doubt, message: format!("left out: {refusal}") });
+                let shape =
+                    if let [Request::Delete { shape }] = parts[0] { Some(shape.clone()) } else { None };
+                self.questions
+                    .push(Question { shape, ..Question::new(doubt, format!("left out: {refusal}")) });
             }
             Err(_) => parts.chunks(parts.len().div_ceil(8)).for_each(|some| self.make_parts(some)),
         }

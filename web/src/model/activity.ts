@@ -31,7 +31,7 @@ export type Plan = Record<
   number
 > & {
   outcome: "ready" | "ask" | "blocked" | "nothing";
-  questions: { kind: string; message: string }[];
+  questions: { kind: string; message: string; shape?: string }[];
   shapes: Deed[];
   request?: string;
 };

@@ -72,7 +72,7 @@ impl TakeBack {
             difference.delete.extend(shapes.map(|it| (it.name().into(), it.handle())));
         }
         let message = "a freeze or a thaw is not taken back: thaw it, or freeze again".into();
-        let mut questions = Vec::from_iter(has_freeze.then_some(Question { doubt: Doubt::Frozen, message }));
+        let mut questions = Vec::from_iter(has_freeze.then_some(Question::new(Doubt::Frozen, message)));
         for shape in difference.delete.iter().filter_map(|it| now.shape_by(it.1)) {
             questions.extend(work_on(shape, last_edit).map(|edit| {
                 let (shape, user) = (shape.name(), name_of(edit.writer_number()));

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use crate::access::{add, run};
-use crate::harness::{Api, Cluster, Copy, failure_of, loft};
+use crate::harness::{Api, Cluster, Copy, eventually, failure_of, loft};
 
 fn branch(file: &Path, args: &[&str]) -> Value {
     serde_json::from_str(&run(file, &[&["branch"], args, &["--json"]].concat())).unwrap()
@@ -69,7 +69,7 @@ fn a_branch_that_three_sites_publish_at_once_is_published_once() {
     let (file, mut live) = (cluster.path(), cluster.copy("a"));
     let apis = ["a-1", "b-1", "c-1"].map(|node| Api::at(&cluster, node));
     for shapes in [&["M"][..], &["M", "N"]] {
-        branch(&file, &["create", "b"]);
+        branch(&file, &["create", "b", "--site", "c"]);
         Copy::open_with(&file, "c", &["--branch", "b"]).save_box(shapes[shapes.len() - 1], 5);
         apis.iter().for_each(|api| _ = api.get("branches?sync=true"));
         let answers = std::thread::scope(|scope| {
@@ -85,4 +85,26 @@ fn a_branch_that_three_sites_publish_at_once_is_published_once() {
             json!(shapes)
         );
     }
+}
+
+#[test]
+fn a_site_that_is_cut_off_works_on_a_branch_and_does_not_publish_it_a_second_time() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let (file, [far, near]) = (cluster.path(), ["a-1", "c-1"].map(|node| Api::at(&cluster, node)));
+    branch(&file, &["create", "b", "--site", "c"]);
+    let mut mine = Copy::open_with(&file, "c", &["--branch", "b"]);
+    mine.save_box("M", 5);
+    far.get("branches?sync=true");
+    cluster.cut(&[("a", "c"), ("c", "a"), ("b", "c"), ("c", "b")]);
+    eventually("the cut holds", || near.text("branches?sync=true&timeout_ms=2000", None).0 == 504);
+    near.expect(504, "branches/b/publish?timeout_ms=500", Some(&json!({})));
+    far.post("branches/b/publish?timeout_ms=60000", &json!({}));
+    let late = json!({"op": "set", "values": {"M.y": 6}});
+    near.post("edits", &near.post("drafts?branch=b", &late));
+
+    cluster.cut(&[]);
+    assert_eq!(far.get("branches?sync=true&timeout_ms=60000")["branches"][0]["steps"], 1);
+    branch(&file, &["publish", "b"]);
+    assert_eq!(mine.sync().ask(json!({"op": "find", "where": "x = 5"}), "found")["shapes"], json!(["M"]));
+    assert_eq!(far.get("values?attr=M.y&sync=true")["values"]["M.y"], 6);
 }

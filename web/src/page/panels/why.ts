@@ -11,7 +11,7 @@ import { call, send } from "../worker";
 const REFRESH_MS = 600;
 
 /** A branch's steps are dated this far ahead, to outrank all live edits. */
-const BRANCH_AHEAD_MS = 2 ** 52 / 1000;
+const BRANCH_AHEAD_MS = (3 * 2 ** 50) / 1000;
 
 function origin({ how, timeMs }: Source, who: string): string {
   if (timeMs > BRANCH_AHEAD_MS) return "It comes from this branch";
