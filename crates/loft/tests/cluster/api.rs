@@ -68,13 +68,16 @@ fn a_draft_is_applied_once_wherever_and_whenever_it_is_sent() {
 fn assert_a_repeated_import_is_made_once(keeps_folder: bool) {
     let drawing = r#"<mxGraphModel><root>
         <mxCell id="V" vertex="1"><mxGeometry width="100" height="60"/></mxCell></root></mxGraphModel>"#;
-    let mut cluster = Cluster::start(&[]);
+    let mut cluster = Cluster::start(&["--allow-faults"]);
     let [a1, b1] = ["a-1", "b-1"].map(|node| Api::at(&cluster, node));
     let import = |api: &Api| api.text("import?again=true&key=1&timeout_ms=3000", Some(drawing.into())).0;
+    cluster.cut(&[("a", "b"), ("a", "c"), ("b", "a"), ("c", "a")]);
+    eventually("it has no proxy", || cluster.status_of("a-1")["server"]["reachable"] == json!([1, 2]));
     ["a-2", "a-3"].into_iter().for_each(|node| signal(cluster.pid(node), Signal::STOP));
     assert_ne!(import(&a1), 200);
     let site = ["a-1", "a-2", "a-3"];
     site.into_iter().for_each(|node| cluster.kill(node));
+    cluster.cut(&[]);
     if !keeps_folder {
         std::fs::remove_dir_all(cluster.folder("a-1")).unwrap();
     }
