@@ -91,7 +91,13 @@ impl Context {
         if self.handouts.items.is_empty() {
             self.handouts.came_us = self.now_us();
         }
-        self.handouts.items.extend(items.iter().filter(|item| !self.replica.has(item)).cloned());
+        let new = items.iter().filter(|item| !self.replica.has(item)).cloned();
+        let (large, small): (Vec<_>, Vec<_>) = new.partition(|item| self.is_large(item));
+        self.handouts.items.extend(small);
+        // No other path brings these.
+        if !large.is_empty() {
+            self.send_each(|config, peer| config.is_near(peer), &Message::Push(large));
+        }
     }
 
     /// Sends those that a neighbour may still lack, if this poll sends anything within the site or they are due.

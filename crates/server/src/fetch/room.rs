@@ -54,6 +54,10 @@ impl Room {
         Self { window_bytes, next_us: 0, path: None, filled_us: 0, queued_us: None, shrunk_us: None }
     }
 
+    pub fn window_bytes(&self) -> usize {
+        self.window_bytes as usize
+    }
+
     pub fn measured_us(&self) -> Option<u64> {
         self.path.map(|path| path.measured_us)
     }

@@ -101,6 +101,10 @@ impl Piece {
 }
 
 impl Label {
+    fn is_push(&self) -> bool {
+        self.answers.is_none() && !self.is_patch && !self.brings.is_empty()
+    }
+
     fn of(message: &Message) -> Self {
         let mut brings = Holes::default();
         match message {
@@ -213,18 +217,25 @@ impl Context {
             let room = Room::towards(self, to);
             self.transfers.rooms.entry(to).or_insert(room);
         }
+        let unpaced = Vec::from_iter(self.transfers.outgoing.keys().map(|&to| self.unpaced_bytes(to)));
         let (now_us, config, mut pieces) = (self.now_us(), &self.config, Vec::new());
         let Transfers { outgoing, rooms, due_us, .. } = &mut self.transfers;
         *due_us = None;
-        for (&to, queue) in outgoing {
+        for ((&to, queue), unpaced_bytes) in outgoing.iter_mut().zip(unpaced) {
             let room = rooms.get_mut(&to).expect("each has just been given one");
             let flying = queue.iter().flat_map(|it| &it.flying);
             let mut flying_bytes = flying.map(|(offset, (end, _))| end - offset).sum();
+            let mut pushed_bytes = 0;
             for it in queue {
+                // All that a site saves after a pushed item waits for that, in this queue or in the line's.
+                let is_pushed = it.label.is_push();
+                pushed_bytes += if is_pushed { it.packed.len() } else { 0 };
+                let is_paced =
+                    !is_pushed || pushed_bytes > unpaced_bytes.min(room.window_bytes()) + unpaced_bytes;
                 let mut send = |part| pieces.push((to, Piece { transfer: it.id, sent_us: now_us, part }));
                 while !it.unsent.is_empty() || !it.lost.is_empty() {
                     let next_us = room.due_us(now_us, flying_bytes);
-                    if next_us.is_none_or(|next_us| next_us > now_us) {
+                    if is_paced && next_us.is_none_or(|next_us| next_us > now_us) {
                         *due_us = due_us.iter().copied().chain(next_us).min();
                         break;
                     }
@@ -236,7 +247,9 @@ impl Context {
                     });
                     it.flying.insert(range.start, (range.end, now_us));
                     (it.sent_us, flying_bytes) = (now_us, flying_bytes + range.len());
-                    room.sent(now_us, range.len());
+                    if is_paced {
+                        room.sent(now_us, range.len());
+                    }
                     let (offset, total_bytes) = (range.start, it.packed.len());
                     send(Part::Bytes { offset, total_bytes, bytes: it.packed.slice(range) });
                 }

@@ -34,6 +34,8 @@ const BUNDLE_BYTES: usize = 8 << 10;
 const ENTRIES_BYTES: usize = 1 << 10;
 /// So many bundles may follow each other closely, so a light load waits for nothing.
 const BURST_BUNDLES: u64 = 4;
+/// A server's own items may fill so many of a link's windows.
+const OWN_SHARE: usize = 2;
 
 pub(crate) enum Way {
     Any,
@@ -119,6 +121,17 @@ impl Context {
         self.lines.thrifts[self.site_of(peer)].is_wary(self.now_us())
     }
 
+    /// How much of its own large items a server may have on the way to a peer without pacing them. It is what its small ones
+    /// may have.
+    pub fn unpaced_bytes(&self, peer: usize) -> usize {
+        let thrift = &self.lines.thrifts[self.site_of(peer)];
+        if thrift.is_wary(self.now_us()) || thrift.excess_queue_us() > 0 {
+            0
+        } else {
+            OWN_SHARE * thrift.window_bytes
+        }
+    }
+
     /// How much later than a report the items that it shows may reach a peer.
     pub fn lateness_us(&self, peer: usize) -> u64 {
         self.lines.thrifts[self.site_of(peer)].lateness_us(self.now_us())
@@ -178,7 +191,7 @@ impl Context {
 
     /// Puts an item in a peer's next bundle, if the link has room. Other servers' items give way first.
     pub fn bundle_item(&mut self, to: usize, item: &Item) {
-        let share = if item.source() == Source::Stream(self.stream) { 2 } else { 1 };
+        let share = if item.source() == Source::Stream(self.stream) { OWN_SHARE } else { 1 };
         let (now_us, thrift) = (self.now_us(), &self.lines.thrifts[self.site_of(to)]);
         let out = &mut self.lines.ends[to].outgoing;
         let is_choked =

@@ -56,6 +56,32 @@ fn an_import_crosses_to_each_site_once_and_other_edits_pass_it() {
 }
 
 #[test]
+fn on_a_free_line_large_edits_cost_the_small_ones_behind_them_a_few_hops_and_no_round_trip() {
+    let mut cluster = Cluster::new(2, 3);
+    cluster.run(SECOND / 10);
+    (cluster.step_us, cluster.wan_us) = (500, 40_000);
+    let copies = [0, 1, 5].map(|server| cluster.open(server));
+    cluster.save(copies[1], create("A", -1));
+    cluster.run(SECOND);
+    let mut crossing_us = |turn: i64, shapes: i64| {
+        let shape = |index: i64| create(&format!("S{}", blake3::hash(&(index << 8 | turn).to_le_bytes())), 0);
+        cluster.save(copies[0], Request::Batch((0..shapes).map(shape).collect()));
+        let began_us = cluster.time_us();
+        cluster.edit(copies[1], set("A.x", turn));
+        cluster.until("it has crossed", |it| it.copies[copies[2]].get("A.x") == Some(turn));
+        cluster.time_us() - began_us
+    };
+    // Each large one takes 60 KB packed.
+    let (calm_us, behind_us) = (crossing_us(0, 1), [1, 2, 3, 4].map(|turn| crossing_us(turn, 1_600)));
+    println!("{calm_us} µs, and {behind_us:?} behind large edits");
+    assert!(
+        behind_us.iter().all(|&it| it <= calm_us + 10 * cluster.step_us),
+        "{behind_us:?} against {calm_us}"
+    );
+    cluster.assert_agreed(&copies);
+}
+
+#[test]
 fn an_import_that_is_lost_on_the_way_is_asked_for_again() {
     let (mut cluster, copies) = importing();
     cluster.run(SECOND);
