@@ -277,9 +277,9 @@ impl Rows {
         self.newest_us = self.newest_us.max(edit.time);
         let (has_names, gesture) = (edit.has_names(), edit.gesture());
         let own = edit.named().filter(|run| run.start().with_part(0) == here);
-        let own = BTreeMap::from_iter(own.map(|run| run.into_inner()));
-        let (mut writes, mut is_incidental) =
-            (BTreeMap::<Id, (Priority, BTreeMap<Field, Written>)>::new(), false);
+        let (mut own, mut named_to) =
+            (BTreeMap::from_iter(own.map(|run| run.into_inner())).into_iter().peekable(), None);
+        let (mut writes, mut is_incidental) = (Vec::new(), false);
         let mut has_role = gesture.is_some_and(|it| it.role != Role::Do);
         for (at, op) in edit.parts() {
             match op {
@@ -289,14 +289,17 @@ impl Rows {
                 }
                 Op::Write { field, .. } if field.is_hidden() => {}
                 Op::Write { shape, field, value } => {
-                    let (last, written) = writes.entry(shape.resolve(here)).or_default();
-                    let is_named = own.range(..=at).next_back().is_some_and(|(_, &end)| at <= end);
-                    let (field, value, part) = (field.clone(), value.clone(), at.part());
-                    *last = at;
-                    written.insert(
-                        field.clone(),
-                        Written { field, value, age_us: 0, part, is_named, is_incidental },
-                    );
+                    while let Some((_, end)) = own.next_if(|&(start, _)| start <= at) {
+                        named_to = Some(end);
+                    }
+                    writes.push((
+                        shape.resolve(here),
+                        at.part(),
+                        field,
+                        value,
+                        Some(at) <= named_to,
+                        is_incidental,
+                    ));
                 }
                 Op::Incidental => is_incidental = true,
                 Op::Create { name, kind, values } => {
@@ -346,13 +349,25 @@ impl Rows {
         if has_role {
             self.push(Key::Roles(here.writer_number()), here, &Fact::Role(gesture));
         }
-        for (shape, (at, written)) in writes {
+        writes.sort_by_key(|&(shape, ..)| shape);
+        for writes in writes.chunk_by_mut(|one, next| one.0 == next.0) {
+            let (shape, at) = (writes[0].0, here.with_part(writes[writes.len() - 1].1));
+            writes.sort_by_key(|&(_, _, field, ..)| field);
+            let last_of_each =
+                writes.chunk_by(|one, next| one.2 == next.2).map(|alike| alike[alike.len() - 1]);
+            let written = last_of_each.map(|(_, part, field, value, is_named, is_incidental)| Written {
+                field: field.clone(),
+                value: value.clone(),
+                age_us: 0,
+                part,
+                is_named,
+                is_incidental,
+            });
             let fact = match has_names {
-                true => Fact::Frame(Frame {
-                    gesture: gesture.map(|it| it.number),
-                    writes: written.into_values().collect(),
-                }),
-                false => Fact::Wrote(written.into_values().map(|it| (it.field, it.value)).collect()),
+                true => {
+                    Fact::Frame(Frame { gesture: gesture.map(|it| it.number), writes: written.collect() })
+                }
+                false => Fact::Wrote(written.map(|it| (it.field, it.value)).collect()),
             };
             self.push(Key::Writes(shape), at, &fact);
         }

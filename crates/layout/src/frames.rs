@@ -17,12 +17,18 @@ pub struct Frames {
     held: Vec<Edit>,
 }
 
-fn is_frame(edit: &Edit) -> bool {
-    let only_moves = |op: &Op| match op {
-        Op::Write { field, .. } => !matches!(field, Field::Number(_) | Field::Text(_)),
-        _ => matches!(op, Op::Start { .. } | Op::Names(_) | Op::Gesture(_) | Op::Incidental | Op::Intent(_)),
-    };
-    edit.ops.len() >= Tuning::current().frame_from_ops && edit.ops.iter().all(only_moves)
+impl Edit {
+    /// Whether it is wide, and only writes standard attributes.
+    pub fn is_frame(&self) -> bool {
+        let only_moves = |op: &Op| match op {
+            Op::Write { field, .. } => !matches!(field, Field::Number(_) | Field::Text(_)),
+            _ => matches!(
+                op,
+                Op::Start { .. } | Op::Names(_) | Op::Gesture(_) | Op::Incidental | Op::Intent(_)
+            ),
+        };
+        self.ops.len() >= Tuning::current().frame_from_ops && self.ops.iter().all(only_moves)
+    }
 }
 
 fn places(edit: &Edit) -> impl Iterator<Item = (&Ref, &Field)> {
@@ -34,7 +40,7 @@ fn places(edit: &Edit) -> impl Iterator<Item = (&Ref, &Field)> {
 impl Frames {
     /// As [`Layout::apply`].
     pub fn apply(&mut self, layout: &mut Layout, edit: Edit) -> bool {
-        if !is_frame(&edit) || !layout.is_next(&edit) {
+        if !edit.is_frame() || !layout.is_next(&edit) {
             return layout.apply(&edit);
         }
         layout.count_edit(&edit);

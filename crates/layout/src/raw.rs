@@ -74,6 +74,8 @@ impl<'a> Raw<'a> {
         fn shape_named(name: &str) -> Option<u32> = shapes.named;
         /// Makes it quicker to look for some ids next.
         fn fetch_shapes(names: impl Iterator<Item = &'a str>) = shapes.registry.fetch;
+        /// For each of an edit's ops, the shape that it writes, if it does and that is here. Its attribute is then quick to read.
+        fn written_shapes(edit: &'a crate::Edit) -> impl Iterator<Item = Option<u32>> = written_shapes;
         /// Makes it quicker to find or write a few dozen shapes' further attributes next.
         fn fetch_named(places: impl Iterator<Item = (u32, &'a str)>) = fetch_named;
         /// The shapes that were given an id, whichever they show.

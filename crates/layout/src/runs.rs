@@ -6,7 +6,7 @@ use crate::apply::{Context, FETCHED_OPS};
 use crate::edit::op_priority;
 use crate::finger::{Finger, Landmarks};
 use crate::verdicts::EarlyEnd;
-use crate::{Id, Layout, Op};
+use crate::{Edit, Id, Layout, Op, Priority};
 
 /// Ops that follow each other, and are applied in the same way.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,17 +74,47 @@ impl Layout {
         self.constraints.fetch(ops.iter().filter_map(|op| Some(op.subject()?.1)));
     }
 
+    /// For each of up to [`FETCHED_OPS`], the shape that it writes, if it does and that is here.
+    #[inline]
+    fn find_written(
+        &self,
+        landmarks: &mut Landmarks,
+        edit: Priority,
+        ops: &[Op],
+    ) -> [Option<u32>; FETCHED_OPS] {
+        let (mut ids, mut count, mut places) = ([Id::default(); FETCHED_OPS], 0, [None; FETCHED_OPS]);
+        for (place, op) in places.iter_mut().zip(ops) {
+            if let Op::Write { shape, .. } = op {
+                ids[count] = shape.resolve(edit);
+                count += usize::from(count == 0 || ids[count - 1] != ids[count]);
+                *place = Some(count as u32 - 1);
+            }
+        }
+        let mut shapes = [None; FETCHED_OPS];
+        self.shapes.find_all(landmarks, &ids[..count], &mut shapes);
+        places[..ops.len()].iter_mut().for_each(|place| *place = place.and_then(|it| shapes[it as usize]));
+        places
+    }
+
+    /// For each of an edit's ops, the shape that it writes, if it does and that is here. Its attribute is then quick to read.
+    pub(crate) fn written_shapes<'a>(&'a self, edit: &'a Edit) -> impl Iterator<Item = Option<u32>> {
+        let mut landmarks = Landmarks::default();
+        edit.ops.chunks(FETCHED_OPS).flat_map(move |ops| {
+            let shapes = self.find_written(&mut landmarks, edit.priority(), ops);
+            if ops.len() >= Tuning::current().together_from_ops {
+                self.fetch_attrs(ops.iter().zip(shapes).filter_map(|(op, shape)| {
+                    if let Op::Write { field, .. } = op { Some((shape?, field)) } else { None }
+                }));
+            }
+            shapes.into_iter().take(ops.len())
+        })
+    }
+
     fn write_together(&mut self, context: &mut Context, first: usize, run: &[Op]) {
         let (edit, mut landmarks) = (context.edit, Landmarks::default());
         let (mut numbers, mut others) = (Vec::with_capacity(run.len()), Vec::new());
-        let (mut ids, mut shapes) = ([Id::default(); FETCHED_OPS], [None; FETCHED_OPS]);
         for (first, ops) in (first..).step_by(FETCHED_OPS).zip(run.chunks(FETCHED_OPS)) {
-            for (id, op) in ids.iter_mut().zip(ops) {
-                if let Op::Write { shape, .. } = op {
-                    *id = shape.resolve(edit);
-                }
-            }
-            self.shapes.find_all(&mut landmarks, &ids[..ops.len()], &mut shapes);
+            let shapes = self.find_written(&mut landmarks, edit, ops);
             for ((op, shape), index) in ops.iter().zip(shapes).zip(first..) {
                 let (Op::Write { field, value, .. }, Some(shape)) = (op, shape) else { continue };
                 let priority = op_priority(edit, index);

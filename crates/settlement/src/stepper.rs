@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::raw::{Context, Slot};
+use loft_layout::raw::{Context, Slot, start_of};
 use loft_layout::{CarriedKeep, Edit, Id, Layout, Op, Priority};
 use loft_solver::{Attr, Keep, Rank};
 
@@ -80,10 +80,16 @@ pub(crate) struct Stepper<'a, 'b> {
 }
 
 impl Stepper<'_, '_> {
-    /// Applies the ops that `admit` accepts, which is asked just before each.
+    /// Applies the ops that `admit` accepts, which is asked before each, and must accept writes.
     pub fn apply(&mut self, edit: &Edit, mut admit: impl FnMut(&Layout, Priority, &Op) -> bool) {
         let base = edit.priority();
         let mut context = Context { accepted: true, ..Context::new(base) };
+        if edit.is_frame() && !self.rule.is_last_resort() {
+            // Deferring so many writes costs more than making them.
+            edit.parts().for_each(|(priority, op)| _ = admit(self.layout, priority, op));
+            self.layout.raw_mut().apply_all(&mut context, start_of(&edit.ops), &edit.ops);
+            return self.layout.raw_mut().release_templates(context);
+        }
         // Removals that the author did not know of shift the versions of all that follow in the edit.
         let mut shifted = matches!(self.rule, Rule::Placed { .. });
         for (priority, op) in edit.parts() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use loft_layout::raw::FETCHED_OPS;
 use loft_layout::{Edit, Field, Id, Op, Priority, Value, WrittenBy};
 use rustc_hash::FxHashMap;
 use serde::ser::SerializeMap;
@@ -71,7 +72,11 @@ impl Open {
     pub fn take_writes(&mut self, edit: &Edit, sure: bool) {
         let (here, is_watched) = (edit.priority(), edit.has_names());
         let mut own = edit.named().filter(|run| run.start().with_part(0) == here).peekable();
-        for (priority, shape, field, value) in writes_in(edit) {
+        let mut ahead = writes_in(edit).map(|(_, shape, ..)| shape);
+        for (nth, (priority, shape, field, value)) in writes_in(edit).enumerate() {
+            if edit.ops.len() > FETCHED_OPS && nth % FETCHED_OPS == 0 {
+                self.fetch(&SmallVec::<[_; FETCHED_OPS]>::from_iter(ahead.by_ref().take(FETCHED_OPS)));
+            }
             while own.next_if(|run| *run.end() < priority).is_some() {}
             let is_open = is_watched && own.peek().is_none_or(|run| !run.contains(&priority));
             let write = is_open.then(|| Write {
@@ -83,6 +88,14 @@ impl Open {
             self.replace(shape, field, priority, write);
         }
         self.shorten_listings();
+    }
+
+    /// Brings some shapes' writes into the cache, one step for all at a time.
+    fn fetch(&self, shapes: &[Id]) {
+        let lists =
+            SmallVec::<[_; FETCHED_OPS]>::from_iter(shapes.iter().filter_map(|it| self.shapes.get(it)));
+        let writes = lists.into_iter().flatten();
+        std::hint::black_box(writes.fold(0, |sum, (at, write)| sum ^ at.part() as usize ^ write.later.len()));
     }
 
     /// Takes in a write that is not to be watched.

@@ -143,12 +143,16 @@ impl Recorder {
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
             self.open.take_name(first..=last);
         }
+        let (mut last, mut is_gone) = (None, false);
         for (write, shape, field, _) in writes_in(edit) {
-            self.stirred.shapes.insert(shape);
+            if last.replace(shape) != Some(shape) {
+                self.stirred.shapes.insert(shape);
+                is_gone = layout.shape_with(shape).is_none();
+            }
             let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
                 Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
                 Some(_) => true,
-                None => layout.shape_with(shape).is_none(),
+                None => is_gone,
             };
             if is_due {
                 self.cut.note_write((shape, field.clone()), write);

@@ -135,11 +135,10 @@ impl Gestures {
             let attr = layout.raw().attr_of(shape, &field).filter(|&it| !layout.raw().is_unwritten(it));
             (shape, field, attr.map(|attr| (written(attr).1, layout.raw().typed(attr, written(attr).0))))
         };
-        for (priority, op) in edit.parts() {
+        for ((priority, op), slot) in edit.parts().zip(layout.raw().written_shapes(edit)) {
             match op {
                 Op::Write { shape, field, .. } => {
-                    let shape = shape.resolve(here);
-                    let Some(slot) = layout.raw().find_shape(shape) else { continue };
+                    let (shape, Some(slot)) = (shape.resolve(here), slot) else { continue };
                     let attr = layout.raw().attr(slot, field).filter(|&it| !layout.raw().is_unwritten(it));
                     let old = attr.map(|attr| (attr, written(attr)));
                     let is_own =
