@@ -84,7 +84,12 @@ impl Player {
                     notes_timer.as_mut().reset(Instant::now() + NOTES_INTERVAL);
                 }
                 command = commands.recv() => match command {
-                    Some(Command::Play(line)) => self.play(line).await?,
+                    Some(Command::Play(line)) => {
+                        self.play(line).await?;
+                        if !commands.is_empty() {
+                            self.give_copy_a_turn().await?;
+                        }
+                    }
                     Some(Command::Sync(answer)) => {
                         self.set_online(true, self.seat.clock.now_us()).await?;
                         self.sync = Some((self.client.request_sync(), answer));
@@ -92,15 +97,29 @@ impl Player {
                     Some(Command::Finish(export)) => return self.finish(export).await,
                     None => return Ok(()),
                 },
-                event = self.client.next() => {
-                    let at_us = self.seat.clock.now_us();
-                    self.observe(event?, at_us)?;
-                    while let Some(event) = self.client.try_next() {
-                        self.observe(event, at_us)?;
-                    }
-                }
+                event = self.client.next() => self.observe_all(event?)?,
             }
         }
+    }
+
+    /// Has the copy send and merge between two lines that are both due, as `loft client` does.
+    async fn give_copy_a_turn(&mut self) -> Result<()> {
+        tokio::task::yield_now().await;
+        tokio::select! {
+            biased;
+            event = self.client.next() => self.observe_all(event?),
+            () = std::future::ready(()) => Ok(()),
+        }
+    }
+
+    /// Takes an event, and all that have happened with it.
+    fn observe_all(&mut self, first: Event) -> Result<()> {
+        let at_us = self.seat.clock.now_us();
+        self.observe(first, at_us)?;
+        while let Some(event) = self.client.try_next() {
+            self.observe(event, at_us)?;
+        }
+        Ok(())
     }
 
     async fn send_notes(&mut self) -> Result<()> {
