@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use loft_authoring::{Share, weight_of_edit};
 use loft_layout::{DecodeError, Edit, Writer};
-use loft_wire::{Last, MAX_LIST_ITEMS, Vector, WINDOW_BYTES};
+use loft_wire::{Last, Level, MAX_LIST_ITEMS, Vector, WINDOW_BYTES, uncounted_bytes};
 
 use crate::{Record, Store};
 
@@ -118,6 +118,8 @@ pub(crate) struct Outbox {
     /// The last edit that the second connection has been sent.
     spare_ticket: u64,
     in_flight_bytes: usize,
+    /// How many of those are [uncounted](uncounted_bytes).
+    uncounted_bytes: usize,
     /// The last edit made before the present connection caught up.
     backlog_ticket: Option<u64>,
     /// It paces the edits up to that one. Those that somebody is making now wait only behind them.
@@ -267,6 +269,7 @@ impl Outbox {
         self.bytes -= edit.bytes.len();
         if edit.ticket <= self.sent_ticket {
             self.in_flight_bytes -= edit.bytes.len();
+            self.uncounted_bytes -= uncounted_bytes(&edit.bytes);
         }
         if edit.fate == Fate::Unconfirmed {
             self.handed_back.push_back((self.last_ticket, edit.stored().clone()));
@@ -277,7 +280,7 @@ impl Outbox {
     }
 
     /// The edits to send now.
-    pub(crate) fn take_sendable(&mut self, now_us: u64, send_unstored: bool) -> Vec<Bytes> {
+    pub(crate) fn take_sendable(&mut self, now_us: u64, level: Level, send_unstored: bool) -> Vec<Bytes> {
         let last_ticket = match &self.journal {
             Some(journal) if !send_unstored => journal.stored_ticket,
             _ => self.last_ticket,
@@ -286,13 +289,15 @@ impl Outbox {
         let mut edits = Vec::new();
         for edit in unsent.take_while(|edit| edit.ticket <= last_ticket).take(MAX_LIST_ITEMS) {
             let is_backlog = edit.is_open() && Some(edit.ticket) <= self.backlog_ticket;
-            if self.in_flight_bytes >= WINDOW_BYTES
+            let uncounted = if level >= Level::WIDE_WINDOW { self.uncounted_bytes } else { 0 };
+            if self.in_flight_bytes - uncounted >= WINDOW_BYTES
                 || is_backlog && !self.share.take(now_us, edit.weight as usize)
             {
                 break;
             }
             self.sent_ticket = edit.ticket;
             self.in_flight_bytes += edit.bytes.len();
+            self.uncounted_bytes += uncounted_bytes(&edit.bytes);
             edits.extend(edit.is_open().then(|| edit.bytes.clone()));
         }
         edits
@@ -312,7 +317,7 @@ impl Outbox {
 
     /// Everything unsaved is to be sent again.
     pub(crate) fn rewind(&mut self) {
-        (self.sent_ticket, self.spare_ticket, self.in_flight_bytes) = (0, 0, 0);
+        (self.sent_ticket, self.spare_ticket, self.in_flight_bytes, self.uncounted_bytes) = (0, 0, 0, 0);
     }
 
     /// A connection has caught up. All that is unsaved by now is a backlog, and no flood.

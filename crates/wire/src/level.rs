@@ -23,6 +23,8 @@ impl Level {
     pub const NEWEST: Self = Self(6);
     /// The first that has freezes and posts.
     pub const FREEZES: Self = Self(6);
+    /// The first at which every node leaves part of a large edit [uncounted](crate::uncounted_bytes).
+    pub const WIDE_WINDOW: Self = Self(6);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

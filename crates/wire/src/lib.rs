@@ -55,6 +55,13 @@ pub const MAX_LIST_ITEMS: usize = 1 << 16;
 /// A copy sends no more edits while this many bytes of them await an answer, so a laptop that returns with a day's
 /// work does not delay other people's edits. A node refuses a connection that runs far past it.
 pub const WINDOW_BYTES: usize = 64 << 10;
+
+/// How much of an edit does not count towards the window, from [`Level::WIDE_WINDOW`] on. So a few wide moves can be on their
+/// way at once.
+pub fn uncounted_bytes(edit: &[u8]) -> usize {
+    edit.len().saturating_sub(WINDOW_BYTES / 8) / 16 * 15
+}
+
 /// The most writers that one [`Hello`] names.
 pub const MAX_HELLO_WRITERS: usize = 1024;
 /// A server that has sent a copy nothing for this long sends it a heartbeat.

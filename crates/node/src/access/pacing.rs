@@ -10,7 +10,7 @@ use axum::extract::ws::WebSocket;
 use futures_util::stream::SplitStream;
 use loft_access::{Denied, Pass};
 use loft_server::CopyId;
-use loft_wire::{MAX_FRAME_BYTES, ToServer, WINDOW_BYTES};
+use loft_wire::{MAX_FRAME_BYTES, ToServer, WINDOW_BYTES, uncounted_bytes};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Bar;
@@ -47,7 +47,8 @@ pub async fn pass_on(
     let read = async move {
         while let Some((message, size_bytes)) = reader.message_from(Some(pass)).await? {
             // A sync may follow an import, which is larger than any window.
-            let is_past_window = window_of(&message).fetch_add(size_bytes, Relaxed) > MAX_WAITING_BYTES
+            let is_past_window = window_of(&message).fetch_add(counted_bytes(&message, size_bytes), Relaxed)
+                > MAX_WAITING_BYTES
                 && !matches!(message, ToServer::Sync { .. });
             if is_past_window || sender.try_send((message, size_bytes)).is_err() {
                 return Err(flood(pass).into());
@@ -57,7 +58,7 @@ pub async fn pass_on(
     };
     let pass_each = async {
         while let Some((message, size_bytes)) = waiting.recv().await {
-            let window = window_of(&message);
+            let (window, counted_bytes) = (window_of(&message), counted_bytes(&message, size_bytes));
             pass.pace_frame(size_bytes.min(MAX_FRAME_BYTES)).await;
             match message {
                 ToServer::Edits(_) => bar.check(&pass.user)?,
@@ -65,11 +66,17 @@ pub async fn pass_on(
                 _ => {}
             }
             pass_one(node, copy, pass, message, allowance.share(size_bytes).await).await?;
-            window.fetch_sub(size_bytes, Relaxed);
+            window.fetch_sub(counted_bytes, Relaxed);
         }
         anyhow::Ok(())
     };
     tokio::try_join!(biased; read, pass_each).map(drop)
+}
+
+/// How much of a message of some size counts towards its window.
+fn counted_bytes(message: &ToServer, size_bytes: usize) -> usize {
+    let ToServer::Edits(edits) = message else { return size_bytes };
+    size_bytes - edits.iter().map(|edit| uncounted_bytes(edit)).sum::<usize>()
 }
 
 fn flood(pass: &Pass) -> Denied {
