@@ -51,10 +51,7 @@ impl Solver {
         }
 
         let runs = step(&ports, |port| [(graph.constraints[port].first_term, graph.constraints[port].terms)]);
-        let terms =
-            step(&runs, |(first, count)| (first..first + u32::from(count)).map(|it| &graph.terms[it]));
-        let nodes = step(&terms, |term| term.read().map_or(Some(term.target), |attr| self.node_of(attr)));
-        self.fetch_nodes(&nodes);
+        self.fetch_terms(&runs);
     }
 
     /// Fetches some nodes, with their wishes.
@@ -63,6 +60,25 @@ impl Solver {
             smallvec::SmallVec::<[_; 2 * FETCHED]>::from_iter(nodes.map(|it| self.graph.nodes[it].attr()));
         fetch(&attrs, |attr| self.is_text(attr).into());
         fetch(&attrs, |attr| self.wished(attr) as u32);
+    }
+
+    /// Fetches what gives some bodies' entries their values: a wish, or a driver and its inputs.
+    pub(crate) fn fetch_entries(&self, bodies: &[u32]) {
+        let (graph, bodies) =
+            (&self.graph, step(bodies, |body| Some(&self.bodies.slab[body]).filter(|it| it.dirty)));
+        self.fetch_wishes_of(bodies.iter().map(|body| body.entry));
+        let drivers = step(&bodies, |body| some(body.driver).map(|it| &graph.constraints[it]));
+        let runs = step(&drivers, |driver| [(driver.first_term, driver.terms)]);
+        fetch(&runs, |(first, _)| graph.terms[first].target);
+        self.fetch_terms(&runs);
+    }
+
+    /// Fetches some runs of terms, with their nodes.
+    fn fetch_terms(&self, runs: &[(u32, u8)]) {
+        let terms =
+            step(runs, |(first, count)| (first..first + u32::from(count)).map(|it| &self.graph.terms[it]));
+        let nodes = step(&terms, |term| term.read().map_or(Some(term.target), |attr| self.node_of(attr)));
+        self.fetch_nodes(&nodes);
     }
 
     /// Fetches some nodes, with their parts and bodies, and returns the bodies.

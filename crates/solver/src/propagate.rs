@@ -77,8 +77,7 @@ impl Solver {
             let Some(&body) = self.bodies.dirty.get(next) else { break };
             if let Some(coming) = self.bodies.dirty.get(next..next + FETCHED).filter(|_| next % FETCHED == 0)
             {
-                let entries = coming.iter().map(|&body| self.bodies.slab[body].entry);
-                self.fetch_wishes_of(entries.filter(|&entry| entry != crate::NONE));
+                self.fetch_entries(coming);
             }
             if std::mem::take(&mut self.bodies.slab[body].dirty) && !self.puts_off(body, agenda) {
                 self.settle(body, agenda);
