@@ -179,3 +179,27 @@ fn large_edits_give_what_their_ops_do_one_by_one() {
     }
     assert!(large > 10 * seeds, "only {large} edits were large");
 }
+
+#[test]
+fn pasting_moving_again_and_deleting_many_rows_leave_a_receivers_solve_nothing_to_do() {
+    let (mut author, mut receiver, random) =
+        (Layout::new(), Layout::new(), &mut ChaCha8Rng::seed_from_u64(1));
+    let mut effort_of = |request: Request| {
+        let before = receiver.effort();
+        receiver.apply(&author.author(Writer::from_random(1), 1, &request).unwrap().edit);
+        assert_eq!(checked_digest(&mut receiver, 1), author.digest());
+        receiver.effort() - before
+    };
+    let shapes = Vec::from_iter((0..1_000).map(|nth| format!("s{nth}")));
+    let creates =
+        shapes.iter().map(|it| Request::Create { shape: it.clone(), kind: "box".into(), values: Vec::new() });
+    let pairs = shapes.chunks(4).flat_map(|row| row.windows(2));
+    let links = pairs.map(|pair| define(random, "A.x = B.x + 100", [&pair[1], &pair[0], &pair[0]]));
+    assert_eq!(effort_of(Request::Batch(creates.chain(links).collect())), 1);
+    let shift = Request::Move { shapes: shapes.clone(), dx: 5, dy: 0 };
+    assert_eq!([shift.clone(), shift].map(&mut effort_of), [251, 1]);
+    assert_eq!(
+        effort_of(Request::Batch(shapes.into_iter().map(|shape| Request::Delete { shape }).collect())),
+        1
+    );
+}

@@ -216,15 +216,18 @@ impl<const HASH_ALL: bool> Identities<HASH_ALL> {
             strays.sort_unstable();
             strays
         });
-        let (mut strays, mut in_place) =
-            (strays.peekable(), ones(&words[first_word..], first_word).peekable());
-        let in_order = std::iter::from_fn(|| {
-            let goes_first =
-                |&(id, _): &_| in_place.peek().is_none_or(|&slot| id < self.last && id < id_of(slot));
-            strays.next_if(goes_first).map(|(_, slot)| slot).or_else(|| in_place.next())
-        });
-        let mut slots = Vec::with_capacity(places.len());
-        slots.extend(in_order.skip(places.start - place).take(places.len()));
+        let (mut in_place, count) = (ones(&words[first_word..], first_word).peekable(), places.end - place);
+        let mut slots = Vec::with_capacity(count.min(self.len));
+        for (id, stray) in strays {
+            let goes_first = |&slot: &u32| id >= self.last || id >= id_of(slot);
+            slots.extend(std::iter::from_fn(|| in_place.next_if(goes_first)).take(count - slots.len()));
+            if slots.len() == count {
+                break;
+            }
+            slots.push(stray);
+        }
+        slots.extend(in_place.take(count - slots.len()));
+        slots.drain(..places.start - place);
         slots
     }
 }

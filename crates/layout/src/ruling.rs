@@ -109,7 +109,7 @@ impl Verdicts {
 }
 
 /// The first block's entry is one past its start, which would stand for every edit of that priority.
-fn block_of(id: Id) -> Priority {
+pub(crate) fn block_of(id: Id) -> Priority {
     id.with_part((id.part() - id.part() % (BLOCK_OPS * Priority::PARTS_PER_OP)).max(1))
 }
 

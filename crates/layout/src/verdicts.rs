@@ -6,6 +6,7 @@ use loft_solver::{ClashKind, Con};
 use serde::{Deserialize, Serialize};
 
 use crate::curtains::{RAISED, is_reserved};
+use crate::ruling::block_of;
 use crate::{
     Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Subject, Verdict, VerdictState, Verdicts, Writer,
     WrittenBy,
@@ -249,7 +250,14 @@ impl Layout {
         let mut judged = Vec::new();
         for edit in verdicts.priorities() {
             let Some(definitions) = self.unjudged.get_mut(&edit) else { continue };
-            let taken = definitions.extract_if(.., |it| verdicts.judges(edit.with_part(it.part)));
+            let mut last = (None, false);
+            let taken = definitions.extract_if(.., |it| {
+                let id = edit.with_part(it.part);
+                if last.0 != Some(block_of(id)) {
+                    last = (Some(block_of(id)), verdicts.judges(id));
+                }
+                last.1
+            });
             judged.extend(taken.map(|it| (edit.with_part(it.part), it)));
             if definitions.is_empty() {
                 self.unjudged.remove(&edit);

@@ -5,7 +5,6 @@ use loft_layout::{Field, Hold, MAX_NAMED, Op, Reason, Ref, Refusal, Template, Va
 use loft_solver::RelationId;
 use smallvec::SmallVec;
 
-use super::naming::Threat;
 use super::{Draft, Undo, check_name};
 
 /// To count the definitions that move something, a batch is solved after each, until it has changed this many
@@ -119,7 +118,7 @@ impl Draft<'_> {
         let follower = names.slots[*slot].and_then(|shape| held.attr(shape, field));
         let terms = form.terms.iter().take(form.relation.adjustable());
         let terms = terms.filter_map(|(slot, field)| held.attr(names.slots[*slot]?, field));
-        self.expose(&SmallVec::<[_; 4]>::from_iter(terms), Threat::Any);
+        self.expose(&SmallVec::<[_; 4]>::from_iter(terms));
         let may_turn_a_gear = (is_gear || !self.layout.raw().gears().is_empty()) && {
             self.solve();
             follower.is_some_and(|follower| !self.layout.raw().solver().is_source(follower))

@@ -4,7 +4,6 @@ use loft_layout::raw::{Missing, Original, OriginalTie};
 use loft_layout::{Field, FreezeView, MAX_NAME_BYTES, MAX_NOTE_BYTES, Op, Reason, Refusal, Sign, Value};
 use loft_solver::{Attr, Hold};
 
-use super::naming::Threat;
 use super::{Draft, check_name};
 use crate::free_id;
 
@@ -38,7 +37,7 @@ impl Draft<'_> {
         let (raw, all) =
             (self.layout.raw(), shapes.iter().flat_map(|&shape| self.layout.raw().further_attrs(shape)));
         pinned.extend(all.map(|it| it.1).filter(|&attr| raw.solver().written(attr).0 == loft_solver::ABSENT));
-        self.expose(&pinned, Threat::Any);
+        self.expose(&pinned);
         self.push(Op::Freeze(freeze.into()))
     }
 
@@ -130,7 +129,7 @@ impl Draft<'_> {
         if raw.constraints_on(shape).is_empty() {
             writes.retain(|(field, value)| !self.shows(shape, field, value));
         }
-        self.expose(&Vec::from_iter(writes.iter().filter_map(|it| raw.attr(shape, &it.0))), Threat::Any);
+        self.expose(&Vec::from_iter(writes.iter().filter_map(|it| raw.attr(shape, &it.0))));
         for (field, value) in writes {
             self.push(Op::Write { shape: self.shape_ref(shape), field, value })?;
         }
@@ -194,7 +193,7 @@ impl Draft<'_> {
             |attrs: &Vec<_>| self.layout.raw_mut().may_tie_again(self.context.edit, relation, attrs, gap);
         let outcome = match attrs.filter(fits) {
             Some(attrs) => {
-                self.expose(&attrs[..adjustable], Threat::Any);
+                self.expose(&attrs[..adjustable]);
                 let template = self.state_template(relation, template);
                 template.and_then(|template| self.push(Op::Define { name: id, template, shapes, gap }))
             }

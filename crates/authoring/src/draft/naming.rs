@@ -11,15 +11,6 @@ use super::Draft;
 /// attributes. It is then cheaper to note every source in the layout.
 const MOST_CHANGES_TRACED: usize = 20_000_000;
 
-/// What is about to happen to some attributes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Threat {
-    /// Each is written, which leaves its writer's earlier write in no need of a name.
-    Write,
-    /// Each may be written or computed.
-    Any,
-}
-
 /// The sources that an edit may have displaced so far.
 #[derive(Default)]
 pub(super) struct Exposed {
@@ -36,7 +27,7 @@ pub(super) struct Exposed {
 
 /// The write that makes an attribute a source, unless it is one of its shape's first values: whoever can name a shape has seen those.
 #[inline]
-fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
+pub(super) fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
     let raw = layout.raw();
     raw.write_in_force(attr)
         .filter(|write| write.with_part(0) != raw.shape_id(raw.solver().owner(attr)).with_part(0))
@@ -45,6 +36,11 @@ fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
 impl Exposed {
     pub fn note_own(&mut self, op: usize, attr: Attr) {
         self.own.push((op as u32, attr));
+    }
+
+    /// Notes colleagues' sources that are about to be written.
+    pub fn note_fallen(&mut self, writes: Vec<Priority>) {
+        self.fallen.extend(writes.into_iter().filter(|_| !self.has_all));
     }
 
     fn add(&mut self, layout: &Layout, attr: Attr) {
@@ -64,8 +60,7 @@ impl Draft<'_> {
     }
 
     /// Notes the sources of which one gives way for each of some attributes that is written or computed.
-    pub(super) fn expose(&mut self, attrs: &[Attr], threat: Threat) {
-        let edit = self.context.edit;
+    pub(super) fn expose(&mut self, attrs: &[Attr]) {
         if !self.may_expose(attrs.iter().copied()) {
             return;
         }
@@ -82,10 +77,8 @@ impl Draft<'_> {
                 let mut visited = std::mem::take(&mut exposed.visited);
                 solver.visit_sources_behind(attr, &mut visited, |source| exposed.add(layout, source));
                 exposed.visited = visited;
-            } else if threat == Threat::Any {
+            } else {
                 exposed.add(layout, attr);
-            } else if solver.written(attr).1.writer() != edit.writer() {
-                exposed.fallen.extend(nameable(layout, attr));
             }
         }
     }
@@ -95,7 +88,7 @@ impl Draft<'_> {
         if !std::mem::replace(&mut self.exposed.has_waiting, true) {
             let (solver, waiting) = (self.layout.raw().solver(), self.layout.raw().waiting());
             let terms = waiting.flat_map(|&con| solver.terms(con).take(solver.adjustable(con)));
-            self.expose(&Vec::from_iter(terms), Threat::Any);
+            self.expose(&Vec::from_iter(terms));
         }
     }
 

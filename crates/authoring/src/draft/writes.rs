@@ -8,7 +8,7 @@ use loft_solver::{Attr, CellWrite, Hold, MAX_TEXT_BYTES, in_range};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::naming::Threat;
+use super::naming::nameable;
 use super::steady::Groups;
 use super::{Draft, NOTES, Undo, check_name};
 
@@ -31,7 +31,9 @@ struct Survey {
     followers: SmallVec<[u32; 4]>,
     sources: SmallVec<[u32; 4]>,
     groups: Groups,
-    /// Their attributes, but for those at which nothing can give way that needs a name, and does not at another.
+    /// The colleagues' writes that they replace as sources.
+    fallen: Vec<Priority>,
+    /// The followers, but for some whose sources are written too.
     exposed: SmallVec<[Attr; 4]>,
     /// For each, the write that its attribute has.
     replaced: SmallVec<[Option<(i64, Priority)>; 4]>,
@@ -226,12 +228,13 @@ impl Draft<'_> {
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() || self.may_expose(attrs()) {
             self.solve();
         }
-        let Survey { followers, sources, groups, exposed, replaced } = self.survey(&writes);
+        let Survey { followers, sources, groups, fallen, exposed, replaced } = self.survey(&writes);
         let (gears, mark) = (self.gears_in(groups), self.mark());
         if gears.is_empty() {
-            self.expose(&exposed, Threat::Write);
+            self.expose(&exposed);
+            self.exposed.note_fallen(fallen);
         } else {
-            self.expose(&Vec::from_iter(attrs()), Threat::Any);
+            self.expose(&Vec::from_iter(attrs()));
         }
         self.ops.reserve(writes.len() + NOTES);
         self.undo.reserve(writes.len());
@@ -259,8 +262,9 @@ impl Draft<'_> {
             match solver.source_in_body(attr) {
                 // A writer's own earlier write needs no name.
                 _ if is_source && solver.written(attr).1.writer() == writer => {}
-                Some(source) if !is_source => led.push((attr, source)),
-                _ => survey.exposed.push(attr),
+                _ if is_source => survey.fallen.extend(nameable(self.layout, attr)),
+                Some(source) => led.push((attr, source)),
+                None => survey.exposed.push(attr),
             }
         }
         if !led.is_empty() {
