@@ -227,6 +227,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A lock that won unheard](a-lock-that-won-unheard.md)
 - [A lone server's old folder](a-lone-servers-old-folder.md)
 - [A loss with no shape](a-loss-with-no-shape.md)
+- [A lost write that showed on a double](a-lost-write-that-showed-on-a-double.md)
 - [A name that was used again](a-name-that-was-used-again.md)
 - [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
 - [A namesake that arrived](a-namesake-that-arrived.md)
