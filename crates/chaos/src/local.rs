@@ -6,12 +6,13 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
@@ -42,6 +43,24 @@ impl Process {
     }
 }
 
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Process::Restarted(child) = self {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+fn wait_until(failure: &str, mut has_ended: impl FnMut() -> bool) -> Result<()> {
+    let deadline = Instant::now() + EXIT_PATIENCE;
+    while !has_ended() {
+        ensure!(Instant::now() < deadline, "{failure}");
+        sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
 pub(crate) fn signal(pid: u32, signal: impl Into<Option<Signal>>) -> Result<()> {
     ensure!(pid > 1, "{pid} is not the id of a process of this test");
     kill(Pid::from_raw(pid.try_into()?), signal).with_context(|| format!("cannot signal process {pid}"))
@@ -65,16 +84,16 @@ impl LocalCluster {
         let log = dir.join("up.log");
         let mut command = Command::new(loft);
         command.args(["up", "--allow-faults", "--dir"]).arg(dir).args(arguments.iter().map(AsRef::as_ref));
-        let mut up = command
-            .stdout(Stdio::piped())
-            .stderr(File::create(&log)?)
-            .spawn()
-            .context("cannot run loft up")?;
-        let mut lines = BufReader::new(up.stdout.take().expect("it is piped")).lines().map_while(Result::ok);
-        if !lines.any(|line| line.starts_with("ready")) {
-            bail!("loft up failed ({}): {}", up.wait()?, fs::read_to_string(log)?.trim());
-        }
-        std::thread::spawn(move || lines.for_each(drop));
+        Self::start_as(command.stderr(File::create(&log)?), dir, Duration::MAX)
+            .map_err(|error| anyhow!("{error:#}: {}", fs::read_to_string(log).unwrap_or_default().trim()))
+    }
+
+    /// The same, for a `loft up --dir DIR` that the caller has put together, and that has so long to become ready.
+    pub fn start_as(command: &mut Command, dir: &Path, patience: Duration) -> Result<LocalCluster> {
+        let mut up = command.stdout(Stdio::piped()).spawn().context("cannot run loft up")?;
+        let lines = BufReader::new(up.stdout.take().expect("it is piped")).lines().map_while(Result::ok);
+        let (sender, ready) = mpsc::channel();
+        std::thread::spawn(move || lines.for_each(|line| _ = sender.send(line)));
         let mut cluster = LocalCluster {
             dir: dir.to_owned(),
             up,
@@ -82,10 +101,14 @@ impl LocalCluster {
             present: Mutex::default(),
             processes: Mutex::default(),
         };
+        match ready.recv_timeout(patience) {
+            Ok(line) => ensure!(line.starts_with("ready"), "loft up said: {line}"),
+            Err(RecvTimeoutError::Timeout) => bail!("loft up never became ready"),
+            Err(RecvTimeoutError::Disconnected) => bail!("loft up failed ({})", cluster.up.wait()?),
+        }
         cluster.roster = Roster::read(&cluster.file())?;
         cluster.present = Mutex::new(cluster.roster.clone());
-        let processes =
-            cluster.roster.nodes.iter().map(|node| (node.name.clone(), Process::Original(node.pid)));
+        let processes = cluster.roster.pids().map(|(name, pid)| (name.clone(), Process::Original(pid)));
         cluster.processes = Mutex::new(processes.collect());
         Ok(cluster)
     }
@@ -99,6 +122,21 @@ impl LocalCluster {
         let cluster = LocalCluster::start(loft, dir, arguments)?;
         ensure!(cluster.roster.authority().is_some(), "the cluster has started without TLS");
         Ok(cluster)
+    }
+
+    /// Kills the nodes that were restarted, and sends `loft up` the signal of this number unless it has ended. Returns how it ends.
+    pub fn stop(&mut self, how: i32) -> Result<ExitStatus> {
+        self.processes = Mutex::default();
+        if self.up.try_wait()?.is_none() {
+            signal(self.up.id(), Signal::try_from(how)?)?;
+        }
+        wait_until("loft up does not end", || !matches!(self.up.try_wait(), Ok(None)))?;
+        Ok(self.up.wait()?)
+    }
+
+    /// The process of a node or a machine, unless that has been killed.
+    pub fn pid(&self, name: &str) -> Option<u32> {
+        self.processes.lock().unwrap().get(name).map(Process::pid)
     }
 
     /// Its cluster file.
@@ -164,12 +202,7 @@ impl LocalCluster {
                 let _ = signal(process.pid(), Signal::SIGKILL);
             }
         }
-        let deadline = Instant::now() + EXIT_PATIENCE;
-        while dying.iter_mut().any(Process::is_running) {
-            ensure!(Instant::now() < deadline, "a killed node does not end");
-            sleep(Duration::from_millis(5));
-        }
-        Ok(())
+        wait_until("a killed node does not end", || !dying.iter_mut().any(Process::is_running))
     }
 
     /// Stops these nodes with SIGSTOP, or lets them go on.
@@ -206,7 +239,7 @@ impl LocalCluster {
     }
 
     /// The same, and delays each `fsync` of these servers by so many milliseconds.
-    pub(crate) fn impair(&self, links: &[(&str, &str)], disks: &[(&str, u64)]) -> Result<()> {
+    pub fn impair(&self, links: &[(&str, &str)], disks: &[(&str, u64)]) -> Result<()> {
         let entries = links.iter().map(|it| json!(it)).chain(disks.iter().map(|it| json!(it)));
         let draft = self.dir.join("cuts.new");
         fs::write(&draft, Value::from_iter(entries).to_string())?;
@@ -236,14 +269,7 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        for process in self.processes.get_mut().unwrap_or_else(|poisoned| poisoned.into_inner()).values_mut()
-        {
-            if let Process::Restarted(child) = process {
-                let _ = child.kill();
-                let _ = child.wait();
-            }
-        }
-        let _ = signal(self.up.id(), Signal::SIGTERM);
+        let _ = self.stop(Signal::SIGTERM as i32);
         let _ = self.up.wait();
     }
 }

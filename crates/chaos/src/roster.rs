@@ -16,10 +16,19 @@ pub struct Roster {
     pub(crate) secret: String,
     #[serde(default)]
     tls: Value,
+    #[serde(default)]
+    machines: Vec<Machine>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Machine {
+    name: String,
+    #[serde(default)]
+    pid: u32,
 }
 
 /// One entry of a cluster file. The last three fields are there only if `loft up` wrote it.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[expect(missing_docs, reason = "they are the file's own fields")]
 pub struct Node {
     pub name: String,
@@ -42,6 +51,12 @@ impl Roster {
             serde_json::from_str(&text).with_context(|| format!("{} is no cluster file", file.display()))?;
         ensure!(!roster.nodes.is_empty(), "{} lists no nodes", file.display());
         Ok(roster)
+    }
+
+    /// The process that `loft up` started for each node and machine.
+    pub(crate) fn pids(&self) -> impl Iterator<Item = (&String, u32)> {
+        let machines = self.machines.iter().map(|it| (&it.name, it.pid));
+        self.nodes.iter().map(|it| (&it.name, it.pid)).chain(machines)
     }
 
     /// The sites' names, in the file's order.

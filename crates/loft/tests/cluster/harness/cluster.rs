@@ -1,21 +1,20 @@
 //! A cluster under `loft up`, known only through `cluster.json` and the commands.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
+use loft_chaos::LocalCluster;
 use loft_cluster::{ClusterFile, Node};
-use rustix::process::{Pid, Signal, test_kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Copy, PATIENCE, Process, eventually, loft, signal};
+use super::{Copy, PATIENCE, eventually, loft};
 
 pub struct Cluster {
     pub file: ClusterFile,
-    up: Process,
-    restarted: HashMap<String, Process>,
+    up: LocalCluster,
     root: TempDir,
 }
 
@@ -31,7 +30,7 @@ impl Cluster {
 
     pub fn start_as(program: Command, root: TempDir, options: &[&str]) -> Self {
         let (up, file) = up(program, &root.path().join("cluster"), options);
-        Self { file, up, restarted: HashMap::new(), root }
+        Self { file, up, root }
     }
 
     /// Runs `loft up` again, after [`Self::stop`].
@@ -41,9 +40,7 @@ impl Cluster {
 
     /// Signals `loft up`, waits for it and for every node to end, and returns whether it reported success.
     pub fn stop(&mut self, how: Signal) -> bool {
-        self.restarted.clear();
-        signal(self.up.child.id(), how);
-        let succeeded = self.up.wait();
+        let succeeded = self.up.stop(how.as_raw()).unwrap().success();
         for node in &self.file.nodes {
             let is_free = || File::open(self.folder(&node.name)).unwrap().try_lock().is_ok();
             eventually("each node has let go of its folder", is_free);
@@ -68,16 +65,15 @@ impl Cluster {
         self.node(name).dir.clone().unwrap()
     }
 
-    /// The first process of a machine or a node, and its command.
-    fn launch(&self, name: &str) -> (Option<u32>, &[String]) {
-        match self.file.machines.iter().find(|machine| machine.name == name) {
-            Some(machine) => (machine.pid, &machine.command),
-            None => (self.node(name).pid, &self.node(name).command),
-        }
+    /// A machine or a node, with the command that [`Self::file`] has for it now.
+    fn launch(&self, name: &str) -> loft_chaos::Node {
+        let machine = self.file.machines.iter().find(|machine| machine.name == name);
+        let command = machine.map_or_else(|| &self.node(name).command, |it| &it.command).clone();
+        loft_chaos::Node { name: name.into(), command, ..Default::default() }
     }
 
     pub fn pid(&self, name: &str) -> u32 {
-        self.restarted.get(name).map_or(self.launch(name).0.unwrap(), |process| process.child.id())
+        self.up.pid(name).unwrap()
     }
 
     pub fn log(&self, name: &str) -> String {
@@ -96,35 +92,23 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, name: &str) {
-        if self.restarted.remove(name).is_none() {
-            let pid = self.pid(name);
-            signal(pid, Signal::KILL);
-            eventually("the node is gone", || test_kill_process(Pid::from_raw(pid as i32).unwrap()).is_err());
-        }
+        assert!(self.up.pid(name).is_some(), "{name} is not running");
+        self.up.kill(&[&self.launch(name)]).unwrap();
     }
 
     /// Runs the node's `command`.
     pub fn restart(&mut self, name: &str) {
-        let command = self.launch(name).1;
-        let log = File::options().append(true).open(self.dir().join(format!("{name}.log"))).unwrap();
-        let process = Process::start(Command::new(&command[0]).args(&command[1..]).stderr(log));
-        self.restarted.insert(name.into(), process);
+        self.up.restart(&self.launch(name), None).unwrap();
     }
 
     /// Drops all that each pair's first node or site sends to its second. It needs `--allow-faults`.
     pub fn cut(&self, pairs: &[(&str, &str)]) {
-        self.set_faults(&serde_json::json!(pairs));
+        self.up.cut(pairs).unwrap();
     }
 
     /// Delays each `fsync` of a server, in place of any cuts.
     pub fn slow_disk(&self, name: &str, delay_ms: u64) {
-        self.set_faults(&serde_json::json!([[name, delay_ms]]));
-    }
-
-    fn set_faults(&self, list: &Value) {
-        let draft = self.dir().join("cuts.draft");
-        fs::write(&draft, list.to_string()).unwrap();
-        fs::rename(draft, self.dir().join("cuts.json")).unwrap();
+        self.up.impair(&[], &[(name, delay_ms)]).unwrap();
     }
 
     pub fn status(&self) -> Value {
@@ -145,10 +129,9 @@ impl Cluster {
     }
 }
 
-fn up(mut program: Command, dir: &Path, options: &[&str]) -> (Process, ClusterFile) {
-    let up = Process::start(program.args(["up", "--dir"]).arg(dir).args(options));
-    let line = up.lines.recv_timeout(PATIENCE).expect("`loft up` never became ready");
-    assert!(line.starts_with("ready"), "{line}");
+fn up(mut program: Command, dir: &Path, options: &[&str]) -> (LocalCluster, ClusterFile) {
+    program.args(["up", "--dir"]).arg(dir).args(options).stderr(Stdio::inherit());
+    let up = LocalCluster::start_as(&mut program, dir, PATIENCE).unwrap();
     (up, ClusterFile::read(&dir.join("cluster.json")).unwrap())
 }
 
@@ -158,10 +141,6 @@ impl Drop for Cluster {
             let status = loft().args(["status", "--cluster"]).arg(self.path()).output();
             eprintln!("{}", String::from_utf8_lossy(&status.map(|it| it.stdout).unwrap_or_default()));
             self.file.nodes.iter().for_each(|node| eprintln!("--- {}\n{}", node.name, self.log(&node.name)));
-        }
-        if let Ok(None) = self.up.child.try_wait() {
-            signal(self.up.child.id(), Signal::TERM);
-            _ = self.up.child.wait();
         }
     }
 }
