@@ -148,12 +148,17 @@ fn a_definition_that_has_not_arrived_is_not_accepted() {
     assert_eq!(layout.verdict_state(unsent), VerdictState::Unknown);
 }
 
+fn boxes(count: usize) -> Layout {
+    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, 1, &Request::Batch((0..count).map(create).collect()));
+    layout
+}
+
 #[test]
 fn long_loops_of_pending_and_accepted_links_name_the_last_in_order() {
     const BOXES: usize = 500;
-    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
-    let mut start = Layout::new();
-    edit(&mut start, 1, 1, &Request::Batch((0..BOXES).map(create).collect()));
+    let start = boxes(BOXES);
     for seed in 0..8 {
         let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), start.clone());
         let mut links: Vec<_> = (1..BOXES).map(|at| (at, at - 1)).collect();
@@ -194,9 +199,7 @@ fn assert_name_the_last(layout: &Layout, links: &[(usize, usize)], rejected: &[R
 #[test]
 fn so_do_those_through_many_newer_accepted_links_while_verdicts_are_in_flight() {
     const BOXES: usize = 400;
-    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
-    let mut start = Layout::new();
-    edit(&mut start, 1, 1, &Request::Batch((0..BOXES).map(create).collect()));
+    let start = boxes(BOXES);
     for seed in 0..8 {
         let (mut random, mut layout) = (ChaCha8Rng::seed_from_u64(seed), start.clone());
         let mut links: Vec<_> = (1..BOXES).map(|at| (at, at - 1)).collect();
@@ -228,9 +231,7 @@ fn so_do_those_through_many_newer_accepted_links_while_verdicts_are_in_flight() 
 #[test]
 fn links_that_are_displaced_ruled_on_and_removed_leave_what_a_fresh_load_would_choose() {
     const BOXES: usize = 120;
-    let create = |at| Request::Create { shape: format!("S{at}"), kind: "box".into(), values: vec![] };
-    let mut start = Layout::new();
-    edit(&mut start, 1, 1, &Request::Batch((0..BOXES).map(create).collect()));
+    let start = boxes(BOXES);
     for seed in 0..30 {
         let (mut random, mut layout, mut arbiter) =
             (ChaCha8Rng::seed_from_u64(seed), start.clone(), start.clone());

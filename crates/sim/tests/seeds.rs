@@ -55,11 +55,18 @@ const PATHS: &[&str] = &[
     "two edits had one timestamp",
 ];
 
-#[test]
-fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
-    let summary = run_many(0..SEEDS, &Options::default(), |_, _| {});
+/// Runs some seeds, none of which may break a promise.
+#[track_caller]
+fn passing(seeds: impl Iterator<Item = u64> + Send) -> loft_sim::Summary {
+    let summary = run_many(seeds, &Options::default(), |_, _| {});
     let failures: Vec<_> = summary.violations.iter().take(5).collect();
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    summary
+}
+
+#[test]
+fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
+    let summary = passing(0..SEEDS);
     for fault in fault_names() {
         assert!(summary.tally.times(Section::Fault, fault) > 0, "no seed had the fault: {fault}");
     }
@@ -85,9 +92,7 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
 
 #[test]
 fn changing_the_servers_during_the_storm_keeps_every_promise() {
-    let summary = run_many(FIRST_CHANGING_SEED..FIRST_CHANGING_SEED + 600, &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(FIRST_CHANGING_SEED..FIRST_CHANGING_SEED + 600);
     assert!(summary.tally.times(Section::Fault, "a server that was being removed died") > 0);
     assert!(summary.tally.times(Section::Check, "an added site saved an edit while cut off") > 0);
     for path in ["a change of servers ended in the storm", "stopped on being retired"] {
@@ -97,9 +102,7 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
 
 #[test]
 fn an_import_in_loads_is_all_or_nothing() {
-    let summary = run_many(FIRST_IMPORTING_SEED..FIRST_IMPORTING_SEED + 400, &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(FIRST_IMPORTING_SEED..FIRST_IMPORTING_SEED + 400);
     for path in ["an import was shown", "an import stopped half way", "an import lost to a sweeper"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
@@ -108,10 +111,7 @@ fn an_import_in_loads_is_all_or_nothing() {
 #[test]
 fn a_site_is_rebuilt_or_closed_and_seats_are_used_again_with_nothing_saved_lost() {
     let firsts = [loft_sim::FIRST_MISSING_SEED, loft_sim::FIRST_RESEATING_SEED];
-    let summary =
-        run_many(firsts.into_iter().flat_map(|first| first..first + 150), &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(firsts.into_iter().flat_map(|first| first..first + 150));
     assert!(summary.tally.times(Section::Check, "a site was rebuilt without most of its servers") > 50);
     for path in ["a missing server brought back saved edits", "a seat was used again"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
@@ -120,9 +120,7 @@ fn a_site_is_rebuilt_or_closed_and_seats_are_used_again_with_nothing_saved_lost(
 
 #[test]
 fn nothing_in_an_accepted_freeze_changes_unless_a_breach_is_reported() {
-    let summary = run_many(FIRST_FREEZING_SEED..FIRST_FREEZING_SEED + 400, &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(FIRST_FREEZING_SEED..FIRST_FREEZING_SEED + 400);
     for path in [
         "a freeze was breached",
         "a freeze kept a definition out",
@@ -137,9 +135,7 @@ fn nothing_in_an_accepted_freeze_changes_unless_a_breach_is_reported() {
 #[test]
 fn posts_end_as_the_model_says_through_faults_changes_and_forks() {
     let families = [0, FIRST_CHANGING_SEED, FIRST_FORKING_SEED].map(|it| it + FIRST_POSTING_SEED);
-    let summary = run_many(families.into_iter().flat_map(|it| it..it + 100), &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(families.into_iter().flat_map(|it| it..it + 100));
     for path in ["concurrent posts had one name", "a copy merged a patch", "a copy reloaded from a snapshot"]
     {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
@@ -150,9 +146,7 @@ fn posts_end_as_the_model_says_through_faults_changes_and_forks() {
 fn a_ring_or_a_line_of_sites_keeps_every_promise() {
     let kinds = [(FIRST_RING_SEED, 150), (FIRST_CHANGING_SEED + FIRST_RING_SEED, 50)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| first..first + count);
-    let summary = run_many(seeds, &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(seeds);
     for check in ["synced in a ring of five or more sites", "synced in a line of five or more sites"] {
         assert!(summary.tally.times(Section::Check, check) > 0, "{check}");
     }
@@ -162,9 +156,7 @@ fn a_ring_or_a_line_of_sites_keeps_every_promise() {
 fn copies_behind_relays_keep_every_promise() {
     let kinds = [(FIRST_RELAYED_SEED, 2_400), (FIRST_CHANGING_SEED + FIRST_RELAYED_SEED, 300)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| first..first + count);
-    let summary = run_many(seeds.filter(|&seed| has_relays(seed)), &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(seeds.filter(|&seed| has_relays(seed)));
     for fault in ["relay killed", "power cut at a relay", "relay paused"] {
         assert!(summary.tally.times(Section::Fault, fault) > 0, "no seed had the fault: {fault}");
     }
@@ -187,9 +179,7 @@ fn copies_behind_relays_keep_every_promise() {
 fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
     let kinds = [(FIRST_FORKING_SEED, 800), (FIRST_FORKING_SEED + FIRST_CHANGING_SEED, 100)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| (first + FIRST_RELAYED_SEED..).take(count));
-    let summary = run_many(seeds, &Options::default(), |_, _| {});
-    let failures: Vec<_> = summary.violations.iter().take(5).collect();
-    assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+    let summary = passing(seeds);
     for path in ["mended its layout", "recorded a fork", "a twin's edit was handed back"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
@@ -204,9 +194,7 @@ fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
 fn servers_that_rest_and_wake_keep_every_promise() {
     for (kind, count) in [(0, 300), (FIRST_CHANGING_SEED, 60), (FIRST_FORKING_SEED, 60)] {
         let first = kind + loft_sim::FIRST_RESTING_SEED;
-        let summary = run_many(first..first + count, &Options::default(), |_, _| {});
-        let failures: Vec<_> = summary.violations.iter().take(5).collect();
-        assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
+        let summary = passing(first..first + count);
         assert!(summary.tally.times(Section::Check, "woke and synced without a minority of every site") > 0);
     }
 }
@@ -277,13 +265,11 @@ fn a_definition_on_two_shapes_with_one_identity_is_refused() {
 #[test]
 fn seeds_with_thin_and_lossy_lines_keep_every_promise() {
     let seeds = (0..45).map(|seed| loft_sim::FIRST_THIN_SEED + seed + seed % 3 * FIRST_CHANGING_SEED);
-    let summary = run_many(seeds, &Options::default(), |_, _| {});
-    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+    passing(seeds);
 }
 
 #[test]
 fn seeds_that_blend_features_keep_every_promise() {
     let seeds = (0..120).map(|seed| loft_sim::FIRST_BLENDED_SEED + seed + seed % 4 * FIRST_CHANGING_SEED);
-    let summary = run_many(seeds, &Options::default(), |_, _| {});
-    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+    passing(seeds);
 }

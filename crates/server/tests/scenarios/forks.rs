@@ -584,15 +584,21 @@ fn a_clone_that_reloads_where_its_twin_came_first_goes_on_showing_its_own_saved_
     watch_the_mending(&mut cluster, twins[0]);
 }
 
+/// Server 0 is cut off with one twin, and has missed so much of the other that only a patch brings it.
+fn fork_by_a_patch() -> (Cluster, [usize; 2]) {
+    let (mut cluster, _, twins) = start(by_patches);
+    cluster.isolate(&[0]);
+    cluster.save(twins[0], create("West", 1));
+    cluster.save(twins[1], create("East", 2));
+    (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
+    cluster.run(2 * SECOND);
+    (cluster, twins)
+}
+
 #[test]
 fn so_does_one_whose_server_merges_a_patch_from_its_twins_side_whether_it_is_connected_or_comes_back() {
     for is_away in [false, true] {
-        let (mut cluster, _, twins) = start(by_patches);
-        cluster.isolate(&[0]);
-        cluster.save(twins[0], create("West", 1));
-        cluster.save(twins[1], create("East", 2));
-        (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
-        cluster.run(2 * SECOND);
+        let (mut cluster, twins) = fork_by_a_patch();
         if is_away {
             cluster.copies[twins[0]].connection = None;
         }
@@ -615,12 +621,7 @@ fn so_does_one_whose_server_merges_a_patch_from_its_twins_side_whether_it_is_con
 
 #[test]
 fn so_does_one_whose_server_restarts_with_such_a_patch_in_its_log() {
-    let (mut cluster, _, twins) = start(by_patches);
-    cluster.isolate(&[0]);
-    cluster.save(twins[0], create("West", 1));
-    cluster.save(twins[1], create("East", 2));
-    (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
-    cluster.run(2 * SECOND);
+    let (mut cluster, twins) = fork_by_a_patch();
     cluster.copies[twins[0]].connection = None;
     cluster.cut.clear();
     cluster.until("it is patched", |it| it.noticed(0, is_merge));
@@ -637,12 +638,7 @@ fn so_does_one_whose_server_restarts_with_such_a_patch_in_its_log() {
 #[test]
 #[should_panic(expected = "it lacks its own saved edit")]
 fn so_does_a_new_run_at_a_server_that_is_cut_off_again_before_it_has_mended() {
-    let (mut cluster, _, twins) = start(by_patches);
-    cluster.isolate(&[0]);
-    cluster.save(twins[0], create("West", 1));
-    cluster.save(twins[1], create("East", 2));
-    (0..20).for_each(|step| cluster.save(twins[1], set("B.x", step)));
-    cluster.run(2 * SECOND);
+    let (mut cluster, _) = fork_by_a_patch();
     cluster.cut.clear();
     cluster.until("it is patched", |it| it.noticed(0, is_merge));
     cluster.isolate(&[0]);
