@@ -2,13 +2,12 @@
 
 use bytes::Bytes;
 use loft_layout::Writer;
-use loft_wire::{Decoder, FeedItem, Last, MAX_MESSAGE_BYTES, ToCopy, ToServer, Unpacker, Vector};
+use loft_wire::{FeedItem, Last, MAX_MESSAGE_BYTES, ToCopy, ToServer, Vector};
 
 use crate::copy::joined;
-use crate::pair::Arrears;
 use crate::state::State;
 use crate::wait::{Phase, Wait};
-use crate::{Action, Config, Link};
+use crate::{Action, Config, Uplink};
 
 /// With no layout to keep current, or a snapshot on its way, leaving a busy server gains nothing.
 const LOADING_PATIENCE: u64 = 10;
@@ -40,17 +39,10 @@ impl<T: std::fmt::Display> From<T> for Failure {
     }
 }
 
-#[derive(Clone, Debug)]
-pub(crate) struct Connection {
-    pub(crate) link: Link,
-    pub(crate) node: usize,
-    pub(crate) dialled_us: u64,
-    /// What the copy took the server's time to be then.
-    pub(crate) dialled_time_us: u64,
-    pub(crate) phase: Phase,
-    pub(crate) arrears: Arrears,
-    /// Whether its node has another site save.
-    pub(crate) is_elsewhere: bool,
+pub(crate) type Connection = Uplink<Dialogue>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Dialogue {
     /// The writers that the hello named, each with its last saved edit as far as the server has said.
     pub(crate) writers: Vec<(Writer, Last)>,
     /// Whether it has asked for the sync that [parting](crate::twins) waits for.
@@ -61,13 +53,8 @@ pub(crate) struct Connection {
     pub(crate) marked: Option<(u64, [u8; 32])>,
     /// Acted on after the messages that came before it.
     pub(crate) failure: Option<Failure>,
-    /// When the server last got on with what the copy is waiting for.
-    pub(crate) progress_us: u64,
-    pub(crate) heard_us: u64,
     /// When it was first heard.
     pub(crate) answered_us: Option<u64>,
-    decoder: Decoder,
-    unpacker: Unpacker,
     inbox: Vec<ToCopy>,
     inbox_bytes: usize,
     largest_bytes: usize,
@@ -85,42 +72,22 @@ fn unpacked_bytes(item: &FeedItem) -> usize {
     }
 }
 
-impl Connection {
-    pub(crate) fn new(link: Link, node: usize, writers: &[Writer], now_us: u64, time_us: u64) -> Self {
-        Connection {
-            link,
-            node,
-            dialled_us: now_us,
-            dialled_time_us: time_us,
-            phase: Phase::Greeting,
-            arrears: Arrears::default(),
-            is_elsewhere: false,
-            writers: writers.iter().map(|&writer| (writer, Last::default())).collect(),
-            has_asked_to_part: false,
-            loads_stored: false,
-            marked: None,
-            failure: None,
-            progress_us: now_us,
-            heard_us: now_us,
-            answered_us: None,
-            decoder: Decoder::from_node(),
-            unpacker: Unpacker::default(),
-            inbox: Vec::new(),
-            inbox_bytes: 0,
-            largest_bytes: 0,
-            has_snapshot: false,
-            held_from: None,
-        }
+impl Dialogue {
+    pub(crate) fn new(writers: &[Writer], loads_stored: bool) -> Self {
+        let writers = writers.iter().map(|&writer| (writer, Last::default())).collect();
+        Self { writers, loads_stored, ..Self::default() }
     }
+}
 
+impl Connection {
     /// Whether the hello named this writer. The server takes edits from no other.
     pub(crate) fn names(&self, writer: Writer) -> bool {
-        self.writers.iter().any(|&(named, _)| named == writer)
+        self.own.writers.iter().any(|&(named, _)| named == writer)
     }
 
     /// Whether a snapshot is on its way.
     pub(crate) fn is_loading(&self) -> bool {
-        self.held_from.is_some()
+        self.own.held_from.is_some()
     }
 
     pub(crate) fn sends(&self, message: &ToServer) -> impl Iterator<Item = Action> + use<> {
@@ -144,22 +111,19 @@ impl Connection {
 
     /// Queues what a frame completes. Returns the server's time if the frame tells it.
     pub(crate) fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<u64>, Failure> {
-        (self.heard_us, self.answered_us) = (now_us, self.answered_us.or(Some(now_us)));
-        self.inbox_bytes += frame.len();
-        self.largest_bytes = self.largest_bytes.max(self.decoder.held_bytes());
+        self.own.answered_us.get_or_insert(now_us);
+        self.own.inbox_bytes += frame.len();
+        self.own.largest_bytes = self.own.largest_bytes.max(self.partial_bytes());
         // A patch counts both packed and unpacked.
-        if self.inbox_bytes.saturating_sub(2 * self.largest_bytes) > MAX_HELD_BYTES {
+        if self.own.inbox_bytes.saturating_sub(2 * self.own.largest_bytes) > MAX_HELD_BYTES {
             return Err("the server sent too much without letting the copy catch up".into());
         }
-        let Some(mut message) = self.decoder.push(frame)? else {
-            self.progress_us = now_us;
-            return Ok(None);
-        };
+        let Some(mut message) = self.hear(now_us, frame)? else { return Ok(None) };
         if let ToCopy::Packed(packed) = &message {
             // After a snapshot, the copy needs again what it has had from the other connection.
-            let had = if self.has_snapshot { &Vector::default() } else { self.arrears.owed() };
+            let had = if self.own.has_snapshot { &Vector::default() } else { self.arrears.owed() };
             let items = self.unpacker.unpack_beyond(packed, had)?;
-            self.inbox_bytes += items.iter().map(unpacked_bytes).sum::<usize>();
+            self.own.inbox_bytes += items.iter().map(unpacked_bytes).sum::<usize>();
             message = ToCopy::Feed(items);
         }
         let mut server_us = None;
@@ -169,45 +133,48 @@ impl Connection {
             }
             ToCopy::Welcome { time_us, .. } => {
                 server_us = Some(*time_us);
-                self.held_from = self.held_from.or(self.loads_stored.then_some(self.inbox.len() + 1));
+                self.own.held_from =
+                    self.own.held_from.or(self.own.loads_stored.then_some(self.own.inbox.len() + 1));
             }
             ToCopy::Heartbeat { time_us, .. } => server_us = Some(*time_us),
             ToCopy::Snapshot { .. } => {
-                (self.held_from, self.has_snapshot) = (self.held_from.or(Some(self.inbox.len())), true)
+                (self.own.held_from, self.own.has_snapshot) =
+                    (self.own.held_from.or(Some(self.own.inbox.len())), true)
             }
-            ToCopy::CaughtUp => self.held_from = None,
+            ToCopy::CaughtUp => self.own.held_from = None,
             _ => {}
         }
-        let live = self.phase == Phase::Live && self.held_from.is_none();
+        let live = self.phase == Phase::Live && self.own.held_from.is_none();
         if !live && !matches!(message, ToCopy::Heartbeat { .. }) {
             self.progress_us = now_us;
         }
-        self.inbox.push(message);
+        self.own.inbox.push(message);
         Ok(server_us)
     }
 
     /// Moves the messages that can be acted on to `messages`.
     pub(crate) fn take_messages(&mut self, messages: &mut Vec<ToCopy>) {
-        messages.extend(self.inbox.drain(..self.held_from.unwrap_or(self.inbox.len())));
-        (self.held_from, self.has_snapshot) = (self.held_from.map(|_| 0), self.held_from.is_some());
-        if !messages.is_empty() && self.held_from.is_none() {
-            self.inbox_bytes = 0;
+        messages.extend(self.own.inbox.drain(..self.own.held_from.unwrap_or(self.own.inbox.len())));
+        (self.own.held_from, self.own.has_snapshot) =
+            (self.own.held_from.map(|_| 0), self.own.held_from.is_some());
+        if !messages.is_empty() && self.own.held_from.is_none() {
+            self.own.inbox_bytes = 0;
         }
     }
 
     /// The feed items that wait, up to any snapshot.
     pub(crate) fn queued_feed(&self) -> impl Iterator<Item = &FeedItem> {
-        let before = self.inbox.iter().take_while(|message| !matches!(message, ToCopy::Snapshot { .. }));
+        let before = self.own.inbox.iter().take_while(|message| !matches!(message, ToCopy::Snapshot { .. }));
         before.flat_map(|message| if let ToCopy::Feed(items) = message { &items[..] } else { &[] })
     }
 
     /// Whether the waiting messages could take much longer than a frame to act on.
     pub(crate) fn is_heavy(&self, takes_marks: bool) -> bool {
-        let ready = &self.inbox[..self.held_from.unwrap_or(self.inbox.len())];
+        let ready = &self.own.inbox[..self.own.held_from.unwrap_or(self.own.inbox.len())];
         ready.iter().any(|message| match message {
             ToCopy::Snapshot { .. } => true,
             ToCopy::Mark { slice: None, .. } => takes_marks,
-            ToCopy::Feed(items) => self.inbox_bytes > HEAVY_BYTES || items.iter().any(FeedItem::is_patch),
+            ToCopy::Feed(items) => self.own.inbox_bytes > HEAVY_BYTES || items.iter().any(FeedItem::is_patch),
             _ => false,
         })
     }
@@ -220,21 +187,14 @@ impl Connection {
         state: &State,
         in_flight_bytes: usize,
     ) -> (u64, &'static str) {
-        let loading = !state.is_following() || self.held_from.is_some();
+        let loading = !state.is_following() || self.own.held_from.is_some();
         let patience = match (loading, self.phase) {
             (true, Phase::CatchingUp) => SNAPSHOT_PATIENCE.max(patience * LOADING_PATIENCE),
             (true, _) => patience * LOADING_PATIENCE,
             (false, _) => patience,
         };
         let phase = if loading && self.phase == Phase::Live { Phase::CatchingUp } else { self.phase };
-        let wait = Wait {
-            phase,
-            heard_us: self.heard_us,
-            progress_us: self.progress_us,
-            unsaved_bytes: in_flight_bytes,
-            slowness,
-            is_elsewhere: self.is_elsewhere,
-        };
+        let wait = Wait { phase, ..self.wait(in_flight_bytes, slowness) };
         wait.deadline(config.silence_us, config.stall_us, patience)
     }
 }

@@ -261,14 +261,14 @@ impl LocalCopy {
         match connection.receive(now_us, frame) {
             Ok(Some(server_us)) if is_first => self.clock.read(now_us, link, dialled_us, server_us),
             Ok(_) => {}
-            Err(failure) => connection.failure = Some(failure),
+            Err(failure) => connection.own.failure = Some(failure),
         }
     }
 
     /// Queues the end of a connection, or the failure to open it.
     pub fn handle_closed(&mut self, link: Link, cause: &str) {
         if let Some(connection) = self.working_connection(link) {
-            connection.failure = Some(cause.into());
+            connection.own.failure = Some(cause.into());
         }
     }
 
@@ -286,7 +286,7 @@ impl LocalCopy {
             Err(failure) => self.fail_over(now_us, failure),
             Ok(()) => {}
         }
-        if let Some(failure) = self.connection.as_mut().and_then(|it| it.failure.take()) {
+        if let Some(failure) = self.connection.as_mut().and_then(|it| it.own.failure.take()) {
             self.lose_first(now_us, failure);
         }
         self.tend_opening(now_us, self.online != Online::Yes);
@@ -447,7 +447,10 @@ impl LocalCopy {
     }
 
     fn working_connection(&mut self, link: Link) -> Option<&mut Connection> {
-        self.connection.iter_mut().chain(&mut self.second).find(|it| it.link == link && it.failure.is_none())
+        self.connection
+            .iter_mut()
+            .chain(&mut self.second)
+            .find(|it| it.link == link && it.own.failure.is_none())
     }
 }
 

@@ -50,6 +50,7 @@ mod stored;
 mod syncs;
 mod telling;
 mod twins;
+mod uplink;
 pub mod wait;
 mod waiting;
 
@@ -61,3 +62,4 @@ pub use loft_record::{Matter, Report, Side};
 pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store, set_aside_message};
 pub use stored::{Folded, Keep, Owner, StoredCopy};
 pub use telling::Memo;
+pub use uplink::Uplink;

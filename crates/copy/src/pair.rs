@@ -6,12 +6,15 @@
 use loft_wire::{FeedItem, HEARTBEAT_US, Position, Vector};
 use rand::Rng;
 
+use crate::wait::Phase;
+use crate::{Dialer, Uplink};
+
 /// A first connection that is this far behind the second changes places with it.
 const LATE_US: u64 = 20_000;
 /// So does one that has been silent for this much longer.
 const QUIETER_US: u64 = 2 * HEARTBEAT_US;
 /// A second connection that is silent, behind or not yet open for this long is given up.
-pub const SECOND_PATIENCE_US: u64 = 1_000_000;
+const SECOND_PATIENCE_US: u64 = 1_000_000;
 const FIRST_PAUSE_US: u64 = 20_000;
 const MAX_DOUBLINGS: u32 = 9;
 /// One that lasts this long makes up for all that failed before it.
@@ -83,15 +86,36 @@ impl Arrears {
     }
 }
 
-/// Whether a first connection serves so much worse than a live second that they should change places.
-pub fn is_outrun(now_us: u64, first: &Arrears, first_heard_us: u64, second_heard_us: u64) -> bool {
-    first.lag_us(now_us) >= LATE_US && now_us < second_heard_us + QUIETER_US
-        || second_heard_us >= first_heard_us + QUIETER_US
-}
+impl<Own> Uplink<Own> {
+    /// Whether this first connection serves so much worse than a live second that they should change places.
+    pub fn is_outrun_by(&self, second: &Self, now_us: u64) -> bool {
+        self.arrears.lag_us(now_us) >= LATE_US && now_us < second.heard_us + QUIETER_US
+            || second.heard_us >= self.heard_us + QUIETER_US
+    }
 
-/// When two connections have both been silent for so long that the second does better to try a third node.
-pub fn both_silent_us(first_heard_us: u64, second_heard_us: u64, patience: u64) -> u64 {
-    first_heard_us.max(second_heard_us) + QUIETER_US * patience
+    /// How patient to be with this first connection. If the second is no better, the trouble is likely to be at this end.
+    pub fn patience(&self, second: Option<&Self>, dialer: &Dialer) -> u64 {
+        let has_second = second.is_some_and(|it| it.phase == Phase::Live || it.dialled_us > self.heard_us);
+        dialer.patience() << u8::from(has_second)
+    }
+
+    /// When both will have been silent for so long that the second does better to try a third node, and the node to leave.
+    pub fn third_due(&self, second: Option<&Self>, dialer: &Dialer) -> Option<(u64, usize)> {
+        let second = second.filter(|it| it.phase == Phase::Live && dialer.has_third())?;
+        Some((self.heard_us.max(second.heard_us) + QUIETER_US * dialer.patience(), second.node))
+    }
+
+    /// Whether this second connection is to be given up.
+    pub fn is_hopeless(&self, now_us: u64, dialer: &Dialer) -> bool {
+        let since_us = if self.phase == Phase::Live { self.heard_us } else { self.progress_us };
+        now_us.saturating_sub(since_us).max(self.arrears.lag_us(now_us))
+            > SECOND_PATIENCE_US * dialer.patience()
+    }
+
+    /// Whether this second connection could be the first now.
+    pub fn can_take_over(&self, now_us: u64, silence_us: u64) -> bool {
+        self.phase == Phase::Live && now_us < self.heard_us + silence_us
+    }
 }
 
 /// When to open a second connection, and where not.

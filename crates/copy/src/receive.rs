@@ -136,7 +136,7 @@ impl LocalCopy {
             (ToCopy::Mark { .. }, Some(_)) => {}
             (ToCopy::Reached { writer, last }, Some(reload)) => {
                 reload.source.lasts.push((Writer::from_random(writer), last));
-                let named = self.connection().writers.iter_mut().filter(|(own, _)| own.get() == writer);
+                let named = self.connection().own.writers.iter_mut().filter(|(own, _)| own.get() == writer);
                 named.for_each(|(_, known)| _ = known.advance(last));
                 self.trial.hear(Writer::from_random(writer), last);
                 self.own.hear(Writer::from_random(writer), last.seq, last.time_us);
@@ -153,10 +153,10 @@ impl LocalCopy {
                 self.stranding = None;
                 let connection = self.connection();
                 connection.phase = Phase::CatchingUp;
-                connection.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| last.seq = seq);
+                connection.own.writers.iter_mut().zip(last_seqs).for_each(|((_, last), seq)| last.seq = seq);
                 let is_used =
                     |&(writer, last): &(Writer, Last)| writer == self.writer && last.seq > self.last_seq;
-                if self.connection.iter().flat_map(|it| &it.writers).any(is_used) {
+                if self.connection.iter().flat_map(|it| &it.own.writers).any(is_used) {
                     // Servers would take this run's edits for duplicates of an earlier run's, or of a twin's.
                     self.become_new_writer(now_us);
                 }
@@ -201,10 +201,10 @@ impl LocalCopy {
                 if slice.is_none() {
                     self.check_us = now_us.saturating_add(self.config.check_interval_us);
                 }
-                self.connection().marked = Some((id, self.layout.digest_of(slice)));
+                self.connection().own.marked = Some((id, self.layout.digest_of(slice)));
             }
             ToCopy::Digest { id, digest } => {
-                if let Some((_, own)) = self.connection().marked.take_if(|(marked, _)| *marked == id) {
+                if let Some((_, own)) = self.connection().own.marked.take_if(|(marked, _)| *marked == id) {
                     self.events.push_back(Event::Checked { matched: own == digest });
                     if own != digest {
                         return Err(self.state.become_stale(Staleness::Diverged));
@@ -283,7 +283,7 @@ impl LocalCopy {
             .map_err(|failure| self.state.become_stale(Staleness::BadPatch(failure)))?;
         self.has_retired = true;
         self.keep_item(now_us, item);
-        let writers = self.connection().writers.clone();
+        let writers = self.connection().own.writers.clone();
         let reached =
             writers.iter().try_for_each(|(it, _)| self.reach(now_us, *it, tally.writers.last(it.get())));
         self.events.push_back(Event::Patched);
@@ -306,7 +306,7 @@ impl LocalCopy {
         {
             return Err(self.state.become_stale(Staleness::OldSnapshot));
         }
-        let writers = self.connection().writers.clone();
+        let writers = self.connection().own.writers.clone();
         reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));
         self.needs = Vector::default();
         match reload {

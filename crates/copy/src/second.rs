@@ -6,7 +6,7 @@
 use loft_wire::{FeedItem, ToCopy, ToServer};
 
 use crate::connection::{Connection, Failure};
-use crate::pair::{Redial, SECOND_PATIENCE_US, both_silent_us, is_outrun};
+use crate::pair::Redial;
 use crate::twins::Parting;
 use crate::wait::Phase;
 use crate::{Action, Event, LocalCopy};
@@ -22,7 +22,7 @@ impl LocalCopy {
         }
         let Some(second) = &mut self.second else { return Ok(()) };
         second.take_messages(messages);
-        let mut is_sound = !second.is_loading() && second.failure.is_none();
+        let mut is_sound = !second.is_loading() && second.own.failure.is_none();
         for message in messages.drain(..) {
             let (Some(first), Some(second)) = (&mut self.connection, &mut self.second) else { break };
             match (second.phase, message) {
@@ -83,9 +83,7 @@ impl LocalCopy {
 
     /// When to try a third node, unless either connection is heard by then, and the node to leave for it.
     pub(crate) fn third_due(&self) -> Option<(u64, usize)> {
-        let (first, second) = (self.connection.as_ref()?, self.second.as_ref()?);
-        (second.phase == Phase::Live && self.dialer.has_third())
-            .then(|| (both_silent_us(first.heard_us, second.heard_us, self.dialer.patience()), second.node))
+        self.connection.as_ref()?.third_due(self.second.as_ref(), &self.dialer)
     }
 
     /// Opens or ends the second connection, or has it change places with the first.
@@ -119,8 +117,7 @@ impl LocalCopy {
             return;
         };
         let is_live = second.phase == Phase::Live;
-        let waited_us = now_us.saturating_sub(if is_live { second.heard_us } else { second.progress_us });
-        if waited_us.max(second.arrears.lag_us(now_us)) > SECOND_PATIENCE_US * self.dialer.patience() {
+        if second.is_hopeless(now_us, &self.dialer) {
             return self.give_up_second(now_us);
         }
         if !is_live || self.outbox.in_flight_bytes() > MAX_SPARE_BYTES || self.parting != Parting::No {
@@ -131,8 +128,7 @@ impl LocalCopy {
         let goes_back = is_better && has_served && self.has_live_second(now_us);
         if goes_back
             || self.wants_to_move
-            || is_outrun(now_us, &first.arrears, first.heard_us, second.heard_us)
-                && !(self.inbox.is_wanted() && self.syncs.is_repeated())
+            || first.is_outrun_by(second, now_us) && !(self.inbox.is_wanted() && self.syncs.is_repeated())
         {
             self.change_places(now_us);
         }
@@ -150,9 +146,7 @@ impl LocalCopy {
 
     pub(crate) fn has_live_second(&self, now_us: u64) -> bool {
         self.second.as_ref().is_some_and(|second| {
-            second.phase == Phase::Live
-                && second.failure.is_none()
-                && now_us < second.heard_us + self.config.silence_us
+            second.own.failure.is_none() && second.can_take_over(now_us, self.config.silence_us)
         })
     }
 

@@ -5,7 +5,7 @@
 use loft_layout::Writer;
 use loft_wire::{Dialled, Hello, LACKS_EDITS, MAX_HELLO_WRITERS, ToServer, Vector};
 
-use crate::connection::{Connection, Failure};
+use crate::connection::{Connection, Dialogue, Failure};
 use crate::copy::joined;
 use crate::twins::{PARTING_SYNC, Parting};
 use crate::wait::Phase;
@@ -16,17 +16,12 @@ const REFUSED_PAUSE_US: u64 = 5_000_000;
 
 impl LocalCopy {
     pub(crate) fn deadline(&self) -> Option<(u64, &'static str)> {
-        // If the second connection is no better, the trouble is likely to be at this end.
         let connection = self.connection.as_ref()?;
-        let has_second = self
-            .second
-            .as_ref()
-            .is_some_and(|it| it.phase == Phase::Live || it.dialled_us > connection.heard_us);
-        let patience = self.dialer.patience() << u8::from(has_second);
+        let patience = connection.patience(self.second.as_ref(), &self.dialer);
         let (limits, in_flight_bytes) = ((patience, self.dialer.slowness()), self.outbox.in_flight_bytes());
         let deadline = connection.deadline(&self.config, limits, &self.state, in_flight_bytes);
         // A node that has answered needs no allowance for distance or a snapshot, and another may have what it lacks.
-        let answered_us = connection.answered_us.filter(|_| connection.phase == Phase::Greeting);
+        let answered_us = connection.own.answered_us.filter(|_| connection.phase == Phase::Greeting);
         let lacking_us = answered_us
             .filter(|_| self.needs != Vector::default() || self.offered().is_some())
             .map(|since_us| since_us + self.config.stall_us * self.dialer.earned_patience());
@@ -65,9 +60,8 @@ impl LocalCopy {
         self.links += 1;
         let link = Link(self.links);
         self.actions.push_back(Action::Connect { link, server, hello: hello.encode() });
-        let mut connection = Connection::new(link, server, &writers, now_us, self.server_time(now_us));
-        connection.loads_stored = self.offered().is_some();
-        connection
+        let dialogue = Dialogue::new(&writers, self.offered().is_some());
+        Connection::new(link, server, now_us, self.server_time(now_us), dialogue)
     }
 
     /// The last part of [`advance`](Self::advance) alone: own edits go out, and what has arrived stays queued.
@@ -83,7 +77,7 @@ impl LocalCopy {
             connection.progress_us = now_us;
         }
         if self.parting == Parting::Waiting {
-            if !std::mem::replace(&mut connection.has_asked_to_part, true) {
+            if !std::mem::replace(&mut connection.own.has_asked_to_part, true) {
                 self.actions.extend(connection.sends(&ToServer::Sync { id: PARTING_SYNC }));
             }
             return;
@@ -127,7 +121,7 @@ impl LocalCopy {
 
     pub(crate) fn disconnect(&mut self, Failure { cause, permanent, .. }: Failure) {
         let Some(connection) = self.connection.take() else { return };
-        self.holdup.note(&cause, connection.answered_us.is_some());
+        self.holdup.note(&cause, connection.own.answered_us.is_some());
         self.close_second();
         self.wants_to_move = false;
         self.outbox.disconnect();

@@ -13,7 +13,7 @@ impl LocalCopy {
     pub fn has_patch_waiting(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| {
             connection.phase == Phase::Live
-                && connection.failure.is_none()
+                && connection.own.failure.is_none()
                 && connection.names(self.writer)
                 && connection.queued_feed().any(FeedItem::is_patch)
         })

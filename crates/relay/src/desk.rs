@@ -5,8 +5,8 @@ use loft_copy::Clock;
 use loft_server::serving::{Host, Limits, News, Vetted};
 use loft_wire::{Forked, Hello, Reading, Tally, ToServer, Vector, Writers};
 
-use crate::line::Line;
 use crate::readings::Readings;
+use crate::relay::Uplink;
 use crate::syncs::Syncs;
 use crate::unsaved::Unsaved;
 use crate::{Action, Config, CopyId, Link, Purpose, Status};
@@ -52,7 +52,7 @@ impl Desk {
     }
 
     /// Opens a connection, which the server will answer once it shows all that is visible here.
-    pub fn dial(&mut self, server: usize, purpose: Purpose, can_resume: bool, is_second: bool) -> Line {
+    pub fn dial(&mut self, server: usize, purpose: Purpose, can_resume: bool, is_second: bool) -> Uplink {
         let visible = self.compact_visible();
         let (have, needs) = if can_resume { (Some(visible), Vector::default()) } else { (None, visible) };
         let (secret, layout) = (self.config.secret.clone(), self.config.layout.clone());
@@ -70,12 +70,12 @@ impl Desk {
         self.links += 1;
         let link = Link(self.links);
         self.actions.push(Action::Connect { link, server, purpose, hello });
-        Line::new(link, self.now_us, self.time_us())
+        Uplink::new(link, server, self.now_us, self.time_us(), Default::default())
     }
 
-    pub fn say(&mut self, line: &Line, messages: impl IntoIterator<Item = ToServer>) {
+    pub fn say(&mut self, uplink: &Uplink, messages: impl IntoIterator<Item = ToServer>) {
         let frames = messages.into_iter().flat_map(|message| loft_wire::encode(&message));
-        self.actions.extend(frames.map(|frame| Action::Send { link: line.link, frame }));
+        self.actions.extend(frames.map(|frame| Action::Send { link: uplink.link, frame }));
     }
 }
 

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use loft_copy::wait::CATCH_UP_US;
 use loft_wire::{ToCopy, Vector};
 
-use crate::line::Line;
+use crate::relay::{Uplink, hear};
 
 /// A server that is making a snapshot goes on sending heartbeats.
 const SILENCE_US: u64 = 1_000_000;
 
 pub(crate) struct Fetch {
-    pub line: Line,
+    pub uplink: Uplink,
     pub frames: Vec<Bytes>,
     /// What the frames bring a copy to (compact).
     pub vector: Vector,
@@ -22,12 +22,12 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(line: Line) -> Self {
-        Self { line, frames: Vec::new(), vector: Vector::default(), mended_upto: 0, is_complete: false }
+    pub fn new(uplink: Uplink) -> Self {
+        Self { uplink, frames: Vec::new(), vector: Vector::default(), mended_upto: 0, is_complete: false }
     }
 
     pub fn receive(&mut self, now_us: u64, frame: &[u8]) -> Result<(), String> {
-        let Some(message) = self.line.receive(now_us, frame)? else { return Ok(()) };
+        let Some(message) = hear(&mut self.uplink, now_us, frame)? else { return Ok(()) };
         match &message {
             ToCopy::Snapshot { vector, mended_upto, .. } => {
                 (self.frames, self.vector, self.mended_upto) = (Vec::new(), vector.clone(), *mended_upto)
@@ -36,7 +36,7 @@ impl Fetch {
                 return Err("the server sent no snapshot".into());
             }
             ToCopy::Packed(packed) => {
-                for item in self.line.unpack(packed)? {
+                for item in self.uplink.unpacker.unpack(packed).map_err(|error| error.to_string())? {
                     item.advance(&mut self.vector);
                     if item.is_patch() {
                         self.mended_upto = 0;
@@ -53,7 +53,7 @@ impl Fetch {
     }
 
     pub fn is_overdue(&self, now_us: u64) -> bool {
-        now_us > self.line.progress_us + CATCH_UP_US
-            || !self.is_complete && now_us > self.line.heard_us + SILENCE_US
+        now_us > self.uplink.progress_us + CATCH_UP_US
+            || !self.is_complete && now_us > self.uplink.heard_us + SILENCE_US
     }
 }

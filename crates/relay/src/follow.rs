@@ -10,7 +10,7 @@ use loft_server::Entry;
 use loft_server::serving::LARGE_BATCH_BYTES;
 use loft_wire::{FeedItem, Page, Position, Tally, ToCopy, ToRelay};
 
-use crate::relay::{Relay, Uplink};
+use crate::relay::{Relay, Uplink, hear};
 use crate::{Action, Notice};
 
 /// A relay takes no edit that is early by its own time. So one that its server holds for longer than this shows that time
@@ -21,12 +21,12 @@ impl Relay {
     /// Acts on one frame of the feed's connection. An error ends that.
     pub(crate) fn receive(&mut self, uplink: &mut Uplink, frame: &[u8]) -> Result<(), String> {
         let (now_us, desk) = (self.desk.now_us, &mut self.desk);
-        let Some(message) = uplink.line.receive(now_us, frame)? else { return Ok(()) };
+        let Some(message) = hear(uplink, now_us, frame)? else { return Ok(()) };
         if let ToCopy::Welcome { time_us, .. } | ToCopy::Heartbeat { time_us, .. } = message {
-            desk.clock.read(now_us, uplink.line.link, uplink.line.dialled_time_us, time_us);
+            desk.clock.read(now_us, uplink.link, uplink.dialled_time_us, time_us);
         }
         if uplink.phase != Phase::Live && !matches!(message, ToCopy::Heartbeat { .. }) {
-            uplink.line.progress_us = now_us;
+            uplink.progress_us = now_us;
         }
         match (uplink.phase, message) {
             (_, ToCopy::Heartbeat { cut_off, .. }) => self.cut_off = cut_off,
@@ -42,16 +42,16 @@ impl Relay {
             }
             (_, ToCopy::Relay(ToRelay::Unmended(writers))) => {
                 self.audience.set_unmended(desk, &writers);
-                uplink.unmended = writers;
+                uplink.own.unmended = writers;
             }
-            (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => uplink.has_missing = has_missing,
+            (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => uplink.own.has_missing = has_missing,
             (_, ToCopy::Elsewhere(is_elsewhere)) => {
                 uplink.is_elsewhere = is_elsewhere;
                 self.audience.set_elsewhere(desk, true);
             }
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
-                let mut items = uplink.line.unpack(&packed)?;
+                let mut items = uplink.unpacker.unpack(&packed).map_err(|error| error.to_string())?;
                 if items.iter().any(FeedItem::is_patch) {
                     self.give_up_second();
                 }
@@ -69,15 +69,15 @@ impl Relay {
             (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
             (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),
             (_, ToCopy::Early { left_us, .. }) if left_us > MAX_LEAD_US => self.is_ahead_in_time = true,
-            (_, ToCopy::Early { .. }) => uplink.line.progress_us = now_us,
+            (_, ToCopy::Early { .. }) => uplink.progress_us = now_us,
             (_, ToCopy::Synced { id, mended_upto }) => self.synced(id, mended_upto),
             // Each server numbers its own marks, and a copy must not pair one's mark with another's digest.
             (_, ToCopy::Mark { id, slice }) if uplink.arrears.is_clear() => {
                 self.marks += 1;
-                uplink.marked = Some(id);
+                uplink.own.marked = Some(id);
                 self.audience.mark(desk, self.marks, slice);
             }
-            (_, ToCopy::Digest { id, digest }) if uplink.marked == Some(id) => {
+            (_, ToCopy::Digest { id, digest }) if uplink.own.marked == Some(id) => {
                 self.audience.digest(desk, self.marks, digest)
             }
             (_, ToCopy::Crowded) if desk.config.has_second => {

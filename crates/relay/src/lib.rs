@@ -24,7 +24,6 @@ mod desk;
 mod driver;
 mod fetch;
 mod follow;
-mod line;
 mod readings;
 mod relay;
 mod second;

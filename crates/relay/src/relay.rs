@@ -1,16 +1,15 @@
 //! The relay's interface, and the order in which it does its work.
 
 use loft_copy::Dialer;
-use loft_copy::pair::{Arrears, Redial};
-use loft_copy::wait::{Phase, Wait, time_to_save_us};
+use loft_copy::pair::Redial;
+use loft_copy::wait::{Phase, time_to_save_us};
 use loft_server::serving::{Audience, Host, Spread, Vetted};
-use loft_wire::{ErrorKind, FromRelay, Hello, Suspects, Tally, ToServer};
+use loft_wire::{ErrorKind, FromRelay, Hello, Suspects, Tally, ToCopy, ToServer};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::desk::Desk;
 use crate::fetch::Fetch;
-use crate::line::Line;
 use crate::unsaved::Unsaved;
 use crate::{Action, Config, CopyId, Link, Notice, Purpose, Status};
 
@@ -19,37 +18,24 @@ const UNEVENNESS: usize = 2;
 const LOAD_INTERVAL_US: u64 = 250_000;
 const FETCH_RETRY_US: u64 = 50_000;
 
-/// A connection that brings the feed.
-pub(crate) struct Uplink {
-    pub line: Line,
-    pub server: usize,
-    pub dialled_us: u64,
-    pub arrears: Arrears,
-    pub phase: Phase,
+/// A connection to a server.
+pub(crate) type Uplink = loft_copy::Uplink<ServerSays>;
+
+#[derive(Default)]
+pub(crate) struct ServerSays {
     /// The server's id for the last mark.
     pub marked: Option<u64>,
     /// The writers whose saved edits its server's layout may lack.
     pub unmended: Suspects,
     /// Whether its server says that another is missing.
     pub has_missing: bool,
-    /// Whether its server has another site save.
-    pub is_elsewhere: bool,
 }
 
-impl Uplink {
-    pub fn new(line: Line, server: usize) -> Self {
-        let (dialled_us, arrears) = (line.heard_us, Arrears::default());
-        Self {
-            line,
-            server,
-            dialled_us,
-            arrears,
-            phase: Phase::Greeting,
-            marked: None,
-            unmended: Suspects::new(),
-            has_missing: false,
-            is_elsewhere: false,
-        }
+/// The message that a frame completes. An error is why the connection must end.
+pub(crate) fn hear(uplink: &mut Uplink, now_us: u64, frame: &[u8]) -> Result<Option<ToCopy>, String> {
+    match uplink.hear(now_us, frame).map_err(|error| error.to_string())? {
+        Some(ToCopy::Error { message, .. }) => Err(message),
+        message => Ok(message),
     }
 }
 
@@ -161,12 +147,13 @@ impl Relay {
     pub fn handle_frame(&mut self, now_us: u64, link: Link, frame: &[u8]) {
         self.set_now(now_us);
         let mut outcome = Ok(());
-        if let Some(mut uplink) = self.uplink.take_if(|it| it.line.link == link) {
+        if let Some(mut uplink) = self.uplink.take_if(|it| it.link == link) {
             outcome = self.receive(&mut uplink, frame);
             self.uplink = Some(uplink);
-        } else if self.second.as_ref().is_some_and(|it| it.line.link == link) {
+        } else if self.second.as_ref().is_some_and(|it| it.link == link) {
             outcome = self.receive_second(frame);
-        } else if let Some(fetch) = self.fetch.as_mut().filter(|it| it.line.link == link && !it.is_complete) {
+        } else if let Some(fetch) = self.fetch.as_mut().filter(|it| it.uplink.link == link && !it.is_complete)
+        {
             outcome = fetch.receive(now_us, frame);
         }
         if let Err(cause) = outcome {
@@ -177,11 +164,11 @@ impl Relay {
     /// Takes the end of a connection to a server, or the failure to open it.
     pub fn handle_closed(&mut self, now_us: u64, link: Link, cause: &str) {
         self.set_now(now_us);
-        if self.uplink.as_ref().is_some_and(|it| it.line.link == link) {
+        if self.uplink.as_ref().is_some_and(|it| it.link == link) {
             self.leave_server(cause);
-        } else if self.second.as_ref().is_some_and(|it| it.line.link == link) {
+        } else if self.second.as_ref().is_some_and(|it| it.link == link) {
             self.give_up_second();
-        } else if self.fetch.as_ref().is_some_and(|it| it.line.link == link && !it.is_complete) {
+        } else if self.fetch.as_ref().is_some_and(|it| it.uplink.link == link && !it.is_complete) {
             self.abandon_fetch();
         }
     }
@@ -191,7 +178,7 @@ impl Relay {
     /// # Panics
     /// If there are none.
     pub fn set_servers(&mut self, servers: &[usize]) {
-        if self.second.as_ref().is_some_and(|it| !servers.contains(&it.server)) {
+        if self.second.as_ref().is_some_and(|it| !servers.contains(&it.node)) {
             self.close_second();
         }
         if !servers.contains(&self.dialer.server()) {
@@ -206,16 +193,16 @@ impl Relay {
         self.audience.poll_edits(&mut self.desk);
         self.poll_uplink();
         if let Some(uplink) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) {
-            self.audience.set_unmended(&mut self.desk, &uplink.unmended);
-            self.audience.set_missing(&mut self.desk, uplink.has_missing);
+            self.audience.set_unmended(&mut self.desk, &uplink.own.unmended);
+            self.audience.set_missing(&mut self.desk, uplink.own.has_missing);
             let is_elsewhere = uplink.is_elsewhere || self.second.as_ref().is_some_and(|it| it.is_elsewhere);
             self.audience.set_elsewhere(&mut self.desk, is_elsewhere);
         }
         self.finish_fetch();
         self.audience.poll(&mut self.desk);
-        if let Some(Uplink { line, phase: Phase::Live, .. }) = &self.uplink {
+        if let Some(uplink @ Uplink { phase: Phase::Live, .. }) = &self.uplink {
             let readings = self.desk.readings.take_unsent();
-            self.desk.say(line, readings);
+            self.desk.say(uplink, readings);
         }
         if self.desk.wants_snapshot && self.fetch.is_none() && self.is_live() && now_us >= self.next_fetch_us
         {
@@ -294,25 +281,10 @@ impl Relay {
 
     /// When to give up on the server, and what it will then have failed to do.
     fn deadline(&self) -> Option<(u64, &'static str)> {
-        let (Uplink { line, phase, is_elsewhere, .. }, config) = (self.uplink.as_ref()?, &self.desk.config);
-        let (heard_us, progress_us) = (line.heard_us, line.progress_us);
-        let (unsaved_bytes, slowness) = (self.desk.unsaved.size_bytes(), self.dialer.slowness());
-        let wait = Wait {
-            phase: *phase,
-            heard_us,
-            progress_us,
-            unsaved_bytes,
-            slowness,
-            is_elsewhere: *is_elsewhere,
-        };
-        // If the second connection is no better, the trouble is likely to be at this end.
-        let has_second =
-            self.second.as_ref().is_some_and(|it| it.phase == Phase::Live || it.dialled_us > heard_us);
-        Some(wait.deadline(
-            config.silence_us,
-            config.stall_us,
-            self.dialer.patience() << u8::from(has_second),
-        ))
+        let (uplink, config) = (self.uplink.as_ref()?, &self.desk.config);
+        let wait = uplink.wait(self.desk.unsaved.size_bytes(), self.dialer.slowness());
+        let patience = uplink.patience(self.second.as_ref(), &self.dialer);
+        Some(wait.deadline(config.silence_us, config.stall_us, patience))
     }
 
     fn poll_uplink(&mut self) {
@@ -322,24 +294,24 @@ impl Relay {
         if has_saved || desk.unsaved.len() == 0 {
             self.saved_us = now_us;
         }
-        if let Some(Uplink { line, arrears, phase: Phase::Live, .. }) = &mut self.uplink {
+        if let Some(uplink @ Uplink { phase: Phase::Live, .. }) = &mut self.uplink {
             (self.served_us, self.problem) = (now_us, None);
             if has_saved || desk.unsaved.len() == 0 {
                 self.dialer.succeed(now_us);
             }
             if has_saved || !desk.unsaved.is_in_flight() {
-                line.progress_us = now_us;
+                uplink.progress_us = now_us;
             }
-            let edits = desk.unsaved.take_unsent(false, arrears);
+            let edits = desk.unsaved.take_unsent(false, &uplink.arrears);
             let sync = desk.syncs.take_due().map(|id| ToServer::Sync { id });
             let load = (now_us >= self.next_load_us).then(|| {
                 self.next_load_us = now_us + LOAD_INTERVAL_US;
                 ToServer::Relay(FromRelay::Load { copies: self.audience.count() })
             });
-            desk.say(line, edits.into_iter().chain(sync).chain(load.clone()));
-            if let Some(Uplink { line, arrears, phase: Phase::Live, .. }) = &self.second {
-                let spares = desk.unsaved.take_unsent(true, arrears);
-                desk.say(line, spares.into_iter().chain(load));
+            desk.say(uplink, edits.into_iter().chain(sync).chain(load.clone()));
+            if let Some(uplink @ Uplink { phase: Phase::Live, .. }) = &self.second {
+                let spares = desk.unsaved.take_unsent(true, &uplink.arrears);
+                desk.say(uplink, spares.into_iter().chain(load));
             }
         }
         if let Some((deadline_us, cause)) = self.deadline()
@@ -353,8 +325,7 @@ impl Relay {
                 (self.desk.tally, self.audience, self.has_feed) =
                     (Tally::default(), Audience::default(), false);
             }
-            let line = self.desk.dial(self.dialer.server(), Purpose::Feed, self.has_feed, false);
-            self.uplink = Some(Uplink::new(line, self.dialer.server()));
+            self.uplink = Some(self.desk.dial(self.dialer.server(), Purpose::Feed, self.has_feed, false));
         }
     }
 
@@ -362,19 +333,15 @@ impl Relay {
     pub(crate) fn leave_server(&mut self, cause: &str) {
         let Some(uplink) = self.uplink.take() else { return };
         let left = Notice::Left(self.dialer.server(), cause.into());
-        self.desk.actions.extend([Action::HangUp(uplink.line.link), Action::Notice(left)]);
+        self.desk.actions.extend([Action::HangUp(uplink.link), Action::Notice(left)]);
         self.desk.unsaved.disconnect();
         self.desk.syncs.disconnect();
         self.desk.readings.disconnect();
         self.abandon_fetch();
         (self.last_cause, self.loads) = (cause.into(), None);
         let (now_us, silence_us) = (self.desk.now_us, self.desk.config.silence_us);
-        if self
-            .second
-            .as_ref()
-            .is_some_and(|it| it.phase == Phase::Live && now_us < it.line.heard_us + silence_us)
-        {
-            self.redial.fail(now_us, uplink.server, uplink.dialled_us, &mut self.random);
+        if self.second.as_ref().is_some_and(|it| it.can_take_over(now_us, silence_us)) {
+            self.redial.fail(now_us, uplink.node, uplink.dialled_us, &mut self.random);
             return self.change_places();
         }
         self.close_second();
@@ -386,7 +353,7 @@ impl Relay {
     fn finish_fetch(&mut self) {
         let desk = &mut self.desk;
         if let Some(fetch) = self.fetch.take_if(|it| it.is_complete && desk.visible().covers(&it.vector)) {
-            desk.actions.push(Action::HangUp(fetch.line.link));
+            desk.actions.push(Action::HangUp(fetch.uplink.link));
             desk.counts.snapshots_fetched += 1;
             self.audience.snapshot_made(desk, desk.expand(&fetch.vector), fetch.mended_upto, fetch.frames);
         }
@@ -394,7 +361,7 @@ impl Relay {
 
     fn abandon_fetch(&mut self) {
         if let Some(fetch) = self.fetch.take() {
-            self.desk.actions.push(Action::HangUp(fetch.line.link));
+            self.desk.actions.push(Action::HangUp(fetch.uplink.link));
             self.next_fetch_us = self.desk.now_us + FETCH_RETRY_US;
             self.audience.snapshot_failed(&mut self.desk);
         }

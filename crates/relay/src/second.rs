@@ -1,10 +1,10 @@
 //! The relay's second connection, to another server. It works as [a copy's](loft_copy::pair) does.
 
-use loft_copy::pair::{Redial, SECOND_PATIENCE_US, both_silent_us, is_outrun};
+use loft_copy::pair::Redial;
 use loft_copy::wait::Phase;
 use loft_wire::{FeedItem, ToCopy, ToRelay, ToServer};
 
-use crate::relay::{Relay, Uplink};
+use crate::relay::{Relay, hear};
 use crate::{Action, Notice, Purpose};
 
 const NOT_FOR_A_SECOND: &str = "the server sent what only the first connection may bring";
@@ -14,7 +14,7 @@ impl Relay {
     pub(crate) fn receive_second(&mut self, frame: &[u8]) -> Result<(), String> {
         let now_us = self.desk.now_us;
         let (Some(first), Some(second)) = (&mut self.uplink, &mut self.second) else { return Ok(()) };
-        let Some(message) = second.line.receive(now_us, frame)? else { return Ok(()) };
+        let Some(message) = hear(second, now_us, frame)? else { return Ok(()) };
         match (second.phase, message) {
             (Phase::Greeting, ToCopy::Welcome { .. }) => second.phase = Phase::CatchingUp,
             (Phase::CatchingUp, ToCopy::CaughtUp) => {
@@ -22,7 +22,7 @@ impl Relay {
                 self.desk.counts.connections += 1;
             }
             (_, ToCopy::Packed(packed)) => {
-                let mut items = second.line.unpack(&packed)?;
+                let mut items = second.unpacker.unpack(&packed).map_err(|error| error.to_string())?;
                 if items.iter().any(FeedItem::is_patch) {
                     return Err(NOT_FOR_A_SECOND.into());
                 }
@@ -34,8 +34,8 @@ impl Relay {
                 }
             }
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
-            (_, ToCopy::Relay(ToRelay::Unmended(writers))) => second.unmended = writers,
-            (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => second.has_missing = has_missing,
+            (_, ToCopy::Relay(ToRelay::Unmended(writers))) => second.own.unmended = writers,
+            (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => second.own.has_missing = has_missing,
             (_, ToCopy::Elsewhere(is_elsewhere)) => {
                 second.is_elsewhere = is_elsewhere;
                 self.audience.set_elsewhere(&mut self.desk, true);
@@ -52,11 +52,9 @@ impl Relay {
     /// Opens or ends the second connection, or has it change places with the first.
     pub(crate) fn tend_second(&mut self) {
         let now_us = self.desk.now_us;
-        if let (Some(first), Some(second @ Uplink { phase: Phase::Live, .. })) = (&self.uplink, &self.second)
-            && self.dialer.has_third()
-            && now_us >= both_silent_us(first.line.heard_us, second.line.heard_us, self.dialer.patience())
-        {
-            self.redial = Redial::avoiding(second.server);
+        let third_due = self.uplink.as_ref().and_then(|it| it.third_due(self.second.as_ref(), &self.dialer));
+        if let Some((_, silent)) = third_due.filter(|&(due_us, _)| now_us >= due_us) {
+            self.redial = Redial::avoiding(silent);
             self.close_second();
         }
         let Some(first) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) else { return };
@@ -65,19 +63,16 @@ impl Relay {
                 && now_us >= self.redial.at_us
                 && let Some(server) = self.dialer.second(self.redial.avoid, &mut self.random)
             {
-                self.second = Some(Uplink::new(self.desk.dial(server, Purpose::Feed, true, true), server));
+                self.second = Some(self.desk.dial(server, Purpose::Feed, true, true));
                 self.desk.unsaved.rewind_spares();
             }
             return;
         };
-        let is_live = second.phase == Phase::Live;
-        let waited_us = now_us - if is_live { second.line.heard_us } else { second.line.progress_us };
-        if waited_us.max(second.arrears.lag_us(now_us)) > SECOND_PATIENCE_US * self.dialer.patience() {
+        if second.is_hopeless(now_us, &self.dialer) {
             self.give_up_second();
-        } else if is_live
+        } else if second.phase == Phase::Live
             && self.desk.unsaved.has_spares()
-            && (self.wants_to_move
-                || is_outrun(now_us, &first.arrears, first.line.heard_us, second.line.heard_us))
+            && (self.wants_to_move || first.is_outrun_by(second, now_us))
         {
             self.change_places();
         }
@@ -86,28 +81,28 @@ impl Relay {
     pub(crate) fn change_places(&mut self) {
         std::mem::swap(&mut self.uplink, &mut self.second);
         for (uplink, second) in [(&self.uplink, false), (&self.second, true)] {
-            uplink.iter().for_each(|it| self.desk.say(&it.line, [ToServer::Become { second }]));
+            uplink.iter().for_each(|it| self.desk.say(it, [ToServer::Become { second }]));
         }
         self.desk.unsaved.disconnect();
         self.desk.syncs.disconnect();
         self.desk.readings.disconnect();
         self.wants_to_move = false;
         let first = self.uplink.as_mut().expect("the second connection was live");
-        (first.line.progress_us, first.marked) = (self.desk.now_us, None);
-        self.dialer.adopt(first.server, &mut self.random);
+        (first.progress_us, first.own.marked) = (self.desk.now_us, None);
+        self.dialer.adopt(first.node, &mut self.random);
         self.desk.counts.connections += 1;
-        self.desk.actions.push(Action::Notice(Notice::Connected(first.server)));
+        self.desk.actions.push(Action::Notice(Notice::Connected(first.node)));
     }
 
     pub(crate) fn give_up_second(&mut self) {
         if let Some(second) = &self.second {
-            self.redial.fail(self.desk.now_us, second.server, second.dialled_us, &mut self.random);
+            self.redial.fail(self.desk.now_us, second.node, second.dialled_us, &mut self.random);
             self.wants_to_move = false;
         }
         self.close_second();
     }
 
     pub(crate) fn close_second(&mut self) {
-        self.desk.actions.extend(self.second.take().map(|second| Action::HangUp(second.line.link)));
+        self.desk.actions.extend(self.second.take().map(|second| Action::HangUp(second.link)));
     }
 }

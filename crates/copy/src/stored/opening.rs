@@ -73,7 +73,7 @@ impl LocalCopy {
 
     /// When to stop waiting for a node that has not answered.
     pub(crate) fn opening_timer(&self) -> Option<u64> {
-        let is_answered = self.connection.as_ref().is_some_and(|it| it.answered_us.is_some());
+        let is_answered = self.connection.as_ref().is_some_and(|it| it.own.answered_us.is_some());
         let opening = self.state.stored().filter(|_| !is_answered && self.keeper.is_some())?;
         Some(opening.unserved_us + PATIENCE_US)
     }

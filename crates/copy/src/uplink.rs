@@ -1,0 +1,76 @@
+//! A copy's or a relay's connection to a node: how far it has come, when it was heard, and putting its messages together.
+
+use loft_wire::{Decoder, ToCopy, Unpacker, WireError};
+
+use crate::Link;
+use crate::pair::Arrears;
+use crate::wait::{Phase, Wait};
+
+/// One connection. [`pair`](crate::pair) has the rules for two of them.
+#[derive(Clone, Debug)]
+pub struct Uplink<Own> {
+    /// Its name for the driver.
+    pub link: Link,
+    /// The driver's index of the node.
+    pub node: usize,
+    /// When it was dialled.
+    pub dialled_us: u64,
+    /// What the node's time was taken to be then.
+    pub dialled_time_us: u64,
+    /// How far it has come.
+    pub phase: Phase,
+    /// What the other connection has brought before it.
+    pub arrears: Arrears,
+    /// Whether its node has another site save.
+    pub is_elsewhere: bool,
+    /// When the node was last heard.
+    pub heard_us: u64,
+    /// When the node last got on with what is awaited.
+    pub progress_us: u64,
+    /// For its packed feed.
+    pub unpacker: Unpacker,
+    decoder: Decoder,
+    /// What only a copy, or only a relay, keeps of it.
+    pub own: Own,
+}
+
+impl<Own> Uplink<Own> {
+    /// One that is being dialled now.
+    pub fn new(link: Link, node: usize, now_us: u64, dialled_time_us: u64, own: Own) -> Self {
+        Self {
+            link,
+            node,
+            dialled_us: now_us,
+            dialled_time_us,
+            phase: Phase::Greeting,
+            arrears: Arrears::default(),
+            is_elsewhere: false,
+            heard_us: now_us,
+            progress_us: now_us,
+            unpacker: Unpacker::default(),
+            decoder: Decoder::from_node(),
+            own,
+        }
+    }
+
+    /// The message that a frame completes.
+    pub fn hear(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<ToCopy>, WireError> {
+        self.heard_us = now_us;
+        let message = self.decoder.push(frame)?;
+        if message.is_none() {
+            self.progress_us = now_us;
+        }
+        Ok(message)
+    }
+
+    /// The size of the message that is on its way, so far.
+    pub(crate) fn partial_bytes(&self) -> usize {
+        self.decoder.held_bytes()
+    }
+
+    /// What its time limits go by.
+    pub fn wait(&self, unsaved_bytes: usize, slowness: u64) -> Wait {
+        let Self { phase, heard_us, progress_us, is_elsewhere, .. } = *self;
+        Wait { phase, heard_us, progress_us, unsaved_bytes, slowness, is_elsewhere }
+    }
+}
