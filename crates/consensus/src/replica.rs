@@ -230,6 +230,15 @@ impl Replica {
     }
 
     fn record(&mut self, change: Change) {
+        let (before, after) = (self.header(), &change.header);
+        assert!(
+            after.term >= before.term && after.commit >= before.commit,
+            "{after:?} goes back on {before:?}"
+        );
+        assert!(
+            change.tail.as_ref().is_none_or(|(kept, _)| *kept >= self.delivered),
+            "a delivered entry is replaced"
+        );
         self.outbox.persist(change.record());
         self.node.mut_store().apply(change);
     }
@@ -265,6 +274,7 @@ impl Replica {
             self.record(Change { base, tail, ..self.next_change() });
         }
         for entry in ready.take_committed_entries() {
+            assert_eq!(entry.index, self.delivered + 1, "entries are delivered out of turn");
             self.delivered = entry.index;
             if !entry.data.is_empty() {
                 self.outbox.push(Output::Committed { index: entry.index, data: entry.data });

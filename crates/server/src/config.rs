@@ -114,6 +114,8 @@ pub struct Config {
 
     /// Whether to give a [`Notice::Visible`](crate::Notice::Visible) for every batch and ruling.
     pub observe: bool,
+    /// Whether each poll also asserts the invariants that take whole vectors to check. Debug builds and the simulator do.
+    pub asserts_vectors: bool,
     /// A deliberate fault.
     #[cfg(feature = "planted")]
     pub planted: Option<Planted>,
@@ -225,6 +227,7 @@ impl Config {
             history_growth_bytes: 0,
             disk_margin_bytes: 64 << 20,
             observe: false,
+            asserts_vectors: cfg!(debug_assertions),
             #[cfg(feature = "planted")]
             planted: None,
         }

@@ -34,6 +34,7 @@ struct Target {
     offer: Vector,
 }
 
+#[derive(Clone)]
 pub(crate) struct Join {
     /// When it was first asked, since reading the folder may have taken any time.
     started_us: Option<u64>,

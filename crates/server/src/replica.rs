@@ -75,6 +75,10 @@ impl Replica {
         &self.held
     }
 
+    pub fn saved(&self) -> &Vector {
+        &self.saved
+    }
+
     pub fn visible(&self) -> &Vector {
         &self.ledger.vector
     }

@@ -259,7 +259,7 @@ impl Settlement {
 
     /// The last ruling in its own trailing copy, or in one that it is taking over.
     fn furthest_ruling(&self) -> u64 {
-        self.place().done.rulings.max(self.progress.incoming_rulings)
+        self.progress.incoming_rulings.into_iter().fold(self.place().done.rulings, u64::max)
     }
 
     /// Asks for a trailing copy in place of the items that this one needs, if that is better.

@@ -28,7 +28,7 @@ const REPLAYED_SHARE: u64 = 64;
 const VOLUMES_IN_A_SEGMENT: u64 = 4;
 /// However fast the log grows, it takes only one part in so many of the room before that is measured again.
 const UNMEASURED_SHARE: u64 = 32;
-/// A server may begin a cut and then take over a peer's copy. Until then it keeps its checkpoint's volumes, the cut's, and the peer's.
+/// At worst, overdue edits make a server keep its checkpoint's volumes and a cut's while it takes over a peer's.
 const SETS_OF_VOLUMES: u64 = 3;
 
 /// A place in the log.
@@ -39,6 +39,19 @@ pub(crate) struct Mark {
     pub before: Vector,
     /// How much was written before it, from some fixed point.
     pub written_bytes: u64,
+}
+
+/// How much room the disk has while settlement waits. What goes for one state goes for the later ones too.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(crate) enum Room {
+    #[default]
+    Ample,
+    /// Edits must be refused, so that it keeps the room to settle those that it has.
+    Short,
+    /// It is down to the room for the cut that ends the wait, however much other sites save until then.
+    Cramped,
+    /// What others save has gone on filling it since it ran short.
+    Full,
 }
 
 #[derive(Default)]
@@ -81,10 +94,9 @@ pub(crate) struct Shelf {
     measured_us: u64,
     unmeasured_until_bytes: u64,
     is_measuring: bool,
-    /// How much had been written when the disk ran out of room, while it is.
-    out_of_room_at: Option<u64>,
-    is_cramped: bool,
-    is_full: bool,
+    pub room: Room,
+    /// How much had been written when the disk last ran short.
+    short_at_bytes: u64,
 }
 
 impl Shelf {
@@ -273,26 +285,11 @@ impl Shelf {
         Some(first_kept)
     }
 
-    /// Whether edits must be refused, so that the disk keeps the room to settle those that it has.
-    pub fn is_out_of_room(&self) -> bool {
-        self.out_of_room_at.is_some()
-    }
-
-    /// Whether it is down to the room for the cut that ends the wait, however much other sites save until then.
-    pub fn is_cramped(&self) -> bool {
-        self.is_cramped
-    }
-
-    /// Whether it is, and what others save has gone on filling the disk since it ran out of room.
-    pub fn is_full(&self) -> bool {
-        self.is_full
-    }
-
     /// Has the disk's free space measured now and then.
     pub fn watch_room(&mut self, cx: &mut Context, settled: &Vector) {
         let is_held_up = self.is_held_up(cx, settled);
         if !is_held_up {
-            (self.out_of_room_at, self.is_cramped, self.is_full) = (None, false, false);
+            self.room = Room::Ample;
         }
         let is_due = self.capacity_bytes.is_none()
             || cx.since(self.measured_us) >= cx.config.silence_us
@@ -314,12 +311,20 @@ impl Shelf {
         let needed_bytes = self.reserve_bytes(cx) + sites * self.unsettled_bytes(settled);
         let room_bytes = free_bytes.saturating_sub(cx.config.disk_margin_bytes);
         self.unmeasured_until_bytes = self.written_bytes + room_bytes / UNMEASURED_SHARE;
-        let since = self.out_of_room_at.unwrap_or(self.written_bytes);
-        self.out_of_room_at = (room_bytes < needed_bytes).then_some(since);
+        if self.room == Room::Ample {
+            self.short_at_bytes = self.written_bytes;
+        }
         let volume_bytes = (SETS_OF_VOLUMES - 1) * self.share_of(cx, self.budget_bytes(cx));
         let cut_bytes = self.reserve_bytes(cx) + volume_bytes + cx.config.history_growth_bytes;
-        self.is_cramped = room_bytes < needed_bytes.min(cut_bytes);
-        self.is_full = self.is_cramped && self.written_bytes >= since + cx.config.segment_bytes;
+        self.room = if room_bytes >= needed_bytes {
+            Room::Ample
+        } else if room_bytes >= cut_bytes {
+            Room::Short
+        } else if self.written_bytes < self.short_at_bytes + cx.config.segment_bytes {
+            Room::Cramped
+        } else {
+            Room::Full
+        };
     }
 
     /// Whether the log is held up by what `settled` lacks.

@@ -176,6 +176,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         disk_budget_bytes: if hasty { dice.pick(&[4_000, 12_000, ROOMY_BYTES]) } else { ROOMY_BYTES },
         bulk_bytes: sizes.inline_bytes * 8 + 100,
         observe: true,
+        asserts_vectors: true,
         ..sizes
     }
 }

@@ -166,7 +166,8 @@ impl Store {
             })?;
             self.mark.write(end)
         })?;
-        self.handle.sizes().segments.insert(end.segment, end.offset);
+        let readable_bytes = self.handle.sizes().segments.insert(end.segment, end.offset);
+        assert_eq!(readable_bytes, Some(self.synced.offset), "readers see other than what is durable");
         self.synced = end;
         self.commit.clear();
         self.commit.shrink_to(KEPT_BUFFER_BYTES);
@@ -187,7 +188,9 @@ impl Store {
             })?;
             Ok(file)
         })?;
-        self.handle.sizes().segments.insert(segment, 0);
+        assert_eq!(lock(&self.handle.0.manifest).last_segment(), segment, "the manifest ends elsewhere");
+        let earlier = self.handle.sizes().segments.insert(segment, 0);
+        assert_eq!(earlier, None, "a segment's number is used twice");
         (self.synced, self.file_bytes) = (Position::start_of(segment), 0);
         Ok(segment)
     }

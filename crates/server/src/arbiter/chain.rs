@@ -77,7 +77,8 @@ fn is_ready(cx: &mut Context, data: &[u8]) -> bool {
 }
 
 pub(crate) enum Event {
-    Leading(bool),
+    /// This server has begun to lead, or has stopped.
+    LeadChanged,
     Committed {
         tag: Tag,
         item: Arc<Item>,
@@ -233,7 +234,7 @@ impl Chain {
                     self.head = if state.is_empty() { self.panel.head } else { stored::decode(&state)? };
                     self.committed.clear();
                 }
-                Output::Leading(leading) => events.push(Event::Leading(leading)),
+                Output::Leading(_) => events.push(Event::LeadChanged),
             }
         }
         Ok(events)

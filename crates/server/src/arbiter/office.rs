@@ -105,12 +105,11 @@ pub(crate) struct Office {
 }
 
 impl Office {
-    /// Opens the office with a docket that has been made ready, if every ruling so far is visible.
-    pub fn open(cx: &mut Context, chain: &Chain, docket: &mut Option<Docket>) -> Option<Self> {
-        let docket = docket.take_if(|_| cx.replica.ledger().rulings.count == chain.head().number)?;
+    /// Every ruling in the chain must be visible.
+    pub fn open(cx: &Context, chain: &Chain, docket: Docket) -> Self {
         let tag = docket.tag();
         let rulings = &cx.replica.ledger().rulings;
-        Some(Self {
+        Self {
             tag,
             docket,
             rulings: rulings.clone(),
@@ -130,7 +129,7 @@ impl Office {
             cut_number: 0,
             asked_us: None,
             ageing: Ageing::new(cx, rulings),
-        })
+        }
     }
 
     pub fn len(&self) -> usize {

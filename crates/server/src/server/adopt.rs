@@ -68,14 +68,8 @@ impl Server {
         }
         if next.panel.number > before.panel.number {
             let is_heir = self.chain.arbiter().and_then(|it| next.heir_of(it)) == Some(cx.config.me);
-            self.is_leading = false;
-            // Its judge's layout serves for the next term too, unless that is being rebuilt, which only an office does.
-            if let Some(office) = self
-                .office
-                .take_if(|it| is_heir && it.has_ended_with(next.panel.head) && it.docket.rebuild.is_none())
-            {
-                self.next_docket = Some(office.docket);
-                self.cx.notice(Notice::Arbiter(false));
+            if is_heir {
+                self.become_heir(next.panel.head);
             }
             self.leave_office();
             self.chain.dissolve();
@@ -108,8 +102,7 @@ impl Server {
     }
 
     fn dismiss(&mut self) {
-        self.failure = Some(RETIRED.into());
-        self.copies.close_all(&mut self.cx, RETIRED);
+        self.become_stopped(RETIRED.into());
         self.cx.notice(Notice::Dismissed);
     }
 }

@@ -45,7 +45,7 @@ impl Server {
             let id = cx.stream.run.rotate_left(48) ^ Forks::version(&register);
             (damage.asked, damage.next_request_us) = (Some(id), cx.now_us() + cx.config.request_timeout_us);
             let change = Change { id, writes: vec![forks.with(&register, time_us, &[])] };
-            match &mut self.office {
+            match self.tenure.office_mut() {
                 Some(office) => office.request(change),
                 None => send_to_arbiter(cx, self.chain.arbiter(), change),
             }

@@ -54,7 +54,7 @@ impl Server {
 
     fn with_rebuild(&mut self, purpose: Purpose, act: impl FnOnce(&mut Rebuild, &mut Context)) {
         let rebuild = match purpose {
-            Purpose::Judge => self.office.as_mut().and_then(|office| office.docket.rebuild.as_mut()),
+            Purpose::Judge => self.tenure.office_mut().and_then(|office| office.docket.rebuild.as_mut()),
             _ => self.audit.rebuild(),
         };
         if let Some(rebuild) = rebuild {
@@ -108,14 +108,14 @@ impl Server {
         let (time_us, cx) = (self.clock.date_us(&self.cx), &mut self.cx);
         let sources =
             &mut Sources { settlement: &self.settlement, shelf: &self.shelf, supply: &mut self.supply };
-        self.office.iter_mut().for_each(|office| office.tick(cx, sources));
+        self.tenure.office_mut().into_iter().for_each(|office| office.tick(cx, sources));
         self.errand.tick(cx, sources);
         let was_open = cx.replica.ledger().doubts.is_open;
         let change = self.audit.tick(cx, sources, time_us);
         if was_open && !cx.replica.ledger().doubts.is_open {
             self.shelf.outdate();
         }
-        match (change, &mut self.office) {
+        match (change, self.tenure.office_mut()) {
             (None, _) => {}
             (Some(change), Some(office)) => office.request(change),
             (Some(change), None) => send_to_arbiter(cx, self.chain.arbiter(), change),

@@ -6,9 +6,11 @@ use loft_consensus::Consensus;
 use loft_wire::Vector;
 
 use super::Server;
+use super::phase::Phase;
 use crate::arbiter::Office;
 use crate::item::BySource;
 use crate::ledger::Reach;
+use crate::shelf::Room;
 use crate::{Forks, Register, Role, Roster, Stage, Status};
 
 const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need: end its wait, or add space";
@@ -16,7 +18,7 @@ const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need:
 impl Server {
     /// Whether it makes the rulings now.
     pub fn is_arbiter(&self) -> bool {
-        self.office.is_some()
+        self.tenure.office().is_some()
     }
 
     /// Whether it takes copies and their edits now.
@@ -78,16 +80,16 @@ impl Server {
 
     /// Its role, its vectors, and how far behind it and settlement are.
     pub fn status(&self) -> Status {
-        let (cx, consensus) = (&self.cx, self.chain.consensus().filter(|_| self.failure.is_none()));
+        let (cx, consensus) = (&self.cx, self.chain.consensus().filter(|_| !self.phase.is_stopped()));
         let (ledger, problem) = (cx.replica.ledger(), self.problem());
         let mut known = ledger.vector.clone();
         cx.peers.iter().for_each(|peer| known.join(&peer.visible));
         Status {
-            role: match (&self.failure, &self.join, &self.office) {
-                (Some(_), _, _) => Role::Failed,
+            role: match self.phase {
+                Phase::Stopped(_) => Role::Failed,
                 _ if self.is_resting() => Role::Resting,
-                (_, Some(_), _) => Role::CatchingUp,
-                (_, _, Some(_)) => Role::Arbiter,
+                Phase::CatchingUp(_) => Role::CatchingUp,
+                _ if self.is_arbiter() => Role::Arbiter,
                 _ => Role::Member,
             },
             serving: problem.is_none(),
@@ -97,7 +99,7 @@ impl Server {
             arbiter: consensus.and(self.known_arbiter()),
             voting: consensus.is_some_and(Consensus::is_voting),
             roster: cx.config.roster.version,
-            awaited: self.office.as_ref().and(self.steward.awaited().cloned()),
+            awaited: self.tenure.office().and(self.steward.awaited().cloned()),
             reachable: cx.linked().collect(),
             lines: cx.line_statuses(),
             routed: cx.reachable().filter(|&peer| !self.go_betweens(peer).is_empty()).collect(),
@@ -147,7 +149,7 @@ impl Server {
             ("copies", self.copies.len()),
             ("index marks", self.shelf.index_len()),
             ("rulings in the consensus log", self.chain.len()),
-            ("rulings in flight", self.office.as_ref().map_or(0, Office::len)),
+            ("rulings in flight", self.tenure.office().map_or(0, Office::len)),
             ("unreleased cuts", self.cx.replica.ledger().rulings.unreleased.len()),
             ("transfers", self.cx.transfers.len()),
             ("backlog bytes", self.cx.backlog_bytes),
@@ -169,8 +171,11 @@ impl Server {
         let cx = &self.cx;
         let is_cut_off = !has_proxy && !cx.can_save_at(cx.config.site());
         let is = |stage| cx.stage(cx.config.me) == stage;
-        (self.failure.clone())
-            .or_else(|| is(Stage::Retired).then(|| super::adopt::RETIRED.into()))
+        if let Phase::Stopped(cause) = &self.phase {
+            return Some(cause.clone());
+        }
+        is(Stage::Retired)
+            .then(|| super::adopt::RETIRED.into())
             .or_else(|| {
                 (is(Stage::Withdrawn) || is(Stage::Missing) || cx.config.roster.is_closing(cx.config.site()))
                     .then(|| "the server is being taken out of the cluster".into())
@@ -179,11 +184,10 @@ impl Server {
             .or_else(|| cx.mismatch())
             .or_else(|| cx.is_hung.then(|| "the server's disk has stopped answering".into()))
             .or_else(|| cx.is_full.then(|| OUT_OF_ROOM.into()))
-            .or_else(|| {
-                self.join
-                    .as_ref()
-                    .or(self.probation.as_ref().filter(|it| it.is_alone))
-                    .map(|join| join.problem(cx))
+            .or_else(|| match &self.phase {
+                Phase::CatchingUp(join) => Some(join.problem(cx)),
+                Phase::OnProbation(join) if join.is_alone => Some(join.problem(cx)),
+                _ => None,
             })
             .or_else(|| is(Stage::Joining).then(|| "the server has caught up, and is being added".into()))
             .or_else(|| {
@@ -198,14 +202,14 @@ impl Server {
                 (!self.clock.is_sure())
                     .then(|| "the server or its neighbour has paused, and is asking the time".into())
             })
-            .or_else(|| self.shelf.is_out_of_room().then(|| OUT_OF_ROOM.into()))
+            .or_else(|| (self.shelf.room >= Room::Short).then(|| OUT_OF_ROOM.into()))
     }
 
     /// What settlement waits for.
     fn awaits(&self) -> Option<String> {
         let cx = &self.cx;
         let silent = cx.names(cx.config.expected_peers().filter(|&peer| !cx.reaches(peer)));
-        if self.office.as_ref().is_some_and(|office| office.docket.is_stuck(cx)) {
+        if self.tenure.office().is_some_and(|office| office.docket.is_stuck(cx)) {
             let cure = match silent.is_empty() {
                 true => "if the disks that had them are lost for good,".into(),
                 false => format!(

@@ -6,13 +6,16 @@ mod fetching;
 mod files;
 mod forks;
 mod inspect;
+mod invariants;
 mod patches;
+mod phase;
 mod poll;
 mod reports;
 mod rest;
 mod room;
 mod standing;
 mod tempo;
+mod tenure;
 mod whole;
 
 use std::collections::BTreeMap;
@@ -22,8 +25,10 @@ use loft_consensus::Disk;
 use loft_wire::{Hello, ToServer, Vector};
 
 pub use self::forks::MAX_REPLAYED_US;
+use self::phase::Phase;
 pub use self::rest::Bookmark;
-use crate::arbiter::{Chain, Docket, Marks, Office};
+use self::tenure::Tenure;
+use crate::arbiter::{Chain, Marks};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::copies::{Copies, Feed};
@@ -46,10 +51,9 @@ use crate::{CopyId, Done, Notice, Now, PeerMessage};
 pub struct Server {
     cx: Context,
     clock: Clock,
-    /// Until it has caught up.
-    join: Option<Join>,
-    /// From then until it is a witness.
-    probation: Option<Join>,
+    phase: Phase,
+    tenure: Tenure,
+    high_water: invariants::HighWater,
     runs: Runs,
     chase: standing::Chase,
     /// How far its data folder could be trusted when this run began.
@@ -58,8 +62,6 @@ pub struct Server {
     register_version: u64,
     /// That roster while it waits to be adopted, and a number of rulings that has it.
     next_roster: Option<(Membership, u64)>,
-    /// Why it has stopped.
-    failure: Option<String>,
     copies: Copies,
     /// From its first tick on, if it may rest.
     rest: Option<rest::Rest>,
@@ -75,10 +77,6 @@ pub struct Server {
     forks_version: u64,
     chain: Chain,
     marks: Marks,
-    is_leading: bool,
-    office: Option<Office>,
-    /// That of the office which it stands for.
-    next_docket: Option<Docket>,
     terms_of_office: u64,
     steward: Steward,
     files: BTreeMap<FileKind, Mending>,
@@ -126,14 +124,14 @@ impl Server {
         copies.recorded(&mut cx, &mut progress);
         Self {
             clock: Clock::new(&cx),
-            join: Some(Join::new(&cx, disk == Disk::Kept)),
-            probation: None,
+            phase: Phase::CatchingUp(Join::new(&cx, disk == Disk::Kept)),
+            tenure: Tenure::Follower,
+            high_water: Default::default(),
             runs,
             chase: Default::default(),
             disk,
             register_version: 0,
             next_roster: None,
-            failure: None,
             copies,
             rest: None,
             embargo: None,
@@ -147,9 +145,6 @@ impl Server {
             forks_version: Forks::version(&cx.replica.ledger().rulings.register),
             chain: Chain::new(consensus),
             marks: Marks::default(),
-            is_leading: false,
-            office: None,
-            next_docket: None,
             terms_of_office: 0,
             steward: Steward::default(),
             files: BTreeMap::new(),
@@ -218,7 +213,9 @@ impl Server {
 
     /// Takes an administrator's word that it may catch up from however few folders are left.
     pub fn handle_refill(&mut self) {
-        self.join.iter_mut().for_each(|join| join.may_refill = true);
+        if let Phase::CatchingUp(join) = &mut self.phase {
+            join.may_refill = true;
+        }
     }
 
     /// Notes that messages to `peer` can flow again, so that lost ones are made up for at once.
@@ -232,7 +229,7 @@ impl Server {
 
     /// Takes a message from the server of index `from`.
     pub fn handle_peer(&mut self, now: Now, from: usize, message: PeerMessage) {
-        if self.failure.is_none() && !self.is_resting() {
+        if !self.phase.is_stopped() && !self.is_resting() {
             self.clock.watch(&mut self.cx, now);
             self.take_message(from, message, true);
         }
@@ -292,10 +289,10 @@ impl Server {
             Message::Piece(piece) => cx.take_piece(from, piece),
             Message::Receipt(receipt) => cx.take_receipt(from, receipt),
             Message::AskCut { vector, time_us } => {
-                self.office.iter_mut().for_each(|office| office.ask_cut(cx, &vector, time_us))
+                self.tenure.office_mut().into_iter().for_each(|office| office.ask_cut(cx, &vector, time_us))
             }
             Message::Change(change) => {
-                if let Some(office) = &mut self.office {
+                if let Some(office) = self.tenure.office_mut() {
                     office.request(change);
                 }
             }
@@ -314,7 +311,7 @@ impl Server {
         self.clock.watch(&mut self.cx, now);
         self.cx.backlog_bytes -= done.size_bytes;
         for finished in done.results {
-            if self.failure.is_none() && (!self.is_resting() || matches!(finished, Finished::Failed(_))) {
+            if !self.phase.is_stopped() && (!self.is_resting() || matches!(finished, Finished::Failed(_))) {
                 self.take_finished(finished);
             }
         }
@@ -359,7 +356,7 @@ impl Server {
                 self.with_docket(|docket, cx| docket.cloned(cx, seating, layout))
             }
             Finished::Judged { tag, judgement } => {
-                if let Some(office) = self.office.as_mut().filter(|office| office.tag == tag) {
+                if let Some(office) = self.tenure.office_mut().filter(|office| office.tag == tag) {
                     office.judged(judgement);
                 }
             }
@@ -391,14 +388,6 @@ impl Server {
         if let Some(first_kept) = synced.first_kept() {
             cx.work(ArchiveTask::Trim { first_kept });
         }
-    }
-
-    /// Stops for good. Nothing more is acknowledged, and peers take the silence for a crash.
-    fn fail(&mut self, cause: String) {
-        self.cx.notice(Notice::Failed(cause.clone()));
-        let problem = format!("the server has stopped: {cause}");
-        self.copies.close_all(&mut self.cx, &problem);
-        self.failure = Some(problem);
     }
 
     fn is_peer(&self, server: usize) -> bool {

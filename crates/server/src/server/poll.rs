@@ -5,47 +5,45 @@
 
 use std::sync::Arc;
 
-use loft_consensus::Disk;
 use loft_roster::Stage;
 use loft_wire::{Position, Vector};
 
 use super::Server;
 use super::tempo::Tempo;
-use crate::arbiter::{Docket, Event, Office, Tag};
-use crate::clock::Clock;
+use crate::arbiter::Event;
 use crate::context::Context;
 use crate::item::{BySource, Item, Source};
-use crate::message::{Message, Standing};
+use crate::message::Message;
 use crate::refill::lacks_past;
 use crate::stored::Logged;
-use crate::workers::{Condition, JudgeTask, LiveTask};
+use crate::workers::LiveTask;
 use crate::{Action, FileKind, Notice, Now};
 
 impl Server {
     /// Acts on the inputs since the last call and on the time, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Vec<Action> {
         self.clock.watch(&mut self.cx, now);
-        if self.failure.is_none()
+        if !self.phase.is_stopped()
             && !self.is_resting()
             && let Err(cause) = self.advance()
         {
             self.fail(cause);
         }
-        if self.failure.is_none() {
+        if !self.phase.is_stopped() {
             self.stop_if_retired();
             self.close();
         }
         self.apply_embargo();
+        self.assert_invariants();
         self.cx.actions.drain(..).collect()
     }
 
     /// When to poll next if no input comes first, on the monotonic clock.
     pub fn next_deadline_us(&self) -> u64 {
-        let hearing_us = self.office.as_ref().and_then(|office| office.deadline_us(&self.cx));
-        match self.failure {
-            Some(_) => u64::MAX,
-            None if self.is_resting() => u64::MAX,
-            None => {
+        let hearing_us = self.tenure.office().and_then(|office| office.deadline_us(&self.cx));
+        match self.phase.is_stopped() || self.is_resting() {
+            true => u64::MAX,
+            false => {
                 [self.copies.deadline_us(), self.cx.handouts.deadline_us(self.cx.config.beat), hearing_us]
                     .into_iter()
                     .flatten()
@@ -70,13 +68,7 @@ impl Server {
                 self.take_message(from, push, true);
             }
         }
-        if self
-            .join
-            .as_mut()
-            .is_some_and(|join| join.is_done(&self.cx) && Clock::is_set(&self.cx, join.waited_us(&self.cx)))
-        {
-            self.become_member()?;
-        }
+        self.become_member()?;
         self.drain_chain()?;
         self.chain.deliver(&mut self.cx);
         self.copies.poll_intake(&mut self.cx);
@@ -108,24 +100,6 @@ impl Server {
         self.write_log();
         if is_tick {
             self.tick_rest();
-        }
-        Ok(())
-    }
-
-    fn become_member(&mut self) -> Result<(), String> {
-        if self.cx.standing != Standing::Sound {
-            self.disk = Disk::Suspect;
-        }
-        self.take_seat()?;
-        self.runs.catch_up(&mut self.cx);
-        self.probation = self.join.take();
-        self.cx.standing = Standing::Member;
-        self.log.condition = Some(Condition::CaughtUp);
-        self.cx.arbiter_known_us = self.cx.now_us();
-        self.reported_us = None;
-        self.clock.resume(&self.cx);
-        if !self.probation.as_ref().is_some_and(|join| join.is_alone) {
-            self.cx.notice(Notice::Serving);
         }
         Ok(())
     }
@@ -214,14 +188,13 @@ impl Server {
 
     fn drain_chain(&mut self) -> Result<(), String> {
         for event in self.chain.drain(&mut self.cx, &mut self.log)? {
-            let own_tag = self.office.as_ref().map(|office| office.tag);
+            let own_tag = self.tenure.office().map(|office| office.tag);
             match event {
-                Event::Leading(is_leading) => {
-                    self.is_leading = is_leading;
-                    self.leave_office();
-                }
+                Event::LeadChanged => self.leave_office(),
                 Event::Committed { tag, item } if Some(tag) == own_tag => {
-                    if let Some(trailing) = self.office.as_mut().and_then(|it| it.take_rebased(item.seq())) {
+                    if let Some(trailing) =
+                        self.tenure.office_mut().and_then(|it| it.take_rebased(item.seq()))
+                    {
                         self.settlement.install(&mut self.cx, None, trailing);
                     }
                     // Batches here will depend on it at once, so it must not reach the site after they do.
@@ -249,38 +222,10 @@ impl Server {
         Ok(())
     }
 
-    /// Gives an input to the docket of the office that it holds, or stands for.
-    pub(super) fn with_docket(&mut self, input: impl FnOnce(&mut Docket, &mut Context)) {
-        let docket = self.office.as_mut().map(|office| &mut office.docket).or(self.next_docket.as_mut());
-        if let Some(docket) = docket {
-            input(docket, &mut self.cx);
-        }
-    }
-
-    pub(super) fn leave_office(&mut self) {
-        if self.office.take().is_some() {
-            self.cx.work(JudgeTask::Seat(None));
-            self.cx.notice(Notice::Arbiter(false));
-        }
-    }
-
     fn arbitrate(&mut self) {
-        // The judge's layout is cloned while the votes come in.
-        if !self.chain.consensus().is_some_and(|it| it.is_backed()) {
-            self.next_docket.take().into_iter().for_each(|_| self.cx.work(JudgeTask::Seat(None)));
-        } else if self.office.is_none() && self.next_docket.is_none() {
-            let tag = Tag { stream: self.cx.stream, term: self.terms_of_office };
-            self.terms_of_office += 1;
-            self.next_docket = Some(Docket::new(&mut self.cx, tag));
-        }
-        if self.is_leading && self.office.is_none() {
-            self.office = Office::open(&mut self.cx, &self.chain, &mut self.next_docket);
-            if self.office.is_some() {
-                self.cx.notice(Notice::Arbiter(true));
-            }
-        }
+        self.follow_election();
         let changes = self.requests.poll(&mut self.cx, self.chain.arbiter());
-        if let Some(office) = &mut self.office {
+        if let Some(office) = self.tenure.office_mut() {
             changes.into_iter().for_each(|change| office.request(change));
             let retention = self.shelf.retention(&self.cx);
             office.poll(&mut self.cx, &mut self.chain, &self.marks, &self.settlement, retention);
@@ -297,7 +242,7 @@ impl Server {
         if let Some(problem) = self.refusal() {
             self.copies.close_all(&mut self.cx, &problem);
         }
-        let whole = self.office.as_ref().and_then(|_| self.whole().ok());
+        let whole = self.tenure.office().and_then(|_| self.whole().ok());
         let cx = &mut self.cx;
         if self.chain.arbiter().is_some() || self.chain.consensus().is_none() {
             cx.arbiter_known_us = cx.now_us();
@@ -305,7 +250,7 @@ impl Server {
         self.copies.tick(cx, self.clock.time_us(cx), cx.is_cut_off(), &self.settlement);
         for time_us in self.copies.wanted_cuts(cx) {
             let vector = cx.replica.ledger().compact(cx.replica.visible());
-            match (&mut self.office, self.chain.arbiter()) {
+            match (self.tenure.office_mut(), self.chain.arbiter()) {
                 (Some(office), _) => office.ask_cut(cx, &vector, time_us),
                 (None, Some(arbiter)) if arbiter != cx.config.me => {
                     cx.send(arbiter, Message::AskCut { vector, time_us })
@@ -320,7 +265,7 @@ impl Server {
                 mending.tick(cx, &self.clock);
             }
         }
-        if let Some(office) = &mut self.office {
+        if let Some(office) = self.tenure.office_mut() {
             self.steward.tick(cx, office, whole, &self.settlement.place().done);
         }
         self.supply.expire(cx);

@@ -3,6 +3,7 @@
 use loft_wire::StreamId;
 
 use super::Server;
+use super::phase::Phase;
 use super::tempo::Tempo;
 use crate::line::Way;
 use crate::message::{Message, Report};
@@ -133,7 +134,7 @@ impl Server {
         if report.is_alert && !self.askers.contains(&from) {
             self.askers.push(from);
         }
-        if let (Some(join), Some((seen_run, seen))) = (&mut self.join, &report.seen)
+        if let (Phase::CatchingUp(join), Some((seen_run, seen))) = (&mut self.phase, &report.seen)
             && !self.runs.has_made_up_for(*seen_run)
             && join.is_contradicted_by(cx, from, seen)
         {

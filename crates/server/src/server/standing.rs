@@ -1,6 +1,7 @@
 //! When a server's word counts, and when it steps aside for one that can do better.
 
 use super::Server;
+use super::phase::Phase;
 use crate::context::Context;
 
 /// A disk hangs once one call to it has taken this many silences.
@@ -58,20 +59,15 @@ impl Server {
     }
 
     pub(super) fn tick_standing(&mut self) {
+        self.become_witness();
         let cx = &mut self.cx;
-        if let Some(join) = self.probation.take_if(|join| join.is_vouched_for(cx)) {
-            if join.is_alone {
-                cx.notice(crate::Notice::Serving);
-            }
-            (cx.is_witness, self.reported_us) = (true, None);
-        }
         if cx.is_member() {
             self.chase.tick(cx, self.settlement.place().done.rulings);
         }
         let is_fit = self.chase.is_abreast(cx);
         self.chain.with(|consensus| consensus.set_fit(is_fit));
         let is_late =
-            self.office.is_some() && self.chase.lag_us(cx) >= OUTRUN_SILENCES * cx.config.silence_us;
+            self.tenure.office().is_some() && self.chase.lag_us(cx) >= OUTRUN_SILENCES * cx.config.silence_us;
         if is_late || cx.cannot_log() && !cx.config.roster.present().eq([cx.config.me]) {
             self.chain.with(|consensus| consensus.make_way());
         }
@@ -107,7 +103,7 @@ impl Server {
         let silent =
             cx.names(cx.config.expected_peers().filter(|&peer| cx.config.is_near(peer) && !cx.reaches(peer)));
         let or_replace = if self.hears_of_arbiter() { ", or replace it" } else { "" };
-        (self.probation.is_some() && is_needed && !silent.is_empty()).then(|| {
+        (matches!(self.phase, Phase::OnProbation(_)) && is_needed && !silent.is_empty()).then(|| {
             format!(
                 "sync and settlement wait for {silent}, without which this server cannot tell that its disk lost \
                  nothing before it started: start it, if need be on an empty folder{or_replace}"

@@ -119,7 +119,7 @@ impl Server {
             || cx.lacks_past
             || self.settlement.is_stuck()
             || self.copies.has_syncs()
-            || self.office.as_ref().is_some_and(|office| office.is_ending())
+            || self.tenure.office().is_some_and(|office| office.is_ending())
             || self.gaps.has_old_debt(cx)
             || cx.config.peers().any(is_half_linked)
     }

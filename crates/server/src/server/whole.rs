@@ -10,7 +10,7 @@ impl Server {
     /// The number of rulings as of which it is whole, or what it has yet to do.
     pub(super) fn whole(&self) -> Result<u64, String> {
         let cx = &self.cx;
-        if self.join.is_some() {
+        if !self.cx.is_member() {
             return Err("copy the layout".into());
         }
         if self.settlement.lacks_past(cx, &self.shelf) {

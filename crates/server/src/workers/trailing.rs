@@ -83,8 +83,8 @@ pub(crate) struct Progress {
     /// What the cut in hand is waiting for. Without one, the next ruling is awaited.
     pub need: Option<Need>,
     pub past: Past,
-    /// The last ruling in a copy that waits for its volumes, or 0.
-    pub incoming_rulings: u64,
+    /// The last ruling in a copy that waits for its volumes.
+    pub incoming_rulings: Option<u64>,
     /// The peer whose copy has just been taken over.
     pub lender: Option<usize>,
     /// The time up to which the record has what the edits in `place` came to.
@@ -187,7 +187,7 @@ impl Settler {
     pub fn progress(&self) -> Progress {
         let is_waiting = self.cutting.as_ref().is_some_and(|cutting| cutting.queues.is_empty());
         let past = self.library.past(&self.trailing, is_waiting);
-        let incoming_rulings = self.incoming.as_ref().map_or(0, |(_, loan)| loan.rulings());
+        let incoming_rulings = self.incoming.as_ref().map(|(_, loan)| loan.rulings());
         Progress {
             place: self.place.clone(),
             bound_us: self.trailing.bound(),
