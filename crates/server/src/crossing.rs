@@ -68,22 +68,21 @@ impl Context {
             Some((place(self.config.me)? + senders.len() - first) % senders.len())
         };
         let paths = Vec::from_iter(small.iter().map(|item| path(item).unwrap_or(0)));
-        for site in (0..self.config.roster.sites.len()).filter(|&site| site != own) {
-            for peer in self.opposites_at(site) {
-                for (item, &path) in small.iter().zip(&paths) {
-                    if path < self.degree(peer).paths && !item.is_in(&self.peers[peer].accepted) {
-                        self.bundle_item(peer, item);
-                    }
+        let far_sites = (0..self.config.roster.sites.len()).filter(|&site| site != own);
+        let opposites = Vec::from_iter(far_sites.flat_map(|site| self.opposites_at(site)));
+        for &peer in &opposites {
+            for (item, &path) in small.iter().zip(&paths) {
+                if path < self.degree(peer).paths && !item.is_in(&self.peers[peer].accepted) {
+                    self.bundle_item(peer, item);
                 }
-                self.dispatch(peer);
             }
         }
+        self.dispatch(opposites);
     }
 
     /// This server's next turn, if a batch may be waiting for it.
     pub fn awaited_turn_us(&self) -> Option<u64> {
-        (self.lines.turn_us > self.now_us() && !self.replica.pending().is_empty())
-            .then_some(self.lines.turn_us)
+        self.lines.turn_us().filter(|&turn_us| turn_us > self.now_us() && !self.replica.pending().is_empty())
     }
 
     /// Hands items that have come from another site to the rest of this one, unless they have come before.

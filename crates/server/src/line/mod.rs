@@ -49,8 +49,8 @@ pub(crate) struct Lines {
     ends: Vec<Ends>,
     /// The servers for which something waits.
     waiting: BTreeSet<usize>,
-    /// When this server may next [dispatch](Context::dispatch) its site's batches.
-    pub turn_us: u64,
+    /// Those that the last [dispatch](Context::dispatch) went to.
+    dispatched: Vec<usize>,
     /// By site.
     thrifts: Vec<Thrift>,
     sent_bytes: Vec<u64>,
@@ -69,6 +69,11 @@ impl Lines {
         self.ends.resize_with(roster.seats.len().max(self.ends.len()), Ends::default);
         self.thrifts.resize_with(roster.sites.len().max(self.thrifts.len()), Thrift::default);
         self.sent_bytes.resize(self.thrifts.len(), 0);
+    }
+
+    /// When the site's batches may next leave this server: as soon as any of their links is due a bundle.
+    pub fn turn_us(&self) -> Option<u64> {
+        self.dispatched.iter().map(|&peer| self.ends[peer].outgoing.next_us).min()
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
@@ -218,16 +223,15 @@ impl Context {
             .for_each(|to| self.send_bundle(to));
     }
 
-    /// Sends the items that wait for a peer now, since copies are about to be shown them. A full line is not hurried.
-    pub fn dispatch(&mut self, to: usize) {
-        if !self.lines.thrifts[self.site_of(to)].is_sparing()
-            && self.lines.ends[to].outgoing.items.unsent_bytes() > 0
-        {
-            self.send_bundle(to);
-            if self.lines.turn_us <= self.now_us() {
-                self.lines.turn_us = self.lines.ends[to].outgoing.next_us;
+    /// Sends the items that wait for these peers now, since copies are about to be shown them. A full line is not hurried.
+    pub fn dispatch(&mut self, mut peers: Vec<usize>) {
+        peers.retain(|&to| !self.lines.thrifts[self.site_of(to)].is_sparing());
+        for &to in &peers {
+            if self.lines.ends[to].outgoing.items.unsent_bytes() > 0 {
+                self.send_bundle(to);
             }
         }
+        self.lines.dispatched = peers;
     }
 
     fn send_bundle(&mut self, to: usize) {

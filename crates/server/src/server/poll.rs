@@ -138,7 +138,7 @@ impl Server {
         }
         let is_own =
             |item: &Item| matches!(item, Item::Batch(it) if cx.config.is_near(it.stream.server.into()));
-        let is_turn = cx.now_us() >= cx.lines.turn_us;
+        let is_turn = cx.awaited_turn_us().is_none();
         let may_show =
             |item: &Item| !is_bound || if is_own(item) { is_turn } else { item.is_in(&site_holds) };
         let promoted = cx.replica.promote(may_show);
