@@ -24,6 +24,9 @@ depend on it. It sends the bundle early.
 In virtual time (`loft-sim delays --copies 96 --seconds 3 calm`), p99 to the last copy went from 51.1 to 50.6 ms, and a line from 1.30 to 1.35 Mbit/s. With processes at a load of 40 on 32 cores, six pairs of runs,
 and about 1,000 edits a second at one site, the median save took 0.3 to 2.3 ms longer.
 
+Two things went wrong. A batch first waited for the busiest of its links, which at 500 edits a second held it back from the others. And the early bundles made the backlog on a line that falls to 0.3 Mbit/s
+last 27 s, not 23 (means of six rates near the peak, by TCP). Sparing a line on trial changed nothing, so the harm is done before the first receipt. Neighbours' items now stop after half as long without one: 23 s again.
+
 **Still open.** A site that dies while it is cut off, while its line is full, or during a large edit's transfer. Waiting for a full line would make saving as slow as that line. A server can also die
 in the instant between handing a bundle to its socket's task and the write, but then all three must.
 

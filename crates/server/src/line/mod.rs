@@ -199,8 +199,8 @@ impl Context {
         let share = if item.source() == Source::Stream(self.stream) { OWN_SHARE } else { 1 };
         let (now_us, thrift) = (self.now_us(), &self.lines.thrifts[self.site_of(to)]);
         let out = &mut self.lines.ends[to].outgoing;
-        let is_choked =
-            out.gauge.awaited_us(now_us) > thrift.last.round_trip_us + self.config.silence_us * 3 / 4;
+        let patience_us = share as u64 * self.config.silence_us * 3 / 8;
+        let is_choked = out.gauge.awaited_us(now_us) > thrift.last.round_trip_us + patience_us;
         if out.gauge.unanswered_bytes < share * thrift.window_bytes && !is_choked {
             out.items.add(now_us, item);
             self.await_bundle(to);
