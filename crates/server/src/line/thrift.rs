@@ -131,10 +131,8 @@ impl Thrift {
         let is_past = |mark: usize| {
             is_standing && queue_us > QUEUE_US[mark] || sample.loss_percent > Some(LOSS_PERCENT[mark])
         };
-        let is_failing = self.is_on_trial(now_us)
-            && is_standing
-            && queue_us > CLEAR_US
-            && sample.queue_us > TRIAL_QUEUE_US;
+        let has_risen_past = |mark_us: u64| is_standing && queue_us > CLEAR_US && sample.queue_us > mark_us;
+        let is_crowded = is_past(0) || has_risen_past(QUEUE_US[0]);
         let is_patient = now_us
             < self.busy_us.max(self.changed_us) + self.patience_us[self.degree] + neighbours.before * TURN_US
             || self.degree < neighbours.highest_degree;
@@ -144,12 +142,15 @@ impl Thrift {
             && (self.is_on_trial(now_us) || now_us >= self.changed_us + DRAIN_US)
         {
             self.tighten(now_us, LAST);
-        } else if (is_past(0) || is_failing) && self.degree < LAST - 1 {
+        } else if is_crowded && self.degree < LAST - 1 {
             // A queue grows by the share that the line cannot carry, and a degree saves about a quarter.
             let quarters = 4 * sample.queue_us.saturating_sub(before.queue_us)
                 / sample.sent_us.abs_diff(before.sent_us).max(1);
             let steps = 1 + quarters.min(2) as usize + usize::from(is_past(1));
             self.tighten(now_us, (self.degree + steps).min(LAST - 1));
+        } else if self.is_on_trial(now_us) && has_risen_past(TRIAL_QUEUE_US) && self.degree < LAST - 1 {
+            // The degree that it came from is known to fit.
+            self.tighten(now_us, self.degree + 1);
         } else if queue_us > CLEAR_US || is_past(0) {
             self.busy_us = now_us;
         } else if self.degree > 0 && !is_patient {
@@ -188,6 +189,19 @@ mod tests {
             (thrift.degree, queue_us)
         };
         (1..6_000).map(|turn| turn * 100 * MS).map(step).collect()
+    }
+
+    #[test]
+    fn a_rising_queue_counts_at_once_and_one_late_bundle_does_not() {
+        let degree_after = |queues_ms: [u64; 3]| {
+            let mut thrift = Thrift::default();
+            for (turn, queue_ms) in (1..).zip(queues_ms) {
+                let sample = Sample { sent_us: turn * SECOND, queue_us: queue_ms * MS, ..Sample::default() };
+                thrift.take(sample.sent_us, sample, Neighbours::default());
+            }
+            thrift.degree
+        };
+        assert_eq!([[0, 30, 60], [0, 300, 0], [0, 0, 300], [30, 40, 45]].map(degree_after), [1, 0, 0, 0]);
     }
 
     #[test]
