@@ -83,11 +83,27 @@ fn a_line_of_one_megabit_keeps_up_with_the_peak() {
 
 #[test]
 fn a_line_that_cannot_keep_up_stays_at_work_and_is_named() {
-    for tcp in [false, true] {
-        let delays = measure(Setting { mbit: Some(0.3), tcp, seconds: 8, ..PEAK }, Trouble::Calm);
-        assert!(delays.within_us(1_000) < 25_000 * MS, "TCP {tcp}: {}", delays.within_us(1_000));
-        assert!(delays.lines.iter().all(|line| line.full && line.behind_us > 0), "{:?}", delays.lines);
+    const MBIT: f64 = 0.3;
+    /// What one path takes with its reports, on a line that has room.
+    const NEEDED_MBIT: f64 = 0.4;
+    for (tcp, seconds) in [(false, 4), (false, 8), (true, 4), (true, 8)] {
+        let delays = measure(Setting { mbit: Some(MBIT), tcp, seconds, ..PEAK }, Trouble::Calm);
+        let case = format!("TCP {tcp} for {seconds} s: {:?}", delays.lines);
+
+        // A site fetches from one of the other two at a time. TCP's packets are larger, and it also sends what has gone stale.
+        let carrying_us = 2.0 * (seconds * 1_000 * MS) as f64 * NEEDED_MBIT / MBIT;
+        let most_us = carrying_us + if tcp { 3.5e6 } else { 0.0 };
+        assert!((delays.within_us(1_000) as f64) < most_us, "{}, {case}", delays.within_us(1_000));
+        assert!(delays.line_mbit > 0.8 * MBIT, "it carries {}, {case}", delays.line_mbit);
+
+        assert!(delays.near_us < 15 * MS, "a site's own edits take {}, {case}", delays.near_us);
+        assert!(delays.saves <= delays.visible_us.len() as u64 * 102 / 100, "{}, {case}", delays.saves);
         assert_eq!(delays.disconnects, 0);
+
+        assert_eq!(delays.lines.iter().filter(|line| line.full && line.paths < 3).count(), 2, "{case}");
+        let behind_us = delays.lines.iter().map(|line| line.behind_us);
+        assert!(behind_us.clone().all(|it| (1..=delays.backlog_us + 1_000 * MS).contains(&it)), "{case}");
+        assert!(behind_us.max() > Some(delays.backlog_us / 2), "{} behind, {case}", delays.backlog_us);
     }
 }
 

@@ -12,7 +12,7 @@ use loft_store::{Identity, Store};
 use loft_wire::{Decoder, Hello, ToServer};
 
 use super::paths::Event;
-use super::{Run, SITE_SIZE, START_US};
+use super::{Journey, Run, SITE_SIZE, START_US};
 use crate::dice::Dice;
 use crate::disk::SimDisk;
 use crate::servers::EPOCH_US;
@@ -131,7 +131,8 @@ impl Run {
         };
         let made = copy.edit(now_us, &request).expect("the layout is open");
         if is_counted {
-            self.travelling.insert((made.writer.get(), made.seq), (now_us, self.setting.copies - 1));
+            let journey = Journey { made_us: now_us, author: me, lacking: self.setting.copies - 1 };
+            self.travelling.insert((made.writer.get(), made.seq), journey);
         }
         self.act(me);
     }
@@ -279,6 +280,6 @@ impl Run {
             self.hosts[me].timer_us = due_us;
             paths.wake(me, due_us);
         }
-        applied.into_iter().for_each(|edit| self.applied(edit));
+        applied.into_iter().for_each(|edit| self.applied(me, edit));
     }
 }

@@ -109,6 +109,10 @@ pub struct Delays {
     pub line_mbit: f64,
     /// What the first server then said of its lines.
     pub lines: Vec<LineStatus>,
+    /// The age of the oldest edit that some copy then lacked.
+    pub backlog_us: u64,
+    /// The longest that an edit took to a copy at its author's site.
+    pub near_us: u64,
     /// The packets that servers sent each other.
     pub peer_packets: u64,
     /// The writes to copies' connections, and by copies.
@@ -144,9 +148,16 @@ struct Run {
     dice: Dice,
     /// The connections that bring a relay's feed.
     uplinks: FxHashSet<usize>,
-    /// By writer and number: when each edit was made, and how many copies lack it.
-    travelling: FxHashMap<(u64, u64), (u64, usize)>,
+    /// By writer and number.
+    travelling: FxHashMap<(u64, u64), Journey>,
     delays: Delays,
+}
+
+/// An edit that some copies lack.
+struct Journey {
+    made_us: u64,
+    author: usize,
+    lacking: usize,
 }
 
 /// Plays the same traffic whatever the trouble.
@@ -180,12 +191,14 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
     let most_bytes = after.iter().zip(before).map(|(after, before)| after - before).max().unwrap_or(0);
     run.delays.line_mbit = (8 * most_bytes) as f64 / (setting.seconds * SECOND / 2) as f64;
     (run.delays.lines, run.delays.peer_packets) = (run.lines(), run.paths.peer_packets);
+    run.delays.backlog_us =
+        run.travelling.values().map(|it| run.paths.now_us() - it.made_us).max().unwrap_or(0);
     (run.delays.packets, run.delays.bytes) = (run.paths.packets, run.paths.bytes);
     while run.paths.now_us() < stop_us + END_US && (!run.travelling.is_empty() || run.away() > 0) {
         run.until(run.paths.now_us() + 100 * MS);
     }
     run.delays.away = run.away();
-    std::mem::take(&mut run.travelling).into_values().for_each(|(made_us, _)| run.count(made_us, u64::MAX));
+    std::mem::take(&mut run.travelling).into_values().for_each(|it| run.count(it.made_us, u64::MAX));
     run.delays.later_us.sort_unstable();
     run.delays.visible_us.sort_unstable();
     run.delays
@@ -198,8 +211,11 @@ impl Run {
         }
     }
 
-    fn applied(&mut self, edit: (u64, u64)) {
-        let Some((made_us, lacking)) = self.travelling.get_mut(&edit) else { return };
+    fn applied(&mut self, copy: usize, edit: (u64, u64)) {
+        let Some(Journey { made_us, author, lacking }) = self.travelling.get_mut(&edit) else { return };
+        if *author % self.setting.sites == copy % self.setting.sites {
+            self.delays.near_us = self.delays.near_us.max(self.paths.now_us() - *made_us);
+        }
         *lacking -= 1;
         if *lacking == 0 {
             let made_us = *made_us;
