@@ -1,6 +1,6 @@
 //! One question to one peer at a time for each purpose, given up on with growing patience.
 //!
-//! A request that is made again stays good. The first answer to begin is taken, and the others are stopped. So one that a
+//! A request that is made again stays good. The answer that is furthest on is taken, and the others are stopped. So one that a
 //! cut has broken off goes on from where it was.
 //!
 //! A server *claims* a purpose, in its reports, while it fetches for that from another site. Its neighbours wait, and find
@@ -166,13 +166,20 @@ impl Context {
     }
 
     /// Notes a piece of an answer, and returns whether the rest is wanted.
-    pub(super) fn answer_moved(&mut self, ticket: Ticket, peer: usize, transfer: u64) -> bool {
+    pub(super) fn answer_moved(
+        &mut self,
+        ticket: Ticket,
+        peer: usize,
+        transfer: u64,
+        arrived_bytes: usize,
+    ) -> bool {
         let (stage, deadline_us) =
             (Stage::Arriving { transfer }, self.deadline_us(STALL, self.missed(ticket.purpose)));
         let is_good = self.is_good(ticket);
         let Some(request) = self.requests.requests.get_mut(&ticket.purpose) else { return false };
-        let is_first = !matches!(request.stage, Stage::Arriving { .. })
-            || (request.peer, request.stage) == (peer, stage);
+        let is_first = (request.peer, request.stage) == (peer, stage)
+            || !matches!(request.stage, Stage::Arriving { transfer: rival }
+                if self.transfers.arrived_bytes(request.peer, rival) >= arrived_bytes);
         if is_good && is_first {
             (request.peer, request.stage, request.deadline_us) = (peer, stage, deadline_us);
             if self.config.is_far(peer) {

@@ -90,8 +90,17 @@ struct Incoming {
 
 enum Stage {
     Arriving { pieces: BTreeMap<usize, Bytes>, size_bytes: usize },
-    Unpacking,
+    Unpacking { size_bytes: usize },
     Ended,
+}
+
+impl Stage {
+    fn arrived_bytes(&self) -> usize {
+        match self {
+            Stage::Arriving { size_bytes, .. } | Stage::Unpacking { size_bytes } => *size_bytes,
+            Stage::Ended => 0,
+        }
+    }
 }
 
 impl Piece {
@@ -129,6 +138,11 @@ impl Transfers {
 
     pub(super) fn is_kept(&self, from: usize, transfer: u64) -> bool {
         self.incoming.contains_key(&(from, transfer))
+    }
+
+    /// How much of one has come.
+    pub(super) fn arrived_bytes(&self, from: usize, transfer: u64) -> usize {
+        self.incoming.get(&(from, transfer)).map_or(0, |it| it.stage.arrived_bytes())
     }
 
     /// Drops those of a peer that has started again.
@@ -293,7 +307,7 @@ impl Context {
             }
             (None, Part::Bytes { .. }) => return,
         };
-        if !matches!(stage, Stage::Ended) && !self.still_wants(from, transfer, &label) {
+        if !matches!(stage, Stage::Ended) && !self.still_wants(from, transfer, &label, &stage) {
             stage = Stage::Ended;
         }
         let offset = if let Part::Bytes { offset, .. } = part { Some(offset) } else { None };
@@ -306,7 +320,7 @@ impl Context {
             if *size_bytes >= total_bytes {
                 let pieces = std::mem::take(pieces).into_values().collect();
                 self.work(PackTask::Unpack { from, transfer, pieces, inflates: is_far });
-                stage = Stage::Unpacking;
+                stage = Stage::Unpacking { size_bytes: total_bytes };
             }
         }
         let wants_more = matches!(stage, Stage::Arriving { .. });
@@ -314,9 +328,9 @@ impl Context {
         self.send(from, Message::Receipt(Receipt { transfer, offset, sent_us, came_us, wants_more }));
     }
 
-    fn still_wants(&mut self, from: usize, transfer: u64, label: &Label) -> bool {
+    fn still_wants(&mut self, from: usize, transfer: u64, label: &Label, stage: &Stage) -> bool {
         if let Some(ticket) = label.answers {
-            return self.answer_moved(ticket, from, transfer);
+            return self.answer_moved(ticket, from, transfer, stage.arrived_bytes());
         }
         let is_new = label.brings.stretches().any(|it| it.last > self.replica.accepted().at(it.source));
         is_new || label.brings.is_empty()
