@@ -52,6 +52,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [The node: one engine thread, and links that may lose messages](the-node-process.md)
 - [One thread for an edit](one-thread-for-an-edit.md)
 - [One beat for a crowded machine](one-beat.md)
+- [What stands above the wire](what-stands-above-the-wire.md)
 - [Small edits behind large ones](small-edits-behind-large-ones.md)
 - [A share for bulk](a-share-for-bulk.md)
 - [Floods: slow a backlog down, refuse the rest](floods.md)
