@@ -88,7 +88,10 @@ By `loft-sim delays calm --copies 18 --seconds 12 --mbit 1`:
 | as it was | 200, 175 | 259, 193 |
 | a failed trial goes back by one degree | 197, 141 | 259, 164 |
 | **and a queue that rises past the mark counts at once** | 136, 109 | 199, 184 |
-| and the first step is two degrees | 136, 119 | 204, 184 |
+| that, with a first step of two degrees | 136, 119 | 204, 184 |
+| the third again, after unrelated changes of timing | 136, 115 | 211, 207 |
+| **and servers that have waited for a neighbour do not all try at once** | 138, 131 | 198, 121 |
+| instead, no trial while the queue is over 10 ms, which a line with jitter might never pass | 135, 87 | 198, 80 |
 
 The price is that a transfer's own queue more often takes paths from live traffic. The new timing also showed that a fresh answer could displace a nearly whole one after a cut. The one that is furthest on now wins.
 

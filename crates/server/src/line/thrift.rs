@@ -58,7 +58,7 @@ pub(super) struct Thrift {
     changed_us: u64,
     /// When it last tried a lower degree, unless that has failed.
     eased_us: Option<u64>,
-    /// When the line was last not clear.
+    /// When the line was last not clear, or a neighbour was more sparing.
     busy_us: u64,
     queue_us: u64,
     /// How long each degree must be clear before the one below is tried.
@@ -134,8 +134,7 @@ impl Thrift {
         let has_risen_past = |mark_us: u64| is_standing && queue_us > CLEAR_US && sample.queue_us > mark_us;
         let is_crowded = is_past(0) || has_risen_past(QUEUE_US[0]);
         let is_patient = now_us
-            < self.busy_us.max(self.changed_us) + self.patience_us[self.degree] + neighbours.before * TURN_US
-            || self.degree < neighbours.highest_degree;
+            < self.busy_us.max(self.changed_us) + self.patience_us[self.degree] + neighbours.before * TURN_US;
         self.queue_us = queue_us;
         if is_past(1)
             && self.degree == LAST - 1
@@ -151,7 +150,7 @@ impl Thrift {
         } else if self.is_on_trial(now_us) && has_risen_past(TRIAL_QUEUE_US) && self.degree < LAST - 1 {
             // The degree that it came from is known to fit.
             self.tighten(now_us, self.degree + 1);
-        } else if queue_us > CLEAR_US || is_past(0) {
+        } else if queue_us > CLEAR_US || is_past(0) || self.degree < neighbours.highest_degree {
             self.busy_us = now_us;
         } else if self.degree > 0 && !is_patient {
             (self.degree, self.changed_us, self.eased_us) = (self.degree - 1, now_us, Some(now_us));
