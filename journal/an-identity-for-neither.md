@@ -66,3 +66,8 @@ That idea was later worked through on paper, and not built.
 - The edit may be anywhere in the log of the whole partition. Every honest copy that changed sites during one would hold up its heal for that search, to spare a clone a stale view.
 - No summary can stand in for the log. To say whether any one of *m* edits is the same as another takes about *m* bits. The prints that a server keeps would pass the scenario, but cover under 90 s at the peak.
 - The new run's own journal shows only that the other twin has gone further. The twin that went further looks honest to itself, and can lack its first edits all the same.
+
+## A notice for a write that its twin had followed
+
+In 1 forking seed of 600, a write was called lost though its writer had a later one. Two twins' edits had both had to move, and the one with the higher place was applied first. It had named its own write, so nothing was open to show
+the other that it came too late. Only overdue edits were compared with the annals, and these were in time for their cut. Now any edit is, whose writer has already been settled that far. An edit that has moved counts only in its new place.

@@ -241,7 +241,7 @@ impl Trailing {
             self.forked.end_cut();
         }
         if let Some(recorder) = self.watch.recorder() {
-            recorder.meet_successors(&self.layout, &self.annals, library)?;
+            recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
             self.settlement.rows =
                 recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
             trace_winners(&self.layout, severed, &mut self.settlement.rows, |severed, wishes| {
@@ -383,7 +383,8 @@ impl Trailing {
                 layout.solve();
             }
             recorder.note_replaced(layout, edit, is_overdue, |attr| deferred.written(layout, attr));
-            if is_overdue {
+            // Twins' edits that have had to move are settled in any order, even within their cut.
+            if is_overdue || layout.has_seen(edit.priority()) {
                 recorder.note_overdue(edit);
             }
             let is_belated = is_overdue && edit.time <= self.annals.horizon_us();

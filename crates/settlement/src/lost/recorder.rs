@@ -15,6 +15,7 @@ use super::stirred::Stirred;
 use super::successors::{self, Overdue};
 use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
 use crate::annals::{Annals, AnnalsError, Library};
+use crate::forked::Forked;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
 const MOST_EARLY_NAMES: usize = 1 << 16;
@@ -170,12 +171,20 @@ impl Recorder {
         &mut self,
         layout: &Layout,
         annals: &Annals,
+        forked: &Forked,
         library: &mut dyn Library,
     ) -> Result<(), AnnalsError> {
-        successors::meet(&mut self.open, std::mem::take(&mut self.cut.overdue), layout, annals, library)
+        successors::meet(
+            &mut self.open,
+            std::mem::take(&mut self.cut.overdue),
+            layout,
+            annals,
+            forked,
+            library,
+        )
     }
 
-    /// Notes that an edit has missed its cut.
+    /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
     }

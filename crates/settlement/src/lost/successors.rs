@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::open::{Open, Place, writes_in};
 use crate::annals::{Annals, AnnalsError, Library};
+use crate::forked::Forked;
 
 /// The attributes that a cut's overdue edits write, each with the earliest of those writes.
 #[derive(Clone, Default)]
@@ -26,6 +27,7 @@ pub(super) fn meet(
     overdue: Overdue,
     layout: &Layout,
     annals: &Annals,
+    forked: &Forked,
     library: &mut dyn Library,
 ) -> Result<(), AnnalsError> {
     let is_outranked = |((shape, field), earliest): &(Place, Priority)| {
@@ -41,6 +43,10 @@ pub(super) fn meet(
         }
         for mut edits in [chapter.overdue, chapter.on_time] {
             while let Some((edit, _)) = edits.take()? {
+                // One that has had to move counts only in its new place.
+                if edit.makes_something() && !forked.holds_claim(&edit) {
+                    continue;
+                }
                 let writes = writes_in(&edit).map(|(write, shape, field, _)| ((shape, field.clone()), write));
                 writes
                     .filter(|it| places.contains_key(&it.0))
