@@ -4,6 +4,7 @@
 This entry has the floor and the attempts for those, and for every target of thin lines, heals and upgrades.
 
 Runs are single, of `bench/main_job.py --seconds 8 --seed 4 --threads --windows`, unless it says otherwise. We cut the report's windows to half a second, which is what found the first cause.
+The changes here were not timed by turns against the build before. Their runs at the default settings had a busy host, with a p99 of 66 to 95. One on a quiet host, with the feed at 140 µs, had 53.1, and no half second over 58.
 
 ## The tail was not in the servers
 
@@ -11,7 +12,7 @@ We expected queues in the engine. But most half seconds had a p99 of 51 to 53, a
 
 - **Three were the first drag after a removal.** Any change in a part made all the claims of its group stale, and the next drag walked every part on its way: 1 to 4 ms. That is nothing for one copy, but 96 do it at once on 16 free cores.
   An end now keeps what its last walk found, for as long as the part and its offers are the same. Those three left the profile.
-  We first kept the last claim of any origin, which gained nothing: each drag's claim needs no walk, and overwrote the one that does.
+  We first kept the last claim of any origin, which gained nothing. Probably each drag's claim, which needs no walk, overwrote the one that does.
 - **The fourth is the first definition after opening,** which moves a full array of under 2 MiB: 1 to 1.5 ms, once. Spare room would only put it off, so it stays.
 
 ## The floor of the rest
@@ -63,7 +64,7 @@ The last row may be their loss, or noise. The least intervals stay, and the feed
 
 At 10,000 edits a second the copies take 11 cores and the servers 9, and an engine waits 70 to 80 ms a second for one. The miss there is the machine's.
 
-**140 copies that open at once** fill every core for 16 s or more. In a process of their own at idle priority, as if on other machines, others' p99 was 82: 72 to 101 for the 2.5 s in which servers made and sent snapshots, and then 54 to 68.
+**140 copies that open at once** fill every core for 16 s or more. In a process of their own at idle priority, as if on other machines, others' p99 was 82: 72 to 101 for the 2.5 s in which servers made and sent snapshots, and then 54 to 68. Those copies' own results were not checked.
 A lower priority for opening would help only where copies share a machine with their servers, and slow every user's own.
 
 ## Lines, heals and upgrades
@@ -76,7 +77,7 @@ A lower priority for opening would help only where copies share a machine with t
 | a heal is seen in 5 s and settled in 30, for three times the bytes | 1.2 s; 7.4 s; 0.6 times | [Met](one-way-to-fetch.md) |
 | meanwhile, as in calm weather | **0.3 to 0.6 s, once** | Not the line. Each copy merges the [patch](patches.md) in one step, since a part would not be whole edits. Merging beside the shown layout would take a second layout's memory, and was not built |
 | nobody waits 200 ms for a laptop's 100,000 edits | 110 | Met |
-| nor for an import of 50,000 shapes | **320,** with a p99 of 182, in 33 s | 115 layouts merge each load on a dozen spare cores, so a step of 25 ms is 240 for the last. [Smaller loads and a share](a-share-for-bulk.md) took it from 3.4 s. All its merging is 190 core-seconds, so 16 s is this machine's floor |
+| nor for an import of 50,000 shapes | **320,** with a p99 of 182, in 33 s | 115 layouts merge each load on a dozen spare cores, so a step of 25 ms is 240 for the last. [Smaller loads and a share](a-share-for-bulk.md) took it from 3.4 s. By its share, all its merging is about 190 core-seconds, so 16 s is this machine's floor |
 | verdicts in 0.5 s and `sync` in 1.5 after the arbiter dies | 0.44 to 0.51 s; 1.1 to 1.4 s | [At the floor](an-arbiter-in-half-a-second.md) of 0.44 to 0.48. Sites of one server take **0.9 s** |
 | no edit over 200 ms in an upgrade | not timed | [Node by node](levels.md) |
 
