@@ -1,20 +1,26 @@
 //! Making the lines of large ripples before they come. Any other body gets its line when it first moves.
 
-use crate::Solver;
 use crate::bodies::{Body, Role};
 use crate::propagate::Agenda;
 use crate::slab::NONE;
 use crate::strings::of_caption;
+use crate::{Attr, Con, Solver};
 
 /// Opening wakes hubs with about so many readers between them, at 300 bytes and a microsecond each.
 const MOST_WOKEN: usize = 1 << 17;
+/// A group of bodies with up to so many nodes takes a line for every few, so dividing them adds little to its ripples.
+const SMALL_BODY: u32 = 12;
 
 impl Solver {
     /// Prepares a solver that has just been built.
     pub(crate) fn prepare_opened(&mut self) {
         let agenda = &mut Agenda::unlimited();
+        let divisive = self.hubs(|_, reader| self.joins_a_small_body(reader));
+        self.divide_rebuilt(&divisive, agenda);
         self.prepare_rebuilt(agenda);
-        self.wake_hubs(agenda);
+        for hub in self.hubs(|hub, reader| divisive.contains(&hub) || self.gains_by_waking(reader)) {
+            self.wake(hub, agenda);
+        }
         self.follow_up(true, agenda);
     }
 
@@ -39,30 +45,56 @@ impl Solver {
         }
     }
 
-    /// Gives a slot to each passive attribute for whose readers that is worth while, if they are thousands. A sample of the
-    /// terms finds those.
-    fn wake_hubs(&mut self, agenda: &mut Agenda) {
+    /// The passive attributes with thousands of readers, nearly all of which pass a test. A sample of the terms finds those.
+    fn hubs(&self, passes: impl Fn(Attr, u32) -> bool) -> Vec<Attr> {
         let (graph, stride) = (&self.graph, self.graph.tuning.large_group() / 16 + 1);
         let sample = (0..graph.terms.slots()).step_by(stride);
         let mut reads = Vec::from_iter(
             sample.filter_map(|term| Some((graph.terms[term].read()?, graph.constraint_of(term)))),
         );
         reads.sort_unstable();
-        let mut room = MOST_WOKEN / stride;
+        let (mut hubs, mut room) = (Vec::new(), MOST_WOKEN / stride);
         for readers in reads.chunk_by(|a, b| a.0 == b.0) {
             let hub = readers[0].0;
             if !(4..=room).contains(&readers.len())
                 || self.node_of(hub).is_some()
-                || 8 * readers.iter().filter(|it| !self.gains_by_waking(it.1)).count() > readers.len()
+                || 8 * readers.iter().filter(|it| !passes(hub, it.1)).count() > readers.len()
             {
                 continue;
             }
             room -= readers.len();
-            let (value, node) = (self.value(hub), self.enlist(hub, self.value(hub)));
-            self.make_carrier(self.graph.nodes[node].body, agenda);
-            if let Some(text) = self.is_text(hub).then(|| self.texts.get(value)).flatten() {
-                let shared = self.texts.captions.share(text.to_owned(), node);
-                self.spread(self.graph.nodes[node].body, of_caption(shared), agenda);
+            hubs.push(hub);
+        }
+        hubs
+    }
+
+    /// Gives a hub a slot.
+    fn wake(&mut self, hub: Attr, agenda: &mut Agenda) {
+        let (value, node) = (self.value(hub), self.enlist(hub, self.value(hub)));
+        self.make_carrier(self.graph.nodes[node].body, agenda);
+        if let Some(text) = self.is_text(hub).then(|| self.texts.get(value)).flatten() {
+            let shared = self.texts.captions.share(text.to_owned(), node);
+            self.spread(self.graph.nodes[node].body, of_caption(shared), agenda);
+        }
+    }
+
+    fn is_small(&self, body: u32) -> bool {
+        (2..=SMALL_BODY).contains(&self.bodies.slab[body].size) && !self.bodies.slab[body].wild
+    }
+
+    fn joins_a_small_body(&self, constraint: u32) -> bool {
+        self.graph.constraints[constraint].is_rigid() && self.is_small(self.target(constraint))
+    }
+
+    /// Divides the small new bodies where they read some hubs. The pieces take each one's place, so their lines are in order.
+    fn divide_rebuilt(&mut self, hubs: &[Attr], agenda: &mut Agenda) {
+        let reads_one = |solver: &Self, link| solver.terms(Con(link)).any(|term| hubs.contains(&term));
+        for body in std::mem::take(&mut self.bodies.rebuilt) {
+            if hubs.is_empty() || !self.is_small(body) {
+                self.bodies.rebuilt.push(body);
+            } else {
+                let pieces = self.divide_at(body, &mut agenda.members, reads_one);
+                self.bodies.rebuilt.extend(pieces);
             }
         }
     }

@@ -81,7 +81,7 @@ impl Solver {
     }
 
     /// Divides a body at some of its constraints, and returns the pieces from its entry outwards.
-    fn divide_at(
+    pub(crate) fn divide_at(
         &mut self,
         handle: u32,
         members: &mut Vec<(u32, u32)>,
