@@ -54,6 +54,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One beat for a crowded machine](one-beat.md)
 - [What stands above the wire](what-stands-above-the-wire.md)
 - [Small edits behind large ones](small-edits-behind-large-ones.md)
+- [What large edits still cost](what-large-edits-still-cost.md)
 - [A share for bulk](a-share-for-bulk.md)
 - [Floods: slow a backlog down, refuse the rest](floods.md)
 - [Relays](relays.md)
