@@ -44,3 +44,9 @@ so I cannot say what each gained.
 - Levelling went on for 40 s after the power loss. The four layouts without a site's majority waited 175 to 210 s to be rebuilt, where 120 would do.
 - Relays go by the present rate, so 1,500 idle copies had few when the load began.
 - The last of 1,500 copies is the one on the worst host. Hosts with a core for each copy would say more about Loft, for twice the price.
+
+## The second run
+
+[Saving by proxy](a-site-that-saves-by-proxy.md), [levelling that ends](levelling-that-ends.md) and relays that follow the copies each answer one of those faults, and each has been tried only in a model or on 18 processes.
+Do they hold on hosts of uneven speed, with 1,500 copies on one layout, when a tenth of the machines lose power? Levelling chased noise only with all 20 layouts on shared machines, so that takes the same 354 again.
+The 500 layouts at rest have no part in it, and took most of the time to make, so they are left out.
