@@ -216,8 +216,14 @@ async fn wait_until_serving(cluster: &ClusterFile) -> Result<bool> {
     let mut last_report = Instant::now();
     loop {
         let answers = client.all().await;
-        let mut problems =
-            cluster.nodes.iter().zip(&answers).filter_map(|(node, it)| Some((node, unready(it)?)));
+        let mut problems = cluster.nodes.iter().zip(&answers).filter_map(|(node, it)| {
+            // Until a new cluster has noted its level, it refuses comments, branches and freezes.
+            let lacks_level = it.as_ref().is_ok_and(|status| status.level.is_none());
+            Some((
+                node,
+                unready(it).or(lacks_level.then(|| "it has yet to learn the cluster's level".into()))?,
+            ))
+        });
         let Some((node, first)) = problems.next() else {
             return Ok(answers.iter().flatten().flat_map(|status| &status.server).any(|it| it.latest_us > 0));
         };
