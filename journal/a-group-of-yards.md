@@ -56,6 +56,6 @@ It took 766 core-hours, of which about 200 were spent idle after an interruption
 - **Relays were there in time.** The busiest layout's first 10 s had a p99 of 696 ms, where it had 5,600.
 - **Verdicts were quicker,** with a p99 under 310 ms in 16 layouts of 20. That fits levelling that ends, but I did not count the moves.
 - **The busiest layout was two to three times as slow afterwards.** A bare round trip was nearly twice as slow at p99. Three hosts of 60 took about 200 ms or more to reach their own copies, and five of the six slowest were at one site.
-  It had over 130 relays. The later build also has no pace by rate, and holds a batch for its bundle. I cannot tell those from the hosts, since the two builds did not run by turns. They should have.
+  It had over 130 relays. The later build also has no pace by rate, and holds a batch for its bundle. I cannot tell those from the hosts, since the two builds did not run by turns. They should have. The feed's pace has since been put back, untimed.
 - **`loft status` called many lines full** that had no limit. A server that waits for its processor sees the same delay as a queue would give.
 - **The power loss was not measured.** I set it going too late, and it fell after the last edit, while some layouts were still syncing. Those ended right.

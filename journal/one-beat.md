@@ -55,6 +55,6 @@ The engine's time and the share of acknowledgements did not fall. Under twice th
 
 So the thresholds and the lanes' weight are reasoned, not tuned. `loft_beat_seconds` shows what a node has chosen.
 
-The paces of batches and of the feed stay. They price the work of lines and of copies, which a server's own strain does not show. [Later runs](what-stands-above-the-wire.md) kept the beat, and deleted their stretch by the rate of edits.
+The paces of batches and of the feed stay. They price the work of lines and of copies, which a server's own strain does not show. [Later runs](what-stands-above-the-wire.md) kept the beat, and deleted the batches' stretch by the rate of edits.
 
 One connection for both ways between neighbours would carry the remaining acknowledgements for nothing, which is a fifth of what is left. The end that dials would have to check the other's name as a node.

@@ -60,6 +60,9 @@ Just after the import, servers had 385 to 560 MB, and 285 to 430 with `_RJEM_MAL
 | 30,000 edits a second: the beat alone; with batches and the feed stretched too | 76 / 110; 75 / 101 | 1,004; 993 |
 
 We had meant to delete the beat, and the third row kept it. What went is the two rules that stretched batches and the feed by the rate of edits, which guessed at the strain that the beat measures.
+
+That was wrong for the feed, and its rule is back. The beat measures the sender's strain, and that rule prices the copies' own: a solve and a packet for each send. On one machine the two are the same strain, so those runs could not tell.
+A relay's test caught it. Without the rule, an idle relay at 10,000 edits a second may send its copies nearly three times the packets, which may be why [the busiest layout of the yard](a-group-of-yards.md#the-second-run) was slower.
 The last row may be their loss, or noise. The least intervals stay, and the feed's budget of packets.
 
 At 10,000 edits a second the copies take 11 cores and the servers 9, and an engine waits 70 to 80 ms a second for one. The miss there is the machine's.
