@@ -236,16 +236,17 @@ impl Health {
         self.report(suspect).is_none() && is_majority(roster, roster.set(site, Stage::is_old), has_missed)
     }
 
-    /// Whether all a suspect's neighbours have missed it for so long. Most of its site must have been in touch for the whole
-    /// time after which servers are replaced, or it may only be slow to start.
-    pub fn is_gone(&self, directory: &Directory, suspect: &str, for_ms: u64) -> bool {
+    /// Whether, for the whole time, most of a suspect's site has been in touch and all its neighbours have missed it.
+    /// No less will do: `sync` goes without the edits of servers that are given up, and these may only be rebooting.
+    pub fn is_gone(&self, directory: &Directory, suspect: &str) -> bool {
+        let for_ms = directory.replace_after_ms;
         let in_touch_ms = directory
             .machines
             .get(suspect)
             .filter(|it| !self.fading.contains(&it.site))
             .and_then(|it| self.in_touch_ms.get(&it.site));
         self.report(suspect).is_none()
-            && in_touch_ms.is_some_and(|&lasted_ms| lasted_ms >= directory.replace_after_ms)
+            && in_touch_ms.is_some_and(|&lasted_ms| lasted_ms >= for_ms)
             && self
                 .neighbours(directory, suspect)
                 .all(|it| self.has_had(it, &Trouble::Misses(suspect.into()), for_ms))

@@ -14,8 +14,6 @@ use crate::{Directory, Duty, Layout, Placement};
 
 /// A machine receives one server at a time. At a site, this many do at once, or half of all if that is more.
 pub const MOVES_PER_SITE: usize = 4;
-/// Every `sync` of a layout waits while a site lacks its majority. So for one in work, that site's dead are given up this many times as soon.
-const HASTE: u64 = 30;
 
 /// What to ask of a layout's servers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -127,9 +125,7 @@ impl<'a> Case<'a> {
         if roster.is_changing() {
             let is_lost = |seat| {
                 self.is_run_by_machine(seat)
-                    && (self.is_dead(seat)
-                        || self.is_gone(seat, self.directory.replace_after_ms)
-                        || self.keeps_failing(seat))
+                    && (self.is_dead(seat) || self.is_gone(seat) || self.keeps_failing(seat))
             };
             let is_hopeless = roster.servers(|stage| stage == Stage::Joining).any(is_lost);
             return (is_hopeless && roster.cancel().is_ok()).then_some(Step::Cancel);
@@ -149,8 +145,8 @@ impl<'a> Case<'a> {
             .then(|| Step::Begin(Request { close: Some(close.into()), ..self.request() }))
     }
 
-    fn is_gone(&self, seat: usize, for_ms: u64) -> bool {
-        self.health.is_gone(self.directory, self.machine(seat), for_ms)
+    fn is_gone(&self, seat: usize) -> bool {
+        self.health.is_gone(self.directory, self.machine(seat))
     }
 
     fn needs(&self, loads: &Loads<'a>) -> Vec<Need<'a>> {
@@ -203,8 +199,7 @@ impl<'a> Case<'a> {
             leaving.into_iter().filter(|&seat| !has_old_majority || !roster.seats[seat].stage.is_old()),
         );
         let coming = leaving.iter().filter(|&&seat| roster.seats[seat].stage.is_new()).count();
-        let for_ms = || self.directory.replace_after_ms / if self.is_in_work() { HASTE } else { 1 };
-        let is_sure = !leaving.is_empty() && leaving.iter().all(|&seat| self.is_gone(seat, for_ms()));
+        let is_sure = !leaving.is_empty() && leaving.iter().all(|&seat| self.is_gone(seat));
         is_sure.then(|| Need { cause: Cause::LostMajority, site: &roster.sites[site], leaving, coming })
     }
 

@@ -239,10 +239,7 @@ impl Planner {
             let can_give_up = founded.clone().count() > roster.seats.len() / 2 + 1
                 && BTreeSet::from_iter(founded.map(|seat| seat.site)).len() > 1;
             at_each_site(&has_founded)
-                || can_give_up
-                    && at_each_site(&|it| {
-                        has_founded(it) || self.health.is_gone(directory, it, directory.replace_after_ms)
-                    })
+                || can_give_up && at_each_site(&|it| has_founded(it) || self.health.is_gone(directory, it))
         });
         ready.map(|(id, _)| (id.clone(), self.ready_since_ms.get(id).copied().unwrap_or(now_ms))).collect()
     }

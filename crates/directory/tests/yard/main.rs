@@ -135,17 +135,19 @@ fn levelling_ends_on_machines_whose_speed_keeps_changing() {
 }
 
 #[test]
-fn a_layout_in_work_that_loses_most_of_a_site_is_whole_within_45_seconds() {
-    for seed in 0..20 {
+fn most_of_a_site_is_not_given_up_while_it_reboots_though_people_wait_for_it() {
+    for (seed, down_ms) in (0..).zip([30_000, MINUTE_MS, 110_000]) {
         let mut world = yard(seed, 3, 36, 6);
         world.open_copies("main", "s1", 30, 500);
         world.run(3 * MINUTE_MS);
+        let (until_ms, before) = (world.now_ms + down_ms, world.directory.roster("main").cloned());
+        ["s0-0", "s0-1"].into_iter().for_each(|name| world.machine(name).down_until_ms = until_ms);
+        world.run(5 * MINUTE_MS);
+        assert_eq!(world.directory.roster("main"), before.as_ref());
+
         ["s0-0", "s0-1"].into_iter().for_each(|name| world.machine(name).down_until_ms = u64::MAX);
-        let seconds = (0..45).position(|_| {
-            world.run(1_000);
-            world.is_layout_whole("main")
-        });
-        println!("whole after {} s", seconds.expect("it is whole"));
+        world.run(150_000);
+        assert!(world.is_layout_whole("main"));
     }
 }
 

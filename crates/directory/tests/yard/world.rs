@@ -39,9 +39,10 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// Whether, for so long up to some report that is still fresh, it was never up from one call to the next.
-    fn was_dead(&self, directory: &Directory, for_ms: u64) -> bool {
-        let [time, interval] = [for_ms, directory.report_interval_ms()].map(|it| (it / STEP_MS) as usize);
+    /// Whether, for the whole time up to some report that is still fresh, it was never up from one call to the next.
+    fn was_dead(&self, directory: &Directory) -> bool {
+        let [time, interval] =
+            [directory.replace_after_ms, directory.report_interval_ms()].map(|it| (it / STEP_MS) as usize);
         let was_never_up = |steps: &[bool]| steps.windows(interval).all(|it| it.contains(&false));
         self.was_up.windows(time).rev().take(3 * interval).any(was_never_up)
     }
@@ -312,15 +313,10 @@ impl World {
                 (&self.machines[name], directory.machines[name].duty == Duty::Draining);
             let has_trouble =
                 machine.has_disk_failed || machine.failing.contains(id) || self.usage.contains_key(id);
-            assert!(
-                is_drained || has_trouble || machine.was_dead(directory, directory.replace_after_ms),
-                "{name} was taken for dead"
-            );
+            assert!(is_drained || has_trouble || machine.was_dead(directory), "{name} was taken for dead");
         }
-        let is_in_work = self.crowds.keys().any(|(it, _)| it == id);
-        let for_ms = if is_in_work { 10_000 } else { directory.replace_after_ms };
         for name in &request.give_up {
-            assert!(self.machines[machine_of(name)].was_dead(directory, for_ms), "{name} was given up");
+            assert!(self.machines[machine_of(name)].was_dead(directory), "{name} was given up");
         }
     }
 
