@@ -12,7 +12,7 @@ use crate::{Branch, Ending};
 
 /// A branch, fitted to the live layout.
 pub struct Comparison {
-    /// Its requests publish the branch, and end it. There are none if it would change nothing.
+    /// Its requests publish the branch, and end it. There are none if it would change nothing, or is only for show.
     pub plan: Plan,
     /// The layout as they would leave it.
     pub after: Layout,
@@ -37,6 +37,10 @@ impl Branch<'_> {
         match deeds.len() + defined + removed {
             0 => requests.clear(),
             _ => requests.extend(self.end(Ending::Published)),
+        }
+        if let Err(refusal) = self.check_changeable() {
+            requests.clear();
+            questions.insert(0, Question::new(Doubt::Misfit, refusal.message));
         }
         Comparison { plan: Plan { requests, deeds, defined, removed, questions }, after }
     }

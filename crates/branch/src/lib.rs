@@ -12,5 +12,5 @@ mod step;
 mod view;
 
 pub use compare::Comparison;
-pub use posts::{Branch, Ending, check_name};
+pub use posts::{Branch, Ending, SET_ASIDE_PREFIX, check_name};
 pub use view::View;

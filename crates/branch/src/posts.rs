@@ -11,6 +11,8 @@
 
 use loft_layout::{Id, Layout, PostView, Reason, Refusal, Request};
 
+/// How the name of a branch begins that only shows edits which are set aside.
+pub const SET_ASIDE_PREFIX: &str = "set-aside-";
 const FOLDER: &str = "branches/";
 const MAX_NAME_CHARS: usize = 64;
 const MAX_NOTE_BYTES: usize = 2_000;
@@ -97,6 +99,18 @@ impl<'a> Branch<'a> {
         self.head().is_some() || self.steps().next().is_some()
     }
 
+    /// Refuses one that shows edits which are set aside. Their copy sends those and then discards it, so to publish it would
+    /// make them twice, and a step that was added to it would be lost.
+    pub(crate) fn check_changeable(&self) -> Result<(), Refusal> {
+        if !self.name.starts_with(SET_ASIDE_PREFIX) {
+            return Ok(());
+        }
+        let message = format!(
+            "a branch named {SET_ASIDE_PREFIX}… only shows edits that their copy will send once every site has been heard from"
+        );
+        Err(Refusal::new(Reason::Forbidden, message))
+    }
+
     /// What its maker has said of it.
     pub fn note(&self) -> &'a str {
         self.head().map_or("", |it| it.body)
@@ -124,6 +138,10 @@ impl<'a> Branch<'a> {
 
     /// The request that opens it.
     pub fn create(&self, note: &str) -> Result<Request, Refusal> {
+        self.check_changeable().and_then(|()| self.begin(note))
+    }
+
+    pub(crate) fn begin(&self, note: &str) -> Result<Request, Refusal> {
         check_name(self.name)?;
         if self.is_open() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a branch {} already", self.name)));

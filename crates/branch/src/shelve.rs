@@ -23,21 +23,19 @@ struct Shelf<'a> {
 
 impl Branch<'_> {
     /// The request that adds some edits to it as one step, and opens it with a note if need be, unless they change nothing.
-    /// With a `caution`, publishing asks first.
-    pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str, caution: Option<&str>) -> Option<Request> {
+    pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str) -> Option<Request> {
         let (last, (names, ties)) = (edits.last()?, Default::default());
         let time_us = last.time.min(now_us);
         let mut shelf =
             Shelf { live: self.layout, now_us, step: Step { time_us, parts: Vec::new() }, names, ties };
         edits.iter().for_each(|edit| shelf.add(edit));
         shelf.step.parts.first()?;
-        shelf.step.parts.extend(caution.map(|it| Part::Caution(it.into())));
         // Doing this again replaces the step.
         let step = Request::Post {
             name: self.step_name(last.time, last.writer.get()),
             body: shelf.step.encode().into(),
         };
-        Some(Request::Batch(self.create(note).into_iter().chain([step]).collect()))
+        Some(Request::Batch(self.begin(note).into_iter().chain([step]).collect()))
     }
 }
 

@@ -118,6 +118,7 @@ impl View {
 
     /// Makes an edit on the branch, as part of the open step. A refusal changes nothing.
     pub fn edit(&mut self, live: &Layout, request: &Request) -> Result<(), Refusal> {
+        Branch::of(live, &self.name).check_changeable()?;
         let mut asked = Asked::default();
         asked.add(request)?;
         self.trial.layout.rehearse(Trial::writer(), 0, request)?;

@@ -162,7 +162,7 @@ fn shelved_edits_are_published_as_they_were_made() {
             let request = random_request(&laptop, random, 0);
             edits.extend(laptop.author(Writer::from_random(5), 0, &request).map(|it| it.edit));
         }
-        if let Some(post) = Branch::of(&desk.live, "b").shelve(2_000_000, &edits, "", None) {
+        if let Some(post) = Branch::of(&desk.live, "b").shelve(2_000_000, &edits, "") {
             desk.live.author(Writer::from_random(6), 2_000_000, &post).unwrap();
         }
         desk.publish();

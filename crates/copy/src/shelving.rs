@@ -4,15 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_branch::Branch;
-use loft_layout::{Edit, Op, Reason, Refusal, Request};
+use loft_branch::{Branch, SET_ASIDE_PREFIX};
+use loft_layout::{Edit, Op, Reason, Refusal, Request, Writer};
 
 use crate::{Event, LocalCopy};
 
 const HANDED_BACK: &str =
     "Edits that could not be saved as they were, or were undone since. Publish them if they are wanted.";
 const SET_ASIDE: &str = "Edits that rest on changes which no server in reach has.";
-const SENT_LATER: &str = "the copy that made these edits sends them by itself once every site has been heard from, and then ends this branch";
 
 #[derive(Clone, Default)]
 pub(crate) struct Shelving {
@@ -20,12 +19,20 @@ pub(crate) struct Shelving {
     handed_back: Vec<Edit>,
     /// The branch for the edits that are set aside.
     aside: Option<String>,
+    /// Earlier runs, whose edits a run since may have set aside. Their branches end once none is.
+    restored: Vec<Writer>,
     /// The names that have been posted again. That is tried only once, since a node may forbid it every time.
     reposted: BTreeSet<String>,
 }
 
-fn name_for(what: &str, first: &Edit) -> String {
-    format!("{what}-{:012x}", first.writer.get())
+impl Shelving {
+    pub(crate) fn new(restored: impl IntoIterator<Item = Writer>) -> Self {
+        Self { restored: Vec::from_iter(restored), ..Self::default() }
+    }
+}
+
+fn name_for(prefix: &str, first: Writer) -> String {
+    format!("{prefix}{:012x}", first.get())
 }
 
 impl LocalCopy {
@@ -40,15 +47,19 @@ impl LocalCopy {
         self.shelve_handed_back(now_us);
         if self.edits_aside() > 0 && self.shelving.aside.is_none() {
             let edits = Vec::from_iter(self.aside());
-            let name = self.shelving.aside.insert(name_for("set-aside", &edits[0])).clone();
+            let name = self.shelving.aside.insert(name_for(SET_ASIDE_PREFIX, edits[0].writer)).clone();
             let branch = Some(Branch::of(&self.layout, &name)).filter(|it| it.ending().is_none());
-            let request = branch
-                .and_then(|it| it.shelve(self.date_of_edits(now_us), &edits, SET_ASIDE, Some(SENT_LATER)));
+            let request = branch.and_then(|it| it.shelve(self.date_of_edits(now_us), &edits, SET_ASIDE));
             self.make_unasked(now_us, request, Some(name));
-        } else if self.edits_aside() == 0
-            && let Some(name) = self.shelving.aside.take()
-        {
-            self.make_unasked(now_us, Branch::open(&self.layout, &name).ok().map(|it| it.discard()), None);
+        } else if self.edits_aside() == 0 {
+            let earlier = std::mem::take(&mut self.shelving.restored).into_iter();
+            for name in earlier.map(|it| name_for(SET_ASIDE_PREFIX, it)).chain(self.shelving.aside.take()) {
+                self.make_unasked(
+                    now_us,
+                    Branch::open(&self.layout, &name).ok().map(|it| it.discard()),
+                    None,
+                );
+            }
         }
     }
 
@@ -57,7 +68,7 @@ impl LocalCopy {
         let mut edits = std::mem::take(&mut self.shelving.handed_back);
         // A tab that is closed during a drag leaves such steps behind.
         edits.retain(|it| !self.layout.has_superseded(it));
-        let Some(name) = edits.first().map(|first| name_for("unsaved", first)) else { return };
+        let Some(name) = edits.first().map(|first| name_for("unsaved-", first.writer)) else { return };
         let mut posts = BTreeMap::new();
         for op in edits.iter().flat_map(|it| &it.ops) {
             match op {
@@ -75,7 +86,7 @@ impl LocalCopy {
         self.make_unasked(now_us, (!posts.is_empty()).then_some(Request::Batch(posts)), None);
         self.make_unasked(
             now_us,
-            Branch::of(&self.layout, &name).shelve(self.date_of_edits(now_us), &edits, HANDED_BACK, None),
+            Branch::of(&self.layout, &name).shelve(self.date_of_edits(now_us), &edits, HANDED_BACK),
             Some(name),
         );
     }

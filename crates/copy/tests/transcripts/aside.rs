@@ -1,6 +1,7 @@
 //! A journal's edits rest on something that the servers in reach lack.
 
-use loft_layout::{Layout, Rejection, Ruling, Writer};
+use loft_branch::Branch;
+use loft_layout::{Layout, Rejection, Request, Ruling, Writer};
 use loft_wire::{ToCopy, Vector};
 
 use crate::script::{STREAM, Script, define, set};
@@ -72,6 +73,29 @@ fn edits_wait_out_of_sight_and_then_take_effect_once_at_their_own_priority() {
     script.serve();
     assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2", "saved #3"]);
     assert_eq!((script.saved.shapes().count(), script.mm("C.x"), script.mm("A.x")), (4, 5, 7));
+}
+
+#[test]
+fn their_branch_only_shows_them_and_ends_in_whichever_run_sends_them() {
+    let (mut script, _) = opened_elsewhere(&[create("D"), set("A.x", 6)]);
+    script.restart_shelving(3, true);
+    assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
+    script.idle_ms(10);
+    let branch = Branch::all(script.copy.layout()).next().unwrap();
+    let (name, plan) = (branch.name().to_owned(), branch.compare().plan);
+    assert_eq!((plan.deeds.len(), plan.questions.len(), plan.requests.len()), (2, 1, 0));
+    script.copy.go_to_branch(script.now_us, Some(&name)).unwrap();
+    assert!(script.copy.edit_branch(&Request::Delete { shape: "D".into() }).unwrap().is_err());
+
+    script.stored();
+    script.save_and_feed();
+    (0..2).for_each(|mm| _ = script.colleague(&set("B.x", mm)));
+    assert_eq!(Branch::all(&script.saved).count(), 1);
+    script.restart_shelving(4, true);
+    assert_eq!(wait_until_served(&mut script), ["ready"]);
+    script.stored();
+    script.save_and_feed();
+    assert_eq!((Branch::all(&script.saved).count(), script.mm("A.x"), script.copy.unsaved()), (0, 6, 0));
 }
 
 #[test]

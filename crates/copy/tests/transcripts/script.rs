@@ -87,7 +87,12 @@ impl Script {
 
     /// Replaces the copy with a new run that starts from the journal.
     pub fn restart(&mut self, seed: u64) {
-        let config = Config { journal: true, has_second: false, ..Config::new("main", "secret", 3, seed) };
+        self.restart_shelving(seed, false);
+    }
+
+    pub fn restart_shelving(&mut self, seed: u64, shelves: bool) {
+        let config =
+            Config { journal: true, has_second: false, shelves, ..Config::new("main", "secret", 3, seed) };
         self.copy = LocalCopy::new(config, self.journal.clone(), self.now_us).unwrap();
         self.servers.clear();
         self.advance();
