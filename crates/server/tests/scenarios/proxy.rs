@@ -32,3 +32,38 @@ fn edits_are_saved_in_order_through_lost_consignments_a_dead_proxy_and_the_retur
         assert_eq!(["A.x", "B.x", "C.x"].map(|it| cluster.copies[other].get(it)), [3, 2, 4].map(Some));
     }
 }
+
+#[test]
+fn an_edit_that_the_proxy_saved_is_not_made_again_when_its_own_site_saves_its_batch() {
+    let mut cluster = Cluster::new(3, 3);
+    let (copy, other) = (cluster.open(0), cluster.open(3));
+    [1, 2].into_iter().for_each(|server| cluster.crash(server));
+    cluster.save(copy, create("A", 5));
+    cluster.crash(0);
+    cluster.until("it shows", |it| it.copies[other].get("A.x").is_some());
+    cluster.save(other, set("A.x", 6));
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("the site is back", |it| it.status(1).serving);
+    let reader = cluster.open(1);
+    cluster.assert_agreed(&[reader, other]);
+    assert_eq!(
+        (cluster.copies[reader].layout.shapes().count(), cluster.copies[reader].get("A.x")),
+        (1, Some(6))
+    );
+}
+
+#[test]
+fn a_copy_that_saw_more_than_its_site_goes_on_there_once_the_site_is_whole_but_cut_off() {
+    let mut cluster = Cluster::new(2, 3);
+    let (copy, colleague) = (cluster.open(0), cluster.open(3));
+    cluster.save(colleague, create("A", 1));
+    cluster.sync(copy);
+    cluster.isolate(&[1, 2]);
+    cluster.save(colleague, set("A.x", 2));
+    cluster.save(copy, set("A.y", 3));
+    assert_eq!(cluster.copies[copy].get("A.x"), Some(2));
+    cluster.cut.clear();
+    cluster.isolate(&[0, 1, 2]);
+    cluster.connect(copy, 1);
+    cluster.save(copy, set("A.y", 4));
+}
