@@ -37,3 +37,6 @@ The two changes were not measured apart.
 No `sync` can end while the dead may be alone in having a saved edit, so it waits until they are [given up](servers-that-are-given-up.md). That took 30 s to suspect them, 20 to start calling, 120 of calls, and 10 to report.
 Giving up loses nothing, so a layout in work now needs only two missed calls. Calls begin when a report is late, and reports come every 5 s. In the planner's simulator the site is whole after 24 to 28 s.
 The site must still have been in touch for the full time, and most of its machines must be punctual, so neither a slow start nor a failing site passes for two deaths.
+
+**That was withdrawn.** Giving up lost no edit, but it cost answers: two machines that stalled for half a minute left a saved edit out of a release.
+Servers are given up after the full time again, and [`sync` waits for them even then](checking-the-fifth-round.md).

@@ -9,7 +9,7 @@ Two things cannot be known. A saved edit may be on the two dead disks alone. And
 | start twins under the same names, on empty folders | if the first two live, each seat is held twice. What only they saved is lost |
 | abandon the site, and add it again | `sync` and cuts go on without the survivor meanwhile, though it has saved edits. The dead are retired, and their folders deleted, if they return |
 | leases: a server stops when it has heard from nobody for a minute | a cut-off site must go on saving for any time |
-| **give them up, and keep them as peers** | `sync` does not wait for edits that only they have |
+| **give them up, and keep them as peers** | `sync` did not wait for edits that only they have. [It now does](checking-the-fifth-round.md) |
 
 ## The step
 

@@ -130,7 +130,7 @@ impl<'a> Case<'a> {
             let is_hopeless = roster.servers(|stage| stage == Stage::Joining).any(is_lost);
             return (is_hopeless && roster.cancel().is_ok()).then_some(Step::Cancel);
         }
-        let missing = roster.servers(|stage| stage == Stage::Missing);
+        let missing = roster.missing();
         let written_off = missing.filter(|&seat| self.is_drained(seat) && !self.is_heard(seat));
         let remove = Vec::from_iter(written_off.map(|seat| roster.seats[seat].name.clone()));
         if !remove.is_empty() {

@@ -199,6 +199,11 @@ impl Roster {
         (0..self.seats.len()).filter(move |&server| is_wanted(self.seats[server].stage))
     }
 
+    /// The [missing](Stage::Missing) servers, which may be alone in having saved edits.
+    pub fn missing(&self) -> impl Iterator<Item = usize> + Clone {
+        self.servers(|stage| stage == Stage::Missing)
+    }
+
     /// The servers that are not retired.
     pub fn present(&self) -> impl Iterator<Item = usize> + Clone {
         self.servers(|stage| stage != Stage::Retired)

@@ -294,7 +294,7 @@ impl World<'_> {
                 server.is_serving() || server.roster().present().any(|known| !roster.is_retired(known))
             })
         };
-        let has_missing = roster.servers(|stage| stage == Stage::Missing).next().is_some();
+        let has_missing = roster.missing().next().is_some();
         if roster.is_changing() || has_missing || self.scenario.plan.step_from(roster).is_some() {
             return Some(format!("the servers are still changing: {roster:?}"));
         }

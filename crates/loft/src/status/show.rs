@@ -54,8 +54,9 @@ pub fn summary(survey: &Survey) -> Vec<String> {
     let seats = survey.cluster.roster().seats.into_iter();
     sentences.extend(seats.filter(|it| it.stage == loft_roster::Stage::Missing).map(|it| {
         format!(
-            "{} has been given up. If it starts again, it hands over any edits that only it has.",
-            it.name
+            "{} has been given up, and may alone have saved edits. Sync, exports and releases wait until it starts \
+             again, or `loft machine drain {}` writes it off.",
+            it.name, loft_roster::machine_of(&it.name)
         )
     }));
     for ([from, to], line) in survey.full_lines() {

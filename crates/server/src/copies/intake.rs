@@ -83,8 +83,8 @@ impl Intake {
         cx.config.batch_interval_us.max(cx.config.beat.spacing_us())
     }
 
-    pub fn unbatched(&self) -> &[Entry] {
-        &self.open
+    pub fn has_unbatched_by(&self, writer: u64) -> bool {
+        self.open.iter().chain(self.entrusted.iter().flat_map(Entrusted::edits)).any(|it| it.writer == writer)
     }
 
     pub fn deadline_us(&self) -> Option<u64> {

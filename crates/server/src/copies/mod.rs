@@ -40,7 +40,7 @@ use crate::item::Item;
 use crate::replica::Merged;
 use crate::settlement::Settlement;
 use crate::workers::{LiveTask, Progress};
-use crate::{CopyId, Entry};
+use crate::CopyId;
 
 /// A batch this large may hold thousands of definitions.
 pub const LARGE_BATCH_BYTES: usize = 64 << 10;
@@ -118,8 +118,8 @@ impl Copies {
         self.audience.feed_bytes()
     }
 
-    pub fn unbatched(&self) -> &[Entry] {
-        self.duties.intake.unbatched()
+    pub fn has_unbatched_by(&self, writer: u64) -> bool {
+        self.duties.intake.has_unbatched_by(writer) || self.charges.has_edit_by(writer)
     }
 
     pub fn deadline_us(&self) -> Option<u64> {

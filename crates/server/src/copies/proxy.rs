@@ -157,6 +157,10 @@ impl Entrusted {
         self.size_bytes
     }
 
+    pub fn edits(&self) -> impl Iterator<Item = &Entry> {
+        self.unsaved.iter().map(|it| &it.entry)
+    }
+
     /// Those that the server's own stream must take before any other, when it goes back to that.
     pub fn into_unbatched(self) -> Vec<Vetted> {
         let unbatched = self.unsaved.into_iter().filter(|it| !it.is_batched);
@@ -245,6 +249,12 @@ impl Charges {
             charge.size_bytes += consignment.size_bytes();
             charge.waiting.insert(consignment.number, consignment);
         }
+    }
+
+    /// Such an edit may yet be saved, even if the server that entrusted it has started again without it.
+    pub fn has_edit_by(&self, writer: u64) -> bool {
+        let waiting = self.0.values().flat_map(|it| it.waiting.values());
+        waiting.flat_map(|it| vet(it.edits.clone())).flatten().any(|it| it.entry.writer == writer)
     }
 
     /// The edits whose turn has come, but for those that are saved already.

@@ -159,6 +159,10 @@ impl Inquiry {
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
 fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
+    // A missing server is in no majority. It is retired once it has handed over, or an administrator has written it off.
+    if cx.config.roster.missing().next().is_some() {
+        return None;
+    }
     let mut target = Vector::default();
     // A site that is being added may hear that it can save before any other does.
     for site in (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty()) {

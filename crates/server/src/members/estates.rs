@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use loft_roster::Stage;
 use loft_wire::Vector;
 
 use super::steward::{answers, holds};
@@ -28,7 +27,7 @@ impl Estates {
     pub fn handed_over(&mut self, cx: &Context, settled: &Vector, own_whole: Option<u64>) -> Vec<String> {
         let whole = |server: usize| if server == cx.config.me { own_whole } else { cx.peers[server].whole };
         let roster = &cx.config.roster;
-        let missing = roster.servers(|stage| stage == Stage::Missing);
+        let missing = roster.missing();
         let back = missing.filter(|&it| answers(cx, it) && cx.peers[it].edition.covers(cx.edition()));
         let has_handed_over = |&server: &usize| {
             let (peer, site) = (&cx.peers[server], roster.seats[server].site);

@@ -50,12 +50,8 @@ impl Server {
     /// Whether it has taken in any edit of a writer, saved or not.
     pub fn has_edit_by(&self, writer: u64) -> bool {
         self.cx.replica.ledger().writers.last(writer).seq > 0
-            || self
-                .cx
-                .replica
-                .unshown_edits()
-                .chain(self.copies.unbatched())
-                .any(|edit| edit.writer == writer)
+            || self.cx.replica.unshown_edits().any(|edit| edit.writer == writer)
+            || self.copies.has_unbatched_by(writer)
     }
 
     /// What to date and expire things by, in microseconds since 1970. No one site or client can push it ahead.
@@ -118,7 +114,11 @@ impl Server {
                 since_us => ledger.latest_us.saturating_sub(since_us),
             },
             settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
-            awaits: self.awaited_by_vote().or_else(|| self.awaited_by_probation()).or_else(|| self.awaits()),
+            awaits: self
+                .awaited_by_vote()
+                .or_else(|| self.awaited_by_probation())
+                .or_else(|| self.awaits())
+                .or_else(|| self.awaited_by_sync()),
             trailing_rulings: self.settlement.place().done.rulings,
             overdue: ledger.rulings.overdue,
             reach_us: Some(self.settlement.reach_us())
@@ -203,6 +203,16 @@ impl Server {
                     .then(|| "the server or its neighbour has paused, and is asking the time".into())
             })
             .or_else(|| (self.shelf.room >= Room::Short).then(|| OUT_OF_ROOM.into()))
+    }
+
+    fn awaited_by_sync(&self) -> Option<String> {
+        let missing = self.cx.names(self.cx.config.roster.missing());
+        (!missing.is_empty()).then(|| {
+            format!(
+                "sync, exports and releases wait for {missing}, which may alone have saved edits: start their \
+                 machines, or run `loft machine drain` for each that is lost for good"
+            )
+        })
     }
 
     /// What settlement waits for.

@@ -38,6 +38,13 @@ fn give_up(cluster: &mut Cluster) {
     change(cluster, &Request { give_up, add_servers, ..Request::default() });
 }
 
+fn write_off(cluster: &mut Cluster, servers: &[usize]) {
+    change(
+        cluster,
+        &Request { remove: servers.iter().map(|it| format!("s{it}")).collect(), ..Request::default() },
+    );
+}
+
 fn assert_a_sync_has_the_edit(cluster: &mut Cluster, server: usize) {
     let reader = cluster.open(server);
     cluster.sync(reader);
@@ -54,15 +61,25 @@ fn a_sync_has_an_edit_that_reached_any_one_other_server_before_the_two_died() {
         cluster.run(STEP_US);
         LOST.into_iter().for_each(|server| cluster.crash(server));
         give_up(&mut cluster);
+        write_off(&mut cluster, &LOST);
         [0, 3].into_iter().for_each(|server| assert_a_sync_has_the_edit(&mut cluster, server));
     }
 }
 
-/// A limit: to all others this is just like two servers that are gone for good, and saved nothing.
 #[test]
-#[should_panic(expected = "lacks a saved edit")]
-fn a_sync_has_an_edit_that_never_left_the_two() {
-    assert_a_sync_has_the_edit(&mut rebuilt(), 0);
+fn a_sync_waits_for_an_edit_that_never_left_the_two() {
+    let mut cluster = rebuilt();
+    let readers = [0, 6, 9].map(|server| cluster.open(server));
+    readers.into_iter().for_each(|reader| cluster.send(reader, ToServer::Sync { id: 1 }));
+    cluster.run(10 * SECOND);
+    assert_eq!(readers.map(|it| cluster.copies[it].synced), [0; 3]);
+    assert!(cluster.status(0).awaits.unwrap().contains("loft machine drain"));
+    cluster.cut.clear();
+    cluster.until("all are answered", |it| {
+        let answered = Vec::from_iter(readers.iter().map(|&at| &it.copies[at]).filter(|it| it.synced == 1));
+        assert!(answered.iter().all(|it| it.get("A.x") == Some(1)), "a sync lacks a saved edit");
+        answered.len() == readers.len()
+    });
 }
 
 #[test]
@@ -76,6 +93,7 @@ fn either_one_brings_back_a_saved_edit_even_if_its_site_has_been_closed_meanwhil
         cluster.cut.clear();
         cluster.start(back);
         cluster.until("it is retired", |it| it.server(0).roster().is_retired(back));
+        write_off(&mut cluster, &Vec::from_iter(LOST.into_iter().filter(|&it| it != back)));
         let reader = cluster.open(0);
         cluster.sync(reader);
         assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "s{back}, closed: {is_closed}");
@@ -104,14 +122,14 @@ fn nothing_is_called_lost_until_they_are_back_or_written_off() {
     for is_back in [true, false] {
         let mut cluster = rebuilt();
         let asker = cluster.open(9);
-        cluster.sync(asker);
+        cluster.save(asker, create("B", 2));
         cluster.send(asker, ToServer::Has(cluster.status(8).visible));
         cluster.run(5 * SECOND);
         assert_eq!(cluster.copies[asker].has, None);
         if is_back {
             cluster.cut.clear();
         } else {
-            change(&mut cluster, &Request { remove: vec!["s7".into(), "s8".into()], ..Request::default() });
+            write_off(&mut cluster, &LOST);
         }
         cluster.until("it is answered", |it| it.copies[asker].has.is_some());
         assert_eq!(cluster.copies[asker].has, Some(is_back));

@@ -67,3 +67,20 @@ fn a_copy_that_saw_more_than_its_site_goes_on_there_once_the_site_is_whole_but_c
     cluster.connect(copy, 1);
     cluster.save(copy, set("A.y", 4));
 }
+
+#[test]
+fn an_edit_is_not_said_to_be_nowhere_while_it_is_entrusted_or_waits_at_the_proxy() {
+    let mut cluster = Cluster::new(3, 3);
+    let [first, second] = [0, 0].map(|server| cluster.open(server));
+    [1, 2].into_iter().for_each(|server| cluster.crash(server));
+    cluster.save(first, create("A", 0));
+    cluster.is_lost = |message| is_a("Entrust", message);
+    cluster.edit(first, set("A.x", 1));
+    cluster.run(SECOND / 20);
+    cluster.is_lost = |_| false;
+    cluster.edit(second, create("B", 0));
+    cluster.run(SECOND / 20);
+    let writer = cluster.copies[second].layout.shape("B").unwrap().id().writer_number();
+    let holders = Vec::from_iter((3..9).chain([0]).filter(|&it| cluster.server(it).has_edit_by(writer)));
+    assert!(matches!(holders[..], [_, 0]), "{holders:?}");
+}

@@ -19,12 +19,16 @@ impl Editor {
     }
 
     fn until(&mut self, cluster: &Cluster, what: &str, is_done: impl Fn(&Roster) -> bool) {
+        self.until_unsynced(cluster, what, is_done);
+        self.copy.sync();
+    }
+
+    fn until_unsynced(&mut self, cluster: &Cluster, what: &str, is_done: impl Fn(&Roster) -> bool) {
         eventually(what, || {
             self.count += 1;
             self.copy.save_box(&format!("S{}", self.count), self.count);
             Some(roster(cluster)).is_some_and(|roster| !roster.is_changing() && is_done(&roster))
         });
-        self.copy.sync();
     }
 
     fn assert_nothing_lost(self, cluster: &Cluster, site: &str, others: u64) {
@@ -59,14 +63,18 @@ fn two_dead_servers_of_one_site_are_replaced_and_retired_when_they_come_back() {
     editor.until(&cluster, "it has an edit", |_| true);
     run(file, "release create first --layout hull");
     dead.iter().for_each(|machine| cluster.kill(machine));
-    editor.until(&cluster, "both are replaced", |roster| names(roster, Stage::Missing) == dead);
-    eventually("it is well", || command(file, "status --all").output().unwrap().status.success());
-    run(file, "release create second --layout hull");
+    editor.until_unsynced(&cluster, "both are replaced", |roster| names(roster, Stage::Missing) == dead);
+    eventually("status says what to do", || {
+        let output = command(file, "status --all").output().unwrap();
+        let cure = format!("loft machine drain {}", dead[1]);
+        !output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&cure)
+    });
 
     restart(&mut cluster, &dead[0]);
-    editor.until(&cluster, "one has handed over", |roster| roster.is_done_with(&dead[0]));
+    editor.until_unsynced(&cluster, "one has handed over", |roster| roster.is_done_with(&dead[0]));
     run(file, &format!("machine drain {}", dead[1]));
     run(file, &format!("machine remove {}", dead[1]));
+    run(file, "release create second --layout hull");
     editor.assert_nothing_lost(&cluster, "a", 0);
 }
 
@@ -87,7 +95,8 @@ fn an_edit_that_only_a_dead_site_had_saved_comes_back_with_its_disk() {
     drop(lonely);
     cluster.kill(&dead);
     cluster.cut(&[]);
-    editor.until(&cluster, "it is replaced", |roster| roster.is_missing(&dead));
+    editor.until_unsynced(&cluster, "it is replaced", |roster| roster.is_missing(&dead));
+    editor.copy.ask(serde_json::json!({"op": "sync", "timeout_ms": 2000}), "timeout");
     copy(file, "hull", "a").save_box("Later", 8);
 
     restart(&mut cluster, &dead);
@@ -131,6 +140,8 @@ fn a_resting_layout_is_rebuilt_and_rests_again() {
     dead.iter().for_each(|machine| cluster.kill(machine));
     wait_until_it_rests(file);
     assert_eq!(names(&roster(&cluster), Stage::Missing), dead);
+    assert_eq!(copy(file, "hull", "a").get("A.x"), 1);
+    dead.iter().for_each(|machine| _ = run(file, &format!("machine drain {machine}")));
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
 }
 
