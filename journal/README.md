@@ -163,6 +163,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Checking the API, releases, backups and changes of servers from outside](checking-the-second-round.md)
 - [Checking mended forks, large edits and deleted releases from outside](checking-the-third-round.md)
 - [Checking exact settlement, second connections and QUIC from outside](checking-the-fourth-round.md)
+- [Checking proxies, branches and comments from outside](checking-the-fifth-round.md)
 - [Clients' records through thin lines, heals and an upgrade](records-through-thin-lines.md)
 - [Trying to break a ring](trying-to-break-a-ring.md)
 - [Reading Loft against what it relies on](reading-against-our-dependencies.md)

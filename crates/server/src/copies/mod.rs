@@ -35,12 +35,12 @@ pub use self::intake::{Vetted, vet};
 pub(crate) use self::proxy::Consignment;
 use self::proxy::{Charges, Entrusted, Lookout};
 pub use self::spread::Spread;
+use crate::CopyId;
 use crate::context::Context;
 use crate::item::Item;
 use crate::replica::Merged;
 use crate::settlement::Settlement;
 use crate::workers::{LiveTask, Progress};
-use crate::CopyId;
 
 /// A batch this large may hold thousands of definitions.
 pub const LARGE_BATCH_BYTES: usize = 64 << 10;
