@@ -750,3 +750,99 @@ time, on the same machine:
 | thinned, that traffic takes | about 11 MiB an hour |
 | a random shape's history, with 1 GiB full | 32 to 126 ms, as means of 20 each hour |
 | 1 GiB remembers | 70 hours of that, or 750 million edits; the last 2 hours frame by frame |
+
+## Early builds of 0.4.0: on one machine
+
+`bench/main_job.py --seconds 10 --timeout 70 --seed 4 ordinary selections,pastes`, on an idle 32-core EPYC virtual machine: nine servers 80 ms apart, 96 copies, and the full layout with its [habits](../docs/workloads.md#layouts).
+The wire takes 42 ms. 0.4.0 is `313deb4a`. It ran three times by turns with `330e48ef`, which has no [packed lines](../docs/replication.md#lines), activity or freezes, and whose second run had a busy host.
+The older releases ran at another time, with seeds 1 to 3. Every run ended with one digest and nothing lost.
+
+| | 0.4.0 | `330e48ef` | 0.3.0 | 0.1.0 | target |
+|---|--:|--:|--:|--:|--:|
+| **`ordinary`:** `visible_ms`, p99 | 56, 60, 53 | 54, 62, 53 | 60, 60, 56 | 57, 57, 56 | 50 |
+| p50 | 48, 48, 47 | 46, 51, 46 | 48, 48, 47 | 46 | |
+| `saved_ms`, p99 | 5.9 to 7.4 | 6.9 to 12 | 9.7 to 12 | 10 to 11 | |
+| a server's processor time, ms a second | 830 to 870 | 850 to 930 | 1,410 to 1,460 | 1,010 to 1,100 | 250 |
+| the largest one's peak memory, MB | **540 to 670** | 500 to 510 | 470 to 500 | 340 | |
+| the copies' cores | 8.7 to 9.6 | 8.8 to 9.4 | 7.9 to 8.9 | 4.3 to 5.1 | |
+| **`selections,pastes`:** `visible_ms`, p99 | 124, 105, 118 | 298, 181, 111 | | | 50 |
+| a server's processor time, ms a second | 1,260 to 1,270 | 1,380 to 1,470 | | | |
+| the copies' cores | 10.7 to 11.0 | 12.1 to 12.9 | | | |
+
+In both cases the two builds' ranges of p99 overlap.
+
+Other seeds and habits were measured only on builds of 0.4.0 without packed lines, and the host was busy during seed 1. A dash is a run that had not opened, played and synced in 35 s, so its result was not checked.
+In rows with †, 0.4.0 ran later and not by turns, on a busy host, and had 70 s. Every other run ended right.
+
+| `visible_ms`, p99, for seeds 1 to 3 | 0.4.0 | 0.3.0 | 0.1.0 | target |
+|---|--:|--:|--:|--:|
+| `rate=10000` | 94, 64, 61 | | | 55 |
+| `selections,pastes` † | 264, 298, 116 | -, -, - | 192, 251, 95 | 50 |
+| `locks,moves,tug` † | 178, not run, 1,653 | -, 12,485, - | | 50 |
+| `knots` † | 592, 528, not run | | | 50 |
+| `captions,rollup,updates`, seed 1 twice | 83, 79 | | | 50 |
+| `real,updates`: a million shapes and 48 copies, once | 150 | | | 50 |
+
+**Every target is missed, and 0.1.0 is quicker than those builds on selections and pastes.** The 96 copies share about 11 spare cores, so a large edit delays the last of them by nine times what it takes one, and
+small edits wait behind it. Each release is played by its own `loft load`, and part of the gain on ordinary traffic is the player's.
+
+Bulk beside the same load, in single runs. The target for anybody else's longest wait is 200 ms.
+
+| others' `visible_ms` | p99 | longest | the bulk takes |
+|---|--:|--:|--:|
+| a laptop returns with 100,000 edits (`bench/main_job.py --seconds 20 backlog=100000`) | 79 | 110 | 17 s |
+| 50,000 real shapes are imported into 250,000 (`bench/real_ship.py block`) | 182 | **320** | 33 s |
+
+`cargo run --release -p loft-bench --bin mixes`, once, gives one copy's share. The targets are 30 ms a second, and 16 ms for the longest step.
+
+| ms | an editing copy, each second | the trailing copy | longest for a receiver | for an author |
+|---|--:|--:|--:|--:|
+| ordinary | 9 | 14 | 0.4 | 0.1 |
+| captions, locks, rollup, tug or selections | 10 to 29 | 24 to 92 | 0.2 to 1.3 | 0.4 to 2.2 |
+| updates; pastes | 15; 20 | 40; 87 | 8; 12 | **19; 33** |
+| moves | **81** | 269 | 4 | 13 |
+| knots | **100** | 118 | 16 | **57** |
+| the costliest of 24 random mixes | **287** | 381 | **27** | **80** |
+
+## Early builds of 0.4.0: lines between sites
+
+`bench/lines.py 1000 1/1` gives each line a speed and a loss, and counts its bytes with headers. The lines are a model, which leaves out the windows of TCP and QUIC.
+These runs are of `5267b063` on an idle 32-core machine: the full layout, 96 copies, 3,000 edits a second for 8 s, and sites 80 ms apart. **Unpacked** is `4f8744e3`, by turns. Every run ended right.
+
+| | Mbit/s each way: mean; busiest line | `visible_ms` p99 | unpacked: Mbit/s | p99 |
+|---|--:|--:|--:|--:|
+| TCP, three runs | **1.52 to 1.59; 1.67** | 52.7, 52.9, 52.5 | 6.2 to 7.1 | 67, 52.5, 52.8 |
+| QUIC with 1% loss, once | 1.29; 1.42 | **87** | 6.5 | 52 |
+| the same at 1 Mbit/s, for each 10 s of 30 | 0.81; 0.89 | **268, 216,** 176 | | |
+| six sites, QUIC, 10,000 edits a second, 50,000 shapes and 48 copies, once | **2.6; 2.8** | 77 | | |
+
+The targets are 1.5 Mbit/s, and a p99 of 200 ms at 1 Mbit/s. TCP misses the first by its larger headers. With six sites each sends 1.7 times the edits, and a batch depends on twice the streams.
+At 1 Mbit/s the tail is the queue that builds before servers give way, and each time that they try for more, which they do ever less often. The 87 ms has no known cause, and does not show in virtual time.
+
+In virtual time, by `loft-sim delays calm --copies 18 --mbit MBIT`, where the line becomes thin under full load:
+
+| line | p99, ms | in the second half |
+|---|--:|--:|
+| unlimited, with or without 1% loss (96 copies) | 51 | 51 |
+| the same for six sites 20 to 300 ms apart, without loss; the longest wire takes 150 | 160 | 160 |
+| 1 Mbit/s for 12 s: with 1% loss; by TCP | 168; 247 | 115; 164 |
+| 0.6 Mbit/s for 20 s | 1,400 | 147 |
+| 0.3 Mbit/s for 8 s, which is less than one path needs | 18,000 | |
+
+In the last row the overload costs some links for a few seconds, and by TCP for longer. All edits then arrive as the line has room.
+
+## Early builds of 0.4.0: heals
+
+`bench/heal.py --watch 40` cuts site c off for 150 s, at the full size and 3,000 edits a second from nine copies. Each line has 10 Mbit/s and a round trip of 80 ms.
+These are three runs at `47a52f7` on an idle 32-core EPYC, with TLS. All ended right.
+
+| after the heal | | target |
+|---|--:|--:|
+| every site shows all | 0.9 to 1.2 s | 5 s |
+| `sync` ends at every site | 6.6 to 7.4 s | 30 s |
+| traffic beyond that of calm weather, for 25 MB of missed edits | 12 to 14 MB | 75 MB |
+| the slowest save | **0.32 to 0.58 s** | 0.02 s, as when calm |
+| the greatest age of what a and b show of each other | **0.34 to 0.37 s** | 0.07 s, as when calm |
+
+The line does not explain the two misses: a save never crosses it, and a and b merged their patches within 30 ms of each other. They are about as long as a copy [stands still to merge one](../docs/replication.md#gaps-and-fetching).
+One run on a machine with three times more work than cores took 7 s to show all, and 50 s to settle.

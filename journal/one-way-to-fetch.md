@@ -48,7 +48,7 @@ cross for settlement anyway. So settlement now gives the history what it reads, 
 
 ## Real processes
 
-At the full size on an idle machine, all is now seen in 1.2 s and settled in 7.4 s, with 14 MB of extra traffic, in the worst of three runs ([method](../docs/performance.md#heals)).
+At the full size on an idle machine, all is now seen in 1.2 s and settled in 7.4 s, with 14 MB of extra traffic, in the worst of three runs ([method](figures-of-earlier-builds.md#early-builds-of-040-heals)).
 
 With 5,000 shapes behind a TCP proxy on a loaded machine, `sync` ended after 40 s while history still went by HTTP, with 161 MB in all. It ended after 27 s, with 35 MB, once history
 came from settlement and live traffic was packed too. I did not time those two apart.
