@@ -2,6 +2,7 @@
  * `LOFT=PROGRAM npm run stored -- FOLDER` has that program write one sample of all that it stores.
  *
  * A release that changes a format adds a folder to crates/loft/tests/stored. It never rewrites an earlier one.
+ * With `browser` after the folder, it writes only a browser's storage and its server's folder, as 0.1.0 and 0.2.0 can.
  */
 
 import assert from "node:assert/strict";
@@ -28,6 +29,8 @@ const sample = (name: string) => join(samples, name);
 const create = (shape: string, kind: string, values: Edit = {}) => ({ op: "create", shape, kind, ...values });
 const define = (constraint: string, eq: string) => ({ op: "define", constraint, eq });
 const set = (values: Edit) => ({ op: "set", values });
+const boxes = (...ids: string[]) =>
+  ids.map((id, at) => create(id, "box", { x: 450 + 80 * at, y: 300, w: 60, h: 60 }));
 
 function loft(line: string, ...more: string[]): string {
   return execFileSync(LOFT, [...line.split(" "), ...more], { encoding: "utf8", stdio: "pipe" });
@@ -140,9 +143,7 @@ async function drag(): Promise<void> {
     { op: "delete", shape: "Gone" },
     define("name", "Valve.label := Pump.label"),
     { op: "check", check: "room", rule: "Valve.x >= Pump.right + 20" },
-    ...["A", "B", "C", "D", "E", "F"].map((id, at) =>
-      create(id, "box", { x: 450 + 80 * at, y: 300, w: 60, h: 60 }),
-    ),
+    ...boxes("A", "B", "C", "D", "E", "F"),
   );
   await kari.end();
 }
@@ -163,7 +164,9 @@ async function useBrowser(address: string): Promise<void> {
   await nils.sync();
   await ola.edit(set({ "A.label": "Ola’s" }));
   await ola.go("online");
-  await nils.says("losses-open", /1 lost/);
+  await nils.has({ "A.label": "Ola’s" });
+  const listsLosses = (await nils.the("losses-open").count()) > 0;
+  if (listsLosses) await nils.says("losses-open", /1 lost/);
   await ola.end();
   await nils.setOnline(false);
   await nils.move("C", [0, 100]);
@@ -200,10 +203,18 @@ async function leaveNoticesUntold(): Promise<void> {
   await once(kari.child, "exit");
 }
 
-async function main(): Promise<void> {
-  const [work, address] = [temporaryFolder(), `127.0.0.1:${await freePort()}`];
-  mkdirSync(samples);
-  process.chdir(work);
+async function browserAlone(address: string): Promise<void> {
+  describeCluster("stored-sample", address);
+  const server = await serve("--dir", sample("data"), "--new");
+  for (const user of ["ola", "nils"]) loft(`user add ${user} --role editor --out ${user}.json`);
+  const ola = await open("ola");
+  await ola.save(...boxes("A", "B", "C"));
+  await ola.end();
+  await useBrowser(address);
+  await server.stop();
+}
+
+async function everything(address: string): Promise<void> {
   await firstBackup(address);
   describeCluster("stored-sample", address);
   loft("restore first.loftbackup --cluster cluster.json --name a-1 --dir", sample("data"));
@@ -254,6 +265,13 @@ async function main(): Promise<void> {
   await sleep(HISTORY_MS);
   await server.stop();
   for (const folder of ["client", "untold"]) rmSync(sample(`${folder}/lock`));
+}
+
+async function main(): Promise<void> {
+  const [work, address] = [temporaryFolder(), `127.0.0.1:${await freePort()}`];
+  mkdirSync(samples);
+  process.chdir(work);
+  await (process.argv[3] === "browser" ? browserAlone : everything)(address);
   copyFileSync("cluster.json", sample("nodes.json"));
   rmSync(work, { recursive: true });
 }
