@@ -185,6 +185,27 @@ fn a_stored_backup_restores_whole() {
 }
 
 #[test]
+fn a_stored_layout_takes_comments_branches_and_freezes_with_no_further_step() {
+    for sample in SAMPLES {
+        let mut cluster = sample.cluster();
+        let comment = || command(&cluster, "comment add --shape Pump Worn").output().unwrap();
+        eventually("the cluster has noted its level", || comment().status.success());
+        run(&cluster, "branch create aft");
+        Copy::open_with(&cluster.path(), "a", &["--branch", "aft"])
+            .save(json!({"op": "set", "values": {"Pump.x": 5000}}));
+        run(&cluster, "branch publish aft");
+        run(&cluster, r#"freeze hull --where id="Pump""#);
+        cluster.kill("a-1");
+        cluster.restart("a-1");
+        cluster.wait_until_healthy();
+        let mut copy = cluster.copy("a");
+        assert_eq!(copy.sync().get("Valve.x"), 5450, "{}", sample.version);
+        assert_eq!(copy.ask(json!({"op": "set", "values": {"Valve.x": 0}}), "refused")["reason"], "frozen");
+        assert!(run(&cluster, "comment list").contains("Worn"));
+    }
+}
+
+#[test]
 fn a_stored_export_imports_whole() {
     for sample in SAMPLES {
         let cluster = sample.new_cluster("--import", "main.jsonl");
