@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use loft_chaos::LocalCluster;
 use loft_cluster::{ClusterFile, Node};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -92,7 +92,8 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, name: &str) {
-        assert!(self.up.pid(name).is_some(), "{name} is not running");
+        let pid = Pid::from_raw(self.pid(name) as i32).unwrap();
+        assert!(test_kill_process(pid).is_ok(), "{name} has ended by itself");
         self.up.kill(&[&self.launch(name)]).unwrap();
     }
 
