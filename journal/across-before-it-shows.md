@@ -30,6 +30,9 @@ last 27 s, not 23 (means of six rates near the peak, by TCP). Sparing a line on 
 **Still open.** A site that dies while it is cut off, while its line is full, or during a large edit's transfer. Waiting for a full line would make saving as slow as that line. A server can also die
 in the instant between handing a bundle to its socket's task and the write, but then all three must.
 
+**A second reader's check.** The argument holds for *showing* E: servers elsewhere get the same messages whatever X was. It does not hold for *saving* E, which is what the copy is refused. The table's third option is a rule for
+servers alone that saves it, at a cost. So this stays a known issue, and is no proved limit.
+
 ## `sync` and servers that were given up
 
 Two servers of three can save an edit by themselves. The third is sent it before it is saved, and other sites now before it is acknowledged. If any one of those has it, a `sync` after the rebuilding has it too.

@@ -59,3 +59,16 @@ In the first, A's history should list the end of a check at Ben's deletion. In t
 So any upgrade gives both the same answer. An answer that claims to be whole is wrong for one of them, and `INCOMPLETE` is the only one that is true of both.
 
 This does not say that nothing more could be listed. Annals that still reach back before the upgrade have the ends of their few hours, and two releases show what went between them. Neither shows that there was no other, so neither removes the mark.
+
+### A second reader's check
+
+Somebody who had written none of this checked the table against 0.2.0. **The argument stands.**
+
+| row | check |
+|---|---|
+| the layouts | Both pasts were played on 0.2.0, with a deletion that had seen the check and one that had not. The four snapshots differ only in writers, times and checksums. None has the check's id |
+| the deletion's row | `Op::Delete` pushes one row, under its shape. `Op::Saw` pushes none, and names the same edit in both pasts |
+| what is forgotten | A segment's remains keep only the rows of shapes' ids |
+| peers | Their budgets may differ, so one may remember. The argument needs only some cluster where none does, such as a lone server |
+
+It shows that the mark is needed. It does not show that each marked shape lacks an end: all that are as old as the forgotten edits are marked.
