@@ -40,3 +40,6 @@ Two servers of three can save an edit by themselves. The third is sent it before
 What is left is an edit that the two saved while they reached nobody. Take two runs: in one the pair is destroyed at some moment, and in the other it is cut off then, and saves an edit. All other servers get the same
 messages in both. So a `sync` that ever ends in the first run ends in the second, without that edit. One that waits in both makes giving up pointless. The only other way out is that the pair must not save, and a
 site must go on saving when it is cut off and one server is down. So this is a limit. The edit is not lost: it comes back with either server.
+
+**A second reader's check.** The two runs do look alike, so no `sync` can both end by itself and always be right. But the conclusion fails at "pointless". Giving up also brings the site back its saving and its three disks,
+and neither needs `sync` to end. It can wait until one of the pair returns or an operator declares them gone, as it does for a site that is cut off. The limit is that wait, and not a wrong answer.
