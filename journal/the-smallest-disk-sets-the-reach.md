@@ -19,7 +19,7 @@
 **Cost.** One small disk, or one that something else fills for a second, shortens every server's reach, and that takes as long to grow back as it took to build. `loft status` names the server.
 Each server asks for its free space once a second, off the log's lane.
 
-**What we found on real disks of 200 MiB.** A heal of 250 MiB of relabelling still filled them, again at each restart. The [record](../docs/lost-work.md#the-record) wrote a volume for all that the cut's
+**What a tester found on real disks of 200 MiB.** A heal of 250 MiB of relabelling still filled them, again at each restart. The [record](../docs/lost-work.md#the-record) wrote a volume for all that the cut's
 gestures had replaced, 143 MiB when the disk ran out, and only then dropped all but its few MiB. A cut's volumes are now held in memory until it is known which are kept. The record itself is unchanged.
 Those rows were also in memory until the cut's end, however long the partition had been: that server had 453 MiB, and its peers 140 afterwards. Past 128 MiB a cut now drops them, and the record its earlier ones, so that what is left has no gap.
 
