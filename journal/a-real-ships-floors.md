@@ -14,7 +14,7 @@ Figures marked * are of `3c8b0092`, with one server, at a load of 35 to 55 on 32
 | opening in a tab | 4 s | 6.3 to 7.4 * | 4.9 |
 | from a stored copy | 1 s | 2.1 to 2.8 * | 1.1 |
 | the last view | 0.3 s | 0.5 to 1.1 * | not known |
-| p99 with a script's updates, 48 copies | 50 ms | 150 | 50 |
+| p99 with a script's updates | 50 ms | 150; 97 at `59dcf5ba` | 50 |
 | others' p99 while 140 copies of the lean ship open | 60 ms | 131; 82 with those at idle priority | 44 |
 
 ## Why
@@ -32,7 +32,7 @@ From a folder it reads an image of 490 MB, in 1.8 s of processor time, with a th
 From a stored copy, the worker starts after 0.5 s and touching the image's pages takes 0.6. Those two alone pass the target. The last view came within 0.1 s of the worker's start in all three runs, and was no later with twice
 the shapes. So it seems to wait for the page's start, and not for the layout. That start was not profiled.
 
-**Updates** are in [what large edits still cost](what-large-edits-still-cost.md), and were not timed after its changes. **Joins** are in [what stands above the wire](what-stands-above-the-wire.md): the opening copies fill the cores that the timed ones need.
+**Updates** are in [what large edits still cost](what-large-edits-still-cost.md). **Joins** are in [what stands above the wire](what-stands-above-the-wire.md): the opening copies fill the cores that the timed ones need.
 Their floor is the calm one, and what is left with idle priority is the servers' making and sending of snapshots.
 
 ## The largest layout in a tab
