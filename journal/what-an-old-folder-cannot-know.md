@@ -15,7 +15,7 @@ It was first done [too late](a-recall-that-came-too-late.md).
 **Cost.** One pass over the layout at the first start, and a row for each shape of each old rule.
 
 **Still open, and no fix is possible.** A rule that ended before that is in neither the history nor the layout, and nothing shows that there was none. So the answer still
-says `INCOMPLETE`. `a_stored_history_that_forgot_its_constraints_is_made_whole` is expected to fail.
+says `INCOMPLETE`.
 
 **Test.** `a_stored_history_that_forgot_a_constraint_lists_its_end`.
 

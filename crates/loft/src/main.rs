@@ -118,7 +118,7 @@ enum Command {
     /// Merge the parts of one `load` run into one report.
     Report(report::Args),
     Completions(completions::Args),
-    /// Print the version of the protocol. Programs work together only if theirs is the same
+    /// Print this program's level. It also speaks the one before
     Protocol,
 }
 

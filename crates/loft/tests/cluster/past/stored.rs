@@ -162,14 +162,6 @@ fn a_stored_history_that_forgot_a_constraint_lists_its_end() {
     assert!(lists_the_end(&history(&cluster)) && recalls(&cluster) == 1);
 }
 
-/// A known issue. Nothing is left of a constraint that was both forgotten and ended before the upgrade.
-#[test]
-#[should_panic(expected = "ends from before the upgrade may be missing")]
-fn a_stored_history_that_forgot_its_constraints_is_made_whole() {
-    let cluster = SAMPLES[0].cluster();
-    assert_eq!(history(&cluster)["may_lack_ends"], false, "ends from before the upgrade may be missing");
-}
-
 #[test]
 fn a_stored_data_folder_opens_whole() {
     for sample in SAMPLES {
