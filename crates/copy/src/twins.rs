@@ -5,7 +5,7 @@
 //!
 //! | evidence | they are |
 //! |---|---|
-//! | the layout shows the edit or a later one, or the servers' last edit of that writer has the print of one of those | saved |
+//! | the layout shows the edit or a later one, or the servers' last edit of that writer has the print of one of those | saved, but after a sync if a twin may be hiding it |
 //! | the journal skips a later one, which its run had been told was saved | saved |
 //! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed after a sync, with all later ones of that writer |
 //! | none of these: its writer has gone on in another run | unconfirmed |
@@ -73,7 +73,7 @@ impl LocalCopy {
         }
         let (mut forked, is_settled) = (BTreeSet::new(), matches!(self.parting, Parting::Settled { .. }));
         for (writer, last) in writers {
-            let Findings { may_have_twin, has_twin, fates } = self.findings(writer, last);
+            let Findings { may_have_twin, has_twin, fates } = self.findings(writer, last, is_settled);
             fates.into_iter().for_each(|(ticket, fate)| self.outbox.set_fate(ticket, fate));
             forked.extend(may_have_twin.then_some(writer));
             if has_twin || may_have_twin && is_settled && self.outbox.open_up_to(writer, last.seq).count() > 0
@@ -107,7 +107,7 @@ impl LocalCopy {
         Ok(())
     }
 
-    fn findings(&self, writer: Writer, last: Last) -> Findings {
+    fn findings(&self, writer: Writer, last: Last, is_settled: bool) -> Findings {
         let covered: Vec<&Unsaved> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(newest) = covered.last() else { return Findings::default() };
         let trace = |edit: Edit| match self.layout.trace(&edit) {
@@ -118,14 +118,17 @@ impl LocalCopy {
         let has_twin = newest.clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             || traces.contains(&Trace::Displaced);
-        let may_have_twin = has_twin
-            || traces.contains(&Trace::Lacking)
-            || covered.iter().any(|edit| edit.fate == Fate::Displaced);
+        let is_contested = has_twin || covered.iter().any(|edit| edit.fate == Fate::Displaced);
+        let may_have_twin = is_contested || traces.contains(&Trace::Lacking);
         let is_last = newest.is_saved_by(Evidence::Reached(last)) && (last.print.is_some() || !may_have_twin);
         let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
         let last_skipped = self.outbox.last_skipped(writer);
         let skipped = covered.partition_point(|edit| edit.seq < last_skipped);
-        let saved = if is_last { covered.len() } else { found.max(skipped) };
+        let proven = if is_last { covered.len() } else { found };
+        // Until the fork is mended, a layout may have a later edit, and the twin's in place of an earlier one.
+        let awaits_mending =
+            |trace: &Trace| is_contested && !is_settled && !matches!(trace, Trace::Found | Trace::Outranked);
+        let saved = traces[..proven].iter().position(awaits_mending).unwrap_or(proven).max(skipped);
         let rest = if may_have_twin { Fate::Displaced } else { Fate::Unconfirmed };
         let fate = |index: usize| if index < saved { Fate::Saved } else { rest };
         let fates = (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect();

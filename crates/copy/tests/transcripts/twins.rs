@@ -72,6 +72,34 @@ fn an_edit_that_is_out_of_sight_is_called_saved_only_once_it_shows_again() {
 }
 
 #[test]
+fn so_is_one_that_a_later_edit_proves_saved() {
+    for later in ["Own.x", "A.x"] {
+        let mut script = Script::open(|_| {});
+        script.edit(&create("Own"));
+        script.set(later, 5);
+        let (own, mut mended) = (std::mem::take(&mut script.sent), script.saved.clone());
+        let own = Vec::from_iter(own.iter().map(|it| Edit::decode(it).unwrap()));
+        let twins = script.saved_by(script.copy.writer(), &create("Twins"));
+        assert!(script.saved.apply(&own[1]));
+        script.saved.solve();
+        let second_side = script.batch(own.iter().map(|it| it.encode().into()).collect());
+        script.receive([twins, second_side]);
+        script.serve();
+        let is_told = script.take_transcript().contains(&"saved #1".into());
+        assert_eq!((script.copy.layout().shape("Own").is_some(), is_told), (false, false));
+        script.serve();
+        assert_eq!(script.take_transcript().last().unwrap(), "send sync 0");
+        own.iter().for_each(|edit| assert!(mended.apply(edit)));
+        mended.solve();
+        script.saved = mended;
+        script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+        assert_eq!(serve_until_saved(&mut script), ["saved #1", "saved #2"]);
+        assert_eq!(script.mm(later), 5);
+        assert!(script.copy.layout().shape("Own").is_some());
+    }
+}
+
+#[test]
 fn an_acknowledgement_of_the_clones_edit_is_not_taken_for_ones_own() {
     let mut script = Script::open(|_| {});
     script.set("A.x", 5);
