@@ -52,3 +52,46 @@ fn one_whose_other_shape_has_moved_or_gone_is() {
     assert_eq!(mend_after(|_| vec![define("lock", "N.x := 7")]).0, ["c, on N and A, no longer fits"]);
     assert_eq!(mend_after(|_| vec![delete("N")]).0, ["c names a shape that has been deleted"]);
 }
+
+fn freeze(name: &str, shape: &str) -> Request {
+    Request::Freeze { sign: Sign { name: name.into(), ..Sign::default() }.into(), shapes: vec![shape.into()] }
+}
+
+/// A is frozen, tied to N, and deleted unseen. N is frozen while A is missing, and the mender may not know that yet.
+/// A is mended, thawed and moved, which must leave N alone. Returns what is left out.
+fn mend_beside_another_freeze(eq: &str, is_known: bool) -> Vec<String> {
+    let ([ann, ben, cy], mut layout) = ([1, 2, 3].map(Writer::from_random), Layout::new());
+    let make = |layout: &mut Layout, time_us, request| {
+        let left_out = layout.author(ann, time_us, &request).unwrap().left_out;
+        judge(layout);
+        left_out
+    };
+    make(&mut layout, 1, Request::Batch(vec![create("A"), create("N"), define("c", eq)]));
+    let deletion = layout.clone().author(ben, 3, &delete("A")).unwrap().edit;
+    make(&mut layout, 2, freeze("aft", "A"));
+    layout.apply(&deletion);
+    judge(&mut layout);
+    let (mut laptop, mend) = (layout.clone(), Request::Mend { freeze: "aft".into() });
+    make(&mut layout, 4, freeze("fore", "N"));
+    if !is_known {
+        layout.apply(&laptop.author(cy, 5, &mend).unwrap().edit);
+        judge(&mut layout);
+    }
+    let is_mended = layout.freeze("aft").unwrap().breaches().is_empty();
+    let left_out = if is_mended { Vec::new() } else { make(&mut layout, 6, mend) };
+    assert_eq!(layout.freeze("aft").unwrap().breaches(), []);
+    make(&mut layout, 7, Request::Thaw { freeze: "aft".into() });
+    let values = ["A.x", "A.y"].map(|it| (it.into(), Value::Number(5_000))).into();
+    make(&mut layout, 8, Request::Set { values });
+    assert_eq!(layout.freeze("fore").unwrap().breaches(), []);
+    left_out
+}
+
+#[test]
+fn a_tie_stays_out_if_after_a_thaw_it_could_move_what_another_freeze_holds() {
+    for is_known in [true, false] {
+        let left_out = |eq| mend_beside_another_freeze(eq, is_known);
+        assert_eq!(left_out("N.x := A.x"), ["c could move what another freeze holds"]);
+        assert!(left_out("N.x = A.x").is_empty());
+    }
+}

@@ -2,7 +2,7 @@
 
 use loft_layout::raw::{Missing, Original, OriginalTie};
 use loft_layout::{Field, FreezeView, MAX_NAME_BYTES, MAX_NOTE_BYTES, Op, Reason, Refusal, Sign, Value};
-use loft_solver::{Attr, Hold};
+use loft_solver::{Attr, Con, Hold};
 
 use super::{Draft, check_name};
 use crate::free_id;
@@ -91,7 +91,16 @@ impl Draft<'_> {
         // With those among frozen shapes first, the freeze bars any other that a colleague's definition would have pull on it.
         let is_frozen = |&origin: &_| self.layout.shape_of_origin(origin).is_some_and(|it| it.is_frozen());
         ties.sort_by_cached_key(|tie| !tie.shapes.iter().all(is_frozen));
-        ties.into_iter().try_for_each(|tie| self.tie_again(tie))
+        let mut made = Vec::new();
+        for tie in ties {
+            made.extend(self.tie_again(tie)?);
+        }
+        for con in self.layout.raw_mut().barred_by_other_freezes(self.context.edit, &made) {
+            let name = self.layout.raw().constraint_name(con);
+            self.left_out.push(format!("{name} could move what another freeze holds"));
+            self.remove(con)?;
+        }
+        Ok(())
     }
 
     /// Removes the constraints that overrule a shape's pins.
@@ -152,15 +161,16 @@ impl Draft<'_> {
         Err(Refusal::new(Reason::Locked, message))
     }
 
+    /// Returns the constraint that it has made, if any.
     fn tie_again(
         &mut self,
         OriginalTie { is_check, name, template, shapes, gap }: OriginalTie,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Con>, Refusal> {
         let raw = self.layout.raw();
         let Some(slots) = shapes.iter().map(|&it| raw.shape_of_origin(it)).collect::<Option<Vec<u32>>>()
         else {
             self.left_out.push(format!("{name} names a shape that has been deleted"));
-            return Ok(());
+            return Ok(None);
         };
         let shapes = slots.iter().map(|&it| self.shape_ref(it)).collect();
         if is_check {
@@ -168,14 +178,13 @@ impl Draft<'_> {
                 slots.iter().flat_map(|&it| raw.checks_on(it)).any(|it| raw.check_given_name(it) == name);
             let is_taken = |name: &str| raw.check_named(name).is_some();
             let name = if is_taken(&name) { free_id(&name, is_taken) } else { name }.into();
-            return if is_there {
-                Ok(())
-            } else {
-                self.push(Op::Check { name, rule: template.into(), shapes, gap })
-            };
+            if !is_there {
+                self.push(Op::Check { name, rule: template.into(), shapes, gap })?;
+            }
+            return Ok(None);
         }
         let is_taken = |name: &str| raw.constraint_named(name).is_some();
-        let id = if is_taken(&name) { free_id(&name, is_taken) } else { name.clone() }.into();
+        let id = if is_taken(&name) { free_id(&name, is_taken) } else { name.clone() };
         self.solve();
         let relation = self.layout.raw_mut().acquire_template(&template)?;
         let (raw, form) = (self.layout.raw(), self.layout.raw().form(relation));
@@ -195,14 +204,16 @@ impl Draft<'_> {
             Some(attrs) => {
                 self.expose(&attrs[..adjustable]);
                 let template = self.state_template(relation, template);
-                template.and_then(|template| self.push(Op::Define { name: id, template, shapes, gap }))
+                template
+                    .and_then(|template| self.push(Op::Define { name: (*id).into(), template, shapes, gap }))
+                    .map(|()| self.layout.raw().constraint_named(&id))
             }
-            None if is_there => Ok(()),
+            None if is_there => Ok(None),
             None => {
                 let on =
                     Vec::from_iter(slots.iter().map(|&it| self.layout.raw().shape_name(it))).join(" and ");
                 self.left_out.push(format!("{name}, on {on}, no longer fits"));
-                Ok(())
+                Ok(None)
             }
         };
         self.layout.raw_mut().release_template(relation);

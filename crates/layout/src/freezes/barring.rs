@@ -29,6 +29,31 @@ impl Layout {
         })
     }
 
+    /// Those of a mending's ties that other freezes would bar if the mended one were thawed. They could then move what
+    /// those hold.
+    pub(crate) fn barred_by_other_freezes(&self, edit: Id, ties: &[Con]) -> Vec<Con> {
+        let Some(whole) = self.mending_with(edit).and_then(|part| self.freezes.get(part)?.mends()) else {
+            return Vec::new();
+        };
+        let own = Vec::from_iter(self.freezes.parts_of(whole).chain([whole]));
+        let ties = Vec::from_iter(ties.iter().copied().filter(|&con| self.solver.is_active(con)));
+        if ties.is_empty() || own.len() == self.freezes.all.len() {
+            return Vec::new();
+        }
+        let (mut thawed, mut barred) = (self.clone(), Vec::new());
+        thawed.set_aside(&ties);
+        own.into_iter().for_each(|part| thawed.drop_freeze(part));
+        thawed.solve();
+        for con in ties {
+            if thawed.has_only_held(con) {
+                barred.push(con);
+            } else {
+                thawed.drain(Queue::from([(thawed.order(con), con)]));
+            }
+        }
+        barred
+    }
+
     fn has_only_held(&mut self, con: Con) -> bool {
         self.are_all_held(&self.adjustable_in(con))
     }

@@ -97,6 +97,9 @@ impl Layout {
         self.retry_all(ties);
         self.solve();
         self.check_freeze(id)?;
+        if !self.barred_by_other_freezes(id, ties).is_empty() {
+            return Err(Reason::Conflict);
+        }
         self.unjudged.entry(id.with_part(0)).or_default().retain(|it| it.part != id.part());
         self.conclude_freeze(id, true);
         self.solve();

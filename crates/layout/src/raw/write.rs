@@ -74,6 +74,8 @@ impl RawMut<'_> {
         fn hold_on(attr: Attr) -> crate::Hold = solver.hold_on;
         /// Whether a mending's constraint over some attributes fits, holds, and leaves every pin as safe as it is. Solve first.
         fn may_tie_again(edit: Id, relation: RelationId, attrs: &[Attr], gap: i64) -> bool = may_tie_again;
+        /// Those of a mending's ties that other freezes would bar if the mended one were thawed.
+        fn barred_by_other_freezes(edit: Id, ties: &[Con]) -> Vec<Con> = barred_by_other_freezes;
         /// The keep that removing a constraint at `priority` must carry, if it is active. Solve first.
         fn keep_for(con: Con, priority: Priority) -> Option<CarriedKeep> = keep_for;
         /// The attribute that a carried keep is for, if it still exists.
