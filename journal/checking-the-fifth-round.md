@@ -49,3 +49,8 @@ Dropping the edits once the branch is published would not do: some may have been
 Two scenarios and two tests of imports now keep the proxy out, and so lost their first cases. `scenarios/proxy.rs` has those again.
 One scenario shortens the pause between reloads. That hides only a time: a single fork can use up the free reloads, and then takes a minute to mend, while `sync` waits.
 The inbox checker and the browser's test of saving elsewhere are stricter than before.
+
+## The result
+
+Six runs had 322 faults, all with TLS and relays, and the judge found nothing. Three had 250,000 shapes and a script of 3,000 edits a second, over thin lines.
+One of those came after the last fix. Its machine was overloaded, so it judged only 735 edits, 6 comments and 4 branches. Backups were restored, and changes followed, only on small layouts. No test repeats an import through a proxy from end to end.
