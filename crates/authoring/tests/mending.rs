@@ -1,7 +1,7 @@
 //! A mending says which ties it could not bring back.
 
 use loft_authoring::Authoring;
-use loft_layout::{Layout, Request, Ruling, Sign, Value, Writer};
+use loft_layout::{Id, Layout, Request, Ruling, Sign, Value, Writer};
 
 fn create(shape: &str) -> Request {
     Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() }
@@ -94,4 +94,60 @@ fn a_tie_stays_out_if_after_a_thaw_it_could_move_what_another_freeze_holds() {
         assert_eq!(left_out("N.x := A.x"), ["c could move what another freeze holds"]);
         assert!(left_out("N.x = A.x").is_empty());
     }
+}
+
+fn back(shape: &str, origin: Id) -> Request {
+    Request::Batch(vec![create(shape), Request::Origin { shape: shape.into(), origin }])
+}
+
+/// Freezes every shape as `aft`, while a laptop deletes A.
+fn freeze_all_and_lose_a(layout: &mut Layout) {
+    let [ann, ben] = [1, 2].map(Writer::from_random);
+    let deletion = layout.clone().author(ben, 4, &delete("A")).unwrap().edit;
+    let sign = Sign { name: "aft".into(), ..Sign::default() }.into();
+    let shapes = layout.shapes().map(|it| it.name().into()).collect();
+    layout.author(ann, 3, &Request::Freeze { sign, shapes }).unwrap();
+    judge(layout);
+    layout.apply(&deletion);
+    layout.solve();
+}
+
+/// From seed 2307335090.
+#[test]
+#[should_panic(expected = "A is not where it was frozen")]
+fn a_mending_that_a_pending_freeze_overrules_hides_no_breach() {
+    let (ann, mut layout) = (Writer::from_random(1), Layout::new());
+    layout.author(ann, 1, &create("A")).unwrap();
+    let origin = layout.shape("A").unwrap().id();
+    freeze_all_and_lose_a(&mut layout);
+    let moved = Request::Set { values: vec![("A.x".into(), Value::Number(5_000))] };
+    layout.author(ann, 5, &Request::Batch(vec![back("A", origin), moved])).unwrap();
+    let mend = Request::Mend { freeze: "aft".into() };
+    let mending = layout.clone().author(Writer::from_random(3), 7, &mend).unwrap().edit;
+    layout.author(ann, 6, &freeze("fore", "A")).unwrap();
+    layout.apply(&mending);
+    layout.solve();
+    for _ in ["pending", "judged"] {
+        assert_eq!(layout.get("A.x"), Some(Value::Number(5_000)));
+        assert_eq!(layout.freeze("aft").unwrap().breaches().len(), 1, "A is not where it was frozen");
+        judge(&mut layout);
+    }
+}
+
+/// From seed 3307322043.
+#[test]
+#[should_panic(expected = "two shapes were frozen")]
+fn a_frozen_double_does_not_stand_in_for_the_shape_that_is_missing_beside_it() {
+    let (ann, mut layout) = (Writer::from_random(1), Layout::new());
+    layout.author(ann, 1, &create("A")).unwrap();
+    let origin = layout.shape("A").unwrap().id();
+    // On one side of a fork A was missing, and somebody brought it back.
+    let mut side = layout.clone();
+    side.author(ann, 2, &delete("A")).unwrap();
+    layout.apply(&side.author(Writer::from_random(3), 2, &back("Double", origin)).unwrap().edit);
+    freeze_all_and_lose_a(&mut layout);
+    layout.author(ann, 5, &Request::Mend { freeze: "aft".into() }).unwrap();
+    judge(&mut layout);
+    assert_eq!(layout.freeze("aft").unwrap().breaches(), []);
+    assert_eq!(layout.shapes().filter(|it| it.is_frozen()).count(), 2, "two shapes were frozen");
 }

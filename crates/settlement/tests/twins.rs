@@ -397,3 +397,20 @@ fn a_patch_across_a_colleagues_fork_leaves_a_new_shape_as_its_maker_made_it() {
     far.0.merge(&patch).unwrap();
     assert_eq!(far.0.trace(&made), loft_layout::Trace::Found);
 }
+
+/// From seed 2998849020, in which the two came in different steps of one cut.
+#[test]
+#[should_panic(expected = "the first has kept its identity")]
+fn an_identity_that_two_edits_claim_goes_to_neither_however_little_of_the_past_is_kept() {
+    let [west, east] = ["West", "East"]
+        .map(|name| Layout::new().author(Writer::from_random(1), 5, &create(name)).unwrap().edit);
+    let claimed = west.parts().next().unwrap().0;
+    let (Server(mut trailing, mut library), none) =
+        (Server::default(), Retention { total_bytes: 0, volume_bytes: 1 });
+    for (edit, bound_us) in [(west, 10), (east, 20)] {
+        trailing.add(edit);
+        trailing.cut(bound_us, Some(none), &mut library).unwrap();
+    }
+    assert_eq!(trailing.layout().shapes().count(), 2);
+    assert!(trailing.layout().shape_with(claimed).is_none(), "the first has kept its identity");
+}

@@ -438,9 +438,7 @@ impl Cluster {
                 {
                     wan.send(Passage { from: at, to, sites: [at, to].map(site), message })
                 }
-                Action::ToPeer { to, message }
-                    if self.wan_us > 0 && node.roster.seats[at].site != node.roster.seats[to].site =>
-                {
+                Action::ToPeer { to, message } if self.wan_us > 0 && site(at) != site(to) => {
                     self.crossing.push_back((self.now_us + self.wan_us, (at, to, message)))
                 }
                 Action::ToPeer { to, message } => self.in_flight.push_back((at, to, message)),

@@ -666,3 +666,35 @@ fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
     cluster.run(SECOND);
     assert!(cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND);
 }
+
+/// From seed 207328267.
+#[test]
+#[should_panic(expected = "is out by")]
+fn one_slow_clock_beside_a_server_that_is_down_pushes_no_time() {
+    const HOUR: u64 = 3600 * SECOND;
+    let mut cluster = Cluster::new(2, 3);
+    cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = HOUR);
+    cluster.nodes[2].clock_error_us = 0;
+    cluster.crash(0);
+    // No server that is left has heard the first one's clock.
+    for server in 1..6 {
+        cluster.crash(server);
+        cluster.start(server);
+        cluster.until("it votes", |it| it.status(server).voting && it.arbiter().is_some());
+    }
+    let copy = cluster.open(3);
+    let told_us = cluster.copies[copy].time_us;
+    cluster.copies[copy].author(told_us, &create("A", 0));
+    cluster.run(10 * SECOND);
+    cluster.start(0);
+    cluster.run(SECOND);
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.run(5 * SECOND);
+    for server in cluster.servers() {
+        let error_us = cluster.status(server).time_us.abs_diff(cluster.time_us() + HOUR);
+        assert!(error_us < SECOND, "the time at {server} is out by {error_us} µs");
+    }
+    let calendar = Calendar::of(cluster.server(3).register().unwrap());
+    assert_eq!(calendar.date_us(told_us, cluster.status(3).date_us), told_us);
+}

@@ -4,8 +4,9 @@ use loft_server::{Config, Notice};
 use loft_wire::ToServer;
 
 use crate::arbiter::{link, linked};
-use crate::cluster::{Cluster, SECOND};
-use crate::copy::{remove, set};
+use crate::cluster::{Cluster, SECOND, is_a};
+use crate::copy::{create, remove, set};
+use crate::members::begin;
 
 pub fn small_volumes(config: &mut Config) {
     (config.segment_bytes, config.checkpoint_bytes, config.index_step_bytes) = (1_000, 2_000, 200);
@@ -67,4 +68,21 @@ fn a_server_that_took_over_a_trailing_copy_gets_its_past_too() {
     cluster.start(1);
     cluster.until("it has a copy", |it| it.noticed(1, |notice| matches!(notice, Notice::FetchedTrailing(_))));
     assert_eq!(cluster.status(1).reach_us, None, "it reaches back to the beginning");
+}
+
+/// From seed 3107328029. Each volume takes a round trip, however small it is.
+#[test]
+#[should_panic(expected = "waited in vain until it has joined")]
+fn a_distant_site_joins_though_the_past_is_in_many_small_volumes() {
+    let mut cluster = Cluster::tuned(3, 1, small_volumes);
+    let copy = cluster.open(0);
+    for step in 0..400 {
+        (0..10).for_each(|nth| cluster.edit(copy, create(&format!("S{step}_{nth}"), step * nth)));
+        cluster.sync(copy);
+    }
+    cluster.is_lost = |message| is_a("Answer", message);
+    begin(&mut cluster, &[3], &[]);
+    cluster.is_lost = |_| false;
+    cluster.wan_us = 150_000;
+    cluster.until("it has joined", |it| !it.server(0).roster().is_changing());
 }
