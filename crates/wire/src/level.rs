@@ -20,7 +20,7 @@ pub struct Level(pub u32);
 
 impl Level {
     /// This release's.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
     /// The first that has freezes and posts.
     pub const FREEZES: Self = Self(6);
     /// The first at which every node leaves part of a large edit [uncounted](crate::uncounted_bytes).

@@ -5,12 +5,10 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, TryRecvError};
 
-use loft_layout::Layout;
 use loft_wire::Level;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::freezes::{forge, freezing_as};
 use crate::harness::{Api, Cluster, Copy, PATIENCE, Process, assert_converged, eventually, failure_of, loft};
 
 const NEW: u32 = Level::NEWEST.0;
@@ -107,11 +105,6 @@ fn a_cluster_is_upgraded_while_people_edit_with_a_crash_and_a_cut_half_way() {
     // Some nodes have the new program by now, and so has this copy.
     let (mut lead, freeze) =
         (cluster.copy("a"), json!({"op": "freeze", "freeze": "F", "shapes": ["apart_a"]}));
-    assert!(lead.ask(freeze.clone(), "refused")["message"].to_string().contains("finish its upgrade"));
-    for node in &cluster.file.nodes {
-        let said = forge(&node.address, &cluster.file.secret, &Layout::new(), &freezing_as("admin"));
-        assert!(said.contains("finish its upgrade"), "{}: {said}", node.name);
-    }
     let mut unaware = cluster.copy("b");
     unaware.sync().ask(json!({"op": "offline"}), "offline");
 
