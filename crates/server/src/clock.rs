@@ -311,7 +311,20 @@ fn wall_us(cx: &Context, server: usize) -> u64 {
 
 /// The date, once a majority of the servers at a majority of the sites have told theirs.
 pub(crate) fn agreed_date_us(cx: &Context) -> Option<u64> {
-    let at_site = |&site: &usize| cx.majority_at(site, |server| wall_us(cx, server));
+    date_if_unheard_show(cx, 0)
+}
+
+/// Once it is agreed, the date that is nearest to an expected one, of those that the clocks which are not heard leave open.
+///
+/// Beside one of those, a single slow clock sets the agreed date back. That only delays what expires, but as a lead of the
+/// time over the date it would last.
+pub(crate) fn nearest_date_us(cx: &Context, expected_us: u64) -> Option<u64> {
+    agreed_date_us(cx).and(date_if_unheard_show(cx, expected_us))
+}
+
+fn date_if_unheard_show(cx: &Context, unheard_us: u64) -> Option<u64> {
+    let shown_us = |server| offset_us(cx, server).map_or(unheard_us, |_| wall_us(cx, server));
+    let at_site = |&site: &usize| cx.majority_at(site, shown_us);
     let mut dates_us: Vec<u64> = cx.members.serving_sites.iter().map(at_site).collect();
     dates_us.sort_unstable();
     dates_us.get(dates_us.len().checked_sub(1)? / 2).copied().filter(|&date_us| date_us > 0)

@@ -1,7 +1,7 @@
 //! The arbiter's part in keeping dates: it notes the lead of the cluster's time, and says what has grown old.
 
 use crate::Calendar;
-use crate::clock::agreed_date_us;
+use crate::clock::{agreed_date_us, nearest_date_us};
 use crate::context::Context;
 use crate::ledger::Rulings;
 use crate::register::Change;
@@ -31,7 +31,8 @@ impl Ageing {
     /// The change to the calendar that the newest edits call for.
     pub fn note_lead(&mut self, cx: &Context, rulings: &Rulings) -> Option<Change> {
         let latest_us = Some(cx.replica.ledger().latest_us).filter(|&latest_us| latest_us > self.seen_us)?;
-        let (now_us, mut calendar) = (agreed_date_us(cx)?, Calendar::of(&rulings.register));
+        let mut calendar = Calendar::of(&rulings.register);
+        let now_us = nearest_date_us(cx, calendar.noted_date_us(latest_us))?;
         let is_new = calendar.note(std::mem::replace(&mut self.seen_us, latest_us), latest_us, now_us);
         is_new.then(|| Change {
             id: cx.stream.run ^ latest_us,

@@ -669,7 +669,6 @@ fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
 
 /// From seed 207328267.
 #[test]
-#[should_panic(expected = "is out by")]
 fn one_slow_clock_beside_a_server_that_is_down_pushes_no_time() {
     const HOUR: u64 = 3600 * SECOND;
     let mut cluster = Cluster::new(2, 3);
