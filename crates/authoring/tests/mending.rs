@@ -114,7 +114,6 @@ fn freeze_all_and_lose_a(layout: &mut Layout) {
 
 /// From seed 2307335090.
 #[test]
-#[should_panic(expected = "A is not where it was frozen")]
 fn a_mending_that_a_pending_freeze_overrules_hides_no_breach() {
     let (ann, mut layout) = (Writer::from_random(1), Layout::new());
     layout.author(ann, 1, &create("A")).unwrap();
@@ -136,7 +135,6 @@ fn a_mending_that_a_pending_freeze_overrules_hides_no_breach() {
 
 /// From seed 3307322043.
 #[test]
-#[should_panic(expected = "two shapes were frozen")]
 fn a_frozen_double_does_not_stand_in_for_the_shape_that_is_missing_beside_it() {
     let (ann, mut layout) = (Writer::from_random(1), Layout::new());
     layout.author(ann, 1, &create("A")).unwrap();

@@ -82,7 +82,7 @@ impl Draft<'_> {
         if !shapes.is_empty() {
             let slots: Vec<u32> = shapes
                 .iter()
-                .map(|(shape, values)| self.bring_back(shape, values))
+                .map(|(shape, values)| self.bring_back(id, shape, values))
                 .collect::<Result<_, _>>()?;
             self.solve();
             slots.iter().zip(&shapes).try_for_each(|(&slot, (_, values))| self.check_shows(slot, values))?;
@@ -117,21 +117,34 @@ impl Draft<'_> {
         }
     }
 
-    /// Makes a shape again, unless an undo has, and gives it its values.
-    fn bring_back(&mut self, original: &Original, values: &[(Field, Value)]) -> Result<u32, Refusal> {
+    /// Makes a freeze's shape again, unless an undo has, and gives it its values.
+    fn bring_back(
+        &mut self,
+        freeze: loft_layout::Id,
+        original: &Original,
+        values: &[(Field, Value)],
+    ) -> Result<u32, Refusal> {
         let value_of = |field: &Field| values.iter().find(|it| it.0 == *field).map(|it| it.1.clone());
         let Original { origin, name, kind } = original;
-        if self.layout.raw().shape_of_origin(*origin).is_none() {
+        // A double that was frozen beside it has a place of its own to fill.
+        let is_free = |shape: &loft_layout::Id| {
+            self.layout.freeze_with(freeze).is_none_or(|it| !it.was_made_of(*shape))
+        };
+        let back = self.layout.shape_of_origin(*origin).filter(|it| is_free(&it.id())).map(|it| it.slot());
+        let shape = if let Some(shape) = back {
+            shape
+        } else {
             let is_taken = |name: &str| self.layout.shape(name).is_some();
             let name = if is_taken(name) { free_id(name, is_taken) } else { name.clone() };
             let first =
                 Field::standard(kind).iter().map(|it| value_of(it).unwrap_or_else(|| Value::empty(it)));
             self.push(Op::Create { name: (*name).into(), kind: (**kind).into(), values: first.collect() })?;
-            self.give_origin(&name, *origin)?;
-        }
+            let shape = self.shape(&name)?;
+            self.write_origin(shape, *origin)?;
+            shape
+        };
         self.solve();
         let raw = self.layout.raw();
-        let shape = raw.shape_of_origin(*origin).expect("it is there");
         let strays = raw.shown_attrs(shape).filter(|it| value_of(it.0).is_none());
         let strays = strays.map(|(field, _)| (field.clone(), Value::Absent));
         let mut writes = Vec::from_iter(values.iter().cloned().chain(strays));

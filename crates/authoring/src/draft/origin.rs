@@ -19,6 +19,10 @@ impl Draft<'_> {
             let message = format!("that shape is there already, as {}", raw.shape_name(first));
             return Err(Refusal::new(Reason::Duplicate, message));
         }
+        self.write_origin(shape, origin)
+    }
+
+    pub(super) fn write_origin(&mut self, shape: u32, origin: Id) -> Result<(), Refusal> {
         let value = Value::Text(format!("{origin:?}"));
         self.push(Op::Write { shape: self.shape_ref(shape), field: Field::origin(), value })
     }

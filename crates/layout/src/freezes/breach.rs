@@ -84,8 +84,16 @@ impl FreezeView<'_> {
 
     /// Those that are deletions. It is quick if there are no [losses](Self::losses).
     pub fn deletions(&self) -> Vec<Breach> {
-        let missing = self.layout.missing_from(self.id(), |_| true).into_iter();
+        let missing = self.still_missing().into_iter();
         missing.filter_map(|(_, it)| self.breach(it.name, it.origin, Damage::Deleted)).collect()
+    }
+
+    /// A pending mending has brought nothing back if another freeze holds its shapes at other values.
+    fn still_missing(&self) -> Vec<(usize, Original)> {
+        let layout = self.layout;
+        layout.missing_from(self.id(), |part| {
+            !layout.is_unjudged(part) || layout.freezes.all[&part].shared.is_empty() || layout.pins_show(part)
+        })
     }
 
     /// The breach of one of its shapes that is here, if that has one.
@@ -113,8 +121,7 @@ impl FreezeView<'_> {
 
     /// Its missing shapes as they were.
     pub fn missing(&self) -> Result<Missing, DecodeError> {
-        let (indices, originals): (Vec<_>, Vec<_>) =
-            self.layout.missing_from(self.id(), |_| true).into_iter().unzip();
+        let (indices, originals): (Vec<_>, Vec<_>) = self.still_missing().into_iter().unzip();
         self.freeze.blueprint.originals(&indices)?;
         let mut values = vec![Vec::new(); indices.len()];
         self.freeze.visit(|index, field, _, value| {

@@ -153,6 +153,11 @@ impl Layout {
         has_all && all_show && way.into_iter().flat_map(|con| terms_to_pin(&self.solver, con)).all(is_pinned)
     }
 
+    pub(super) fn pins_show(&self, id: Id) -> bool {
+        let mut all_show = true;
+        self.visit_pinned(id, |_, shows| all_show &= shows) && all_show
+    }
+
     /// Visits the attributes that a freeze pins, saying of each whether it shows that value. Returns whether its
     /// shapes that are here have all of them.
     fn visit_pinned(&self, id: Id, mut visit: impl FnMut(Attr, bool)) -> bool {

@@ -51,6 +51,11 @@ impl<'a> FreezeView<'a> {
         self.freeze.frozen
     }
 
+    /// Whether a shape is one of those.
+    pub fn was_made_of(&self, shape: Id) -> bool {
+        self.freeze.frozen().binary_search_by_key(&shape, |it| it.resolve(self.id.with_part(0))).is_ok()
+    }
+
     /// Those of its shapes that are here.
     pub fn shapes(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
         let layout = self.layout;
