@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
-use loft_access::{Denied, Gate, Role};
+use loft_access::{Gate, Role};
 use loft_branch::{Branch, Comparison, Ending, View};
 use loft_formats::{ObjectWriter, event, problem_json};
 use loft_layout::{Id, Layout, Request};
@@ -24,12 +24,6 @@ const WAITS: Waits = Waits {
     earlier: "an earlier try at publishing this branch, which may yet be saved. Publish it again when all servers are running",
     saving: "the edit to be saved. It may yet be: publish the branch again",
 };
-
-/// Whether the caller may change branches.
-pub(crate) fn check_allowed(live: &Live, call: &Call) -> Result<(), Denied> {
-    call.user.require(Role::Editor)?;
-    live.permit(&call.user).check_level().map_err(Denied::Forbidden)
-}
 
 fn open<'a>(layout: &'a Layout, name: &'a str) -> Result<Branch<'a>, Problem> {
     loft_branch::check_name(name)?;
@@ -94,7 +88,7 @@ async fn make(
     mut call: Call,
     plan: impl FnOnce(&Layout) -> Result<Request, Problem> + Send + 'static,
 ) -> Answer {
-    check_allowed(&live, &call)?;
+    call.user.require(Role::Editor)?;
     catch_up(&live, &mut call).await?;
     let drafting = async { live.draft(call.user.author, live.read(plan).await??).await };
     let draft = call.in_time("the layout, which is busy", drafting).await?;
@@ -143,7 +137,7 @@ pub async fn publish(
     mut call: Call,
     path: Named,
 ) -> Answer {
-    check_allowed(&live, &call)?;
+    call.user.require(Role::Editor)?;
     let (name, limit) = (name_in(path)?, take_limit(&mut call)?);
     let (is_confirmed, version) = (call.take_flag("yes")?, call.take_text("version")?);
     catch_up(&live, &mut call).await?;

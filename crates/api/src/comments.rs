@@ -68,7 +68,6 @@ pub async fn draft(
     body: Body,
 ) -> Answer {
     call.user.require_for_edit(|| true)?;
-    live.permit(&call.user).check_level().map_err(loft_access::Denied::Forbidden)?;
     let act: Act = serde_json::from_str(&call.text(body, MAX_EDIT_BYTES).await?)
         .map_err(|error| Problem::malformed(format!("{:.300}", error.to_string())))?;
     catch_up(&live, &mut call).await?;

@@ -37,7 +37,7 @@ pub async fn draft(
     let drafting = async {
         let permit = live.permit(&call.user);
         if let Some(branch) = branch {
-            crate::branches::check_allowed(&live, &call)?;
+            call.user.require(loft_access::Role::Editor)?;
             let step = move |layout: &mut _| Ok((crate::branches::step(layout, &branch, &request)?, ()));
             return Ok(live.draft_with(call.user.author, step).await?.0);
         }
@@ -83,7 +83,7 @@ pub async fn save(
     let permit = live.permit(&call.user);
     let check = |op: &Op| match op {
         Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
-        Op::Post(_) => permit.check_level().and(permit.check_post(op.commenter())),
+        Op::Post(_) => permit.check_post(op.commenter()),
         Op::Unpost { .. } => permit.check_unpost(op.commenter()),
         _ => Ok(()),
     };

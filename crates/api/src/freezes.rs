@@ -15,7 +15,7 @@ use crate::{Live, Problem};
 
 /// A request as the holder of a permit may make it.
 pub(crate) fn signed(layout: &Layout, request: &Request, permit: &Permit) -> Result<Request, Refusal> {
-    let owner = || permit.check_level().map(|()| permit.name.clone());
+    let owner = || Ok(permit.name.clone());
     let signed =
         loft_authoring::signed(layout, request, &owner, &|name, writer| permit.check_thaw(name, writer));
     signed.map(std::borrow::Cow::into_owned)

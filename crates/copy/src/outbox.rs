@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use loft_authoring::{Share, weight_of_edit};
 use loft_layout::{DecodeError, Edit, Writer};
-use loft_wire::{Last, Level, MAX_LIST_ITEMS, Vector, WINDOW_BYTES, uncounted_bytes};
+use loft_wire::{Last, MAX_LIST_ITEMS, Vector, WINDOW_BYTES, uncounted_bytes};
 
 use crate::{Record, Store};
 
@@ -280,7 +280,7 @@ impl Outbox {
     }
 
     /// The edits to send now.
-    pub(crate) fn take_sendable(&mut self, now_us: u64, level: Level, send_unstored: bool) -> Vec<Bytes> {
+    pub(crate) fn take_sendable(&mut self, now_us: u64, send_unstored: bool) -> Vec<Bytes> {
         let last_ticket = match &self.journal {
             Some(journal) if !send_unstored => journal.stored_ticket,
             _ => self.last_ticket,
@@ -289,8 +289,7 @@ impl Outbox {
         let mut edits = Vec::new();
         for edit in unsent.take_while(|edit| edit.ticket <= last_ticket).take(MAX_LIST_ITEMS) {
             let is_backlog = edit.is_open() && Some(edit.ticket) <= self.backlog_ticket;
-            let uncounted = if level >= Level::WIDE_WINDOW { self.uncounted_bytes } else { 0 };
-            if self.in_flight_bytes - uncounted >= WINDOW_BYTES
+            if self.in_flight_bytes - self.uncounted_bytes >= WINDOW_BYTES
                 || is_backlog && !self.share.take(now_us, edit.weight as usize)
             {
                 break;

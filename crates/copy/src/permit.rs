@@ -30,16 +30,13 @@ impl LocalCopy {
     pub(crate) fn signed<'a>(&self, request: &'a Request) -> Result<Cow<'a, Request>, Refusal> {
         // A copy that was opened offline has no permit, and leaves posts for the node to check.
         if let Some(permit) = self.permit.as_ref().filter(|_| request.has_posts()) {
-            let checked = Permit { level: self.level, ..permit.clone() }
-                .check_level()
-                .and(check_posts(permit, request));
-            checked.map_err(|why| Refusal::new(Reason::Forbidden, why))?;
+            check_posts(permit, request).map_err(|why| Refusal::new(Reason::Forbidden, why))?;
         }
         let permit = || {
-            let permit = self.permit.clone().map(|it| Permit { level: self.level, ..it });
+            let permit = self.permit.as_ref();
             permit.ok_or("a copy that has not reached a server since it was opened cannot freeze or thaw")
         };
-        let owner = || permit().map_err(String::from).and_then(|it| it.check_level().map(|()| it.name));
+        let owner = || Ok(permit()?.name.clone());
         loft_authoring::signed(&self.layout, request, &owner, &|name, writer| {
             permit()?.check_thaw(name, writer)
         })

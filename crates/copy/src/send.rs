@@ -88,7 +88,7 @@ impl LocalCopy {
         {
             self.elsewhere_ticket = self.outbox.last_ticket();
         }
-        let edits = self.outbox.take_sendable(now_us, self.level, self.config.send_unstored);
+        let edits = self.outbox.take_sendable(now_us, self.config.send_unstored);
         self.actions.extend(connection.sends_edits(edits, &self.needs));
         self.actions.extend(self.inbox.follow(connection.link).iter().flat_map(|it| connection.sends(it)));
         let sync = self.syncs.take_due(self.outbox.saved_ticket()).map(|id| ToServer::Sync { id });

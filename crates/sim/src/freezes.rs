@@ -25,7 +25,7 @@ impl crate::world::World<'_> {
         let author = Author::of_secret(&hello.secret);
         let (name, is_administrator) = (format!("user {}", author.0), author.0 < 3);
         Hello {
-            permit: has_permit.then_some(Permit { author, name, is_administrator, level: Level::FREEZES }),
+            permit: has_permit.then_some(Permit { author, name, is_administrator, level: Level::NEWEST }),
             ..hello
         }
     }

@@ -21,10 +21,6 @@ pub struct Level(pub u32);
 impl Level {
     /// This release's.
     pub const NEWEST: Self = Self(7);
-    /// The first that has freezes and posts.
-    pub const FREEZES: Self = Self(6);
-    /// The first at which every node leaves part of a large edit [uncounted](crate::uncounted_bytes).
-    pub const WIDE_WINDOW: Self = Self(6);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

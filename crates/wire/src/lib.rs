@@ -56,8 +56,7 @@ pub const MAX_LIST_ITEMS: usize = 1 << 16;
 /// work does not delay other people's edits. A node refuses a connection that runs far past it.
 pub const WINDOW_BYTES: usize = 64 << 10;
 
-/// How much of an edit does not count towards the window, from [`Level::WIDE_WINDOW`] on. So a few wide moves can be on their
-/// way at once.
+/// How much of an edit does not count towards the window. So a few wide moves can be on their way at once.
 pub fn uncounted_bytes(edit: &[u8]) -> usize {
     edit.len().saturating_sub(WINDOW_BYTES / 8) / 16 * 15
 }

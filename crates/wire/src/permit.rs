@@ -18,17 +18,6 @@ pub struct Permit {
 }
 
 impl Permit {
-    /// Checks that the cluster has freezes and posts.
-    pub fn check_level(&self) -> Result<(), String> {
-        let (level, needed) = (self.level, Level::FREEZES);
-        (level >= needed).then_some(()).ok_or_else(|| {
-            format!(
-                "comments, branches and freezes need protocol level {needed}, and the cluster is at level {level}: \
-                 an administrator must finish its upgrade first"
-            )
-        })
-    }
-
     /// Checks that the user may thaw the freeze with a name, which a writer made.
     pub fn check_thaw(&self, name: &str, writer: u64) -> Result<(), String> {
         let is_allowed = self.is_administrator || Author::of_writer(writer) == Some(self.author);

@@ -1,7 +1,7 @@
 //! Edits, verdicts, limits and sync, while the connection holds.
 
 use loft_layout::{Belated, Ruling, Writer};
-use loft_wire::{Level, ToCopy};
+use loft_wire::ToCopy;
 
 use crate::script::{Script, define, set};
 
@@ -68,20 +68,17 @@ fn a_long_backlog_goes_out_a_window_at_a_time() {
 }
 
 #[test]
-fn a_few_large_edits_are_on_their_way_at_once_where_every_node_takes_that() {
-    for (level, at_once) in [(Level::WIDE_WINDOW.lowest_spoken(), 1), (Level::WIDE_WINDOW, 5)] {
-        let mut script = Script::open(|_| {});
-        script.receive([ToCopy::Level(level)]);
-        for turn in 0..9 {
-            let value = |nth| format!(r#""A.note{nth}":"{}""#, turn.to_string().repeat(12_000));
-            let values = Vec::from_iter((0..8).map(value)).join(",");
-            script.edit(&format!(r#"{{"op":"set","values":{{{values}}}}}"#));
-        }
-        script.save_and_feed();
-        assert_eq!(script.copy.unsaved(), 9 - at_once);
-        (0..8).for_each(|_| script.save_and_feed());
-        assert_eq!((script.copy.unsaved(), script.copy.layout().digest()), (0, script.saved.digest()));
+fn a_few_large_edits_are_on_their_way_at_once() {
+    let mut script = Script::open(|_| {});
+    for turn in 0..9 {
+        let value = |nth| format!(r#""A.note{nth}":"{}""#, turn.to_string().repeat(12_000));
+        let values = Vec::from_iter((0..8).map(value)).join(",");
+        script.edit(&format!(r#"{{"op":"set","values":{{{values}}}}}"#));
     }
+    script.save_and_feed();
+    assert_eq!(script.copy.unsaved(), 9 - 5);
+    (0..8).for_each(|_| script.save_and_feed());
+    assert_eq!((script.copy.unsaved(), script.copy.layout().digest()), (0, script.saved.digest()));
 }
 
 #[test]

@@ -334,10 +334,8 @@ impl Session {
         Ok(())
     }
 
-    /// The level may have been raised since the permit was made, so for that the copy only has to connect again.
     fn check_permit(&mut self, host: &mut impl Host, edit: &Vetted, op: &Op) -> Result<(), String> {
         let Some(permit) = &self.permit else { return Ok(()) };
-        permit.check_level()?;
         let outcome = match op {
             Op::Thaw(thaw) => permit.check_thaw(&thaw.name, thaw.freeze().writer_number()),
             Op::Post(_) => permit.check_post(op.commenter()),
