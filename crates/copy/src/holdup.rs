@@ -5,6 +5,8 @@ use crate::{Event, LocalCopy};
 
 /// A change of server or site is quicker than this, and is not worth a word.
 const NOTICE_AFTER_US: u64 = 3_000_000;
+/// A node that finds new words each time is not quoted for ever.
+const MAX_TOLD: usize = 32;
 const NO_ANSWER: &str = "the server has not answered yet";
 
 #[derive(Clone, Debug, Default)]
@@ -14,7 +16,8 @@ pub(crate) struct Holdup {
     since_us: Option<u64>,
     /// Why a connection last ended since then. What a node has said counts for more than the failure to reach one.
     cause: Option<(bool, String)>,
-    is_told: bool,
+    /// The causes that have been told since then.
+    told: Vec<String>,
 }
 
 impl Holdup {
@@ -22,6 +25,13 @@ impl Holdup {
         if self.cause.as_ref().is_none_or(|&(had_answered, _)| has_answered >= had_answered) {
             self.cause = Some((has_answered, cause.into()));
         }
+    }
+
+    /// The first cause may be a passing one. So each other that a node gives is told too, once.
+    fn take_news(&mut self) -> Option<String> {
+        let (has_answered, cause) = self.cause.take().unwrap_or_else(|| (false, NO_ANSWER.into()));
+        let is_news = has_answered && self.told.len() < MAX_TOLD && !self.told.contains(&cause);
+        (self.told.is_empty() || is_news).then_some(cause).inspect(|it| self.told.push(it.clone()))
     }
 }
 
@@ -37,11 +47,8 @@ impl LocalCopy {
             return;
         }
         let since_us = *self.holdup.since_us.get_or_insert(now_us);
-        if now_us >= since_us + NOTICE_AFTER_US + time_to_save_us(self.outbox.in_flight_bytes())
-            && !std::mem::replace(&mut self.holdup.is_told, true)
-        {
-            let cause = self.holdup.cause.take().map_or(NO_ANSWER.into(), |(_, cause)| cause);
-            self.events.push_back(Event::NotSaving { cause });
+        if now_us >= since_us + NOTICE_AFTER_US + time_to_save_us(self.outbox.in_flight_bytes()) {
+            self.events.extend(self.holdup.take_news().map(|cause| Event::NotSaving { cause }));
         }
     }
 }

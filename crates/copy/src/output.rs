@@ -203,7 +203,7 @@ pub enum Event {
     Outdated,
     /// The site has lost, or regained, touch with the arbiter.
     CutOff(bool),
-    /// Own edits have waited for three seconds, and none has been saved. It comes once, until one is.
+    /// Own edits have waited for three seconds, and none has been saved. Until one is, it comes again only with a new cause.
     NotSaving {
         /// Why, for a person.
         cause: String,

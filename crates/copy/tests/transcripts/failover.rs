@@ -218,3 +218,19 @@ fn a_copy_that_is_catching_up_comes_to_wait_for_a_frame_that_takes_twenty_second
         assert!(script.now_us < 100_000_000, "the copy never waits long enough");
     }
 }
+
+#[test]
+fn each_new_cause_that_a_server_gives_for_not_saving_is_told_once() {
+    let mut script = Script::open(|_| {});
+    script.set("A.x", 1);
+    script.wait_ms(4000);
+    let told = |script: &mut Script| {
+        Vec::from_iter(script.take_transcript().into_iter().filter(|it| it.starts_with("not saving")))
+    };
+    assert_eq!(told(&mut script), ["not saving: the server has gone silent"]);
+    for cause in ["no majority", "a full disk"].repeat(10) {
+        script.receive([ToCopy::Error { kind: ErrorKind::Unavailable, message: cause.into() }]);
+        script.wait_ms(400);
+    }
+    assert_eq!(told(&mut script), ["not saving: no majority", "not saving: a full disk"]);
+}
