@@ -34,7 +34,7 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
         .merge(common_routes(node, presence))
         .merge(relay::door::router(node, presence).route_layer(hold_back))
         .fallback(unknown)
-        .layer(from_fn_with_state(node.clone(), relay::passed::keep_up));
+        .layer(from_fn_with_state(node.clone(), crate::shown::keep_up));
     access::guard(node, router)
 }
 

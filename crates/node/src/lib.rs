@@ -46,6 +46,7 @@ mod register;
 mod relay;
 mod rest;
 mod restart;
+mod shown;
 mod size;
 mod socket;
 mod status;

@@ -213,7 +213,7 @@ fn a_relay_from_loft_init_serves_users_over_tls() {
 
 #[test]
 fn a_request_waits_for_a_server_that_is_behind_its_relay_and_not_for_one_that_hangs() {
-    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
+    let cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--relays", "1"]);
     let (server, relay) = (&cluster.node("a-1").address, &cluster.node("a-r1").address);
     let sign_in = format!("Authorization: Bearer {}", cluster.file.secret);
     let read = |address, rulings: u64| {
@@ -221,7 +221,9 @@ fn a_request_waits_for_a_server_that_is_behind_its_relay_and_not_for_one_that_ha
         http(address, "/layouts/main/shapes", &[&sign_in, &shown])
     };
     eventually("the server says what it has shown", || read(server, 0).contains("loft-shown"));
-    assert!(read(server, 1 << 40).contains("the relay's server is behind it"));
+    eventually("what no site has is not waited for", || read(server, 1 << 40).contains(" 200 "));
+    signal(cluster.pid("b-1"), Signal::KILL);
+    assert!(read(server, 1 << 40).contains("the server lacks edits that this address has shown"));
     eventually("the relay goes by what it has shown itself", || read(relay, 1 << 40).contains(" 200 "));
 
     signal(cluster.pid("a-1"), Signal::STOP);

@@ -81,6 +81,7 @@ pub(crate) struct Machine {
     resident: Option<Resident>,
     /// It shows no certificate, so nothing that the door passes on is taken for this machine's own.
     connector: Connector,
+    answered: crate::shown::Answered,
     gate: Gate,
     mirror: Mutex<Mirror>,
     view: watch::Sender<Arc<View>>,
@@ -116,6 +117,7 @@ impl Machine {
             report_now: Notify::new(),
             restart_now: Notify::new(),
             run: rand::random(),
+            answered: Default::default(),
             gate,
             options,
             resident,

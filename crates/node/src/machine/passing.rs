@@ -26,6 +26,7 @@ use super::door::caller_of;
 use crate::directory::ask;
 use crate::relay::end_to_end;
 use crate::rest::{is_use, route_of};
+use crate::shown::is_about_edits;
 use crate::socket::{self, HELLO_TIMEOUT, Refusal};
 
 /// Starts the path of what another machine has passed on, which goes no further.
@@ -63,8 +64,14 @@ fn no_answer() -> Problem {
 }
 
 impl Machine {
-    /// A body can be sent only once, so another machine is first asked whether it is there.
-    async fn way_to(&self, id: &str, reach: Reach, caller: &Caller) -> Result<Way, Denied> {
+    /// A body can be sent only once, so another machine is first asked whether it is there, beginning with the `usual` one.
+    async fn way_to(
+        &self,
+        id: &str,
+        reach: Reach,
+        caller: &Caller,
+        usual: Option<&str>,
+    ) -> Result<Way, Denied> {
         let child = self.children.borrow().get(id).cloned();
         if let Some(child) = child
             && let Ok(inward) = self.reach(child).open(caller).await
@@ -77,8 +84,9 @@ impl Machine {
                 self.name()
             )));
         }
-        let others =
-            self.nearest(id).into_iter().filter(|it| loft_roster::machine_of(&it.name) != self.name());
+        let mut nearest = self.nearest(id);
+        nearest.sort_by_key(|it| (it.site != self.options.own.site, Some(it.address.as_str()) != usual));
+        let others = nearest.into_iter().filter(|it| loft_roster::machine_of(&it.name) != self.name());
         let calls = others.map(|server| async move {
             let request =
                 self.connector.bare_request(Method::GET, &server.address, "/machine").timeout(SILENCE);
@@ -126,7 +134,12 @@ impl Machine {
         }
         head.headers = end_to_end(head.headers);
         head.headers.remove(EXPECT);
-        let mut answer = match self.way_to(id, reach, caller_of(&head)).await? {
+        let asked = (reach == Reach::AnyMachine && is_about_edits(head.uri.path()))
+            .then(|| self.answered.ask(id, &mut head.headers));
+        let way =
+            self.way_to(id, reach, caller_of(&head), asked.as_ref().and_then(|it| it.last_from())).await?;
+        let from = if let Way::Machine(address) = &way { Some(address.clone()) } else { None };
+        let mut answer = match way {
             Way::Child(inward) => {
                 inward.send(Request::from_parts(head, body)).await.map_err(|_| no_answer())?
             }
@@ -147,6 +160,9 @@ impl Machine {
                 (status, headers, pieces).into_response()
             }
         };
+        if let Some(asked) = asked {
+            asked.note(from, answer.headers_mut());
+        }
         *answer.headers_mut() = end_to_end(std::mem::take(answer.headers_mut()));
         Ok(answer)
     }
@@ -175,7 +191,7 @@ impl Machine {
             }
             // While this machine's own node starts, a copy does better to dial another itself than to stay on a detour.
             let reach = if is_placed_here(&self.view()) { Reach::ThisMachine } else { reach };
-            Ok::<_, Refusal>(self.way_to(&id, reach, caller).await?)
+            Ok::<_, Refusal>(self.way_to(&id, reach, caller, None).await?)
         };
         let (config, path) =
             (loft_link::frames_up_to(MAX_FRAME_BYTES.max(loft_presence::MAX_NEWS_BYTES)), path_of(&head));

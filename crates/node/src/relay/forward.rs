@@ -5,8 +5,8 @@
 //! - It is answered from a state that has all that the relay has shown or answered before.
 //! - It ends if that server falls silent, and at the `timeout_ms` that it states.
 
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Query, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION, TE, TRANSFER_ENCODING, UPGRADE};
@@ -18,30 +18,26 @@ use futures_util::future::OptionFuture;
 use loft_access::{Author, Denied};
 use loft_api::{MAX_REQUESTS_PER_USER, Problem, stream_until};
 use loft_link::{Places, reqwest};
-use loft_wire::Vector;
 use serde::Deserialize;
 use tokio::time::sleep;
 
 use super::Upstream;
-use super::passed::{SHOWN, from_header, to_header};
 use crate::http::Caller;
 use crate::process::Node;
+use crate::shown::{self, Answered};
 
 /// Requests under way for each user, and for all who have not signed in. The server has its own, lower limit.
 const MAX_UNDER_WAY: usize = 2 * MAX_REQUESTS_PER_USER;
 const SILENCE: Duration = Duration::from_secs(5);
 /// The server's own refusal at the deadline says more, and comes first.
 const GRACE: Duration = Duration::from_millis(500);
-/// By then the relay's own feed has what an answer showed, unless that is lost for good.
-const ANSWERS_REMEMBERED: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Forwarder {
     node: Arc<Node>,
     upstream: Upstream,
     places: Places<Option<Author>>,
-    /// All that servers had when they answered, and when one last did.
-    answered: Arc<Mutex<Option<(Vector, Instant)>>>,
+    answered: Arc<Answered>,
 }
 
 #[derive(Deserialize)]
@@ -90,15 +86,16 @@ async fn forward(
 
 impl Forwarder {
     async fn send(&self, address: &str, request: Request) -> Result<reqwest::Response, Problem> {
-        let answered = || self.answered.lock().expect("a panic ends the process");
-        let recent = answered().clone().filter(|(_, when)| when.elapsed() < ANSWERS_REMEMBERED);
-        let mut shown = crate::status::of_relay(&self.node).await.map(|it| it.visible).unwrap_or_default();
-        recent.iter().for_each(|(vector, _)| shown.join(vector));
         let (mut head, body) = request.into_parts();
-        let layout = head.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
-        if layout.is_none_or(|layout| self.node.gate.guarded().is_called(layout)) {
-            head.headers.insert(SHOWN, to_header(&shown));
+        let named = head.uri.path().strip_prefix("/layouts/").and_then(|rest| rest.split('/').next());
+        let other = named.filter(|layout| !self.node.gate.guarded().is_called(layout));
+        shown::take(&mut head.headers);
+        if other.is_none() {
+            let fed = crate::status::of_relay(&self.node).await.map(|it| it.visible).unwrap_or_default();
+            shown::put(&mut head.headers, &fed);
         }
+        let asked = shown::is_about_edits(head.uri.path())
+            .then(|| self.answered.ask(other.unwrap_or(&self.node.cluster.layout), &mut head.headers));
         let path = head.uri.path_and_query().map_or("/", |it| it.as_str());
         let request =
             self.node.connector.bare_request(head.method, address, path).headers(end_to_end(head.headers));
@@ -107,13 +104,10 @@ impl Forwarder {
             true => Problem::unavailable("the relay cannot reach its server"),
             false => no_answer(),
         })?;
-        if let Some(mut vector) = answer.headers_mut().remove(SHOWN).and_then(from_header) {
-            let mut answered = answered();
-            // The server had all that it was told of, but perhaps not what another has answered since.
-            let later = answered.iter().filter(|(_, when)| recent.as_ref().is_none_or(|it| it.1 != *when));
-            later.filter(|(_, when)| when.elapsed() < ANSWERS_REMEMBERED).for_each(|(it, _)| vector.join(it));
-            *answered = Some((vector, Instant::now()));
+        if let Some(asked) = asked {
+            asked.note(Some(address.into()), answer.headers_mut());
         }
+        shown::take(answer.headers_mut());
         Ok(answer)
     }
 }

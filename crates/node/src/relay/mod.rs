@@ -12,7 +12,6 @@
 pub mod door;
 mod engine;
 mod forward;
-pub mod passed;
 pub mod side;
 mod uplink;
 
@@ -23,7 +22,7 @@ use axum::Router;
 use tokio::sync::watch;
 
 pub use self::engine::RelayInput;
-pub use self::forward::end_to_end;
+pub use self::forward::{end_to_end, no_answer};
 use crate::inbox::Inputs;
 use crate::process::Node;
 use crate::{access, http, presence};

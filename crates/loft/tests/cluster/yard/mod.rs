@@ -7,6 +7,7 @@ mod moves;
 mod relays;
 pub mod rest;
 mod roles;
+mod shown;
 mod watching;
 
 use std::path::Path;

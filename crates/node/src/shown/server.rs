@@ -1,7 +1,4 @@
-//! A server's end of the HTTP requests that relays pass on.
-//!
-//! A relay may turn to another server between two requests. So it says what it has shown or answered, and the server
-//! waits until it shows that too. Each answer says what the server shows by then.
+//! The server's end. Each answer says what the server shows by then.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,33 +6,25 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderName, HeaderValue};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
+use loft_access::bearer;
 use loft_api::Problem;
 use loft_wire::Vector;
 use tokio::time::{sleep, timeout};
 
+use super::{put, take};
 use crate::digest::inspect;
 use crate::http::Caller;
 use crate::process::Node;
 
-/// A compact vector, on a request and on its answer.
-pub const SHOWN: HeaderName = HeaderName::from_static("loft-shown");
 const PATIENCE: Duration = Duration::from_secs(3);
+/// What has not come by then may be lost for good, as after a restore. Only a `sync` can tell.
+const DOUBT_AFTER: Duration = Duration::from_millis(500);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// How long the rest of a refused body is read.
 const LINGER: Duration = Duration::from_secs(5);
-
-pub fn to_header(vector: &Vector) -> HeaderValue {
-    let text = serde_json::to_vec(vector).expect("a vector is plain data");
-    HeaderValue::from_bytes(&text).expect("it has only numbers and names")
-}
-
-pub fn from_header(value: HeaderValue) -> Option<Vector> {
-    serde_json::from_slice(value.as_bytes()).ok()
-}
 
 pub async fn keep_up(
     State(node): State<Arc<Node>>,
@@ -43,8 +32,9 @@ pub async fn keep_up(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let may_be_relay = caller.node.is_some() || node.cluster.authority().is_none();
-    let shown = request.headers_mut().remove(SHOWN).filter(|_| may_be_relay).and_then(from_header);
+    let is_user = |headers| bearer(headers).is_ok_and(|it| node.gate.admit(it, &node.cluster.layout).is_ok());
+    let is_node = caller.node.is_some() || node.cluster.authority().is_none();
+    let shown = take(request.headers_mut()).filter(|_| is_node || is_user(request.headers()));
     let Some(shown) = shown else { return next.run(request).await };
     let (head, body) = request.into_parts();
     let body = Arc::new(Mutex::new(body.into_data_stream()));
@@ -56,13 +46,13 @@ pub async fn keep_up(
     };
     let request = Request::from_parts(head, Body::from_stream(reader()));
     let response = answer(&node, shown, next.run(request)).await.into_response();
-    // Closing with a body unread resets the connection, and the relay would lose the answer.
+    // Closing with a body unread resets the connection, and the caller would lose the answer.
     tokio::spawn(timeout(LINGER, reader().take_while(|piece| std::future::ready(piece.is_ok())).count()));
     response
 }
 
 async fn answer(
-    node: &Node,
+    node: &Arc<Node>,
     shown: Vector,
     route: impl Future<Output = Response>,
 ) -> Result<Response, Problem> {
@@ -77,12 +67,21 @@ async fn answer(
         }
         None
     };
-    let behind = |_| Problem::unavailable("the relay's server is behind it");
-    timeout(PATIENCE, has_caught_up).await.map_err(behind)?.ok_or_else(stopped)?;
+    let has_all_there_is = async {
+        sleep(DOUBT_AFTER).await;
+        crate::live::of(node).sync().await
+    };
+    tokio::select! {
+        outcome = has_caught_up => outcome.ok_or_else(stopped)?,
+        Ok(()) = has_all_there_is => {}
+        () = sleep(PATIENCE) => {
+            return Err(Problem::unavailable("the server lacks edits that this address has shown or saved"));
+        }
+    }
     let mut response = route.await;
     match crate::status::of_server(node).await {
-        Ok(status) => _ = response.headers_mut().insert(SHOWN, to_header(&status.visible)),
-        Err(_) if response.status().is_success() => return Err(super::forward::no_answer()),
+        Ok(status) => put(response.headers_mut(), &status.visible),
+        Err(_) if response.status().is_success() => return Err(crate::relay::no_answer()),
         Err(_) => {}
     }
     Ok(response)

@@ -1,0 +1,33 @@
+//! An address shows what it has called saved, whichever server answers for it.
+
+use serde_json::json;
+
+use super::{api, restart, run};
+use crate::harness::{Api, Cluster, eventually};
+
+fn status_of_read(api: &Api, path: &str) -> u16 {
+    api.text(path, None).0
+}
+
+#[test]
+fn a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    run(&cluster.path(), "layout create hull --sites a,b");
+    let [a, b, passer] = ["a-1", "b-1", "c-1"].map(|it| api(&cluster, it, &cluster.path(), "hull"));
+    eventually("all answer", || {
+        [&a, &b, &passer].iter().all(|it| status_of_read(it, "digest?sync=true") == 200)
+    });
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the cut holds", || {
+        [&a, &b].iter().all(|it| it.get("status")["server"]["reachable"] == json!([]))
+    });
+    passer.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    assert_eq!([(); 10].map(|()| status_of_read(&passer, "shapes/A")), [200; 10]);
+
+    let holder = if status_of_read(&a, "shapes/A") == 200 { "a-1" } else { "b-1" };
+    cluster.kill(holder);
+    assert_eq!(status_of_read(&passer, "shapes/A"), 503);
+    cluster.cut(&[]);
+    restart(&mut cluster, holder);
+    eventually("it shows the edit again", || status_of_read(&passer, "shapes/A") == 200);
+}

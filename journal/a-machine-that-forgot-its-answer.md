@@ -1,0 +1,17 @@
+# A machine that forgot its answer
+
+**Found by** testers (`record-machine-read-misses-own-saved-edit`, `api-relay-read-misses-own-edit-on-second-layout`).
+
+**How it showed.** With no fault, a machine said `saved`, and its next read lacked the edit. A move that was drafted there wiped out the saved one.
+
+**Cause.** A machine drew a server for each request. [The relay's fix](a-relay-that-forgot-its-answer.md) lived in the relay, and knew one layout.
+
+**Fix.** `shown::Answered` keeps a vector for each layout, and relays and machines both pass every request through it, even to a machine's own child, which may come and go. A machine stays with the server that last answered, so it seldom waits.
+
+The relay forgot its vector after 60 s, in case that was lost for good. A cut of over a minute thus still took a read back. Nothing expires now. A server that lacks the vector for 500 ms makes a `sync`, and if that ends, the rest is lost.
+
+**A wrong guess.** Only nodes were allowed the header. But a machine passes requests on without its certificate, on purpose. So any user of the layout may send it. It delays only that request.
+
+**Left.** The vector is in memory. An address that restarts while its servers are cut off from each other can answer from the other side. A relay has no disk, and a machine would need an `fsync` for each answer.
+
+**Test.** `a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved`. **Cost:** two more messages to the server's thread for each request to a layout other than the first, and 503 where the answer would have been stale.
