@@ -1,18 +1,13 @@
 //! Which way a symbol faces, and which of its kind's symbols it is.
 
 use loft_layout::ShapeView;
-use loft_piping::{MOUNTS, ShapePiping};
+use loft_piping::{BENT_VALVES, ShapePiping};
+pub use loft_piping::{FACING, FACINGS, VALVE_TYPE};
 
 use crate::figure::{Symbol, number, text};
 
-/// The attribute that says which way a valve, flange, pump or exchanger faces: one of [`FACINGS`].
-pub const FACING: &str = "facing";
-/// Clockwise, from the way that the symbols are defined.
-pub const FACINGS: [&str; 4] = ["right", "down", "left", "up"];
 /// The attribute that, if it is `yes`, reflects a symbol in its own line of flow.
 pub const MIRRORED: &str = "mirrored";
-/// The attribute that says what type a valve is.
-pub const VALVE_TYPE: &str = "valve_type";
 /// The types that have a symbol, in the order of `symbols.json`. Any other is drawn as the first.
 pub const VALVE_TYPES: [&str; 9] =
     ["gate", "check", "ball", "globe", "butterfly", "needle", "plug", "angle", "three-way"];
@@ -64,7 +59,7 @@ impl Pose {
         let (kind, symbol) = (shape.kind(), Symbol::of(shape.kind()));
         let pose = |size| Pose::of(kind, size, |name| text(shape, name));
         let sized = pose(["w", "h"].map(|field| number(shape, field).saturating_abs()));
-        match sized.is_straight(symbol).then(|| is_flow_upright(shape)).flatten() {
+        match sized.is_straight(symbol).then(|| shape.is_flow_upright()).flatten() {
             Some(is_upright) if is_upright == (symbol == Symbol::Valve) => pose([0, 1]),
             Some(_) => pose([1, 0]),
             None => sized,
@@ -72,8 +67,7 @@ impl Pose {
     }
 
     pub(crate) fn is_straight(self, symbol: Symbol) -> bool {
-        matches!(symbol, Symbol::Valve | Symbol::Flange)
-            && !matches!(VALVE_TYPES[self.variant], "angle" | "three-way")
+        matches!(symbol, Symbol::Valve | Symbol::Flange) && !BENT_VALVES.contains(&VALVE_TYPES[self.variant])
     }
 
     /// For a fitting that pipes can turn, the facing with which it would stand as it does without them.
@@ -105,27 +99,6 @@ impl Pose {
     pub(crate) fn code(self) -> f64 {
         (self.quarters + 4 * usize::from(self.mirrored) + 8 * self.variant) as f64
     }
-}
-
-/// Whether a fitting's pipes say that it is in an upright line, if they say either. One end without a mount does not
-/// say, since an imported drawing may have only a signal line tied to a valve.
-fn is_flow_upright(fitting: ShapeView) -> Option<bool> {
-    let hosts = fitting.ends().flat_map(|end| end.hosts());
-    let mut pipes = Vec::from_iter(hosts.filter(|host| Symbol::of(host.kind()) == Symbol::Pipe));
-    pipes.sort_by_key(ShapeView::slot);
-    pipes.dedup_by_key(|pipe| pipe.slot());
-    let mut weights = [0; 2];
-    for pipe in pipes {
-        let [across, down] =
-            [["x1", "x2"], ["y1", "y2"]].map(|[from, to]| number(pipe, from).abs_diff(number(pipe, to)));
-        let ends_here = pipe.ends().any(|end| end.hosts().any(|host| host.id() == fitting.id()));
-        let is_mounted = MOUNTS[..2].iter().any(|mount| text(pipe, mount) == fitting.name());
-        if across != down {
-            weights[usize::from(down > across)] += if ends_here && !is_mounted { 1 } else { 2 };
-        }
-    }
-    let [level, upright] = weights;
-    (level != upright && level.max(upright) > 1).then_some(upright > level)
 }
 
 #[cfg(test)]

@@ -11,7 +11,8 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Check => "check",
         ProblemKind::Waiting => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
-        ProblemKind::Loose | ProblemKind::Overlap | ProblemKind::Through => "attr",
+        ProblemKind::Loose => "attr",
+        ProblemKind::Overlap | ProblemKind::Through => "shape",
         ProblemKind::Fitting | ProblemKind::Double | ProblemKind::Breach => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);

@@ -7,10 +7,9 @@ use loft_layout::raw::PIPE_KIND;
 use loft_layout::{CheckView, Field, format_mm};
 use loft_solver::{Attr, Con, in_range};
 
+use crate::geometry::{Line, Point, distance};
 use crate::joints::Part;
 use crate::{Plant, Problem, ProblemKind, Remedy};
-
-pub(crate) type Point = [i64; 2];
 
 /// The fields of a pipe's start and end, by axis.
 pub(crate) static ENDS: [[Field; 2]; 2] = [[Field::X1, Field::Y1], [Field::X2, Field::Y2]];
@@ -28,33 +27,6 @@ pub(crate) struct Astray {
     pub shapes: [u32; 2],
     /// Where it is, and the nearest place on the other.
     pub gap: [Point; 2],
-}
-
-/// A pipe's start and end.
-#[derive(Clone, Copy)]
-pub(crate) struct Line([Point; 2]);
-
-impl Line {
-    /// The axis that it runs along, if it is level or upright.
-    pub fn heading(self) -> Option<usize> {
-        let Self([from, to]) = self;
-        (0..2).find(|&axis| from[1 - axis] == to[1 - axis])
-    }
-
-    /// The nearest place on it, and whether the point lies beyond one of its ends.
-    pub fn nearest(self, point: Point) -> (Point, bool) {
-        let Self([from, to]) = self;
-        let offset = |point: Point| [0, 1].map(|axis| i128::from(point[axis] - from[axis]));
-        let (run, away) = (offset(to), offset(point));
-        let (whole, part) = (run[0] * run[0] + run[1] * run[1], away[0] * run[0] + away[1] * run[1]);
-        let along = |axis: usize| from[axis] + (run[axis] * part.clamp(0, whole) / whole.max(1)) as i64;
-        ([0, 1].map(along), !(0..=whole).contains(&part))
-    }
-}
-
-pub(crate) fn distance(from: Point, to: Point) -> i64 {
-    let square = |axis: usize| i128::from(to[axis] - from[axis]).pow(2);
-    (square(0) + square(1)).isqrt() as i64
 }
 
 impl<'a> Plant<'a> {

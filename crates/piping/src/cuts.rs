@@ -1,20 +1,24 @@
-//! What is left of each pipe once the fittings on it are taken off.
+//! What is left of each pipe once the fittings in it are taken off.
 
-use std::collections::HashMap;
-
-use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, ShapeView};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Plant;
-use crate::astray::{ENDS, Point, distance, is_fitting};
+use crate::astray::is_fitting;
+use crate::contacts::Contact;
+use crate::joints::Part;
+use crate::nearby::Atlas;
 
-/// Which fittings sit on which pipes.
+/// A shorter gap beside a fitting is no piece. Symbols that touch on a slope leave one.
+const SHORTEST_PIECE: i64 = 1000;
+
+/// Which fittings are in which pipes.
 pub struct Fittings<'a> {
     plant: Plant<'a>,
-    /// By pipe, those that are joined to it, and those that its ends are joined to.
-    joined: HashMap<u32, Vec<u32>>,
-    /// By pipe, the pipes that it is joined to, and where.
-    joints: HashMap<u32, Vec<(u32, Point)>>,
+    /// By pipe, its fittings from its start, each with the stretch that it takes up.
+    joints: FxHashMap<u32, Vec<([i64; 2], ShapeView<'a>)>>,
+    /// The pipes of which that cannot be told.
+    doubtful: FxHashSet<u32>,
 }
 
 /// A stretch of bare pipe.
@@ -28,77 +32,39 @@ pub struct Piece<'a> {
 impl<'a> Fittings<'a> {
     /// Reads a whole layout.
     pub fn of(layout: &'a Layout) -> Self {
-        let plant = Plant::of(layout);
-        let mut found = Self { plant, joined: HashMap::new(), joints: HashMap::new() };
-        for part in layout.shapes().flat_map(|shape| plant.parts_of(shape.slot())) {
-            let mut hosts = Vec::from_iter(plant.hosts(part));
-            hosts.dedup();
-            for host in hosts {
-                match (part.is_end(), plant.raw().kind(host)) {
-                    (false, PIPE_KIND) => found.joined.entry(host).or_default().push(part.shape),
-                    (true, PIPE_KIND) => {
-                        for [pipe, other] in [[host, part.shape], [part.shape, host]] {
-                            found
-                                .joints
-                                .entry(pipe)
-                                .or_default()
-                                .extend(plant.spot(part).map(|at| (other, at)));
-                        }
-                    }
-                    (true, kind) if is_fitting(kind) => {
-                        found.joined.entry(part.shape).or_default().push(host)
-                    }
-                    _ => {}
+        let (plant, atlas) = (Plant::of(layout), Atlas::of(layout));
+        let mut found = Self { plant, joints: FxHashMap::default(), doubtful: FxHashSet::default() };
+        for fitting in layout.shapes().filter(|shape| is_fitting(shape.kind())) {
+            if plant.body(fitting.slot()).is_none() {
+                found.doubtful.extend(plant.tied_to(Part::fitting(fitting.slot())));
+            }
+            for (pipe, contact) in plant.contacts(&atlas, fitting.slot()) {
+                match contact {
+                    Contact::Joint(span) => found.joints.entry(pipe).or_default().push((span, fitting)),
+                    Contact::Doubt(_) => _ = found.doubtful.insert(pipe),
+                    Contact::Crossing => {}
                 }
             }
         }
+        found.joints.values_mut().for_each(|it| it.sort_by_key(|(span, fitting)| (*span, fitting.id())));
         found
     }
 
-    /// Those that are joined to a pipe, and those of its neighbours that cover the joint, as a tee does a branch's.
-    fn on(&self, pipe: u32) -> impl Iterator<Item = u32> {
-        let joined = |pipe: u32| self.joined.get(&pipe).into_iter().flatten().copied();
-        let covering = self.joints.get(&pipe).into_iter().flatten().flat_map(move |&(other, at)| {
-            joined(other).filter(move |&fitting| self.plant.nearest_on(fitting, at) == Some(at))
-        });
-        joined(pipe).chain(covering)
-    }
-
-    /// The stretches of a pipe's centre line that no fitting on it covers, unless its place is an error.
+    /// The stretches of a pipe's centre line that no fitting takes up. `None` if its place, or that of one of its fittings,
+    /// is an error, or if it cannot be told whether a fitting is in it.
     pub fn pieces(&self, pipe: ShapeView) -> Option<Vec<Piece<'a>>> {
-        let ends = [self.plant.pair(pipe.slot(), &ENDS[0])?, self.plant.pair(pipe.slot(), &ENDS[1])?];
-        let [from, to] = ends.map(|end| end.map(|at| 2 * at));
-        let length = (distance(from, to) + 1) / 2;
-        let cover = |fitting| {
-            Some((covered(ends, length, self.plant.body(fitting)?)?, self.plant.layout.shape_at(fitting)))
-        };
-        let mut covers = Vec::from_iter(self.on(pipe.slot()).filter_map(cover));
-        covers.sort_by_key(|(span, fitting)| (*span, fitting.map(|it| it.id())));
+        let length = self.plant.line(pipe.slot()).filter(|_| !self.doubtful.contains(&pipe.slot()))?.length();
+        let joints = self.joints.get(&pipe.slot()).into_iter().flatten();
+        let spans = joints.map(|&(span, fitting)| (span.map(|at| at.clamp(0, length)), Some(fitting)));
         let (mut pieces, mut reached, mut last) = (Vec::new(), 0, None);
-        for ([start, end], fitting) in covers.into_iter().chain([([length; 2], None)]) {
-            if start > reached {
+        for ([start, end], fitting) in spans.chain([([length; 2], None)]) {
+            if start - reached >= if fitting.or(last).is_some() { SHORTEST_PIECE } else { 1 } {
                 pieces.push(Piece { length: start - reached, between: [last, fitting] });
             }
-            if end > reached {
+            if end >= reached {
                 (reached, last) = (end, fitting);
             }
         }
         Some(pieces)
     }
-}
-
-/// How far along a line it enters and leaves a rectangle.
-fn covered([from, to]: [Point; 2], length: i64, [low, high]: [Point; 2]) -> Option<[i64; 2]> {
-    let (mut enters, mut leaves) = (0, i128::from(length));
-    for axis in 0..2 {
-        let run = i128::from(to[axis] - from[axis]);
-        if run == 0 {
-            (low[axis]..=high[axis]).contains(&from[axis]).then_some(())?;
-            continue;
-        }
-        let [one, other] =
-            [low, high].map(|side| i128::from(side[axis] - from[axis]) * i128::from(length) / run);
-        (enters, leaves) = (enters.max(one.min(other)), leaves.min(one.max(other)));
-    }
-    (enters < leaves).then_some([enters as i64, leaves as i64])
 }

@@ -3,10 +3,15 @@
 //! It is a function of the solved state, and is worked out when it is asked for, so it costs edits nothing.
 
 mod astray;
+mod contacts;
 mod cuts;
 mod ends;
+mod flow;
+mod geometry;
 mod joints;
 mod list;
+mod nearby;
+mod overlaps;
 mod problem;
 mod runs;
 mod upgrade;
@@ -17,7 +22,11 @@ use loft_solver::Solver;
 
 pub use self::cuts::{Fittings, Piece};
 pub use self::ends::EndView;
+pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE};
+pub use self::geometry::{Area, Point, ROUNDING};
 pub use self::list::problem_part_of;
+use self::nearby::Atlas;
+pub use self::nearby::{Nearby, Sort};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
 
 /// The texts that say why a pipe's start, a pipe's end or a fitting is meant to be joined to nothing.
@@ -56,7 +65,7 @@ pub trait LayoutPiping {
 
     /// The problems that one part finds. A problem stays in its part, and a stable sort of all the parts' by
     /// [`Problem::order`] gives the list.
-    fn problems_in(&self, part: usize) -> Vec<Problem>;
+    fn problems_in(&self, index: &dyn Nearby, part: usize) -> Vec<Problem>;
 
     /// The end that a declaration's full name belongs to.
     fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>>;
@@ -65,7 +74,12 @@ pub trait LayoutPiping {
 impl LayoutPiping for Layout {
     fn problems(&self) -> Vec<Problem> {
         let (crew, mut found) = (loft_layout::Crew::for_items(self.shape_count()), Vec::new());
-        crew.in_order(0..self.problem_parts(), |part| self.problems_in(part), |more| found.extend(more));
+        let atlas = Atlas::of(self);
+        crew.in_order(
+            0..self.problem_parts(),
+            |part| self.problems_in(&atlas, part),
+            |more| found.extend(more),
+        );
         found.sort_by_cached_key(Problem::order);
         found
     }
@@ -74,8 +88,8 @@ impl LayoutPiping for Layout {
         problem_part_of(self.shape_slots()) + 1
     }
 
-    fn problems_in(&self, part: usize) -> Vec<Problem> {
-        Plant::of(self).problems_in(part)
+    fn problems_in(&self, index: &dyn Nearby, part: usize) -> Vec<Problem> {
+        Plant::of(self).problems_in(index, part)
     }
 
     fn end_declared_by(&self, attribute: &str) -> Option<EndView<'_>> {
@@ -87,8 +101,11 @@ impl LayoutPiping for Layout {
 /// What piping adds to a shape.
 pub trait ShapePiping<'a> {
     /// The problems that it is the first shape of, but for checks and constraints: its error values, negative sizes
-    /// and loose ends, and whether it is off its pipe.
-    fn problems(self) -> Vec<Problem>;
+    /// and loose ends, whether it is off its pipe, and what it lies over.
+    fn problems(self, index: &dyn Nearby) -> Vec<Problem>;
+
+    /// Whether the pipes that a fitting is joined to say that it is in an upright line, if they say either.
+    fn is_flow_upright(&self) -> Option<bool>;
 
     /// A pipe's start and end, or a fitting itself.
     fn ends(self) -> impl Iterator<Item = EndView<'a>>;
@@ -98,9 +115,14 @@ pub trait ShapePiping<'a> {
 }
 
 impl<'a> ShapePiping<'a> for ShapeView<'a> {
-    fn problems(self) -> Vec<Problem> {
+    fn is_flow_upright(&self) -> Option<bool> {
+        let plant = Plant::of(self.layout());
+        plant.flow_by_pipes(self.slot(), &plant.pipes_of(self.slot())).map(|axis| axis == 1)
+    }
+
+    fn problems(self, index: &dyn Nearby) -> Vec<Problem> {
         let mut found = Vec::new();
-        Plant::of(self.layout()).find_problems_of(self.slot(), &mut found);
+        Plant::of(self.layout()).find_problems_of(index, self.slot(), &mut found);
         found
     }
 

@@ -3,7 +3,7 @@
 use loft_layout::{Field, format_mm};
 use loft_solver::{Con, ERROR, in_range};
 
-use crate::{CheckPiping, Plant, Problem, ProblemKind};
+use crate::{CheckPiping, Nearby, Plant, Problem, ProblemKind};
 
 /// The shapes in one part of the search, which then takes about a fifth of a millisecond.
 const PART_SLOTS: u32 = 512;
@@ -14,7 +14,7 @@ pub fn problem_part_of(slot: u32) -> usize {
 }
 
 impl Plant<'_> {
-    pub(crate) fn problems_in(self, part: usize) -> Vec<Problem> {
+    pub(crate) fn problems_in(self, index: &dyn Nearby, part: usize) -> Vec<Problem> {
         let slots = part as u32 * PART_SLOTS..self.layout.shape_slots().min((part as u32 + 1) * PART_SLOTS);
         let deletions = self.layout.freezes().take_while(|_| part == 0).flat_map(|freeze| freeze.deletions());
         let mut found = Vec::from_iter(deletions.map(Problem::from));
@@ -27,7 +27,7 @@ impl Plant<'_> {
         found.retain(|problem| !self.layout.is_hidden(problem.id));
         slots
             .filter(|&slot| self.layout.shape_at(slot).is_some())
-            .for_each(|shape| self.find_problems_of(shape, &mut found));
+            .for_each(|shape| self.find_problems_of(index, shape, &mut found));
         found
     }
 
@@ -85,7 +85,7 @@ impl Plant<'_> {
         })
     }
 
-    pub(crate) fn find_problems_of(self, shape: u32, found: &mut Vec<Problem>) {
+    pub(crate) fn find_problems_of(self, index: &dyn Nearby, shape: u32, found: &mut Vec<Problem>) {
         found.extend(self.double_problem(shape));
         found.extend(
             self.layout.shape_at(shape).and_then(|it| it.freeze()?.difference_of(it)).map(Problem::from),
@@ -116,10 +116,7 @@ impl Plant<'_> {
         }
         found.extend(self.flatness(shape));
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
-        let ends = self.parts_of(shape).filter(|part| part.is_end());
-        found.extend(ends.filter_map(|end| self.fold(end)));
-        let guests = self.guests(shape);
-        self.find_overlaps(shape, &guests, found);
-        found.extend(guests.into_iter().filter_map(|guest| self.passage(shape, guest)));
+        self.find_overlaps(index, shape, found);
+        found.extend(self.passages(shape));
     }
 }

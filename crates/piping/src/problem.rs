@@ -24,7 +24,7 @@ pub enum ProblemKind {
     Fitting,
     /// A pipe's end or a fitting is neither joined nor declared open, or is both.
     Loose,
-    /// Two pipes leave a shape along one line, a run doubles back on itself, or two fittings take up one stretch of a pipe.
+    /// One pipe runs inside another, two fittings take up one stretch of a pipe, or a fitting may or may not be in a pipe.
     Overlap,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,
@@ -33,6 +33,11 @@ pub enum ProblemKind {
 }
 
 impl ProblemKind {
+    /// Whether it is about two shapes that touch.
+    pub fn is_contact(self) -> bool {
+        matches!(self, Self::Overlap | Self::Through)
+    }
+
     /// The word used for it in JSON and in names.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -68,7 +73,7 @@ pub enum Remedy {
 pub struct Problem {
     /// What is wrong.
     pub kind: ProblemKind,
-    /// With what: the id of a check, a constraint or a fitting, or else the name of an attribute.
+    /// With what: the id of a check, a constraint or a shape, or else the name of an attribute.
     pub subject: String,
     /// The identity of the check, constraint or freeze, or else of the first shape.
     pub id: Id,
@@ -87,7 +92,12 @@ pub struct Problem {
 impl Problem {
     /// Its name, such as `check:k1`, which stays the same while it lasts, and which a release accepts it by.
     pub fn name(&self) -> String {
-        format!("{}:{}", self.kind.as_str(), self.subject)
+        match &self.shapes[..] {
+            [one, other, ..] if self.kind.is_contact() => {
+                format!("{}:{one}/{other}", self.kind.as_str())
+            }
+            _ => format!("{}:{}", self.kind.as_str(), self.subject),
+        }
     }
 
     /// What the list is sorted by.

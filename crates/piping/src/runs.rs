@@ -1,38 +1,18 @@
-//! Runs that pass through the shape that they leave, or double back on themselves.
+//! Runs that pass through the shape that they leave.
 //!
 //! The tools add a check for each pipe that they can see. When two people each make part of a run apart, neither sees
 //! both the shape and the far pipes.
 
-use loft_layout::attribute_name;
 use loft_layout::raw::PIPE_KIND;
-use loft_solver::Attr;
-use rustc_hash::FxHashSet;
 
-use crate::astray::{ENDS, Point};
+use crate::astray::is_fitting;
+use crate::geometry::{Body, Line};
 use crate::joints::Part;
 use crate::{Plant, Problem, ProblemKind};
 
 const MOST_PIPES: usize = 64;
 
-/// Whether the line between two points reaches inside a body.
-fn cuts([from, to]: [Point; 2], [low, high]: [Point; 2]) -> bool {
-    let is_near =
-        (0..2).all(|axis| from[axis].min(to[axis]) < high[axis] && from[axis].max(to[axis]) > low[axis]);
-    let along = |point: Point, axis: usize| i128::from(point[axis] - from[axis]);
-    let sides = [low, high, [low[0], high[1]], [high[0], low[1]]]
-        .map(|corner| (along(to, 0) * along(corner, 1) - along(to, 1) * along(corner, 0)).signum());
-    is_near && (from == to || sides.contains(&1) && sides.contains(&-1))
-}
-
-fn is_same_way(one: [i128; 2], other: [i128; 2]) -> bool {
-    one[0] * other[1] == one[1] * other[0] && one[0] * other[0] + one[1] * other[1] > 0
-}
-
 impl Plant<'_> {
-    fn ends_of(self, pipe: u32) -> Option<[Point; 2]> {
-        Some([self.pair(pipe, &ENDS[0])?, self.pair(pipe, &ENDS[1])?])
-    }
-
     /// The one pipe that an end is on, if it is on nothing else.
     fn only_pipe_at(self, end: Part) -> Option<u32> {
         let mut hosts = self.hosts(end);
@@ -41,81 +21,68 @@ impl Plant<'_> {
 
     /// The near end of the next pipe of a run. Where a third pipe joins, nothing says which way the run goes.
     fn next_in_run(self, near: Part) -> Option<Part> {
-        let far = Part { index: 1 - near.index, ..near };
+        let far = near.opposite();
         let (shape, at) = (self.only_pipe_at(far)?, self.spot(far)?);
         let mut ends = [0, 1].map(|index| Part { shape, index }).into_iter();
         ends.find(|&next| self.spot(next) == Some(at) && self.only_pipe_at(next) == Some(near.shape))
     }
 
-    /// From an end of a pipe to its other, unless the pipe has no length.
-    fn way_from(self, end: Part) -> Option<[i128; 2]> {
-        let ends = self.ends_of(end.shape).filter(|[start, end]| start != end)?;
-        Some([0, 1].map(|axis| i128::from(ends[1 - end.index][axis] - ends[end.index][axis])))
+    fn line_from(self, end: Part) -> Option<Line> {
+        Some(self.line(end.shape)?.starting_at(end.index))
     }
 
-    /// The ends of other pipes that are at an end, and that hold it as it holds them.
-    fn ends_joined_to(self, end: Part) -> impl Iterator<Item = Part> {
-        let pipes = self.hosts(end).filter(move |&it| self.raw().kind(it) == PIPE_KIND);
-        let ends = pipes.flat_map(|shape| [0, 1].map(|index| Part { shape, index }));
-        ends.filter(move |&it| self.spot(it) == self.spot(end) && self.hosts(it).any(|it| it == end.shape))
+    /// The ends of pipes that are joined to a shape.
+    fn ends_on(self, host: u32) -> impl Iterator<Item = Part> {
+        let tied = self.tied_to(Part::fitting(host)).filter(|&it| self.raw().kind(it) == PIPE_KIND);
+        let ends =
+            std::collections::BTreeSet::from_iter(tied).into_iter().flat_map(move |it| self.parts_of(it));
+        ends.filter(move |&end| self.is_joined_to(end, host))
     }
 
-    /// The oldest pipe that leaves an end's joint along its pipe, if that is older. A pipe with no length is part of the joint.
-    pub(crate) fn fold(self, end: Part) -> Option<Problem> {
-        let (Part { shape: pipe, index }, way) = (end, self.way_from(end)?);
-        let (mut ends, mut passed, mut along) = (vec![end], FxHashSet::default(), Vec::new());
-        while let Some(end) = ends.pop() {
-            for near in self.ends_joined_to(end) {
-                let far = Part { index: 1 - near.index, ..near };
-                match self.way_from(near) {
-                    Some(back) => along.extend(is_same_way(way, back).then_some(near.shape)),
-                    None => ends.extend(passed.insert((far.shape, far.index)).then_some(far)),
-                }
-            }
-            (passed.len() <= MOST_PIPES).then_some(())?;
-        }
-        let older = along.into_iter().filter(|&it| self.raw().shape_id(it) < self.raw().shape_id(pipe));
-        let other = older.min_by_key(|&it| self.raw().shape_id(it))?;
-        let shapes = [pipe, other].map(|shape| self.raw().shape_name(shape).into_owned());
-        Some(Problem {
-            kind: ProblemKind::Overlap,
-            message: format!("{} doubles back over {}", shapes[0], shapes[1]),
-            subject: attribute_name(&shapes[0], ENDS[index][0].name()),
-            id: self.raw().shape_id(pipe),
-            by: None,
-            shapes: shapes.into(),
-            gap: self.spot(end).map(|at| [at, at]),
-            remedy: None,
-        })
-    }
-
-    /// The first pipe that passes through `host`, of the run that leaves it outwards by a mounted end.
-    pub(crate) fn passage(self, host: u32, (end, mount): (Part, Attr)) -> Option<Problem> {
-        let body = self.body(host).filter(|_| end.is_end() && self.raw().kind(host) != PIPE_KIND)?;
-        let first = self.ends_of(end.shape)?;
-        let far = first[1 - end.index];
-        let is_outside = (0..2).any(|axis| !(body[0][axis]..=body[1][axis]).contains(&far[axis]));
-        (is_outside && !cuts(first, body)).then_some(())?;
-        let is_unwatched = |pipe: u32| {
-            let mut ties = self.raw().attrs(pipe).flat_map(|(_, attr)| self.solver().constraints_at(attr));
-            self.checks_between(pipe, host).next().is_none()
-                && ties.all(|con| self.raw().shapes_of(con).all(|it| it != host))
+    /// The pipes of the run from an end that pass through the shape which that end is joined to.
+    fn passing(self, host: u32, body: Body, end: Part) -> Vec<u32> {
+        let run = std::iter::successors(Some(end), |&near| self.next_in_run(near)).take(MOST_PIPES);
+        let run = Vec::from_iter(run.filter_map(|near| Some((near, self.line_from(near)?))));
+        let Some(&(_, first)) = run.first() else { return Vec::new() };
+        let inside = run.iter().take_while(|(_, line)| body.touches(line.0[1])).count();
+        let far_end = run.last().filter(|_| inside == run.len()).map(|(near, _)| near.opposite());
+        let is_meant = body.is_cut_by(first) && self.may_start_inside(host, body, end, far_end);
+        let leaves = |end: Part| {
+            self.is_joined_to(end, host) && self.line_from(end).is_some_and(|it| body.is_left_by(it))
         };
-        // The two pipes nearest to a port stay outside for as long as the first keeps its direction.
-        let run = std::iter::successors(Some(end), |&near| self.next_in_run(near)).take(MOST_PIPES).skip(2);
-        let mut pipes = run.map(|it| it.shape);
-        let pipe =
-            pipes.find(|&it| self.ends_of(it).is_some_and(|ends| cuts(ends, body)) && is_unwatched(it))?;
-        let shapes = [host, pipe].map(|shape| self.raw().shape_name(shape).into_owned());
-        Some(Problem {
-            kind: ProblemKind::Through,
-            message: format!("{} passes through {}", shapes[1], shapes[0]),
-            subject: self.raw().attr_name(mount),
-            id: self.raw().shape_id(host),
-            by: None,
-            shapes: shapes.into(),
-            gap: None,
-            remedy: None,
-        })
+        let passes =
+            |&(near, line): &(Part, Line)| body.is_cut_by(line) && !self.parts_of(near.shape).any(leaves);
+        run.into_iter()
+            .skip(if is_meant { inside + 1 } else { 0 })
+            .filter(passes)
+            .map(|(near, _)| near.shape)
+            .collect()
+    }
+
+    /// Whether a run that heads into its shape is meant to, as in a fitting or a room, or as a dip pipe or a coil in a tank.
+    /// It has a `far_end` if it never comes out. A check on its first pipe alone says which way that is meant to run.
+    fn may_start_inside(self, host: u32, body: Body, end: Part, far_end: Option<Part>) -> bool {
+        let kind = self.raw().kind(host);
+        is_fitting(kind)
+            || self.spot(end).is_some_and(|at| body.is_deep(at))
+            || far_end.is_some_and(|far| kind == "box" || self.hosts(far).all(|it| it == host))
+            || self
+                .checks_between(end.shape, end.shape)
+                .any(|check| check.shapes().all(|it| it.slot() == end.shape))
+    }
+
+    /// The pipes that pass through a shape which their run is joined to, unless a broken check says so.
+    pub(crate) fn passages(self, host: u32) -> Vec<Problem> {
+        let Some(body) = self.body(host).filter(|_| self.raw().kind(host) != PIPE_KIND) else {
+            return Vec::new();
+        };
+        let mut pipes = Vec::from_iter(self.ends_on(host).flat_map(|end| self.passing(host, body, end)));
+        pipes.sort_unstable_by_key(|&pipe| self.raw().shape_id(pipe));
+        pipes.dedup();
+        let problem = |pipe| {
+            let [own, shape] = [pipe, host].map(|it| self.raw().shape_name(it));
+            self.between(ProblemKind::Through, &[host, pipe], None, format!("{own} passes through {shape}"))
+        };
+        pipes.into_iter().filter(|&pipe| !self.has_broken_check(pipe, host)).map(problem).collect()
     }
 }

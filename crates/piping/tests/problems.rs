@@ -303,7 +303,7 @@ fn a_run_is_followed_from_its_end_past_a_pipe_with_no_length() {
     let ties = joints.chain(["S.x2 = A.right".into(), "S.y2 = A.cy".into()]).map(|eq| define(&eq, &eq));
     let mount = Request::Set { values: vec![("S.end_on".into(), Value::Text("A".into()))] };
     edit(&mut layout, 1, &Vec::from_iter(ties.chain([mount, open(&["P.start_open"])])));
-    assert_eq!(listed(&layout), [("through:S.end_on".into(), None)]);
+    assert_eq!(listed(&layout), [("through:A/P".into(), None)]);
 }
 
 fn names(layout: &Layout) -> Vec<String> {

@@ -1,7 +1,7 @@
 //! Holding a query against the shapes of one layout.
 
 use loft_layout::{BLOCK_SLOTS, Cell, Column, Id, Layout, Scan, places};
-use loft_piping::Problem;
+use loft_piping::{Problem, ShapePiping};
 use rustc_hash::FxHashSet;
 
 use crate::condition::{Condition, Reach, Region, Subject, Test};
@@ -131,14 +131,20 @@ impl<'a> Matcher<'a> {
         self.among(slot / u64::BITS, 1 << (slot % u64::BITS)) != 0
     }
 
-    /// Whether any shape of a problem matches. A breach concerns all that is left of its freeze.
+    /// Whether any shape of a problem matches, or a pipe that one is fitted to. A breach concerns all that is left of its freeze.
     pub fn concerns(&mut self, problem: &Problem) -> bool {
         if let Some(freeze) = self.layout.freeze_with(problem.id) {
             let known = self.last_freeze.filter(|it| it.0 == problem.id).map(|it| it.1);
             let concerns = known.unwrap_or_else(|| freeze.shapes().any(|shape| self.matches(shape.slot())));
             return self.last_freeze.insert((problem.id, concerns)).1;
         }
-        problem.shapes.iter().any(|id| self.layout.shape(id).is_some_and(|shape| self.matches(shape.slot())))
+        let layout = self.layout;
+        problem.shapes.iter().filter_map(|id| layout.shape(id)).any(|shape| {
+            let hosts =
+                shape.ends().filter(|end| end.is_last().is_none()).flat_map(|fitting| fitting.hosts());
+            self.matches(shape.slot())
+                || hosts.filter(|it| it.kind() == "pipe").any(|it| self.matches(it.slot()))
+        })
     }
 }
 

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use loft_layout::Layout;
-use loft_piping::{LayoutPiping, Problem, problem_part_of};
+use loft_piping::{LayoutPiping, Nearby, Problem, problem_part_of};
 use loft_query::Query;
 use serde::Serialize;
 
@@ -96,8 +96,8 @@ impl Survey {
     }
 
     /// Reads one part, and says whether its problems have changed.
-    fn read(&mut self, layout: &Layout, index: usize, query: Option<&Query>) -> bool {
-        let (part, mut problems) = (&mut self.parts[index], layout.problems_in(index));
+    fn read(&mut self, layout: &Layout, nearby: &dyn Nearby, index: usize, query: Option<&Query>) -> bool {
+        let (part, mut problems) = (&mut self.parts[index], layout.problems_in(nearby, index));
         if let Some(query) = query.filter(|_| !problems.is_empty()) {
             query.narrow(layout, &mut problems);
         }
@@ -164,7 +164,7 @@ impl Editor {
         let near = survey.is_near_turn.then(|| survey.stale(true)).flatten();
         let Some(part) = near.or_else(|| survey.stale(false)) else { return self.filter.is_stale() };
         survey.next[usize::from(near.is_some())] = part + 1;
-        survey.found |= survey.read(layout, part, self.filter.query.as_ref());
+        survey.found |= survey.read(layout, &self.scene.surroundings(), part, self.filter.query.as_ref());
         survey.stale(false).is_some() || self.filter.is_stale()
     }
 

@@ -17,6 +17,8 @@ const MOST_CHECKS: usize = 40;
 const MOST_CONSTRAINTS: usize = 100;
 /// As far as the problem list follows a run, both ways.
 const MOST_PIPES: usize = 128;
+/// The most shapes that are asked whether they lie over it.
+const MOST_TOUCHING: usize = 256;
 
 /// An entry of the problem list.
 #[derive(Serialize)]
@@ -110,10 +112,15 @@ impl Wrong {
 
     /// The problems that concern a shape now, without waiting for the list.
     pub fn around(editor: &Editor, layout: &Layout, shape: ShapeView) -> Vec<Self> {
-        let near = near(shape);
+        let (mut near, surroundings) = (near(shape), editor.scene.surroundings());
+        let figure = Figure::of(layout, shape);
+        let touching = editor.scene.near(figure.bounds().grown(figure.bore), 0).take(MOST_TOUCHING);
+        if shape.ends().next().is_some() {
+            near.extend(touching.filter_map(|slot| Some((slot, layout.shape_at(slot)?))));
+        }
         let others = near
             .values()
-            .flat_map(|it| it.problems())
+            .flat_map(|it| it.problems(&surroundings))
             .filter(|it| it.shapes.iter().any(|it| *it == shape.name()));
         let problems = shape.checks().filter_map(|check| check.problem()).chain(others);
         problems.take(MOST_CHECKS).map(|problem| Self::with_remedies(editor, layout, &problem)).collect()

@@ -9,6 +9,7 @@ mod cells;
 mod follow;
 mod hit;
 mod minimap;
+mod nearby;
 mod patch;
 mod picture;
 mod raster;

@@ -62,6 +62,16 @@ fn leave_together(a: ([Spot; 2], usize), b: ([Spot; 2], usize)) -> bool {
     a.0[a.1] == b.0[b.1] && way(a) == way(b) && a.0[0] != a.0[1]
 }
 
+/// Whether a fitting covers some of another shape, or a pipe runs within the bore of a parallel one.
+fn share_room(desk: &Desk, one: &str, other: &str) -> bool {
+    let [a, b] = [one, other].map(|shape| ends(desk, shape));
+    let is_along = |axis: usize| {
+        overlap_on(axis, a, b)
+            && a.iter().all(|a| b.iter().all(|b| (a[1 - axis] - b[1 - axis]).abs() <= 25.0))
+    };
+    if one.starts_with('P') { (0..2).any(is_along) } else { overlap(a, b) }
+}
+
 impl Drawn {
     /// Each fault's kind, and the shapes of which a problem must name one.
     fn faults(&self, desk: &Desk) -> Vec<(&'static str, Vec<&String>)> {
@@ -273,6 +283,9 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                         [one, other] if is_fold(problem) => (0..4).any(|which| {
                             leave_together((ends(&desk, one), which % 2), (ends(&desk, other), which / 2))
                         }),
+                        [one, other, ..] if problem["name"].as_str().unwrap().starts_with("overlap:") => {
+                            share_room(&desk, one, other)
+                        }
                         ref shapes => shapes.iter().any(|it| drawn.has_turned(&desk, it)),
                     }
                 };

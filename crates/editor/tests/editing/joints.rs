@@ -150,7 +150,7 @@ fn what_two_people_put_in_one_place_is_listed() {
     [&mut ana, &mut ben].into_iter().for_each(Desk::judge);
     assert_eq!(ana.wrongs(), ben.wrongs());
     let named = |it: &serde_json::Value| [&mine, &theirs].map(|pipe| it["title"].to_string().contains(pipe));
-    assert_eq!(ana.listed().iter().map(named).collect::<Vec<_>>(), [[true; 2]; 2]);
+    assert_eq!(ana.listed().iter().map(named).collect::<Vec<_>>(), [[true; 2]]);
     delete(&mut ben, &[&theirs]);
     ana.exchange(&mut ben);
     assert_eq!(ana.wrongs(), NOTHING);

@@ -123,7 +123,7 @@ impl fmt::Display for Shortfall {
         match self {
             Self::Unmeasured(rows) => write!(
                 formatter,
-                "the length is #error in {rows} of the rows, since a pipe's place is an error"
+                "the length is #error in {rows} of the rows, since a place is an error or a fitting may or may not be in a pipe: see the problem list"
             ),
             Self::Font(char) => write!(
                 formatter,

@@ -5,7 +5,7 @@
 //! | P1 | 800 | a valve from 265 to 535, and a flange on to 585 | 265 + 215 = 480 |
 //! | P2 | 2,200 | a tee from 1,135 to 1,265, and a flange from 1,250 to 1,300 | 1,135 + 900 = 2,035 |
 //! | P3 | 1,000 | half of the tee, to which only P2 is tied | 935 |
-//! | P4 | 600 by 800, so 1,000 | the last 200 of its 800 are in a pump | 750 |
+//! | P4 | 600 by 800, so 1,000 | the radius of a round pump, 200 | 800 |
 //! | X | 1,000 | nothing: it only crosses the valve | 1,000 |
 
 use loft_exchange::{Bill, Imprint, Listing, Shortfall, Stock};
@@ -39,7 +39,7 @@ fn totals_and_pieces_are_as_worked_out_by_hand() {
         [
             "kind,part,bore,quantity,length_mm",
             "flange,FL,,2,",
-            "pipe,ST-25,25,2,1685",
+            "pipe,ST-25,25,2,1735",
             "pipe,ST-50,50,3,3515",
             "pump,PU,,1,",
             "tee,TE,,1,",
@@ -55,7 +55,7 @@ fn totals_and_pieces_are_as_worked_out_by_hand() {
             "ballast,ST-50,50,P2,1,1135,,T1",
             "ballast,ST-50,50,P2,2,900,F2,",
             "bilge,ST-25,25,P3,1,935,T1,",
-            "bilge,ST-25,25,P4,1,750,,PU",
+            "bilge,ST-25,25,P4,1,800,,PU",
             "fuel,ST-50,50,X,1,1000,,"
         ]
     );

@@ -138,8 +138,8 @@ async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
     let Release { contents, part, .. } = find(&node, &name).await?;
     with_stored(&node, contents.state, move |layout| {
         let mut problems = loft_release::problems_of(layout, part.as_ref());
-        // If it was released with fewer, that was before 0.4.0.
-        if contents.problems < problems.len() {
+        // If it was released with fewer, that was before 0.4.0. Contacts are listed even so, since they spoil its cut list.
+        if contents.problems < problems.iter().filter(|problem| !problem.kind.is_contact()).count() {
             problems.retain(|problem| problem.was_listed(layout));
         }
         listing.of(layout, problems)

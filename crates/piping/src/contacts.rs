@@ -1,0 +1,196 @@
+//! What lies on what. Problems and cut lists both come from here.
+//!
+//! It goes by where things are, at any angle and however they were made. Ties and decks settle only what that leaves open.
+
+use loft_layout::{Field, Value, format_mm};
+use loft_solver::in_range;
+
+use crate::geometry::{Body, Line, Point, ROUNDING, grown};
+use crate::joints::Part;
+use crate::nearby::{Nearby, Sort};
+use crate::{EndView, Plant};
+
+/// The attribute that gives a drawing depth. Piping on one deck does not touch that on another.
+const DECK: &str = "deck";
+
+/// How a fitting and a pipe touch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Contact {
+    /// The fitting is in the pipe's line, between these distances from its start. They may lie beyond its ends.
+    Joint([i64; 2]),
+    /// The pipe passes over or under it.
+    Crossing,
+    /// Nobody can tell where the pipe is to be cut.
+    Doubt(Doubt),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Doubt {
+    /// The fitting's flow is across the pipe.
+    Across,
+    /// Its middle is off the pipe.
+    Aside,
+    /// The pipe meets one of the fitting's own inside it, where it has no port.
+    Junction,
+    /// The fitting is in other pipes, and may be in this one too.
+    Untied,
+}
+
+struct Fitting {
+    body: Body,
+    /// The axis of its flow, if it has only one.
+    flow: Option<usize>,
+    is_declared_open: bool,
+}
+
+/// A pipe near a fitting.
+struct Pipe {
+    slot: u32,
+    line: Line,
+    is_tied: bool,
+    /// Which of its ends are joined to the fitting.
+    held: [bool; 2],
+    /// Whether it runs with the fitting's flow.
+    is_along: bool,
+    /// Whether the fitting's middle is within its bore.
+    is_centred: bool,
+}
+
+impl Fitting {
+    /// What a pipe is to it, if there were no other.
+    fn contact(&self, pipe: &Pipe) -> Option<Contact> {
+        let (body, line) = (self.body, pipe.line);
+        let axis = self.flow.filter(|_| pipe.is_along).unwrap_or(line.major_axis());
+        let (length, is_cut) = (body.size()[axis], body.is_cut_by(line));
+        let is_in_line = pipe.is_along && pipe.is_centred;
+        let at_end = |end: usize| {
+            let depth = body.depth_of(line.starting_at(end));
+            let start = [depth - length, line.length() - depth][end];
+            Contact::Joint([start, start + length])
+        };
+        if !is_cut {
+            return (0..2).find(|&end| pipe.held[end] || is_in_line && body.touches(line.0[end])).map(at_end);
+        }
+        let leaving = (0..2).find(|&end| pipe.held[end] && body.is_left_by(line.starting_at(end)));
+        let is_threaded = pipe.is_along && pipe.is_tied && !body.is_round && body.is_threaded_by(line, axis);
+        Some(match leaving {
+            Some(end) if !is_in_line || !body.holds(line.0[end]) => at_end(end),
+            _ if is_in_line || is_threaded => Contact::Joint(body.span_on(line, length)),
+            _ => Contact::Doubt(if pipe.is_along { Doubt::Aside } else { Doubt::Across }),
+        })
+    }
+
+    /// On how many sides of its middle some of its pipes lie.
+    fn legs<'a>(&self, pipes: impl Iterator<Item = &'a &'a Pipe>) -> usize {
+        let ends = pipes.filter(|it| it.is_along).flat_map(|it| [0, 1].map(|end| it.line.starting_at(end)));
+        ends.filter(|&line| !self.body.is_left_by(line)).take(2).count()
+    }
+
+    fn covers_junction(&self, one: Line, other: Line) -> bool {
+        let ends_on =
+            |one: Line, other: Line| one.0.iter().any(|&end| self.body.holds(end) && other.has(end));
+        ends_on(one, other) || ends_on(other, one)
+    }
+
+    /// What a pipe is to it, given the pipes that would each be its `own`.
+    fn among(&self, own: &[&Pipe], pipe: &Pipe, alone: Contact) -> Contact {
+        let is_sideways = |other: &&&Pipe| other.line.major_axis() != pipe.line.major_axis();
+        let width = self.body.size()[1 - pipe.line.major_axis()];
+        let is_beside =
+            |other: &&Pipe| other.slot != pipe.slot && pipe.line.shared_with(other.line, width).is_some();
+        let ends_inside = || pipe.line.0.iter().any(|&end| self.body.holds(end));
+        match alone {
+            // A drain may leave from inside a valve, but not the only pipe that the valve has.
+            Contact::Joint(_) if !pipe.is_along && ends_inside() && self.legs(own.iter()) == 0 => {
+                Contact::Doubt(Doubt::Across)
+            }
+            _ if pipe.is_tied => alone,
+            Contact::Joint([start, end])
+                if start > 0
+                    && end < pipe.line.length()
+                    && self.legs(own.iter().filter(is_sideways)) == 2 =>
+            {
+                Contact::Doubt(Doubt::Untied)
+            }
+            Contact::Joint(_) if own.iter().any(is_beside) => Contact::Doubt(Doubt::Untied),
+            Contact::Doubt(_) if own.iter().any(|it| self.covers_junction(it.line, pipe.line)) => {
+                Contact::Doubt(Doubt::Junction)
+            }
+            Contact::Doubt(_) => {
+                let enough = if self.flow.is_none() || pipe.is_centred { 2 } else { 1 };
+                let is_elsewhere = self.is_declared_open || self.legs(own.iter()) >= enough;
+                if is_elsewhere { Contact::Crossing } else { alone }
+            }
+            _ => alone,
+        }
+    }
+}
+
+impl Plant<'_> {
+    /// The pipes that touch a fitting, and how, oldest first.
+    pub(crate) fn contacts(self, index: &dyn Nearby, shape: u32) -> Vec<(u32, Contact)> {
+        let Some(body) = self.body(shape) else { return Vec::new() };
+        let tied = self.pipes_of(shape);
+        let is_declared_open = EndView { plant: self, part: Part::fitting(shape) }.is_declared();
+        let fitting = Fitting { body, flow: self.flow(shape, &tied), is_declared_open };
+        let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
+        let untied = near.filter(|it| !tied.contains(it) && !self.is_on_another_deck(*it, shape, &tied));
+        let touching = untied.chain(tied.iter().copied()).filter_map(|slot| {
+            let (line, is_tied) = (self.line(slot).filter(|it| it.length() > 0)?, tied.contains(&slot));
+            let held = [0, 1].map(|index| is_tied && self.is_joined_to(Part { shape: slot, index }, shape));
+            let is_along = fitting.flow.is_none_or(|axis| line.runs_along(axis));
+            let is_centred = body.offset_from(line) <= self.radius(slot) + ROUNDING;
+            let pipe = Pipe { slot, line, is_tied, held, is_along, is_centred };
+            fitting.contact(&pipe).map(|contact| (pipe, contact))
+        });
+        let mut touching = Vec::from_iter(touching);
+        touching.sort_unstable_by_key(|(pipe, _)| self.raw().shape_id(pipe.slot));
+        let own =
+            Vec::from_iter(touching.iter().filter(|it| matches!(it.1, Contact::Joint(_))).map(|it| &it.0));
+        touching.iter().map(|(pipe, alone)| (pipe.slot, fitting.among(&own, pipe, *alone))).collect()
+    }
+
+    /// The pipes that run inside a pipe, each with a place where it does. Any other that touches it ends on it or crosses it.
+    pub(crate) fn pipes_along(self, index: &dyn Nearby, pipe: u32) -> impl Iterator<Item = (u32, Point)> {
+        let area = self.line(pipe).map(|line| grown(line.bounds(), self.radius(pipe) + ROUNDING));
+        let near = area.into_iter().flat_map(move |area| self.within(index, area, Sort::Pipe));
+        near.filter(move |&other| other != pipe).filter_map(move |other| {
+            let at = self
+                .line(pipe)?
+                .shared_with(self.line(other)?, self.radius(pipe).min(self.radius(other)) / 2)?;
+            (!self.decks_differ(pipe, other)).then_some((other, at))
+        })
+    }
+
+    fn radius(self, pipe: u32) -> i64 {
+        let bore = self.raw().attr(pipe, &Field::Bore).map(|bore| self.solver().value(bore));
+        bore.filter(|&bore| in_range(bore)).map_or(0, |bore| bore.abs() / 2)
+    }
+
+    /// A fitting with no deck is on that of its pipes, and so is a branch of those where it joins them.
+    fn is_on_another_deck(self, pipe: u32, fitting: u32, tied: &[u32]) -> bool {
+        let differs = self.decks_differ(pipe, fitting)
+            || !tied.is_empty()
+                && self.deck(fitting).is_none()
+                && tied.iter().all(|&it| self.decks_differ(pipe, it));
+        differs
+            && !self
+                .parts_of(pipe)
+                .any(|end| self.is_on(end, fitting) && self.hosts(end).any(|it| tied.contains(&it)))
+    }
+
+    fn decks_differ(self, one: u32, other: u32) -> bool {
+        self.deck(one).is_some_and(|one| self.deck(other).is_some_and(|other| one != other))
+    }
+
+    /// The number 3 and the texts `3` and `03` are one deck.
+    fn deck(self, shape: u32) -> Option<String> {
+        match self.raw().shown(self.raw().attr_named(shape, DECK)?.1) {
+            Value::Number(number) => Some(format_mm(number)),
+            Value::Text(text) if !text.trim().is_empty() => Some(
+                loft_layout::parse_mm(text.trim()).map_or_else(|_| text.trim().to_lowercase(), format_mm),
+            ),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! What lies on what: each pipe is cut right, or is a problem. Lengths are in millimetres.
+
+use loft_authoring::Authoring;
+use loft_layout::{Field, Layout, Request, Value, Writer, format_mm};
+use loft_piping::{Fittings, LayoutPiping};
+
+const MAIN: [i64; 4] = [0, 0, 4800, 0];
+const BRANCH: [i64; 4] = [2400, 0, 2400, 3000];
+const VALVE: [i64; 2] = [270, 180];
+const UPRIGHT_VALVE: [i64; 2] = [180, 270];
+const FLANGE: [i64; 2] = [50, 180];
+const TEE: [i64; 2] = [130, 130];
+const NOTHING: [&str; 0] = [];
+
+#[derive(Clone)]
+struct Yard(Layout);
+
+impl Yard {
+    fn with_main() -> Self {
+        Self(Layout::new()).pipe("M", MAIN)
+    }
+
+    fn edit(mut self, request: Request) -> Self {
+        self.0.author(Writer::from_random(1), 0, &request).unwrap();
+        self
+    }
+
+    fn shape(self, name: &str, kind: &str, numbers: &[i64]) -> Self {
+        let fields = Field::standard(kind).iter().map(|field| field.name().to_owned());
+        let values = fields.zip(numbers.iter().map(|mm| Value::Number(mm * 1000))).collect();
+        self.edit(Request::Create { shape: name.into(), kind: kind.into(), values })
+    }
+
+    fn pipe(self, name: &str, [x1, y1, x2, y2]: [i64; 4]) -> Self {
+        self.shape(name, "pipe", &[x1, y1, x2, y2, 50])
+    }
+
+    fn put(self, name: &str, kind: &str, [x, y]: [i64; 2], [w, h]: [i64; 2]) -> Self {
+        self.shape(name, kind, &[x - w / 2, y - h / 2, w, h])
+    }
+
+    fn tie(self, eq: &str) -> Self {
+        self.edit(Request::Define { constraint: eq.into(), eq: eq.into(), adjust: None, computes: None })
+    }
+
+    fn say(self, attribute: &str, text: &str) -> Self {
+        self.edit(Request::Set { values: vec![(attribute.into(), Value::Text(text.into()))] })
+    }
+
+    /// Each piece between its fittings, as in `2265 V, V 2265`.
+    fn cuts(&self, pipe: &str) -> String {
+        let Some(pieces) = Fittings::of(&self.0).pieces(self.0.shape(pipe).unwrap()) else {
+            return "?".into();
+        };
+        let words = pieces.iter().map(|piece| {
+            let [from, to] = piece.between.map(|it| it.map(|it| it.name()).unwrap_or_default());
+            format!("{from} {} {to}", format_mm(piece.length)).trim().to_owned()
+        });
+        Vec::from_iter(words).join(", ")
+    }
+
+    fn wrongs(&self) -> Vec<String> {
+        self.0.problems().into_iter().filter(|it| it.kind.is_contact()).map(|it| it.message).collect()
+    }
+}
+
+#[test]
+fn a_fitting_at_the_end_of_its_pipe_does_not_come_off_the_one_that_runs_along_its_face() {
+    let root = Yard::with_main().pipe("B", BRANCH).tie("B.y1 = M.y1");
+    let root = root.put("V", "valve", [2400, 135], UPRIGHT_VALVE).tie("V.cx := B.x1");
+    assert_eq!([root.cuts("M"), root.cuts("B")], ["4800", "V 2730"]);
+    let bend = Yard::with_main().pipe("B", [4800, 0, 4800, 3000]).tie("B.x1 = M.x2").tie("B.y1 = M.y2");
+    let bend = bend.put("F", "flange", [4775, 0], FLANGE).tie("F.cy := M.y1");
+    assert_eq!([bend.cuts("M"), bend.cuts("B")], ["4750 F", "3000"]);
+    assert_eq!([root.wrongs(), bend.wrongs()], [NOTHING; 2]);
+}
+
+#[test]
+fn a_pump_is_round() {
+    let yard = Yard::with_main().put("U", "pump", [0, 0], [440, 440]);
+    let from_its_side = yard.clone().tie("M.x1 = U.right - U.w * 0.067").tie("M.y1 = U.cy + 110");
+    assert_eq!(from_its_side.tie("M.y2 = M.y1").cuts("M"), "U 4609.48");
+    assert_eq!(yard.tie("M.x1 = U.cx").cuts("M"), "U 4580");
+}
+
+#[test]
+fn a_fitting_in_line_comes_off_whatever_it_is_tied_to() {
+    let valve = Yard::with_main().put("V", "valve", [2400, 0], VALVE);
+    assert_eq!(valve.cuts("M"), "2265 V, V 2265");
+    let drained = valve.clone().pipe("D", [2400, 90, 2400, 900]).tie("D.x1 = V.cx").tie("D.y1 = V.bottom");
+    let redrawn = drained.clone().say("D.start_on", "V").say("V.sits_on", "Old");
+    for yard in [drained, redrawn] {
+        assert_eq!([yard.cuts("M"), yard.cuts("D")], ["2265 V, V 2265", "V 810"]);
+        assert_eq!(yard.wrongs(), NOTHING);
+    }
+    let set = valve.put("F", "flange", [2240, 0], FLANGE).put("G", "flange", [2560, 0], FLANGE);
+    assert_eq!(set.tie("V.x = F.right").tie("G.x = V.right").cuts("M"), "2215 F, G 2215");
+    let tee = Yard::with_main().pipe("B", BRANCH).put("T", "tee", [2400, 0], TEE).tie("B.y1 = T.cy");
+    assert_eq!([tee.cuts("M"), tee.cuts("B")], ["2335 T, T 2335", "T 2935"]);
+}
+
+#[test]
+fn a_fitting_comes_off_by_its_own_length_at_any_angle() {
+    for (end, cuts) in [([4800, 96], "2265.48 V, V 2265.48"), ([4000, 3000], "2365 V, V 2365")] {
+        let yard = Yard(Layout::new()).pipe("S", [0, 0, end[0], end[1]]);
+        assert_eq!(yard.put("V", "valve", end.map(|it| it / 2), VALVE).cuts("S"), cuts);
+    }
+}
+
+#[test]
+fn a_pipe_that_ends_at_a_face_names_the_fitting() {
+    let yard = Yard::with_main().put("V", "valve", [4935, 0], VALVE).pipe("N", [5070, 0, 6000, 0]);
+    let yard = yard.tie("M.x2 = V.x").tie("N.x1 = V.right");
+    assert_eq!([yard.cuts("M"), yard.cuts("N")], ["4800 V", "V 930"]);
+}
+
+#[test]
+fn a_pipe_that_only_crosses_is_whole_and_no_problem() {
+    for crossing in [[2400, -900, 2400, 900], [2500, -900, 2500, 900], [1500, 70, 3300, 70]] {
+        let yard =
+            Yard::with_main().put("V", "valve", [2400, 0], VALVE).tie("V.cy := M.y1").pipe("X", crossing);
+        assert_eq!([yard.cuts("M"), yard.cuts("X")], ["2265 V, V 2265", "1800"]);
+        assert_eq!(yard.wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn what_cannot_be_told_is_a_problem_and_has_no_length() {
+    let valve = Yard::with_main().put("V", "valve", [2400, 0], VALVE);
+    let seated = valve.clone().tie("V.cy := M.y1");
+    let tee = Yard::with_main().put("T", "tee", [2400, 0], TEE).tie("T.cy := M.y1");
+    for (yard, pipe, wrong) in [
+        (seated.clone().say("V.facing", "down"), "M", "V lies across M"),
+        (seated.clone().tie("M.y2 := M.y1 + 120"), "M", "V lies over M, off its centre line"),
+        (valve.tie("V.cy := 60"), "M", "V lies over M, off its centre line"),
+        (
+            seated.clone().pipe("X", [0, 15, 4800, 15]),
+            "X",
+            "V lies over X, and no tie says whether it is in it",
+        ),
+        (seated.pipe("B", BRANCH).tie("B.y1 = M.y1"), "B", "V lies over a joint of B"),
+        (tee.pipe("X", [2400, -900, 2400, 900]), "X", "T lies over X, and no tie says whether it is in it"),
+    ] {
+        assert_eq!((yard.cuts(pipe), yard.wrongs()), ("?".into(), vec![wrong.to_owned()]));
+    }
+}
+
+#[test]
+fn a_fitting_whose_size_is_an_error_leaves_its_pipe_with_no_length() {
+    let yard = Yard::with_main().put("V", "valve", [2400, 0], VALVE).tie("V.cy := M.y1");
+    assert_eq!(yard.tie("V.w := 270 / M.x1").cuts("M"), "?");
+}
+
+#[test]
+fn a_valve_that_covers_the_tee_of_another_pipe_is_listed() {
+    let yard = Yard::with_main().pipe("B", BRANCH).put("T", "tee", [2400, 0], TEE).tie("T.cy := M.y1");
+    let yard = yard.put("V", "valve", [2400, 135], UPRIGHT_VALVE).tie("V.cx := B.x1");
+    assert_eq!(yard.wrongs(), ["V lies over T on B"]);
+    assert_eq!(yard.cuts("M"), "2335 T, T 2335");
+}
+
+#[test]
+fn a_pipe_inside_another_is_listed_at_any_angle_unless_their_decks_differ() {
+    for (one, other, is_listed) in [
+        (MAIN, [1000, 0, 9000, 0], true),
+        (MAIN, [1000, 10, 2000, 10], true),
+        ([0, 0, 4000, 4], [0, 0, 1900, 0], true),
+        ([0, 0, 4000, 3000], [2000, 1500, 400, 300], true),
+        (MAIN, [1000, 15, 2000, 15], false),
+        (MAIN, [4800, 0, 9000, 9], false),
+        (MAIN, [2000, 0, 3000, 500], false),
+        ([0, 0, 4000, 200], [4000, 180, 8000, 380], false),
+    ] {
+        let yard = Yard(Layout::new()).pipe("P", one).pipe("Q", other).say("P.deck", "3");
+        assert_eq!(yard.wrongs(), ["Q lies over P"][..is_listed.into()], "{one:?} {other:?}");
+        assert_eq!(yard.clone().say("Q.deck", "03").wrongs(), yard.wrongs());
+        assert_eq!(yard.say("Q.deck", "4").wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn a_valve_does_not_come_off_the_pipe_on_the_deck_below() {
+    let yard = Yard::with_main().pipe("N", MAIN).say("M.deck", "3").say("N.deck", "2");
+    let yard = yard.put("V", "valve", [2400, 0], VALVE);
+    assert_eq!([yard.cuts("M"), yard.cuts("N")], ["?", "?"]);
+    for yard in [yard.clone().tie("V.cy := M.y1"), yard.say("V.deck", "3")] {
+        assert_eq!([yard.cuts("M"), yard.cuts("N")], ["2265 V, V 2265", "4800"]);
+    }
+}
+
+#[test]
+fn a_run_that_turns_into_its_tank_is_listed_unless_it_is_meant_to_be_there() {
+    let yard = Yard(Layout::new()).shape("T", "tank", &[0, 0, 2000, 3000]);
+    let yard = yard.pipe("P", [0, 1500, 100, 1500]).pipe("Q", [100, 1500, 100, 900]);
+    let dip = yard.tie("P.x1 = T.x").tie("Q.x1 = P.x2");
+    assert_eq!(dip.wrongs(), NOTHING);
+    let swallowed = dip.put("G", "ellipse", [100, 800], [200, 200]).tie("Q.y2 = G.bottom");
+    assert_eq!(swallowed.wrongs(), ["P passes through T", "Q passes through T"]);
+    let meant = Request::Check { check: "k".into(), rule: "P.x2 >= P.x1".into() };
+    assert_eq!(swallowed.edit(meant).wrongs(), NOTHING);
+}
+
+#[test]
+fn a_pile_has_one_problem_for_each_shape() {
+    let yard = (0..99).fold(Yard::with_main(), |yard, index| yard.pipe(&format!("P{index}"), MAIN));
+    assert_eq!(yard.wrongs().len(), 100);
+}
