@@ -1176,7 +1176,7 @@ components:
 
   parameters:
     dryRun: { name: dry_run, in: query, description: Give no draft., schema: { type: boolean, default: false } }
-    confirmed: { name: "yes", in: query, description: Give a draft in spite of questions., schema: { type: boolean, default: false } }
+    confirmed: { name: "yes", in: query, description: "The `result` of an earlier answer, to go ahead only if it is still the same. `true` accepts any result.", schema: { type: string, default: "false" } }
     listed: { name: limit, in: query, description: The most questions and shapes to list., schema: { type: integer, minimum: 0, maximum: 1000000, default: 1000 } }
     id:
       name: id
@@ -1236,7 +1236,7 @@ components:
             type: object
             required: [outcome]
             properties:
-              outcome: { enum: [ready, ask, blocked, nothing, repeated] }
+              outcome: { enum: [ready, ask, changed, blocked, nothing, repeated] }
               problem_count: { type: integer }
               problems: { type: array, description: Those that the live layout lacks., items: { $ref: "#/components/schemas/Problem" } }
               published: { type: boolean }
@@ -1248,9 +1248,10 @@ components:
         application/json:
           schema:
             type: object
-            required: [outcome, created, altered, deleted, defined, removed, question_count, questions, shapes]
+            required: [outcome, result, created, altered, deleted, defined, removed, question_count, questions, shapes]
             properties:
-              outcome: { enum: [ready, ask, blocked, nothing] }
+              outcome: { enum: [ready, ask, changed, blocked, nothing] }
+              result: { type: string, description: Names what the edit would do and ask. Give it as `yes`. }
               draft: { type: string, description: For `edits`. }
               created: { type: integer }
               altered: { type: integer }

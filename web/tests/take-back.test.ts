@@ -51,6 +51,31 @@ scenario(
   },
 );
 
+scenario("a take-back that would no longer do what it showed is shown again", { layout }, async (scene) => {
+  const { ann, bob, cluster } = scene;
+  const eve = await cluster.native(2);
+  const edit = async (request: Parameters<typeof eve.ask>[0]) => {
+    await eve.ask(request, "saved");
+    await ann.sync();
+  };
+  await edit({ op: "move", shapes: ["A", "C"], dx: 100 });
+  await edit({ op: "set", values: { "A.x": 560 } });
+  await ann.select("A");
+  await ann.the("who-moved").click();
+  await preview(ann, 3);
+  await ann.says("plan", /changes 3 shapes[\s\S]*A\.x has since been set/);
+
+  await edit({ op: "set", values: { "C.x": 700 } });
+  await ann.the("plan-confirm").click();
+  await ann.says("plan", /Look again[\s\S]*C\.x has since been set or tied by admin, and would become 600/);
+  await edit({ op: "move", shapes: ["C"], dx: -100 });
+  await ann.the("plan-confirm").click();
+  await ann.says("plan", /Look again[\s\S]*would become 500/);
+  assert.deepEqual(await ann.values("A.x", "C.x"), [560, 600]);
+  await ann.the("plan-confirm").click();
+  await bob.has({ "A.x": 460, "C.x": 500 });
+});
+
 scenario("the selection, or what the filter picks, is restored from a release", { layout }, async (scene) => {
   const { ann, bob, cluster } = scene;
   const releases = () => ann.choose("releases");

@@ -16,7 +16,8 @@ use loft_piping::LayoutPiping;
 
 use crate::attempts::{Intent, Once, Outcome, Waits};
 use crate::call::{Answer, Call};
-use crate::plans::{describe, outcome_of, take_limit};
+use crate::consent::Consent;
+use crate::plans::{describe, take_limit};
 use crate::reads::{Named, answer, catch_up, name_in, unknown};
 use crate::{Json, Live, Problem};
 
@@ -97,12 +98,7 @@ async fn make(
 }
 
 /// A comparison as an answer, and the edit that publishes the branch if that is ready.
-fn compared(
-    branch: Branch,
-    gate: &Gate,
-    is_confirmed: bool,
-    limit: usize,
-) -> (Option<Request>, ObjectWriter) {
+fn compared(branch: Branch, gate: &Gate, consent: &Consent, limit: usize) -> (Option<Request>, ObjectWriter) {
     let (Comparison { plan, after }, old) = std::thread::scope(|scope| {
         let old = scope
             .spawn(|| HashSet::<String>::from_iter(branch.layout().problems().iter().map(|it| it.name())));
@@ -111,11 +107,11 @@ fn compared(
     let mut problems = after.problems();
     problems.retain(|it| !old.contains(&it.name()));
     let listed = Vec::from_iter(problems.iter().take(limit).map(|it| problem_json(it).finish()));
-    let outcome = outcome_of(&plan, is_confirmed);
-    let answer = describe(summary(branch, gate), &plan, outcome, limit)
+    let weighed = consent.weigh(&plan, &Vec::from_iter(problems.iter().map(|it| it.name())));
+    let answer = describe(summary(branch, gate), &plan, &weighed, limit)
         .field("problem_count", &problems.len())
         .raw("problems", &format!("[{}]", listed.join(",")));
-    ((outcome == "ready").then_some(Request::Batch(plan.requests)), answer)
+    ((weighed.outcome == "ready").then_some(Request::Batch(plan.requests)), answer)
 }
 
 pub async fn compare(
@@ -127,7 +123,8 @@ pub async fn compare(
     let (name, limit) = (name_in(path)?, take_limit(&mut call)?);
     catch_up(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
-    let working = live.with_copy(move |layout| Ok(compared(open(layout, &name)?, &gate, false, limit).1));
+    let working =
+        live.with_copy(move |layout| Ok(compared(open(layout, &name)?, &gate, &Consent::None, limit).1));
     call.in_time("the comparison", working).await?.map(Json)
 }
 
@@ -139,7 +136,7 @@ pub async fn publish(
 ) -> Answer {
     call.user.require(Role::Editor)?;
     let (name, limit) = (name_in(path)?, take_limit(&mut call)?);
-    let (is_confirmed, version) = (call.take_flag("yes")?, call.take_text("version")?);
+    let (consent, version) = (Consent::take(&mut call)?, call.take_text("version")?);
     catch_up(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let working = live.draft_if(call.user.author, move |layout| {
@@ -152,7 +149,7 @@ pub async fn publish(
                 format!("the branch {name} has changed since it was compared, so nothing is published");
             return Err(Problem::new(StatusCode::CONFLICT, "changed", message));
         }
-        let (request, answer) = compared(open(layout, &name)?, &gate, is_confirmed, limit);
+        let (request, answer) = compared(open(layout, &name)?, &gate, &consent, limit);
         // All tries that start from one ending are one publication, whoever makes them and whichever steps they see.
         let key = format!("publish {name} after {:?}", branch.ending().map(|it| it.1));
         let seen = BTreeSet::from_iter(layout.last_edits().map(|(writer, ..)| writer));

@@ -7,6 +7,7 @@ mod attempts;
 mod branches;
 mod call;
 mod comments;
+mod consent;
 mod delivery;
 mod draft;
 mod edits;

@@ -9,6 +9,7 @@ use loft_formats::ObjectWriter;
 use loft_layout::{Layout, Request, Value};
 
 use crate::call::{Answer, Call};
+use crate::consent::{Consent, Weighed};
 use crate::draft::Seal;
 use crate::{Json, Live, Problem, catch_up};
 
@@ -16,8 +17,9 @@ use crate::{Json, Live, Problem, catch_up};
 pub(crate) const MAX_PLAN_BYTES: usize = 96 << 20;
 const DEFAULT_LISTED: u64 = 1_000;
 /// What an answer has beside its draft.
-pub(crate) const FIELDS: [&str; 9] = [
+pub(crate) const FIELDS: [&str; 10] = [
     "outcome",
+    "result",
     "created",
     "altered",
     "deleted",
@@ -32,7 +34,7 @@ pub(crate) const FIELDS: [&str; 9] = [
 pub struct Planning {
     seal: Seal,
     form: Form,
-    is_confirmed: bool,
+    consent: Consent,
     /// The most questions, and the most shapes, to list.
     limit: usize,
 }
@@ -56,7 +58,7 @@ impl Planning {
             (false, false) => Form::Draft,
         };
         let limit = take_limit(call)?;
-        Ok(Self { seal, form, is_confirmed: call.take_flag("yes")?, limit })
+        Ok(Self { seal, form, consent: Consent::take(call)?, limit })
     }
 
     /// Answers with what `plan` makes of a clone of the layout.
@@ -68,9 +70,9 @@ impl Planning {
     ) -> Answer {
         let working = live.draft_if(call.user.author, move |layout| {
             let plan = plan(layout)?;
-            let outcome = outcome_of(&plan, self.is_confirmed);
-            let answer = describe(ObjectWriter::default(), &plan, outcome, self.limit);
-            Ok(match if outcome == "ready" { self.form } else { Form::Withheld } {
+            let weighed = self.consent.weigh(&plan, &[]);
+            let answer = describe(ObjectWriter::default(), &plan, &weighed, self.limit);
+            Ok(match if weighed.outcome == "ready" { self.form } else { Form::Withheld } {
                 Form::Draft => (Some(Request::Batch(plan.requests)), answer),
                 Form::Request => (None, answer.field("request", &for_editor(layout, plan.requests))),
                 Form::Withheld => (None, answer),
@@ -99,16 +101,7 @@ pub(crate) fn take_limit(call: &mut Call) -> Result<usize, Problem> {
     Ok(call.take_number("limit", 0..=1_000_000)?.unwrap_or(DEFAULT_LISTED) as usize)
 }
 
-pub(crate) fn outcome_of(plan: &Plan, is_confirmed: bool) -> &'static str {
-    match (plan.requests.is_empty(), plan.questions.is_empty()) {
-        (true, true) => "nothing",
-        (true, false) => "blocked",
-        (false, false) if !is_confirmed => "ask",
-        (false, _) => "ready",
-    }
-}
-
-pub(crate) fn describe(answer: ObjectWriter, plan: &Plan, outcome: &str, limit: usize) -> ObjectWriter {
+pub(crate) fn describe(answer: ObjectWriter, plan: &Plan, weighed: &Weighed, limit: usize) -> ObjectWriter {
     let count = |did| plan.deeds.iter().filter(|it| it.did == did).count();
     let list = |items: Vec<String>| format!("[{}]", items.join(","));
     let question = |it: &Question| {
@@ -119,7 +112,8 @@ pub(crate) fn describe(answer: ObjectWriter, plan: &Plan, outcome: &str, limit: 
             .finish()
     };
     answer
-        .field("outcome", outcome)
+        .field("outcome", weighed.outcome)
+        .field("result", &weighed.result)
         .field("created", &count(Did::Create))
         .field("altered", &count(Did::Alter))
         .field("deleted", &count(Did::Delete))

@@ -42,7 +42,7 @@ impl Branch<'_> {
             requests.clear();
             questions.insert(0, Question::new(Doubt::Misfit, refusal.message));
         }
-        Comparison { plan: Plan { requests, deeds, defined, removed, questions }, after }
+        Comparison { plan: Plan { requests, deeds, defined, removed, questions, ..Plan::default() }, after }
     }
 }
 

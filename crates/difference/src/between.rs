@@ -60,7 +60,7 @@ pub(crate) fn pairs<'a>(
     pairs
 }
 
-fn values(shape: ShapeView<'_>) -> impl Iterator<Item = (&Field, Value)> {
+pub(crate) fn values(shape: ShapeView<'_>) -> impl Iterator<Item = (&Field, Value)> {
     shape.attributes().map(|it| (it.field(), it.value()))
 }
 
@@ -94,6 +94,12 @@ pub fn pieces_of(layout: &Layout, ties: impl IntoIterator<Item = Id>) -> BTreeMa
         None => Some((id, layout.check_with(id)?.piece())),
     };
     ties.into_iter().filter_map(piece).collect()
+}
+
+/// What a constraint or a check says of which shapes. It is the same for one that has been made again.
+pub fn gist_of(tie: &Piece) -> String {
+    let request = tie.restated(|_, shape| shape.lasting_id("S"));
+    format!("{} {}", matches!(request, Request::Check { .. }), request.stated().unwrap_or_default().1)
 }
 
 /// What would remove a constraint or a check, if a layout has it.

@@ -4,73 +4,72 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Fit, Refitter};
-use loft_layout::{Field, Id, Layout, Piece, Request, Value, attribute_name};
+use loft_layout::{Id, Layout, Piece, Request};
 use rustc_hash::FxHashSet;
 
-use crate::plan::in_words;
-use crate::trial::Trial;
-use crate::{Deed, Did, Difference, Doubt, Plan, Question, attribute_of, removal_of, value_of};
+use crate::meet::{Target, meet};
+use crate::plan::tie_in_words;
+use crate::{
+    Aim, Base, Change, Difference, Doubt, Kept, Plan, Question, Trial, attribute_of, gist_of, judge,
+    pieces_of, removal_of, value_of,
+};
 
-/// A write may make another source give way, which is then written too, at most so many times over.
-const MOST_ROUNDS: usize = 8;
-
-/// An attribute of the trial's layout.
-type Place = (Id, Field);
-
-struct Target {
-    place: Place,
-    value: Value,
-    is_written: bool,
-}
-
-fn value_at(layout: &Layout, (shape, field): &Place) -> Option<Value> {
-    layout.shape_with(*shape).map(|shape| value_of(shape, field))
-}
-
-impl Target {
-    fn is_met(&self, layout: &Layout) -> bool {
-        // An attribute that a constraint names cannot be absent.
-        let is_it = |value: Value| {
-            value == self.value || self.is_written && value == self.value.or_empty(&self.place.1)
-        };
-        value_at(layout, &self.place).is_some_and(is_it)
-    }
-
-    fn is_held(&self, layout: &Layout) -> bool {
-        let raw = layout.raw();
-        raw.attr_of(self.place.0, &self.place.1).is_some_and(|attr| raw.attribute_view(attr).is_locked())
-    }
+/// What has happened to a layout apart from a difference.
+pub struct Setting<'a> {
+    /// As in a [`Base`].
+    pub work_since: &'a dyn Fn(&Change) -> Option<String>,
+    /// The values that have been left out of the difference.
+    pub kept: Vec<Kept>,
+    /// What is to be asked in any case.
+    pub questions: Vec<Question>,
+    /// The origins of the shapes of which every value is an aim, also one that is right already.
+    pub whole: FxHashSet<Id>,
 }
 
 impl Difference {
     /// Works out the edit for a solved layout. Its shapes and ties come back under their own ids, where those are free.
-    pub fn fit(&self, now: &Layout, mut questions: Vec<Question>) -> Plan {
+    pub fn fit(mut self, now: &Layout, mut setting: Setting) -> Plan {
+        loop {
+            let (plan, after) = self.attempt(now, &setting);
+            let (spoilers, count) = (spoilers(now, &after, &setting.kept), self.tie.len());
+            self.tie.retain(|tie| {
+                let Some(name) = spoilers.iter().next().and_then(|_| spoilers.get(&gist_of(tie))) else {
+                    return true;
+                };
+                let message = format!("left out: {} would change {name}", tie_in_words(tie));
+                setting.questions.push(Question::new(Doubt::Misfit, message));
+                false
+            });
+            if self.tie.len() == count {
+                return plan;
+            }
+        }
+    }
+
+    fn attempt(&self, now: &Layout, setting: &Setting) -> (Plan, Layout) {
+        let Setting { work_since, kept, questions, whole } = setting;
         // A shape from a sister may be newer than anything here.
         let origins = self.make.iter().flat_map(|it| it.shapes()).map(|it| it.1.origin.time() + 1);
         let mut trial = Trial::on(now, origins.max().unwrap_or(0));
-        let ties = |layout: &Layout| layout.constraint_count() + layout.check_count();
-        let mut deeds = self.take_away(now, &mut trial);
-        let fewest_ties = ties(&trial.layout);
+        trial.questions.clone_from(questions);
+        self.take_away(now, &mut trial);
         self.bring(&mut trial);
 
-        let (mut targets, aimed) = self.targets(now, &trial);
-        let places = BTreeSet::from_iter(targets.iter().map(|it| it.place.clone()));
-        let (mut holds, raw, mut index) = (trial.layout.holds(), trial.layout.raw(), 0..);
-        targets.retain(|Target { place: (shape, field), .. }| {
-            index.next() < Some(aimed)
-                || raw.attr_of(*shape, field).is_none_or(|attr| holds.on(attr) == loft_layout::Hold::Free)
-        });
-        aim(&mut trial, &mut targets, aimed, |layout| alterations(now, layout, &places), &mut deeds);
-
-        let Trial { layout, requests, questions: more, .. } = trial;
-        questions.extend(more);
-        questions.sort_by_key(|it| it.doubt);
-        let (defined, removed) = (ties(&layout) - fewest_ties, ties(now) - fewest_ties);
-        Plan { requests, deeds, defined, removed, questions }
+        let mut stays = self.near(now, &trial);
+        let mut aims = self.aims.clone();
+        aims.extend(stays.extract_if(.., |it| whole.contains(&it.shape.1.origin)));
+        aims.sort_by_key(|it| !it.is_source);
+        let own = FxHashSet::from_iter(kept.iter().map(|it| (it.shape.origin, &it.field)));
+        let own = Vec::from_iter(
+            stays.extract_if(.., |it| it.is_source && own.contains(&(it.shape.1.origin, &it.field))),
+        );
+        let (firm, stays) = (targets(&trial.layout, aims.iter().chain(&own)), targets(&trial.layout, &stays));
+        meet(&mut trial, &firm, &stays);
+        judge(&Base { aims: &aims, kept, may_ripple: false, work_since }, now, trial)
     }
 
     /// The newest go first, since an id passes to a newer namesake.
-    fn take_away(&self, now: &Layout, trial: &mut Trial) -> Vec<Deed> {
+    fn take_away(&self, now: &Layout, trial: &mut Trial) {
         let doomed = self.delete.iter().filter_map(|it| now.shape_by(it.1));
         let doomed = BTreeMap::from_iter(doomed.map(|it| (Reverse(it.id()), it)));
         let deletions = doomed.values().map(|it| Request::Delete { shape: it.name().into() });
@@ -87,8 +86,6 @@ impl Difference {
             }
         }
         trial.make(&Vec::from_iter(ties.into_iter().rev().filter_map(|id| removal_of(layout, id))));
-        let gone = doomed.into_values().rev().filter(|it| trial.layout.shape_with(it.id()).is_none());
-        gone.map(|it| Deed::whole(it, Did::Delete)).collect()
     }
 
     fn bring(&self, trial: &mut Trial) {
@@ -103,28 +100,21 @@ impl Difference {
             misfit(format!("{old} comes as {new}, since another shape has its id"));
         }
         for piece in &self.tie {
-            match (fitter.tie(piece), piece.request().stated()) {
-                (Fit::Now(tie), _) => requests.push(tie),
-                (Fit::Later(_), Some((id, text))) => {
-                    misfit(format!("left out: {id}, `{text:.120}`, names a shape that is not there"))
+            match fitter.tie(piece) {
+                Fit::Now(tie) => requests.push(tie),
+                Fit::Later(_) => {
+                    misfit(format!("left out: {} names a shape that is not there", tie_in_words(piece)))
                 }
-                _ => {}
+                Fit::There => {}
             }
         }
         trial.make(&requests);
     }
 
-    /// Its aims, and how many those are. Then, to stay as it is, all else that they and the new constraints could move.
-    fn targets(&self, now: &Layout, Trial { layout, requests, .. }: &Trial) -> (Vec<Target>, usize) {
-        let target = |place, value| Target { place, value, is_written: false };
-        let (sources, followers): (Vec<_>, Vec<_>) = self.aims.iter().partition(|it| it.is_source);
-        let aims =
-            sources.into_iter().chain(followers).filter_map(|it| Some((layout.shape_by(it.shape.1)?, it)));
-        let mut targets = Vec::from_iter(
-            aims.clone().map(|(shape, it)| target((shape.id(), it.field.clone()), it.to.clone())),
-        );
-        let aimed = FxHashSet::from_iter(aims.clone().map(|(shape, it)| (shape.id(), &it.field)));
-
+    /// To stay as it is, all else that its aims and the new constraints could move. Sources come first.
+    fn near(&self, now: &Layout, Trial { layout, requests, .. }: &Trial) -> Vec<Aim> {
+        let aims = self.aims.iter().filter_map(|it| Some((layout.shape_by(it.shape.1)?, &it.field)));
+        let aimed = FxHashSet::from_iter(aims.clone().map(|(shape, field)| (shape.id(), field)));
         let defined = requests.iter().filter_map(|it| match it {
             Request::Define { constraint, .. } => layout.raw().constraint_named(constraint),
             _ => None,
@@ -132,17 +122,44 @@ impl Difference {
         let terms = defined
             .flat_map(|con| layout.raw().solver().terms(con))
             .map(|it| layout.raw().attribute_view(it));
-        let mut near =
-            layout.all_after(aims.filter_map(|(shape, it)| attribute_of(shape, &it.field)).chain(terms));
-        near.retain(|it| !aimed.contains(&(it.shape().id(), it.field())));
-        near.sort_by_cached_key(|it| {
-            let was = now.shape_with(it.shape().id()).and_then(|shape| attribute_of(shape, it.field()));
-            !was.is_some_and(|it| it.is_source())
-        });
-        let (places, count) = (near.iter().map(|it| (it.shape().id(), it.field().clone())), targets.len());
-        targets.extend(places.filter_map(|place| value_at(now, &place).map(|value| target(place, value))));
-        (targets, count)
+        let near =
+            layout.all_after(aims.filter_map(|(shape, field)| attribute_of(shape, field)).chain(terms));
+        let near = near.into_iter().filter(|it| !aimed.contains(&(it.shape().id(), it.field())));
+        let mut stays = Vec::from_iter(near.filter_map(|it| {
+            let (shape, field) = (now.shape_with(it.shape().id())?, it.field().clone());
+            let (to, is_source) =
+                (value_of(shape, &field), attribute_of(shape, &field).is_some_and(|it| it.is_source()));
+            Some(Aim { shape: (shape.name().into(), shape.handle()), field, from: to.clone(), to, is_source })
+        }));
+        stays.sort_by_key(|it| !it.is_source);
+        stays
     }
+}
+
+fn targets<'a>(layout: &Layout, aims: impl IntoIterator<Item = &'a Aim>) -> Vec<Target> {
+    let target = |it: &Aim| {
+        Some(Target {
+            shape: layout.shape_by(it.shape.1)?.id(),
+            field: it.field.clone(),
+            value: it.to.clone(),
+        })
+    };
+    aims.into_iter().filter_map(target).collect()
+}
+
+/// The gists of the new constraints on each source that was to be kept and has changed, with that source's name.
+fn spoilers(now: &Layout, after: &Layout, kept: &[Kept]) -> BTreeMap<String, String> {
+    let mut spoilers = BTreeMap::new();
+    for Kept { shape, field, .. } in kept {
+        if let [Some(old), Some(new)] = [now, after].map(|it| attribute_of(it.shape_by(*shape)?, field))
+            && old.is_source()
+            && old.value() != new.value()
+        {
+            let ties = pieces_of(after, new.ties().filter(|&id| !now.has_constraint(id)));
+            spoilers.extend(ties.values().map(|tie| (gist_of(tie), old.name())));
+        }
+    }
+    spoilers
 }
 
 /// A tie stays if all its shapes are frozen, or if it was to go with a shape that a freeze has spared.
@@ -153,103 +170,4 @@ fn frozen_with(layout: &Layout, tie: &Piece, is_doomed: impl Fn(Id) -> bool) -> 
         shapes.iter().filter(|it| are_all_frozen || is_doomed(it.id())).find_map(|it| it.freeze())?;
     let what = format!("{} stays: it ties a shape in", tie.request().stated()?.0);
     Some(Question::new(Doubt::Frozen, freeze.refusal(&what).message))
-}
-
-/// Writes each target that is missed, at most once. Returns whether all are then met.
-fn write_missed(trial: &mut Trial, targets: &mut [Target]) -> bool {
-    for _ in 0..MOST_ROUNDS {
-        let made = trial.requests.len();
-        for target in targets.iter_mut() {
-            let layout = &trial.layout;
-            if target.is_written || target.is_met(layout) || target.is_held(layout) {
-                continue;
-            }
-            let Some(shape) = layout.shape_with(target.place.0) else { continue };
-            let name = attribute_of(shape, &target.place.1)
-                .map_or_else(|| attribute_name(&shape.name(), target.place.1.name()), |it| it.name());
-            trial.make(&[Request::Set { values: vec![(name, target.value.clone())] }]);
-            target.is_written = true;
-        }
-        if trial.requests.len() == made {
-            break;
-        }
-    }
-    targets.iter().all(|it| it.is_met(&trial.layout))
-}
-
-/// Meets every target if it can. If not, the first `aimed` win, and pull along what was to stay.
-fn aim(
-    trial: &mut Trial,
-    targets: &mut [Target],
-    aimed: usize,
-    look: impl Fn(&Trial) -> Vec<Deed>,
-    deeds: &mut Vec<Deed>,
-) {
-    write_missed(trial, &mut targets[aimed..]);
-    write_missed(trial, &mut targets[..aimed]);
-    let (layout, mut seen) = (&trial.layout, look(trial));
-    let missed = targets.iter().enumerate().filter(|(_, it)| !it.is_met(layout));
-    let missed = Vec::from_iter(missed.filter_map(|(at, it)| miss(layout, it, at < aimed)));
-    let (made, asked) = (trial.requests.len(), trial.questions.len());
-    if !missed.is_empty() {
-        targets[aimed..].iter_mut().for_each(|it| it.is_written = false);
-        if write_missed(trial, targets) {
-            seen = look(trial);
-        } else {
-            trial.requests.truncate(made);
-            trial.questions.splice(asked.., missed);
-        }
-    }
-    deeds.append(&mut seen);
-}
-
-fn miss(
-    layout: &Layout,
-    Target { place: (shape, field), value, .. }: &Target,
-    is_aim: bool,
-) -> Option<Question> {
-    let shape = layout.shape_with(*shape)?;
-    let (found, wanted) = (in_words(&value_of(shape, field)), in_words(value));
-    Some(match attribute_of(shape, field).and_then(|it| it.held_by()).or(shape.freeze()) {
-        Some(freeze) => {
-            let what = format!(
-                "{} cannot become {wanted}: it is held by",
-                attribute_name(&shape.name(), field.name())
-            );
-            Question::new(Doubt::Frozen, freeze.refusal(&what).message)
-        }
-        None if is_aim => {
-            Question::about(Doubt::Missed, shape, field, &format!("would be {found}, and not {wanted}"))
-        }
-        None => Question::about(
-            Doubt::Missed,
-            shape,
-            field,
-            &format!("would be pulled along, from {wanted} to {found}"),
-        ),
-    })
-}
-
-/// The shapes that a trial has made, and those that it has altered in some places.
-fn alterations(now: &Layout, Trial { layout, requests, .. }: &Trial, places: &BTreeSet<Place>) -> Vec<Deed> {
-    let made = requests.iter().filter_map(|it| match it {
-        Request::Create { shape, .. } => layout.shape(shape),
-        _ => None,
-    });
-    let mut deeds = Vec::from_iter(made.map(|it| Deed::whole(it, Did::Create)));
-    for (id, field) in places {
-        let Some((old, new)) = now.shape_with(*id).zip(layout.shape_with(*id)) else { continue };
-        let values = [old, new].map(|shape| value_of(shape, field));
-        if values[0] == values[1] {
-            continue;
-        }
-        match deeds.last_mut().filter(|it| it.handle == old.handle()) {
-            Some(deed) => deed.values.push((field.clone(), values)),
-            None => {
-                let values = vec![(field.clone(), values)];
-                deeds.push(Deed { shape: old.name().into(), handle: old.handle(), did: Did::Alter, values })
-            }
-        }
-    }
-    deeds
 }

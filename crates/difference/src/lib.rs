@@ -1,10 +1,13 @@
 //! Taking a change back, restoring shapes from a release and carrying a fix to a sister ship are one job.
 //!
 //! Each is stated as a [`Difference`], which knows its shapes by origin. That is [fitted](Difference::fit) to the layout of the
-//! day, which gives one ordinary edit, what it would do to each shape, and the questions that a person must see first.
+//! day, which gives one ordinary edit. The [`judge()`] says what that would do to each shape, and what a person must be asked first.
 
 mod between;
+mod change;
 mod fit;
+mod judge;
+mod meet;
 mod plan;
 mod restore;
 mod sister;
@@ -13,8 +16,11 @@ mod trial;
 use loft_layout::{AttributeView, Field, Handle, Layout, Piece, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
-pub use between::{pieces_of, removal_of, ties_on};
-pub use plan::{Deed, Did, Doubt, Plan, Question, in_words};
+pub use between::{gist_of, pieces_of, removal_of, ties_on};
+pub use change::Change;
+pub use fit::Setting;
+pub use judge::{Base, Kept, judge};
+pub use plan::{Deed, Did, Doubt, Plan, Question, in_words, tie_in_words};
 pub use restore::Choice;
 pub use trial::Trial;
 
@@ -67,4 +73,14 @@ pub fn value_of(shape: ShapeView, field: &Field) -> Value {
     let shows =
         |value: &Value| *value != Value::empty(field) || shape.attributes().any(|it| it.field() == field);
     attribute_of(shape, field).map(|it| it.value()).filter(shows).unwrap_or(Value::Absent)
+}
+
+/// Whether it has a value. One that has been taken away is empty while a constraint or a check names it.
+fn shows(shape: ShapeView, field: &Field, wanted: &Value) -> bool {
+    let (value, raw) = (value_of(shape, field), shape.layout().raw());
+    let is_taken_away = |it: AttributeView| {
+        !it.is_source() || raw.is_unwritten(it.attr()) || raw.attr_record(field, it.attr()).written == *wanted
+    };
+    value == *wanted
+        || value == wanted.or_empty(field) && attribute_of(shape, field).is_some_and(is_taken_away)
 }

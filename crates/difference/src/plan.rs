@@ -1,8 +1,8 @@
 //! An edit that has been worked out, for a person to look at.
 
-use loft_layout::{Field, Handle, Request, ShapeView, Value, attribute_name, format_mm};
+use loft_layout::{Field, Handle, Piece, Request, ShapeView, Value, attribute_name, format_mm};
 
-/// A [difference](crate::Difference), fitted to one state of a layout.
+/// An edit of one state of a layout, as it has been [judged](crate::judge()).
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// The items of the edit. There are none if nothing is left to do, or nothing can be done.
@@ -13,6 +13,8 @@ pub struct Plan {
     pub defined: usize,
     /// How many it takes away.
     pub removed: usize,
+    /// The id and text of each that it takes away, and then of each that it makes.
+    pub ties: Vec<String>,
     /// Why it must not be made unasked.
     pub questions: Vec<Question>,
 }
@@ -26,7 +28,7 @@ pub struct Deed {
     pub handle: Handle,
     /// What becomes of it.
     pub did: Did,
-    /// The values that change, before and after. Of a shape that comes or goes, only the standard ones.
+    /// The values that change, before and after. Of a shape that comes or goes, all.
     pub values: Vec<(Field, [Value; 2])>,
 }
 
@@ -97,8 +99,8 @@ impl Question {
 impl Deed {
     /// For a shape that comes or goes.
     pub fn whole(shape: ShapeView, did: Did) -> Self {
-        let values = Field::standard(shape.kind()).iter().map(|field| {
-            let value = crate::value_of(shape, field);
+        let values = shape.attributes().map(|it| {
+            let (field, value) = (it.field(), it.value());
             (field.clone(), if did == Did::Create { [Value::Absent, value] } else { [value, Value::Absent] })
         });
         Self { shape: shape.name().into(), handle: shape.handle(), did, values: values.collect() }
@@ -113,4 +115,10 @@ pub fn in_words(value: &Value) -> String {
         Value::Error => "an error".into(),
         Value::Absent => "absent".into(),
     }
+}
+
+/// A constraint or a check as a question begins with it.
+pub fn tie_in_words(tie: &Piece) -> String {
+    let (id, text) = tie.request().stated().unwrap_or_default();
+    format!("{id}, `{text:.120}`,")
 }

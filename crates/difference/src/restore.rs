@@ -5,7 +5,7 @@ use loft_query::Query;
 use rustc_hash::FxHashSet;
 
 use crate::between::pairs;
-use crate::{Difference, Plan, Question};
+use crate::{Change, Difference, Plan, Setting};
 
 /// Which shapes are to be restored.
 #[derive(serde::Deserialize)]
@@ -44,16 +44,24 @@ impl Plan {
         // A release says nothing of a tie to a newer shape.
         difference.untie.retain(|tie| outside(tie).into_iter().all(|it| release.shape_by(it).is_some()));
 
-        let returning =
-            FxHashSet::from_iter(difference.tie.iter().filter_map(|it| Some(it.request().stated()?.0)));
-        let cut = difference.untie.iter().filter(|tie| !outside(tie).is_empty());
-        let cut = cut.filter_map(|it| it.request().stated()).filter(|(id, _)| !returning.contains(id));
-        let cut =
-            cut.map(|(id, text)| format!("{id}, `{text:.120}`, is not in the release, and would be removed"));
-        let new = difference
-            .delete
-            .iter()
-            .map(|(name, _)| format!("{name} is not in the release, and would be deleted"));
-        Some(difference.fit(now, new.chain(cut).map(Question::changed).collect()))
+        let returning = difference.tie.iter().filter_map(|it| Some(it.request().stated()?.0.to_owned()));
+        let returning = FxHashSet::from_iter(returning);
+        let is_cut = |tie: &Piece| {
+            !outside(tie).is_empty() && tie.request().stated().is_some_and(|(id, _)| !returning.contains(id))
+        };
+        let work_since = &|change: &Change| {
+            let is_new = match change {
+                Change::Deletion(_) => true,
+                Change::Untying(_, tie) => is_cut(tie),
+                Change::Value(..) | Change::Creation(_) | Change::Tying(_) => false,
+            };
+            is_new.then(|| "is not in the release".into())
+        };
+        Some(
+            difference.fit(
+                now,
+                Setting { work_since, kept: Vec::new(), questions: Vec::new(), whole: chosen.clone() },
+            ),
+        )
     }
 }

@@ -3,47 +3,54 @@
 use std::collections::BTreeSet;
 
 use loft_authoring::Refitter;
-use loft_layout::{Handle, Layout, Piece, Request};
-use rustc_hash::FxHashSet;
+use loft_layout::{Handle, Layout, Piece, Request, Value};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::plan::in_words;
-use crate::{Difference, Doubt, Plan, Question, ties_on, value_of};
+use crate::{Change, Difference, Doubt, Kept, Plan, Question, Setting, in_words, value_of};
+
+fn otherwise(own: &Value, released: &Value) -> Option<String> {
+    (own != released).then(|| format!("is {} here, and not {}", in_words(own), in_words(released)))
+}
 
 impl Difference {
     /// Fits it to a sister of the layout that it is from. It may have come from anywhere.
     pub fn fit_to_sister(mut self, sister: &Layout) -> Plan {
         let mut questions = self.match_by_id(sister);
-        let doomed = Vec::from_iter(self.delete.iter().filter_map(|it| sister.shape_by(it.1)));
-        let (going, mut absent) = (FxHashSet::from_iter(self.delete.iter().map(|it| it.1)), BTreeSet::new());
-        let coming = FxHashSet::from_iter(self.make.iter().flat_map(|it| it.shapes()).map(|it| it.1));
+        let going =
+            FxHashSet::from_iter(self.delete.iter().filter_map(|it| Some(sister.shape_by(it.1)?.id())));
+        let whole = self.make.iter().flat_map(|it| it.shapes()).chain(&self.delete);
+        let (whole, mut absent) = (FxHashSet::from_iter(whole.map(|it| it.1)), BTreeSet::new());
+        let (mut kept, mut released) = (Vec::new(), FxHashMap::default());
         self.aims.retain(|aim| {
             let (name, handle) = &aim.shape;
             let Some(shape) = sister.shape_by(*handle) else {
-                absent.extend((!coming.contains(handle) && !going.contains(handle)).then(|| name.clone()));
+                absent.extend((!whole.contains(handle)).then(|| name.clone()));
                 return true;
             };
-            let own = value_of(shape, &aim.field);
-            let fits = own == aim.from || own == aim.to;
-            if !fits {
-                let outcome = if going.contains(handle) { "would be deleted" } else { "is left out" };
-                let rest =
-                    format!("is {} here, and not {}, and {outcome}", in_words(&own), in_words(&aim.from));
-                questions.push(Question::about(Doubt::Changed, shape, &aim.field, &rest));
+            if going.contains(&shape.id()) {
+                released.insert((shape.id(), aim.field.clone()), aim.from.clone());
+                return false;
             }
-            fits
+            let own = value_of(shape, &aim.field);
+            let Some(why) = otherwise(&own, &aim.from).filter(|_| own != aim.to) else { return true };
+            kept.push(Kept { shape: shape.handle(), field: aim.field.clone(), why });
+            false
         });
         let absent = absent.into_iter().map(|name| format!("left out: there is no {name} here"));
         questions.extend(absent.map(|message| Question::new(Doubt::Misfit, message)));
 
         let mut fitter = Refitter::new(sister);
-        let known = FxHashSet::from_iter(self.untie.iter().filter_map(|it| fitter.find_tie(it)));
-        let tied = doomed.into_iter().filter(|&it| ties_on(it).any(|tie| !known.contains(&tie)));
-        questions.extend(
-            tied.map(|it| {
-                Question::changed(format!("{} has other ties here, and would be deleted", it.name()))
-            }),
-        );
-        self.fit(sister, questions)
+        let known = self.untie.iter().filter_map(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id)));
+        let known = FxHashSet::from_iter(known);
+        let work_since = &|change: &Change| match *change {
+            Change::Value(shape, field) if going.contains(&shape.id()) => {
+                let was = released.get(&(shape.id(), field.clone())).unwrap_or(&Value::Absent);
+                otherwise(&value_of(shape, field), was)
+            }
+            Change::Untying(tie, _) if !known.contains(&tie) => Some("is only here".into()),
+            _ => None,
+        };
+        self.fit(sister, Setting { work_since, kept, questions, whole: FxHashSet::default() })
     }
 
     /// A sister that was imported, or has had the same fix by hand, has shapes of other origins. Those are asked about.
@@ -55,7 +62,7 @@ impl Difference {
         let pieces = [&self.untie, &self.make, &self.tie].into_iter().flatten().flat_map(|it| it.shapes());
         let all = BTreeSet::from_iter(pieces.chain(&self.delete).chain(self.aims.iter().map(|it| &it.shape)));
         let mut taken = FxHashSet::from_iter(all.iter().filter_map(|it| Some(sister.shape_by(it.1)?.id())));
-        let (mut matches, mut questions) = (rustc_hash::FxHashMap::default(), Vec::new());
+        let (mut matches, mut questions) = (FxHashMap::default(), Vec::new());
         for (name, handle) in all.into_iter().filter(|it| sister.shape_by(it.1).is_none()) {
             if let Some(namesake) = sister.shape(name).filter(|it| taken.insert(it.id())) {
                 matches.insert(*handle, namesake.handle());

@@ -47,6 +47,15 @@ pub struct ConstraintRecord {
 }
 
 impl ShapeRecord {
+    /// The identity of the first of its line.
+    pub fn origin(&self) -> Id {
+        let origin = self.attrs.iter().find_map(|it| match &it.written {
+            Value::Text(origin) if it.field.is_origin() => crate::parse_identity(origin),
+            _ => None,
+        });
+        origin.unwrap_or(self.id)
+    }
+
     /// The same with no keep slots.
     pub fn without_slots(&self) -> Self {
         let mut record = self.clone();

@@ -15,6 +15,21 @@ use crate::terminal::{print, printable, table};
 /// How many shapes and questions are printed as text.
 pub const MOST_LISTED: &str = "20";
 
+/// Consent to a plan.
+#[derive(clap::Args)]
+pub struct Yes {
+    /// Go ahead in spite of questions, if the result is still the one that a preview named. Alone, it accepts any result
+    #[arg(long, value_name = "RESULT", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    yes: Option<String>,
+}
+
+impl Yes {
+    /// What to give the server as `yes`.
+    pub fn value(&self) -> Option<&str> {
+        self.yes.as_deref()
+    }
+}
+
 #[derive(clap::Args)]
 struct Options {
     #[command(flatten)]
@@ -22,9 +37,8 @@ struct Options {
     /// Show what it would do, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Do what fits, even if there are questions
-    #[arg(long)]
-    yes: bool,
+    #[command(flatten)]
+    yes: Yes,
     /// Go by what this site has, without waiting for other sites or for verdicts
     #[arg(long)]
     no_sync: bool,
@@ -96,12 +110,12 @@ async fn carry_out(options: Options, route: &str, body: String) -> Result<ExitCo
     let Options { target, dry_run, yes, no_sync, json } = options;
     let remote = target.open().await?;
     let sync = !no_sync && remote.can_sync().await;
-    if !(sync || no_sync || yes || dry_run) {
+    if !(sync || no_sync || yes.value().is_some() || dry_run) {
         bail!("nothing was changed: add --no-sync to go by what this site has");
     }
-    let (flags, limit) =
-        ([("sync", sync), ("dry_run", dry_run), ("yes", yes)], [("limit", (!json).then_some(MOST_LISTED))]);
-    let asking = remote.call(|node| node.post(route).query(&flags).query(&limit).body(body.clone()));
+    let flags = [("sync", sync), ("dry_run", dry_run)];
+    let texts = [("yes", yes.value()), ("limit", (!json).then_some(MOST_LISTED))];
+    let asking = remote.call(|node| node.post(route).query(&flags).query(&texts).body(body.clone()));
     let mut plan: Value = asking.await?.json().await?;
     let draft = plan.as_object_mut().and_then(|it| it.remove("draft")).map(|draft| json!({"draft": draft}));
     if let Some(draft) = &draft {
@@ -117,8 +131,12 @@ async fn carry_out(options: Options, route: &str, body: String) -> Result<ExitCo
 
 /// Fails unless all that a plan shows has been done.
 pub fn conclude(plan: &Value) -> Result<ExitCode> {
+    let result = plan["result"].as_str().map(|it| format!("={}", printable(it))).unwrap_or_default();
     match (plan["outcome"].as_str(), each(&plan["rejected"])) {
-        (Some("ask"), _) => bail!("nothing was changed: add --yes to do it as shown"),
+        (Some("ask"), _) => bail!("nothing was changed: add --yes{result} to do it as shown"),
+        (Some("changed"), _) => bail!(
+            "nothing was changed, since it would no longer do what was shown: look again, and give --yes{result} to do this"
+        ),
         (Some("blocked"), _) => bail!("nothing was changed: none of it can be done"),
         (_, all @ [first, ..]) => {
             bail!(

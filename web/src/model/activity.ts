@@ -30,7 +30,9 @@ export type Plan = Record<
   "created" | "altered" | "deleted" | "defined" | "removed" | "question_count",
   number
 > & {
-  outcome: "ready" | "ask" | "blocked" | "nothing";
+  outcome: "ready" | "ask" | "changed" | "blocked" | "nothing";
+  /** Names all that it would do and ask, for a person to agree to. */
+  result: string;
   questions: { kind: string; message: string; shape?: string }[];
   shapes: Deed[];
   request?: string;

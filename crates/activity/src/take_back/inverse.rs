@@ -1,12 +1,13 @@
 //! What would have taken a change back at once, by origin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_difference::{Aim, Difference, attribute_of, pieces_of, value_of};
-use loft_layout::{Field, Handle, Id, Layout, Piece, Priority, ShapeView, Value};
+use loft_layout::{Field, Handle, Id, Layout, Piece, Priority, Request, ShapeView, Value, shown_values};
 use loft_record::Step;
 use loft_settlement::lost::Import;
 
+use super::values::goes_by_distance;
 use crate::{Effect, Rewind, Shift};
 
 #[derive(Default)]
@@ -16,6 +17,8 @@ pub(super) struct Inverse {
     pub distances: Vec<i64>,
     /// The difference lacks the deletion of their shapes.
     pub imports: Vec<Import>,
+    /// The identities of the shapes and ties that the change made, apart from those.
+    pub made: BTreeSet<Id>,
     pub last_edit: Priority,
     /// Whether the change also froze, mended or thawed, which it does not reverse.
     pub has_freeze: bool,
@@ -58,8 +61,33 @@ impl Gathering {
         self.pieces.extend(pieces_of(before, effect.removed.iter().copied()));
         self.pieces
             .extend(effect.deleted.iter().filter_map(|it| Some((it.0, before.shape_with(it.0)?.piece()))));
+        effect.shifts.iter().for_each(|shift| self.unshift(before, shift));
         self.last_edit = self.last_edit.max(row.edit);
         self.effect.precede(effect);
+    }
+
+    /// A shape that a later step deleted is to return as it went, less what the change itself had done to it.
+    fn unshift(&mut self, before: &Layout, shift: &Shift) {
+        let Some((piece, shape)) = self.pieces.get_mut(&shift.shape).zip(before.shape_with(shift.shape))
+        else {
+            return;
+        };
+        let Request::Create { shape: id, kind, mut values } = piece.request().clone() else { return };
+        let Request::Create { values: old, .. } = shape.request() else { return };
+        let is_it = |it: &(String, Value)| it.0 == shift.field.name();
+        let Some(at) = values.iter().position(is_it) else { return };
+        match (&values[at].1, &shift.before, &shift.after) {
+            (Value::Number(last), Value::Number(_), Value::Number(_)) if goes_by_distance(&shift.field) => {
+                values[at].1 = Value::Number(last.saturating_sub(shift.distance))
+            }
+            _ if shown_values(&values).any(|it| is_it(it) && it.1 == shift.after) => {
+                values.retain(|it| !is_it(it));
+                values.splice(at..at, old.into_iter().filter(is_it));
+            }
+            _ => {}
+        }
+        let earlier = Piece::new(Request::Create { shape: id, kind, values }, |_| Some(shape.handle()));
+        *piece = earlier.expect("it is a creation");
     }
 
     /// Takes the layout from before the change.
@@ -69,16 +97,14 @@ impl Gathering {
         effect.deleted.sort_unstable();
         let mut take = |ids: &[Id]| Vec::from_iter(ids.iter().filter_map(|id| pieces.remove(id)));
         let (untie, tie) = (take(&effect.defined), take(&effect.removed));
-        let make = effect
-            .deleted
-            .iter()
-            .filter_map(|(id, _)| before.shape_with(*id).map(|it| it.piece()).or(pieces.remove(id)));
+        let make = take(&Vec::from_iter(effect.deleted.iter().map(|it| it.0)));
+        let identities = made.keys().chain(&effect.defined).copied().collect();
 
         for shift in &mut effect.shifts {
-            written
-                .remove(&(shift.shape, shift.field.clone()))
-                .into_iter()
-                .for_each(|value| shift.after = value);
+            let left = written.remove(&(shift.shape, shift.field.clone()));
+            if let Some(left) = left.filter(|it| it.or_empty(&shift.field) == shift.after) {
+                shift.after = left;
+            }
         }
         let unseen =
             written.into_iter().filter(|((_, field), after)| after.or_empty(field) == Value::empty(field));
@@ -98,12 +124,12 @@ impl Gathering {
                 .then(|| (Aim { shape: named(shape), field, from: after, to, is_source }, distance))
         };
         let (aims, distances) = effect.shifts.into_iter().chain(unseen).filter_map(aim).unzip();
-        let difference =
-            Difference { untie, delete: made.into_values().collect(), make: make.collect(), tie, aims };
+        let difference = Difference { untie, delete: made.into_values().collect(), make, tie, aims };
         Inverse {
             difference,
             distances,
             imports: effect.imports,
+            made: identities,
             last_edit,
             has_freeze: !effect.freezes.is_empty(),
         }

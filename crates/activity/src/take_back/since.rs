@@ -76,12 +76,16 @@ impl<'a> Since<'a> {
     }
 
     /// Goes back past a step of another change. Most are plain shifts, which need not be measured.
-    pub fn cross(&mut self, rewind: &mut Rewind, step: Step) {
-        // What a thaw writes is nobody's choice.
-        if self.places.is_empty() || !step.row.thawed.is_empty() {
-            return rewind.pass(step);
+    pub fn cross(&mut self, rewind: &mut Rewind, step: &Step) {
+        let (id, row) = (ChangeId::of(step), &step.row);
+        let later = self.changes.entry(id).or_insert_with(|| Later { role: row.role, ..Later::default() });
+        if let Some(Intent::TakeBack(change)) = row.intent {
+            later.takes_back = Some(ChangeId(change));
         }
-        let (id, row) = (ChangeId::of(&step), &step.row);
+        // What a thaw writes is nobody's choice.
+        if self.places.is_empty() || row.only_thaws {
+            return rewind.pass(step.clone());
+        }
         let after = rewind.layout();
         let defined = row.made().filter_map(|id| after.raw().find_constraint(id));
         let followers = defined.map(|con| after.raw().solver().term(con, 0));
@@ -102,7 +106,7 @@ impl<'a> Since<'a> {
         {
             rewind.pass(step.clone());
         } else {
-            let (shifts, before) = (rewind.measure(&step).shifts, rewind.layout());
+            let (shifts, before) = (rewind.measure(step).shifts, rewind.layout());
             distances.extend(
                 shifts.iter().filter_map(|it| Some((self.find(before, it.shape, &it.field)?, it.distance))),
             );
@@ -120,11 +124,10 @@ impl<'a> Since<'a> {
         }
 
         self.undoers.extend(matches!(row.role, Role::Undo | Role::Redo).then(|| id.0.writer_number()));
-        let later = self.changes.entry(id).or_insert_with(|| Later { role: row.role, ..Later::default() });
+        let later = self.changes.entry(id).or_default();
         distances.into_iter().for_each(|(at, distance)| add(&mut later.distances, at, distance));
-        match row.intent {
-            Some(Intent::TakeBack(change)) => later.takes_back = Some(ChangeId(change)),
-            _ => later.placed.extend(placed),
+        if later.takes_back.is_none() {
+            later.placed.extend(placed);
         }
     }
 

@@ -62,6 +62,27 @@ fn a_drag_a_deletion_and_an_import_are_each_taken_back_once() {
 }
 
 #[test]
+fn consent_to_one_result_is_no_consent_to_another() {
+    let cluster = ship(&["--sites", "1", "--servers", "1"], 1_003);
+    let mut ann = copy_for(&cluster, "ann");
+    ann.edit(json!({"op": "move", "shapes": ["S1000", "S1001"], "dx": 40}));
+    let drag = last_change(&cluster);
+    let mut result_after = |values: Value| {
+        ann.edit(json!({"op": "set", "values": values}));
+        json_of(&cluster, &format!("take-back {drag} --dry-run"))["result"].as_str().unwrap().to_owned()
+    };
+    let [first, second, unrelated] =
+        [json!({"S1000.x": 50}), json!({"S1001.x": 60}), json!({"S1002.x": 70})].map(&mut result_after);
+    assert_eq!(second, unrelated);
+
+    let refusal = failure_of(&mut command(&cluster, &format!("take-back {drag} --yes={first}")));
+    assert!(refusal.contains(&format!("--yes={second}")), "{refusal}");
+    assert_eq!([ann.sync().get("S1000.x"), ann.get("S1001.x")], [50, 60]);
+    run(&cluster, &format!("take-back {drag} --yes={second}"));
+    assert_eq!([ann.sync().get("S1000.x"), ann.get("S1001.x")], [10, 20]);
+}
+
+#[test]
 fn a_block_is_restored_and_a_fix_goes_to_a_sister_for_whoever_has_a_role_on_both() {
     let cluster = ship(&["--sites", "1", "--servers", "1"], 1_010);
     run(&cluster, "release create r1");

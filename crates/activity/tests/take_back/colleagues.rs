@@ -1,0 +1,149 @@
+//! A take-back overrides no later work unasked, invents no value, and does nothing twice.
+
+use super::*;
+
+impl Yard {
+    fn with_pipes() -> Self {
+        let mut yard = Self::new();
+        for shape in ["P", "Q"] {
+            yard.play(1, &format!(r#"{{"op":"create","shape":"{shape}","kind":"pipe","bore":50}}"#));
+        }
+        yard
+    }
+
+    fn set(&mut self, writer: u64, values: &str) -> ChangeId {
+        self.play(writer, &format!(r#"{{"op":"set","values":{{{values}}}}}"#))
+    }
+
+    fn define(&mut self, writer: u64, eq: &str) -> ChangeId {
+        self.play(writer, &format!(r#"{{"op":"define","constraint":"t","eq":"{eq}"}}"#))
+    }
+
+    fn delete(&mut self, writer: u64, shape: &str) -> ChangeId {
+        self.play(writer, &format!(r#"{{"op":"delete","shape":"{shape}"}}"#))
+    }
+
+    /// One edit of writer 2's only gesture.
+    fn frame(&mut self, json: &str) -> ChangeId {
+        self.edit(2, &parse_edit(json).unwrap().in_gesture(Gesture { number: 7, role: Role::Do })).unwrap()
+    }
+
+    fn number(&self, attribute: &str) -> Option<i64> {
+        if let Value::Number(number) = self.live.get(attribute)? { Some(number / 1_000) } else { None }
+    }
+
+    fn questions(&mut self, change: ChangeId) -> Vec<String> {
+        let ben = Writer::from_random(3).get().to_string();
+        self.plan(change).questions.iter().map(|it| it.message.replace(&ben, "ben")).collect()
+    }
+}
+
+const REMOVE: &str = r#"{"op":"remove","constraint":"t"}"#;
+const CREATE: &str = r#"{"op":"create","shape":"V","kind":"box"}"#;
+
+#[test]
+fn a_returning_formula_asks_before_it_overwrites_a_later_value() {
+    let mut yard = Yard::with_pipes();
+    yard.define(1, "Q.bore := P.bore");
+    let removal = yard.play(2, REMOVE);
+    yard.set(3, r#""Q.bore":80"#);
+    assert_eq!(yard.questions(removal), ["Q.bore would be pulled along, from 80 to 50"]);
+}
+
+#[test]
+fn a_bore_is_no_sum_of_distances() {
+    let mut yard = Yard::with_pipes();
+    let [first, second] = [r#""P.bore":65"#, r#""P.bore":100"#].map(|it| yard.set(2, it));
+    let [back, _] = [second, first].map(|it| yard.take_back(it, &[]));
+    assert_eq!(yard.questions(back), ["P.bore has since been set, and is left out"]);
+    assert_eq!(yard.plan(back).requests, []);
+}
+
+#[test]
+fn aims_that_conflict_do_not_take_turns() {
+    let mut yard = Yard::with_pipes();
+    let change = yard.set(2, r#""P.x1":10,"Q.x1":30"#);
+    yard.define(3, "Q.x1 = P.x1 + 20");
+    yard.take_back(change, &[Doubt::Changed, Doubt::Missed]);
+    assert_eq!(yard.plan(change).requests, []);
+}
+
+#[test]
+fn a_repeat_leaves_a_colleagues_later_deletion_and_removal() {
+    let mut yard = Yard::with_pipes();
+    yard.define(1, "Q.x2 = Q.x1 + 5");
+    let hers = [yard.delete(2, "P"), yard.play(2, REMOVE)];
+    hers.into_iter().for_each(|it| _ = yard.take_back(it, &[]));
+    yard.set(3, r#""P.bore":80"#);
+    let his = [yard.delete(3, "P"), yard.play(3, REMOVE)];
+    assert_eq!(yard.questions(hers[0]), ["P was deleted by ben after this was taken back, and is left out"]);
+    assert_eq!(hers.map(|it| yard.plan(it).requests), [[], []]);
+    yard.take_back(his[0], &[]);
+    assert_eq!(yard.number("P.bore"), Some(80));
+}
+
+#[test]
+fn a_deletion_is_taken_back_again_once_that_is_taken_back_or_undone() {
+    let mut yard = Yard::with_pipes();
+    let deletion = yard.delete(2, "P");
+    let back = yard.take_back(deletion, &[]);
+    yard.take_back(back, &[]);
+    yard.take_back(deletion, &[]);
+    yard.edit(7, &Request::Delete { shape: "P".into() }.in_gesture(Gesture { number: 1, role: Role::Undo }));
+    yard.cut();
+    yard.take_back(deletion, &[]);
+    assert_eq!(yard.number("P.bore"), Some(50));
+}
+
+#[test]
+fn work_on_a_shape_is_remembered_when_that_has_been_deleted_and_brought_back() {
+    let mut yard = Yard::new();
+    let creation = yard.play(2, CREATE);
+    yard.set(3, r#""V.part":"KW-7""#);
+    let deletion = yard.delete(2, "V");
+    yard.take_back(deletion, &[]);
+    assert_eq!(yard.questions(creation), ["V has since been changed or tied by ben, and would be deleted"]);
+}
+
+#[test]
+fn work_during_a_gesture_is_a_colleagues_and_its_own_frames_and_a_thaw_are_not() {
+    let mut yard = Yard::new();
+    let creation = yard.frame(CREATE);
+    yard.frame(r#"{"op":"set","values":{"V.w":100}}"#);
+    let sign = loft_layout::Sign { name: "shop".into(), owner: "eve".into(), note: String::new() };
+    for request in [
+        Request::Freeze { sign: sign.into(), shapes: vec!["V".into()] },
+        Request::Thaw { freeze: "shop".into() },
+    ] {
+        yard.edit(4, &request).unwrap();
+        yard.cut();
+    }
+    assert_eq!(yard.plan(creation).questions, []);
+    yard.set(3, r#""V.part":"KW-7""#);
+    yard.frame(r#"{"op":"set","values":{"V.w":200}}"#);
+    yard.cut();
+    assert_eq!(yard.questions(creation), ["V has since been changed or tied by ben, and would be deleted"]);
+}
+
+#[test]
+fn a_shape_returns_with_what_a_colleague_did_during_the_gesture_and_the_preview_has_all_of_it() {
+    let mut yard = Yard::with_pipes();
+    let gesture = yard.frame(r#"{"op":"move","shapes":["P"],"dx":5}"#);
+    yard.set(3, r#""P.deck":3"#);
+    yard.shift(3, "P", 2);
+    yard.frame(r#"{"op":"delete","shape":"P"}"#);
+    yard.cut();
+    assert!(yard.plan(gesture).deeds[0].values.iter().any(|it| it.0.name() == "deck"));
+    yard.take_back(gesture, &[]);
+    assert_eq!(["P.deck", "P.x1"].map(|it| yard.number(it)), [Some(3), Some(2)]);
+}
+
+#[test]
+fn a_midpoint_that_rounds_is_taken_back_exactly() {
+    let mut yard = Yard::with_pipes();
+    yard.define(1, "Q.x1 = (P.x1 + P.x2) / 2");
+    yard.set(1, r#""P.x2":1000.001"#);
+    let (before, change) = (picture(&yard.live), yard.shift(2, "Q", 50));
+    yard.take_back(change, &[]);
+    assert_eq!(picture(&yard.live), before);
+}
