@@ -1141,7 +1141,9 @@ paths:
                     duty: working
                     has_joined: true
                     layouts: [main]
+                    missing: []
                     awake: [main]
+                    unchecked: []
                     used: { memory_mib: 40, millicores: 10 }
                     capacity: { memory_mib: 8000, millicores: 4000 }
         default: { $ref: "#/components/responses/Refused" }
@@ -1161,13 +1163,22 @@ paths:
                 - required: [op, layout, name]
                   properties: { op: { const: rename_layout }, layout: { type: string }, name: { type: string } }
                 - required: [op, layout]
-                  properties: { op: { enum: [archive_layout, unarchive_layout, delete_layout] }, layout: { type: string } }
+                  properties: { op: { enum: [archive_layout, unarchive_layout] }, layout: { type: string } }
+                - required: [op, layout]
+                  properties:
+                    op: { const: delete_layout }
+                    layout: { type: string }
+                    write_off:
+                      type: array
+                      items: { type: string }
+                      description: Machines that need not confirm that it is archived. What they are still saving is lost.
                 - required: [op, machine]
                   properties: { op: { enum: [drain_machine, resume_machine, remove_machine] }, machine: { type: string } }
                 - required: [op, seconds]
                   properties: { op: { const: replace_after }, seconds: { type: integer, minimum: 1 } }
       responses:
-        "200": { description: The change has been made. }
+        "200":
+          description: The change has been made. After `archive_layout`, a `warning` names any machine that may still save edits.
         default: { $ref: "#/components/responses/Refused" }
 
 components:

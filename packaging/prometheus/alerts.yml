@@ -136,3 +136,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.layout }} has been half created or half moved for long. See `loft status --layout`."
+
+      - alert: LoftServersUnchecked
+        expr: max by (layout) (loft_layout_unchecked_servers) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Resting servers of {{ $labels.layout }} may have lost their folders. Touch no other machine's disk."
+
+      - alert: LoftServersMissing
+        expr: max by (layout) (loft_layout_missing_servers) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Sync, exports and releases of {{ $labels.layout }} wait for a replaced server. See `loft status`."

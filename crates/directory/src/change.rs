@@ -44,8 +44,13 @@ pub enum Change {
     ArchiveLayout { layout: String },
     /// Lets it be edited again.
     UnarchiveLayout { layout: String },
-    /// Deletes an archived layout, or one that has never opened, with all its data.
-    DeleteLayout { layout: String },
+    /// Deletes an archived layout, or one that has never opened, with all its data. Each of its machines must have heard that it is
+    /// archived, which the caller checks, or be written off by name.
+    DeleteLayout {
+        layout: String,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        write_off: Vec<String>,
+    },
     /// Adds a machine, or notes its new address.
     JoinMachine { machine: String, site: String, address: String },
     /// Has every server moved off a machine.
@@ -66,8 +71,7 @@ impl Directory {
                 self.check_free(name, None)?;
                 let wanted =
                     Wanted { sites: self.sites_for(sites.as_deref(), *servers)?, source: from.clone() };
-                self.layouts
-                    .insert(name.clone(), Layout { names: vec![name.clone()], life: Life::Wanted(wanted) });
+                self.layouts.insert(name.clone(), Layout::new(name, Life::Wanted(wanted)));
             }
             Change::RenameLayout { layout, name } => {
                 self.check_free(name, self.find(layout).map(|(id, _)| id))?;
@@ -89,7 +93,7 @@ impl Directory {
             }
             Change::ArchiveLayout { layout } => self.placement(layout)?.is_archived = true,
             Change::UnarchiveLayout { layout } => self.placement(layout)?.is_archived = false,
-            Change::DeleteLayout { layout: name } => {
+            Change::DeleteLayout { layout: name, write_off } => {
                 let is_first = self.find(name).is_some_and(|(id, _)| id == self.first);
                 require!(!is_first, "{name} is the cluster's first layout, whose servers keep the directory");
                 let layout = self.layout(name)?;
@@ -97,7 +101,7 @@ impl Directory {
                     layout.placement().is_none_or(|it| it.is_archived),
                     "archive {name} before deleting it"
                 );
-                layout.life = Life::Deleted;
+                (layout.life, layout.written_off) = (Life::Deleted, write_off.clone());
             }
             Change::JoinMachine { machine: name, site, address } => {
                 if let Some((other, _)) =

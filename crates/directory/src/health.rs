@@ -39,6 +39,8 @@ pub struct Report {
     pub crowds: BTreeMap<String, Crowd>,
     /// The layouts whose server or relay keeps ending, or cannot use its folder.
     pub failing: BTreeSet<String>,
+    /// The layouts whose servers wait for their turn to run, and may have lost their folders.
+    pub unchecked: BTreeSet<String>,
     /// Whether it cannot write to its disk.
     pub has_disk_failed: bool,
     /// The layouts being founded whose data folders it has made.
@@ -237,7 +239,7 @@ impl Health {
     }
 
     /// Whether, for the whole time, most of a suspect's site has been in touch and all its neighbours have missed it.
-    /// No less will do: `sync` goes without the edits of servers that are given up, and these may only be rebooting.
+    /// No less will do: `sync` waits for servers that are given up, and these may only be rebooting.
     pub fn is_gone(&self, directory: &Directory, suspect: &str) -> bool {
         let for_ms = directory.replace_after_ms;
         let in_touch_ms = directory

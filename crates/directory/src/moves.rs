@@ -3,6 +3,7 @@
 //! - A request names the version of the roster that it was decided on, so one that is late or repeated does nothing. None is
 //!   recorded: a roster says itself that it is changing.
 //! - A server moves within its site, to a machine that has no other of that layout's.
+//! - No step gives up a saved edit. A missing server stays so until it hands over, or an administrator writes it off.
 
 use std::collections::BTreeSet;
 
@@ -129,12 +130,6 @@ impl<'a> Case<'a> {
             };
             let is_hopeless = roster.servers(|stage| stage == Stage::Joining).any(is_lost);
             return (is_hopeless && roster.cancel().is_ok()).then_some(Step::Cancel);
-        }
-        let missing = roster.missing();
-        let written_off = missing.filter(|&seat| self.is_drained(seat) && !self.is_heard(seat));
-        let remove = Vec::from_iter(written_off.map(|seat| roster.seats[seat].name.clone()));
-        if !remove.is_empty() {
-            return Some(Step::Begin(Request { remove, ..self.request() }));
         }
         let close =
             self.placement.unwanted_site().filter(|_| self.placement.lacking_sites().next().is_none())?;

@@ -46,6 +46,9 @@ pub struct Layout {
     pub names: Vec<String>,
     /// How far it has come.
     pub life: Life,
+    /// The machines that were not known to have stopped saving its edits when it was deleted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub written_off: Vec<String>,
 }
 
 /// The stages of a layout, in order.
@@ -127,6 +130,10 @@ impl Placement {
 }
 
 impl Layout {
+    pub(crate) fn new(name: &str, life: Life) -> Self {
+        Self { names: vec![name.into()], life, written_off: Vec::new() }
+    }
+
     /// Its present name.
     pub fn name(&self) -> &str {
         self.names.last().expect("a layout has a name")
@@ -180,6 +187,11 @@ impl Directory {
     /// Where it is in the register.
     pub const AREAS: [&str; 3] = [LAYOUTS, MACHINES, REPLACE_AFTER];
 
+    /// Where one layout is in the register.
+    pub fn key_of(id: &str) -> String {
+        format!("{LAYOUTS}{id}")
+    }
+
     /// Reads the register's entries, given the first layout and its roster. A cluster with one layout needs no entries.
     pub fn read<'a>(
         first: &str,
@@ -209,7 +221,7 @@ impl Directory {
                 placement.roster = std::cmp::max_by_key(placement.roster.clone(), roster, |it| it.version)
             }
             _ => {
-                let layout = Layout { names: vec![first.into()], life: Life::Placed(Placement::new(roster)) };
+                let layout = Layout::new(first, Life::Placed(Placement::new(roster)));
                 directory.layouts.insert(first.into(), layout);
             }
         }
@@ -221,7 +233,7 @@ impl Directory {
     pub fn changes_since(&self, old: &Self) -> BTreeMap<String, Option<Vec<u8>>> {
         let mut changes = BTreeMap::new();
         for (id, layout) in self.layouts.iter().filter(|(id, new)| old.layouts.get(*id) != Some(new)) {
-            changes.insert(format!("{LAYOUTS}{id}"), Some(encode(layout)));
+            changes.insert(Self::key_of(id), Some(encode(layout)));
         }
         for name in old.machines.keys().chain(self.machines.keys()) {
             if old.machines.get(name) != self.machines.get(name) {

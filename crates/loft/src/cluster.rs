@@ -42,10 +42,12 @@ enum Command {
     /// Let servers on empty folders copy from the few that are left, after every site has lost most of its disks. Any
     /// saved edit that those few lack is lost. Never do this with retired servers
     Refill,
-    /// Wait for the change in hand, if there is one, and bring the cluster file up to date
+    /// Wait for the change in hand, if there is one, and bring the cluster file up to date. The exit status is 3 if a server
+    /// that was replaced may alone have saved edits
     Wait,
-    /// Give up on past edits that settlement waits for, because every disk that had them is lost for good. No edit is
-    /// lost, but a shape that a removal freed may rest elsewhere than the order of priority would put it
+    /// Give up on past edits that settlement waits for, because every disk that had them is lost for good. A shape
+    /// that a removal freed may rest elsewhere than the order of priority would put it. Saved edits are lost only if they
+    /// are one side of a fork that was never mended
     Rebase,
     /// Restart nodes one at a time, each once the others can do without it
     Restart {
@@ -72,7 +74,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                 println!("{name} is removed. Its copies move to other nodes, and it stops.");
             }
             if session.roster.has_servers_in(&request) && !args.no_wait {
-                session.wait().await?;
+                return session.wait().await;
             }
         }
         Command::Cancel => session.cancel().await?,
@@ -81,7 +83,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::Rebase => session.rebase().await?,
         Command::Upgrade if machines::are_needed(&session).await => machines::upgrade(&session).await?,
         Command::Upgrade => restart::upgrade(&session).await?,
-        Command::Wait => session.wait().await?,
+        Command::Wait => return session.wait().await,
         Command::Restart { names } if is_for_all && machines::are_needed(&session).await => {
             machines::restart(&session, &names).await?
         }

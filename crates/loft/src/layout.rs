@@ -10,9 +10,9 @@ use loft_cluster::ClusterFile;
 use loft_directory::{Change, Source};
 use loft_node::ListedLayouts;
 
-use crate::directory::change;
+use crate::directory::{call, change};
 use crate::init::parse_name;
-use crate::terminal::print_table;
+use crate::terminal::{exit_status, print_table};
 
 /// Create, list, rename, archive and delete layouts
 #[derive(clap::Args)]
@@ -66,7 +66,7 @@ enum Command {
         #[arg(long, value_name = "N")]
         servers: Option<usize>,
     },
-    /// Lets a layout only be read
+    /// Lets a layout only be read. The exit status is 3 if a machine has yet to hear of that, and may go on saving edits
     Archive {
         /// The layout
         layout: String,
@@ -83,6 +83,9 @@ enum Command {
         /// Go ahead. Without it, nothing is deleted
         #[arg(long)]
         yes: bool,
+        /// Do without these machines' word that it is archived, and give up the edits that they may still be saving
+        #[arg(long, value_name = "MACHINES", value_delimiter = ',', value_parser = parse_name)]
+        write_off: Vec<String>,
     },
 }
 
@@ -109,23 +112,32 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             ),
             Change::SetSites { layout, sites, servers },
         ),
-        Command::Archive { layout } => {
-            (format!("{layout} can only be read."), Change::ArchiveLayout { layout })
-        }
+        Command::Archive { layout } => return archive(&cluster, layout).await,
         Command::Unarchive { layout } => {
             (format!("{layout} can be edited."), Change::UnarchiveLayout { layout })
         }
-        Command::Delete { layout, yes } => {
+        Command::Delete { layout, yes, write_off } => {
             ensure!(
                 yes,
                 "this deletes {layout} for good, with its releases and history; add --yes to go ahead"
             );
-            (format!("Deleted {layout}."), Change::DeleteLayout { layout })
+            (format!("Deleted {layout}."), Change::DeleteLayout { layout, write_off })
         }
     };
     change(&cluster, &wanted).await?;
     eprintln!("{done}");
     Ok(ExitCode::SUCCESS)
+}
+
+async fn archive(cluster: &ClusterFile, layout: String) -> Result<ExitCode> {
+    let wanted = Change::ArchiveLayout { layout: layout.clone() };
+    let made: serde_json::Value =
+        call(cluster, |it| it.post("directory").json(&wanted)).await?.json().await?;
+    match made["warning"].as_str() {
+        Some(warning) => eprintln!("loft: {warning}. That ends when they reach the directory."),
+        None => eprintln!("{layout} can only be read."),
+    }
+    Ok(exit_status(made["warning"].is_null()))
 }
 
 async fn list(cluster: &ClusterFile, json: bool) -> Result<ExitCode> {

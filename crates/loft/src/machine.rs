@@ -1,5 +1,7 @@
 //! `loft machine`: running a machine, and looking after the cluster's machines.
 
+mod write_off;
+
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -17,7 +19,7 @@ use crate::terminal::print_table;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Run a machine, and list, drain and remove machines
+/// Run a machine, and list, drain, write off and remove machines
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file
@@ -58,10 +60,19 @@ enum Order {
         #[arg(long)]
         json: bool,
     },
-    /// Moves every server off a machine, dead or alive, and waits for that. The cluster goes on if this is interrupted
+    /// Moves every server off a machine, and waits for that. It loses no saved edit, and so fails if a dead machine may
+    /// alone have some. The cluster goes on if this is interrupted
     Drain {
         /// The machine
         name: String,
+    },
+    /// Stops waiting for a machine that is lost for good. Any saved edit that only it has is lost
+    WriteOff {
+        /// The machine
+        name: String,
+        /// Go ahead. Without it, this only names the layouts that may lose edits
+        #[arg(long)]
+        yes: bool,
     },
     /// Lets a drained machine take servers again
     Resume {
@@ -120,6 +131,7 @@ async fn give(cluster: &ClusterFile, order: Order) -> Result<()> {
             Ok(())
         }
         Order::Drain { name } => drain(cluster, name).await,
+        Order::WriteOff { name, yes } => write_off::run(cluster, &name, yes).await,
         Order::Resume { name } => change(cluster, &Change::ResumeMachine { machine: name }).await,
         Order::Remove { name } => change(cluster, &Change::RemoveMachine { machine: name }).await,
         Order::ReplaceAfter { time } => {
@@ -158,6 +170,12 @@ async fn drain(cluster: &ClusterFile, name: String) -> Result<()> {
         let news = match list(cluster).await.map(|all| all.machines.into_iter().find(|it| it.name == name)) {
             Ok(Some(machine)) if !machine.layouts.is_empty() => {
                 ensure!(machine.duty == Duty::Draining, "somebody has let {name} take servers again");
+                ensure!(
+                    machine.used.is_some() || machine.missing != machine.layouts,
+                    "{name} is silent, and may alone have saved edits of {}. Start it again, and the drain ends by itself. \
+                     If it is lost for good, see `loft machine write-off {name}`",
+                    machine.missing.join(", ")
+                );
                 format!("moving the servers of {}", machine.layouts.join(", "))
             }
             Ok(_) => break,

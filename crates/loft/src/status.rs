@@ -12,10 +12,13 @@ use anyhow::Result;
 use loft_cluster::ClusterFile;
 use loft_node::StatusClient;
 use loft_wire::{Claims, Role};
+use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
+use self::all::Others;
 use self::health::{Depth, Health, Survey};
 pub use self::health::{is_serving, unready};
+pub use self::show::missing;
 
 /// While every node serves, anything else must last this many more surveys to count.
 const SECOND_LOOKS: usize = 3;
@@ -23,12 +26,12 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// Digests cost machines processor time and memory, so only this many layouts take them at once.
 static DIGESTING: Semaphore = Semaphore::const_new(12);
 
-const EXIT_STATUSES: &str = "Exit status:
+const EXIT_STATUSES: &str = "Exit status, for the worst of all the layouts that you have a role on, unless --layout names one:
   0  Every node serves and has caught up, there is an arbiter, no digests differ, and no client has forked for an hour
   3  Something needs attention or could not be checked, but every site saves edits
   4  A site cannot be seen to save edits, or two digests differ";
 
-/// Show each node's health, lag and digest
+/// Show each node's health, lag and digest, and every other layout that needs attention
 #[derive(clap::Args)]
 #[command(after_help = EXIT_STATUSES)]
 pub struct Args {
@@ -37,7 +40,7 @@ pub struct Args {
     /// Print one JSON object, with more detail, in place of the table
     #[arg(long)]
     json: bool,
-    /// Show one line for each layout that needs attention, out of all that you have a role on
+    /// Leave out the table of the cluster file's own layout, and show only a line for each layout that needs attention
     #[arg(long, conflicts_with = "layout")]
     all: bool,
     /// Take no digests, and so do not wait for settlement
@@ -47,14 +50,37 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    if args.all {
-        return all::run(&args).await;
-    }
-    let shown =
-        |survey: &Survey| if args.json { show::json(survey).to_string() } else { show::table(survey) };
-    let (health, text) = examine(&args, args.cluster.find().await?, shown).await?;
-    writeln!(stdout(), "{text}")?;
+    let (health, json, text) = match (args.all, &args.cluster.layout) {
+        (true, _) => {
+            let all = Others::survey(&args, None).await?;
+            (all.health(), all.add_to(json!({"healthy": true})), all.lines().join("\n"))
+        }
+        (false, Some(_)) => in_detail(&args).await?,
+        (false, None) => with_others(&args).await?,
+    };
+    writeln!(stdout(), "{}", if args.json { json.to_string() } else { text })?;
     Ok(ExitCode::from(health as u8))
+}
+
+/// One layout's health, JSON and table.
+async fn in_detail(args: &Args) -> Result<(Health, Value, String)> {
+    let shown = |survey: &Survey| (show::json(survey), show::table(survey));
+    let (health, (json, table)) = examine(args, args.cluster.find().await?, shown).await?;
+    Ok((health, json, table))
+}
+
+/// The same for the cluster file's layout, and then the others in short.
+async fn with_others(args: &Args) -> Result<(Health, Value, String)> {
+    let own = ClusterFile::read(&args.cluster.cluster)?.layout;
+    let (detail, others) = tokio::join!(in_detail(args), Others::survey(args, Some(&own)));
+    let ((health, json, table), mut others) = (detail?, others.unwrap_or_default());
+    for _ in 0..SECOND_LOOKS {
+        if health == Health::Healthy && !others.is_complete {
+            others = Others::survey(args, Some(&own)).await.unwrap_or_default();
+        }
+    }
+    let text = [vec![table], others.lines()].concat().join("\n");
+    Ok((health.max(others.health()), others.add_to(json), text))
 }
 
 /// Surveys one layout's nodes.

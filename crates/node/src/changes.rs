@@ -14,6 +14,7 @@ use loft_access::{Denied, Role, User};
 use loft_link::Connector;
 use loft_roster::{Request, Roster, Stage};
 use loft_server::{RegisterError, Server};
+use serde::{Deserialize, Serialize};
 
 use crate::inbox::Input;
 use crate::members::check_cluster;
@@ -29,8 +30,17 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/roster/begin", post(begin))
         .route("/layouts/{layout}/roster/cancel", post(cancel))
         .route("/layouts/{layout}/roster/abandon", post(abandon))
+        .route("/layouts/{layout}/roster/write-offs", get(write_offs).post(write_off))
         .route("/layouts/{layout}/refill", post(refill))
         .route("/layouts/{layout}/settlement/rebase", post(rebase))
+}
+
+/// The servers that have been taken out with no proof that others hold all they saved, as of one roster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WriteOffs {
+    /// The register's own, since a cluster file may be ahead of that.
+    pub roster: Option<Roster>,
+    pub servers: Vec<String>,
 }
 
 /// Why the roster was not changed.
@@ -91,13 +101,13 @@ async fn begin(
         let file = node.listing().file.following(&next);
         check_cluster(&file)?;
         Connector::new(&file)?;
-        Ok(next)
+        Ok((next, Vec::new()))
     })
     .await
 }
 
 async fn cancel(State(node): State<Arc<Node>>, user: User) -> Result<Json<Roster>, Problem> {
-    step(&node, &user, |roster| Ok(roster.cancel()?)).await
+    step(&node, &user, |roster| Ok((roster.cancel()?, Vec::new()))).await
 }
 
 async fn abandon(
@@ -112,9 +122,37 @@ async fn abandon(
             Vec::from_iter(roster.servers(Stage::is_old).filter(|&seat| !next.seats[seat].stage.is_old()));
         let up = lost.iter().filter(|&&seat| seat == node.seat() || server.reaches(seat)).count();
         ensure!(2 * up < lost.len(), "most of site {site}'s servers are up, and may be saving edits");
-        Ok(next)
+        Ok(with_withdrawn_written_off(next))
     })
     .await
+}
+
+async fn write_off(
+    State(node): State<Arc<Node>>,
+    user: User,
+    Json(name): Json<String>,
+) -> Result<Json<Roster>, Problem> {
+    let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
+    step(&node, &user, |roster| {
+        let is_up = roster.index_of(&name).is_some_and(|seat| seat == node.seat() || server.reaches(seat));
+        ensure!(!is_up, "{name} is up, and is retired with no loss once it has handed its edits over");
+        Ok(with_withdrawn_written_off(roster.let_go(std::slice::from_ref(&name))?))
+    })
+    .await
+}
+
+fn with_withdrawn_written_off(next: Roster) -> (Roster, Vec<usize>) {
+    let withdrawn = next.servers(|stage| stage == Stage::Withdrawn).collect();
+    (next, withdrawn)
+}
+
+async fn write_offs(State(node): State<Arc<Node>>, user: User) -> Result<Json<WriteOffs>, Problem> {
+    user.require(Role::Administrator)?;
+    let register = node.register.read()?;
+    Ok(Json(WriteOffs {
+        roster: register.roster(),
+        servers: register.written_off().map(String::from).collect(),
+    }))
 }
 
 /// A server with no register admits only the holder of the cluster's secret as an administrator.
@@ -134,17 +172,20 @@ async fn rebase(State(node): State<Arc<Node>>, user: User) -> Result<(), Problem
     Ok(())
 }
 
-/// Gives the roster in force afterwards.
+/// Gives the roster in force afterwards. `next_after` also names the servers that the step writes off.
 async fn step(
     node: &Node,
     user: &User,
-    next_after: impl Fn(&Roster) -> anyhow::Result<Roster>,
+    next_after: impl Fn(&Roster) -> anyhow::Result<(Roster, Vec<usize>)>,
 ) -> Result<Json<Roster>, Problem> {
     let mut written = None;
     let update = node.update_as(user, Role::Administrator, |register| {
         let current = register.roster().unwrap_or_else(|| node.cluster.roster());
-        let next = next_after(&current).map_err(Problem::Refused)?;
-        Ok::<_, Problem>(vec![register.replacing_roster(written.insert(next))])
+        let (next, lost) = next_after(&current).map_err(Problem::Refused)?;
+        let mut writes =
+            Vec::from_iter(lost.iter().map(|&seat| register.writing_off(&next.seats[seat].name)));
+        writes.push(register.replacing_roster(written.insert(next)));
+        Ok::<_, Problem>(writes)
     });
     update.await?;
     let roster = written.expect("an update decides at least once");

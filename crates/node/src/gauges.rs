@@ -44,6 +44,12 @@ pub fn page(node: &Node, status: &NodeStatus) -> Response {
             ),
         ]);
     }
+    let at_rest = status.is_resting.then_some(!status.awaits_turn);
+    if let Some(is_caught_up) = status.server.as_ref().map(|it| it.unfinished.is_none()).or(at_rest) {
+        let help =
+            "Whether it holds the layout, the register, the releases, the history and the stored past.";
+        families.push(gauge("loft_caught_up", help, is_caught_up));
+    }
     families.extend(status.server.iter().flat_map(of_server));
     families.extend(status.server.iter().flat_map(|server| of_lines(&node.site, &server.lines)));
     families.extend(prometheus::gather());
@@ -65,11 +71,6 @@ fn of_server(server: &loft_server::Status) -> Vec<MetricFamily> {
             "loft_arbiter",
             "Whether this server is the arbiter.",
             server.role == loft_server::Role::Arbiter,
-        ),
-        gauge(
-            "loft_caught_up",
-            "Whether it holds the layout, the register, the releases, the history and the stored past.",
-            server.unfinished.is_none(),
         ),
         gauge(
             "loft_settlement_waits",

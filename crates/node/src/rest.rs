@@ -1,6 +1,6 @@
 //! In a machine's child: what keeps its server from resting, and what it leaves with the machine when it does.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -28,6 +28,9 @@ pub(crate) struct Keepsake {
     pub bookmark: Bookmark,
     pub roster: Arc<Roster>,
     pub status: NodeStatus,
+    /// Its folder's, from when its process has ended.
+    #[serde(default)]
+    pub fingerprint: Mutex<Option<[u8; 32]>>,
 }
 
 /// How a server that has rested is started.
@@ -122,7 +125,8 @@ pub(crate) async fn keepsake(node: &Arc<Node>) -> Keepsake {
         let settled_digest = settled_up_to(node, 0).await;
         if let Some(bookmark) = bookmark {
             let status = NodeStatus { settled_digest, ..crate::status::of(node).await };
-            return Keepsake { bookmark, roster: node.listing().roster.clone(), status };
+            let roster = node.listing().roster.clone();
+            return Keepsake { bookmark, roster, status, fingerprint: Mutex::default() };
         }
     }
 }

@@ -41,7 +41,7 @@ pub struct NodeStatus {
     /// Whether it rests. Its machine then answers for it.
     #[serde(default)]
     pub is_resting: bool,
-    /// Whether it has yet to run since its machine started, so that waking it would count as a restart.
+    /// Whether it has yet to run since its machine started or its folder changed, so that waking it would count as a restart.
     #[serde(default)]
     pub awaits_turn: bool,
     /// How long it has run.

@@ -72,7 +72,7 @@ pub enum Stage {
     /// goes on answering, and is retired once they have handed over.
     Withdrawn,
     /// In neither set, since its site has gone on without it or has closed. Its disk may have saved edits that no other has, so it
-    /// stays a peer for however long, and is retired once it has handed those over.
+    /// stays a peer for however long, and is retired once it has handed those over, or has been written off.
     Missing,
 }
 

@@ -10,6 +10,7 @@
 //! ```
 //!
 //! A site that has lost its majority cannot wait for its old set. Giving those servers up leads straight to the overlap, from any state.
+//! A server that may alone have saved edits is left *missing*, and only [`Roster::let_go`] retires it.
 
 use std::collections::BTreeSet;
 
@@ -81,8 +82,13 @@ impl Roster {
         for name in &request.remove {
             if let Some(server) = self.index_of(name) {
                 require!(!self.is_retired(server), "{name} has been retired already");
-                next.seats[server].stage =
-                    if self.is_missing(name) { Stage::Withdrawn } else { Stage::Leaving };
+                require!(
+                    !self.is_missing(name),
+                    "{name} has been replaced already, and may alone have saved edits: start it again, or see \
+                     `loft machine write-off {}`",
+                    machine_of(name)
+                );
+                next.seats[server].stage = Stage::Leaving;
             } else {
                 require!(self.relays.iter().any(|relay| relay.name == *name), "there is no node {name:?}");
                 // A machine's address is known without this.
@@ -109,10 +115,6 @@ impl Roster {
             next.give_up(self, &request.give_up)?;
         } else if self.has_servers_in(request) {
             require!(!self.is_changing(), "another change of servers is in hand");
-            require!(
-                !next.has_withdrawn() || next.changing_sites().next().is_none() && request.close.is_none(),
-                "a missing server has been replaced already, and can only be retired"
-            );
         }
         for site in next.changing_sites().filter(|&site| self.changing_sites().all(|it| it != site)) {
             let [old, new] = [Stage::is_old, Stage::is_new].map(|is_in| next.set(site, is_in).count());
@@ -128,6 +130,20 @@ impl Roster {
         }
         request.close.iter().try_for_each(|site| next.close(site))?;
         next.check().map(|()| next)
+    }
+
+    /// Stops waiting for missing servers. They must have handed over all that they saved, or have been written off by an
+    /// administrator who was told what that may lose.
+    pub fn let_go(&self, names: &[String]) -> Result<Self, Refusal> {
+        require!(!self.is_changing(), "another change of servers is in hand");
+        require!(!names.is_empty(), "no server is named");
+        let mut next = self.next(|stage| stage);
+        for name in names {
+            let server = self.index_of(name).filter(|_| self.is_missing(name));
+            let server = server.ok_or_else(|| Refusal(format!("there is no missing server {name:?}")))?;
+            next.seats[server].stage = Stage::Withdrawn;
+        }
+        Ok(next)
     }
 
     fn close(&mut self, name: &str) -> Result<(), Refusal> {
@@ -215,11 +231,16 @@ impl Roster {
 
     /// Makes only the new sets count, and retires the rest. They must be the [voters](Self::voters) by then.
     pub fn finish(&self) -> Self {
+        self.finish_doubting(&[])
+    }
+
+    /// The same, where nothing proves that those who leave these sites have handed over all that they saved.
+    pub fn finish_doubting(&self, sites: &[usize]) -> Self {
         let mut next = self.next(|stage| stage);
         for seat in &mut next.seats {
             seat.stage = match seat.stage {
                 Stage::Joining | Stage::Serving => Stage::Serving,
-                Stage::Leaving if self.is_closing(seat.site) => Stage::Missing,
+                Stage::Leaving if self.is_closing(seat.site) || sites.contains(&seat.site) => Stage::Missing,
                 Stage::Missing => Stage::Missing,
                 Stage::Leaving | Stage::Withdrawn | Stage::Retired => Stage::Retired,
             };
@@ -354,7 +375,8 @@ mod tests {
                 && !rebuilt.is_changing()
                 && rebuilt.begin(&request("a7", "a1")).is_err()
         );
-        assert!(rebuilt.begin(&request("", "a1")).unwrap().finish().is_done_with("a1"));
+        assert!(rebuilt.begin(&request("", "a1")).is_err() && rebuilt.let_go(&["a3".into()]).is_err());
+        assert!(rebuilt.let_go(&["a1".into()]).unwrap().finish().is_done_with("a1"));
     }
 
     #[test]

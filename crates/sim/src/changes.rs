@@ -20,7 +20,7 @@ use crate::world::{Event, World, note};
 pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
 /// From this seed on, for ten million seeds, the changes use seats again, and may close a site.
 pub const FIRST_RESEATING_SEED: u64 = FIRST_CHANGING_SEED + 710_000_000;
-/// A change that is not cancelled takes this many versions of the roster.
+/// A change takes this many versions of the roster, unless it is cancelled or leaves a server missing.
 const STEPS: u64 = 3;
 
 pub fn reseats(seed: u64) -> bool {
@@ -34,11 +34,18 @@ pub struct Plan {
     /// The first roster, and the one after each request.
     rosters: Vec<Roster>,
     cancels_last: bool,
+    /// The versions of the rosters on which the requests so far were made.
+    made_on: BTreeSet<u64>,
 }
 
 impl Plan {
     pub fn none(first: &Roster) -> Self {
-        Self { requests: Vec::new(), rosters: vec![first.clone()], cancels_last: false }
+        Self {
+            requests: Vec::new(),
+            rosters: vec![first.clone()],
+            cancels_last: false,
+            made_on: BTreeSet::new(),
+        }
     }
 
     pub fn draw(dice: &mut Dice, first: &Roster) -> Self {
@@ -106,9 +113,8 @@ impl Plan {
 
     /// The roster that the administrator wants to follow `roster`.
     fn step_from(&self, roster: &Roster) -> Option<Roster> {
-        let begun = roster.version.div_ceil(STEPS) as usize;
         if !roster.is_changing() {
-            self.requests.get(begun).map(|request| roster.begin(request).expect("it was tried in planning"))
+            self.request_on(roster).map(|request| roster.begin(&request).expect("it was tried in planning"))
         } else {
             roster.cancel().ok().filter(|_| {
                 self.is_unwanted(roster) && (roster.is_overlapping || roster.seats.len().is_multiple_of(2))
@@ -116,9 +122,30 @@ impl Plan {
         }
     }
 
+    fn begun_before(&self, roster: &Roster) -> usize {
+        self.made_on.range(..roster.version).count()
+    }
+
+    /// The next request, with its servers named after the versions that the run has really had.
+    fn request_on(&self, roster: &Roster) -> Option<Request> {
+        let begun = self.begun_before(roster);
+        let mut request = self.requests.get(begun)?.clone();
+        // Until an unplanned missing server has handed over, the seats are not as planned.
+        if roster.missing().any(|seat| self.rosters[begun].seats[seat].stage != Stage::Missing) {
+            return None;
+        }
+        for name in request.remove.iter_mut().chain(request.add_servers.iter_mut().map(|it| &mut it.name)) {
+            if let Some(planned) = loft_roster::seated_at(name) {
+                let version = self.made_on.iter().nth((planned / STEPS) as usize);
+                *name = format!("m.{}", version.unwrap_or(&roster.version));
+            }
+        }
+        Some(request)
+    }
+
     /// Whether the change in hand is to be given up. Half of those first get as far as the overlap.
     fn is_unwanted(&self, roster: &Roster) -> bool {
-        self.cancels_last && roster.version.div_ceil(STEPS) as usize == self.requests.len()
+        self.cancels_last && self.begun_before(roster) == self.requests.len()
     }
 }
 
@@ -227,8 +254,9 @@ impl World<'_> {
             && let Some(register) = process.server.register()
         {
             let (plan, roster) =
-                (&self.scenario.plan, register.roster().unwrap_or_else(|| Roster::clone(&first)));
+                (&mut self.scenario.plan, register.roster().unwrap_or_else(|| Roster::clone(&first)));
             let Some(next) = plan.step_from(&roster) else { return };
+            plan.made_on.extend(Some(roster.version).filter(|_| !roster.is_changing()));
             let writes = vec![register.replacing_roster(&next)];
             process.server.handle_change(now, Change { id, writes });
         }
@@ -268,6 +296,9 @@ impl World<'_> {
                 let fault = self.dice.pick(&[Fault::Wipe, Fault::PowerCut]);
                 self.queue.after(0, Event::Fault { fault, server });
             }
+        }
+        if roster.missing().any(|seat| self.scenario.plan.last().seats[seat].stage != Stage::Missing) {
+            self.tally.path("a server left with too few witnesses to retire it");
         }
         if roster.has_withdrawn() {
             self.tally.path("a change of servers was cancelled");

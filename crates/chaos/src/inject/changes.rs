@@ -49,7 +49,7 @@ impl Injector<'_> {
         let new = new.into_iter().map(|node| self.cluster.enlist(node)).collect::<Result<Vec<_>>>()?;
         wait_ms(rng.random_range(0..1500));
         self.crash_some(is_gone, rng)?;
-        insist(self.stage.patience, || self.stage.command(&["cluster", "wait"]))?;
+        insist(self.stage.patience, || self.wait(if is_gone { leaving } else { &[] }))?;
         if !is_gone {
             self.destroy(leaving)?;
         }
@@ -78,6 +78,15 @@ impl Injector<'_> {
         }
         new.iter().for_each(|node| self.note_start(node));
         Ok(Ok(new))
+    }
+
+    /// Waits for the change. Only a server whose disk is gone is written off, and only if the cluster asks for that.
+    fn wait(&self, gone: &[&Node]) -> Result<Result<String, String>> {
+        let outcome = self.stage.command(&["cluster", "wait"])?;
+        for node in gone.iter().filter(|_| outcome.is_err()) {
+            _ = self.stage.command(&["machine", "write-off", &node.name, "--yes"])?;
+        }
+        Ok(outcome)
     }
 
     /// Kills one server, or all, and starts them again.

@@ -212,11 +212,17 @@ fn two_dead_servers_of_one_site_are_replaced_too() {
             seats.filter(|it| it.stage == Stage::Missing).map(|it| machine_of(&it.name).to_owned()),
         )
     };
-    assert!(missing(&world).len() > 20);
-    for (number, machine) in missing(&world).into_iter().enumerate() {
+    let lost = missing(&world);
+    assert!(lost.len() > 20);
+    for machine in lost.clone() {
+        world.directory.apply(&Change::DrainMachine { machine }).unwrap();
+    }
+    world.run(MINUTE_MS);
+    assert_eq!(missing(&world), lost, "a drain is no consent to a loss");
+    for (number, machine) in lost.into_iter().enumerate() {
         match number % 2 {
             0 => world.machine(&machine).down_until_ms = 0,
-            _ => world.directory.apply(&Change::DrainMachine { machine }).unwrap(),
+            _ => world.write_off(&machine),
         }
     }
     world.run(MINUTE_MS);

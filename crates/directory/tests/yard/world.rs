@@ -145,6 +145,16 @@ impl World {
         self.machines.get_mut(name).unwrap()
     }
 
+    /// What `loft machine write-off` does.
+    pub fn write_off(&mut self, machine: &str) {
+        for Servers { roster, .. } in self.layouts.values_mut() {
+            let names = roster.missing().map(|seat| roster.seats[seat].name.clone());
+            if let Ok(next) = roster.let_go(&Vec::from_iter(names.filter(|it| machine_of(it) == machine))) {
+                *roster = next.finish();
+            }
+        }
+    }
+
     pub fn replace_planner(&mut self) {
         self.planner = Planner::new(self.now_ms);
     }
@@ -306,6 +316,7 @@ impl World {
 
     fn check_cause(&self, id: &str, request: &Request) {
         let (directory, roster) = (&self.directory, self.directory.roster(id).unwrap());
+        assert!(!request.remove.iter().any(|it| roster.is_missing(it)), "the planner gives up saved edits");
         for name in
             request.remove.iter().filter(|name| roster.index_of(name).is_some()).map(|it| machine_of(it))
         {
@@ -377,7 +388,7 @@ impl World {
             None if !roster.is_changing() => {
                 let back =
                     roster.seats.iter().find(|it| it.stage == Stage::Missing && self.is_reached(&it.name))?;
-                roster.begin(&Request { remove: vec![back.name.clone()], ..Request::default() }).ok()
+                roster.let_go(std::slice::from_ref(&back.name)).ok()
             }
             None if roster.changing_sites().any(|site| roster.is_rebuilding(site)) && !has_caught_up => None,
             None if !is_ready || servers.stepped_ms == self.now_ms => None,

@@ -2,6 +2,7 @@
 //! so it only ever holds one that the cluster has committed.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -172,8 +173,8 @@ impl Session {
         Ok(())
     }
 
-    /// Waits until no change is in hand, and the servers that it added serve.
-    pub async fn wait(&mut self) -> Result<()> {
+    /// Waits until no change is in hand, the servers that it added serve, and the missing that are up have handed over.
+    pub async fn wait(&mut self) -> Result<ExitCode> {
         let begun = self.roster.clone();
         let added: Vec<usize> = begun.servers(|stage| stage == Stage::Joining).collect();
         let removed: Vec<usize> = begun.servers(|stage| stage == Stage::Leaving).collect();
@@ -194,15 +195,21 @@ impl Session {
                 (true, None, _) => "waiting for an arbiter".into(),
                 (true, Some((_, arbiter)), _) => arbiter.awaited.clone().unwrap_or(progress.0.clone()),
                 (false, _, Some((node, problem))) => format!("waiting for {}: {problem}", node.name),
-                (false, _, None) => break,
+                (false, _, None) => {
+                    let mut up = survey.iter().filter(|(_, answer)| answer.is_ok());
+                    let Some((node, _)) = up.find(|(node, _)| self.roster.is_missing(&node.name)) else {
+                        break;
+                    };
+                    format!("waiting for {} to hand its edits over", node.name)
+                }
             };
             progress.pause(awaited).await;
         }
         let is_done = added.iter().all(|&server| !self.roster.is_retired(server))
-            && removed.iter().all(|&server| self.roster.is_retired(server));
+            && removed.iter().all(|&server| !self.roster.seats[server].stage.is_old());
         ensure!(is_done, "the change was cancelled");
         self.sum_up(&begun, &removed);
-        Ok(())
+        Ok(crate::terminal::exit_status(self.roster.missing().next().is_none()))
     }
 
     fn sum_up(&self, begun: &Roster, removed: &[usize]) {
@@ -212,7 +219,10 @@ impl Session {
             let spare = (names.len() - 1) / 2;
             println!("Site {site} has {}, and goes on saving with {spare} down.", names.join(", "));
         }
-        for &server in removed {
+        for server in self.roster.missing() {
+            println!("{}", crate::status::missing(&self.roster.seats[server].name));
+        }
+        for &server in removed.iter().filter(|&&server| self.roster.is_retired(server)) {
             println!("{} is retired, and its data folder can be deleted.", begun.seats[server].name);
         }
         self.mention_file();

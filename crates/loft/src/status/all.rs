@@ -1,14 +1,11 @@
-//! `loft status --all`: every layout, and a line only for those that need attention.
-
-use std::io::{Write, stdout};
-use std::process::ExitCode;
+//! Many layouts in short: a line only for those that need attention.
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use loft_client::ask_any;
 use loft_cluster::ClusterFile;
 use loft_node::{ListedLayout, ListedLayouts};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::health::Health;
 use super::{Args, examine, show};
@@ -16,37 +13,64 @@ use crate::chosen::Chosen;
 
 const SURVEYS_AT_ONCE: usize = 96;
 
-pub async fn run(args: &Args) -> Result<ExitCode> {
-    let listed: ListedLayouts = ask_any(&ClusterFile::read(&args.cluster.cluster)?, "/layouts").await??;
-    let survey = async |ListedLayout { name, state, .. }: &ListedLayout| {
-        let name = name.clone();
-        if state == "creating" {
-            let summary = "It is being created. If its restore was interrupted, run that again.";
-            return (name, Health::Degraded, summary.into());
-        }
-        let chosen = Chosen { cluster: args.cluster.cluster.clone(), layout: Some(name.clone()) };
-        let found =
-            async { examine(args, chosen.find().await?, |it| show::summary(it).join(" ")).await }.await;
-        let (health, summary) = found.unwrap_or_else(|error| (Health::Failing, format!("{error:#}")));
-        (name, health, summary)
-    };
-    let surveys = stream::iter(&listed.layouts).map(survey);
-    let mut found: Vec<_> = surveys.buffer_unordered(SURVEYS_AT_ONCE).collect().await;
-    found.sort_by_cached_key(|(name, ..)| listed.layouts.iter().position(|it| it.name == *name));
-    let directory = if listed.complete { Health::Healthy } else { Health::Degraded };
-    let worst = found.iter().map(|(_, health, _)| *health as u8).fold(directory as u8, u8::max);
-    if args.json {
-        let layouts = found.iter().map(|(name, health, summary)| json!({"name": name, "healthy": *health == Health::Healthy, "summary": summary}));
-        writeln!(
-            stdout(),
-            "{}",
-            json!({"healthy": worst == 0, "complete": listed.complete, "layouts": Vec::from_iter(layouts)})
-        )?;
-    } else {
-        let unwell = Vec::from_iter(found.iter().filter(|(_, health, _)| *health != Health::Healthy));
-        unwell.iter().try_for_each(|(name, _, summary)| writeln!(stdout(), "{name}: {summary}"))?;
-        let doubt = if listed.complete { "" } else { " The directory is out of reach." };
-        writeln!(stdout(), "{} of {} layouts are well.{doubt}", found.len() - unwell.len(), found.len())?;
+/// The layouts that are not shown in detail.
+#[derive(Default)]
+pub struct Others {
+    /// Each one's name, health and summary.
+    found: Vec<(String, Health, String)>,
+    /// Whether the directory has confirmed that there are no more.
+    pub is_complete: bool,
+    leaves_one_out: bool,
+}
+
+impl Others {
+    pub async fn survey(args: &Args, except: Option<&String>) -> Result<Self> {
+        let mut listed: ListedLayouts =
+            ask_any(&ClusterFile::read(&args.cluster.cluster)?, "/layouts").await??;
+        listed.layouts.retain(|it| except.is_none_or(|name| !it.names.contains(name)));
+        let surveys = stream::iter(&listed.layouts).map(|layout| survey_one(args, layout));
+        let mut found: Vec<_> = surveys.buffer_unordered(SURVEYS_AT_ONCE).collect().await;
+        found.sort_by_cached_key(|(name, ..)| listed.layouts.iter().position(|it| it.name == *name));
+        Ok(Self { found, is_complete: listed.complete, leaves_one_out: except.is_some() })
     }
-    Ok(ExitCode::from(worst))
+
+    pub fn health(&self) -> Health {
+        let directory = if self.is_complete { Health::Healthy } else { Health::Degraded };
+        self.found.iter().map(|(_, health, _)| *health).fold(directory, Health::max)
+    }
+
+    pub fn add_to(&self, mut status: Value) -> Value {
+        let layouts = self.found.iter().map(
+            |(name, health, summary)| json!({"name": name, "healthy": *health == Health::Healthy, "summary": summary}),
+        );
+        status["healthy"] = (status["healthy"] == true && self.health() == Health::Healthy).into();
+        status["complete"] = self.is_complete.into();
+        status["layouts"] = layouts.collect();
+        status
+    }
+
+    pub fn lines(&self) -> Vec<String> {
+        let unwell = self.found.iter().filter(|(_, health, _)| *health != Health::Healthy);
+        let mut lines = Vec::from_iter(unwell.map(|(name, _, summary)| format!("{name}: {summary}")));
+        let (all, other) = (self.found.len(), if self.leaves_one_out { "other " } else { "" });
+        let count = (all > 0).then(|| format!("{} of {all} {other}layouts are well.", all - lines.len()));
+        let doubt = (!self.is_complete).then(|| "The directory is out of reach.".into());
+        lines.extend(count.into_iter().chain(doubt).reduce(|count, doubt| format!("{count} {doubt}")));
+        lines
+    }
+}
+
+async fn survey_one(
+    args: &Args,
+    ListedLayout { name, state, .. }: &ListedLayout,
+) -> (String, Health, String) {
+    let name = name.clone();
+    if state == "creating" {
+        let summary = "It is being created. If its restore was interrupted, run that again.";
+        return (name, Health::Degraded, summary.into());
+    }
+    let chosen = Chosen { cluster: args.cluster.cluster.clone(), layout: Some(name.clone()) };
+    let found = async { examine(args, chosen.find().await?, |it| show::summary(it).join(" ")).await }.await;
+    let (health, summary) = found.unwrap_or_else(|error| (Health::Failing, format!("{error:#}")));
+    (name, health, summary)
 }

@@ -11,7 +11,7 @@ use loft_server::{LineStatus, Status};
 const BEHIND_US: u64 = 5_000_000;
 
 /// Each value is the command's exit status. 1 and 2 are for a command that could not run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Healthy = 0,
     Degraded = crate::terminal::INCOMPLETE as isize,
@@ -87,9 +87,17 @@ impl Survey<'_> {
         let known = joined([hindrance(answer), lasting]).or_else(|| self.unchecked(status));
         let fullness = status.is_full.then(|| "at its limit of connections: it closes new ones".into());
         let ailments = joined(status.ailments.iter().cloned().map(Some));
-        let turn =
-            status.awaits_turn.then(|| "waiting for its turn to run, since its machine has started".into());
-        joined([known, ailments, turn, fullness, status.certificate_days.map(expiry)])
+        let turn = status.awaits_turn.then(|| {
+            "waiting for its turn to run, since its machine has started or its folder has changed".into()
+        });
+        joined([
+            known,
+            ailments,
+            turn,
+            self.slept_through(status),
+            fullness,
+            status.certificate_days.map(expiry),
+        ])
     }
 
     /// What is amiss with a server that waiting for it to start would not mend.
@@ -113,6 +121,14 @@ impl Survey<'_> {
             server.over_budget.then(|| "its data folder is past its disk budget".into()),
             status.fullness.as_ref().map(fullness),
         ])
+    }
+
+    /// Whether a server rests without what others have settled, as after a cut.
+    fn slept_through(&self, status: &NodeStatus) -> Option<String> {
+        let own = status.settled_digest.as_ref().filter(|_| status.is_resting)?;
+        let mut taken = self.answers.iter().flatten().flat_map(|status| &status.settled_digest);
+        let is_behind = taken.any(|it| it.ruling > own.ruling && it.digest != own.digest);
+        is_behind.then(|| "resting without the latest edits: opening the layout has it catch up".into())
     }
 
     fn unchecked(&self, status: &NodeStatus) -> Option<String> {
@@ -218,6 +234,7 @@ impl Survey<'_> {
             Health::Failing
         } else if self.nodes().any(|(node, answer)| self.problem(node, answer).is_some())
             || self.full_lines().values().any(|line| line.behind_us > BEHIND_US)
+            || self.cluster.roster().missing().next().is_some()
             || !self.forks().is_empty()
             || !self.lost_releases().is_empty()
             || self.lost_history() > 0

@@ -51,14 +51,8 @@ pub fn summary(survey: &Survey) -> Vec<String> {
             .iter()
             .map(|site| format!("No server at {site} can be seen to take edits.")),
     );
-    let seats = survey.cluster.roster().seats.into_iter();
-    sentences.extend(seats.filter(|it| it.stage == loft_roster::Stage::Missing).map(|it| {
-        format!(
-            "{} has been given up, and may alone have saved edits. Sync, exports and releases wait until it starts \
-             again, or `loft machine drain {}` writes it off.",
-            it.name, loft_roster::machine_of(&it.name)
-        )
-    }));
+    let roster = survey.cluster.roster();
+    sentences.extend(roster.missing().map(|seat| missing(&roster.seats[seat].name)));
     for ([from, to], line) in survey.full_lines() {
         let way = match line.paths {
             0 => "are fetched as it has room",
@@ -108,6 +102,14 @@ pub fn summary(survey: &Survey) -> Vec<String> {
         ));
     }
     sentences
+}
+
+pub fn missing(server: &str) -> String {
+    format!(
+        "{server} has been replaced, and may alone have saved edits. Sync, exports and releases wait until it starts \
+         again, or `loft machine write-off {}` gives those up.",
+        loft_roster::machine_of(server)
+    )
 }
 
 fn arbiter<'a>(cluster: &'a ClusterFile, status: &NodeStatus) -> Option<&'a str> {

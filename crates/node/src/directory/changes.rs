@@ -19,6 +19,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
+use super::archiving::RollCall;
 use super::{file_of, release_path, writes_for};
 use crate::process::Node;
 use crate::{NodeStatus, StatusClient, check_name, port_of};
@@ -85,6 +86,7 @@ pub(super) async fn change(
 }
 
 async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value>, Problem> {
+    let mut roll_call = None;
     match &mut change {
         Change::CreateLayout { name, from, .. } => {
             check_name(name).map_err(malformed)?;
@@ -93,6 +95,10 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
             }
         }
         Change::RenameLayout { name, .. } => check_name(name).map_err(malformed)?,
+        Change::DeleteLayout { layout, write_off } => {
+            write_off.iter().try_for_each(|machine| check_name(machine)).map_err(malformed)?;
+            roll_call = Some(RollCall::take(node, layout).await?);
+        }
         Change::JoinMachine { machine, site, address } => {
             super::feed::require_machine(user)?;
             check_name(machine).and(check_name(site)).and(port_of(address)).map_err(malformed)?;
@@ -105,17 +111,25 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
         let old = node.directory_in(register).map_err(Failure)?;
         let mut new = Directory::clone(&old);
         new.apply(&change).map_err(|refusal| Failure(refused(refusal)))?;
+        if let (Change::DeleteLayout { layout, write_off }, Some(roll_call)) = (&change, &roll_call) {
+            roll_call.check_deletion(register, layout, write_off).map_err(|it| Failure(refused(it)))?;
+        }
         Ok::<_, Failure>(writes_for(register, &old, &new))
     });
     update.await.map_err(|Failure(problem)| problem)?;
     drop(turn);
     node.register.read().iter().for_each(|register| crate::access::teach(node, register));
-    let made = json!(change);
+    let mut made = json!(change);
     tracing::info!("{} changed the directory: {made}", user.name);
     if let Change::CreateLayout { name, .. } = &change {
         let late =
             format!("{name} opens once most of its machines at each site answer; see `loft machine list`");
         timeout(OPENING_PATIENCE, until_open(node, name)).await.map_err(|_| Problem::late(late))??;
+    }
+    if let Change::ArchiveLayout { layout } = &change
+        && let Some(warning) = RollCall::take(node, layout).await?.warning(layout)
+    {
+        made["warning"] = warning.into();
     }
     Ok(Json(made))
 }

@@ -1,5 +1,6 @@
 //! The directory at the first layout's servers, whose register holds it: its routes, and the planner's task.
 
+mod archiving;
 mod calls;
 mod changes;
 mod feed;

@@ -60,9 +60,15 @@ pub struct ListedMachine {
     pub has_joined: bool,
     /// The names of the layouts that have a server on it.
     pub layouts: Vec<String>,
+    /// The names of those that have replaced that server, and wait for the saved edits that it may alone have.
+    #[serde(default)]
+    pub missing: Vec<String>,
     /// The names of those whose server is running, and not at rest.
     pub awake: Vec<String>,
-    /// What those take, unless it has not reported lately.
+    /// The names of those whose server waits for its turn to run, and may have lost its folder.
+    #[serde(default)]
+    pub unchecked: Vec<String>,
+    /// What its servers take, unless it has not reported lately.
     pub used: Option<Usage>,
     /// What it has, likewise.
     pub capacity: Option<Usage>,
@@ -120,21 +126,20 @@ pub(super) async fn listed(node: &Node) -> Result<ListedMachines, Problem> {
             |error| Problem::unavailable(format!("the arbiter {} did not answer: {error:#}", arbiter.name));
         return ask(&node.cluster, request).await.map_err(unreached);
     }
-    let mut layouts = BTreeMap::<&str, Vec<String>>::new();
+    let mut layouts = BTreeMap::<&str, Vec<&Layout>>::new();
     for layout in directory.layouts.values() {
-        layout
-            .machines()
-            .into_iter()
-            .for_each(|it| layouts.entry(it).or_default().push(layout.name().into()));
+        layout.machines().into_iter().for_each(|it| layouts.entry(it).or_default().push(layout));
     }
     let planner = node.planner();
+    let name_of = |id: &String| Some(directory.layouts.get(id)?.name().to_owned());
     let machines = directory.machines.clone().into_iter().map(|(name, machine)| {
         let report = planner.as_ref().and_then(|it| it.report(&name));
+        let layouts = layouts.remove(name.as_str()).unwrap_or_default();
         ListedMachine {
-            layouts: layouts.remove(name.as_str()).unwrap_or_default(),
-            awake: (report.iter().flat_map(|it| it.servers.keys()))
-                .filter_map(|id| Some(directory.layouts.get(id)?.name().into()))
-                .collect(),
+            layouts: layouts.iter().map(|it| it.name().into()).collect(),
+            missing: layouts.iter().filter(|it| !it.counts_on(&name)).map(|it| it.name().into()).collect(),
+            awake: report.iter().flat_map(|it| it.servers.keys()).filter_map(name_of).collect(),
+            unchecked: report.iter().flat_map(|it| &it.unchecked).filter_map(name_of).collect(),
             used: report.map(Report::used),
             capacity: report.map(|it| it.capacity),
             site: machine.site,

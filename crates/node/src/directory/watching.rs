@@ -85,6 +85,22 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
             shares.with_label_values(&[name, resource]).set(f64::from(used) / f64::from(all));
         }
     }
+    let unchecked = gauges(
+        "loft_layout_unchecked_servers",
+        &["layout"],
+        "Its resting servers whose folders may be lost.",
+    );
+    let missing = gauges(
+        "loft_layout_missing_servers",
+        &["layout"],
+        "Its replaced servers that may alone have saved edits.",
+    );
+    for machine in &machines {
+        for (gauges, layouts) in [(&unchecked, &machine.unchecked), (&missing, &machine.missing)] {
+            let shown = layouts.iter().filter(|layout| directory.find(layout).is_some());
+            shown.for_each(|layout| gauges.with_label_values(&[layout]).inc());
+        }
+    }
     let counts = gauges("loft_layouts", &["state"], "Layouts that are being created, awake or at rest.");
     let placing =
         gauges("loft_layout_placing", &["layout"], "1 while it is being created, or a server of it moves.");
@@ -97,6 +113,9 @@ pub(super) async fn metrics(State(node): State<Arc<Node>>, user: User) -> Result
         counts.with_label_values(&[state]).inc();
         let is_placing = layout.placement().is_none_or(|it| it.roster.is_changing() || it.sites.is_some());
         placing.with_label_values(&[layout.name()]).set(is_placing.into());
+        [&unchecked, &missing]
+            .into_iter()
+            .for_each(|counts| counts.with_label_values(&[layout.name()]).add(0.0));
     }
     Ok(crate::gauges::text(&registry.gather()))
 }

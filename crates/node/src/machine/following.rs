@@ -98,14 +98,7 @@ async fn keep_stored(machine: Arc<Machine>) {
     machine.until_needed().await;
     let mut views = machine.view.subscribe();
     loop {
-        let (cluster, mirror) = (machine.options.cluster.cluster.clone(), machine.mirror().clone());
-        let path = path(&machine.options);
-        let write = move || {
-            keeper::make_folder(path.parent().expect("it is in a folder"))?;
-            let stored = Stored { checksum: checksum(&cluster, &mirror), cluster, mirror };
-            loft_cluster::write_private(&path, &serde_json::to_string(&stored)?)
-        };
-        match keeper::on_disk(write).await {
+        match machine.store_mirror().await {
             Ok(()) => _ = views.changed().await,
             Err(error) => {
                 loft_link::warn_sparingly(format_args!("cannot store the directory: {error:#}"));
@@ -118,6 +111,20 @@ async fn keep_stored(machine: Arc<Machine>) {
 impl Machine {
     fn mirror(&self) -> MutexGuard<'_, Mirror> {
         self.mirror.lock().expect("a panic ends the process")
+    }
+
+    /// Puts the mirror on disk, as it is now or later.
+    pub(super) async fn store_mirror(&self) -> Result<()> {
+        let turn = self.storing.clone().lock_owned().await;
+        let (cluster, mirror) = (self.options.cluster.cluster.clone(), self.mirror().clone());
+        let path = path(&self.options);
+        keeper::on_disk(move || {
+            let _turn = turn;
+            keeper::make_folder(path.parent().expect("it is in a folder"))?;
+            let stored = Stored { checksum: checksum(&cluster, &mirror), cluster, mirror };
+            loft_cluster::write_private(&path, &serde_json::to_string(&stored)?)
+        })
+        .await
     }
 
     /// Where to ask for the directory: the first layout's servers, and then any one machine, which passes the question on if

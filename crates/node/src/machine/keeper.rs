@@ -1,7 +1,4 @@
-//! Running what the directory places on this machine, and clearing away what it no longer does.
-//!
-//! A folder is removed only on the directory's word that its server is retired or its layout deleted, and neither is
-//! ever taken back. So an old or empty mirror removes nothing that is in use.
+//! Running what the directory places on this machine, and having the rest [cleared away](super::clearing).
 
 use std::collections::HashMap;
 use std::fs::{DirBuilder, File};
@@ -13,13 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use loft_cluster::ClusterFile;
-use loft_directory::Life;
+use loft_directory::{Layout, Life};
 use loft_roster::{Roster, Stage, machine_of};
 use loft_store::Store;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
-use super::{Machine, child, founding};
+use super::{Machine, child, clearing, founding};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
@@ -57,13 +54,6 @@ pub fn remove_folder(path: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.with_context(|| format!("cannot remove {}", path.display())),
     }
-}
-
-fn remove_retired(folder: &Path, roster: &Roster) -> Result<()> {
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    let mut retired =
-        entries.filter(|it| it.path().is_dir() && roster.is_done_with(&it.file_name().to_string_lossy()));
-    retired.try_for_each(|entry| remove_folder(&entry.path()))
 }
 
 pub async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
@@ -118,8 +108,11 @@ async fn keep(machine: Arc<Machine>, id: String) {
     let mut is_due = false;
     while !*machine.is_stopping.borrow() {
         let (layout, began) = (machine.view().directory.layouts.get(&id).cloned(), Instant::now());
+        // Dropping it ends the task.
+        let mut chore = JoinSet::new();
+        chore.spawn(clearing::clear_retired(machine.clone(), id.clone()));
         let outcome = match &layout {
-            Some(layout) => act_on(&machine, &id, &layout.life, is_due).await,
+            Some(layout) => act_on(&machine, &id, layout, is_due).await,
             None => Ok(()),
         };
         is_due = outcome.is_err() || layout.as_ref().is_some_and(|it| it.placement().is_none());
@@ -136,9 +129,8 @@ async fn keep(machine: Arc<Machine>, id: String) {
 }
 
 /// Succeeds once there is no more to do for this record.
-async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life, is_due: bool) -> Result<()> {
-    let folder = machine.folder_of(id);
-    match life {
+async fn act_on(machine: &Arc<Machine>, id: &str, layout: &Layout, is_due: bool) -> Result<()> {
+    match &layout.life {
         Life::Founding(roster, source) if roster.index_of(machine.name()).is_some() => {
             founding::found(machine, id, roster, source.as_ref()).await
         }
@@ -146,8 +138,6 @@ async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life, is_due: bool) -> 
         Life::Placed(placement) => {
             let backup = machine.backup_folder(id);
             on_disk(move || remove_folder(&backup)).await?;
-            let roster = placement.roster.clone();
-            on_disk(move || remove_retired(&folder, &roster)).await?;
             let relay = placement.roster.relay_on(machine.name()).map(|it| &it.name);
             match machine.servers_in(&placement.roster, |stage| stage != Stage::Retired).first().or(relay) {
                 Some(server)
@@ -160,6 +150,9 @@ async fn act_on(machine: &Arc<Machine>, id: &str, life: &Life, is_due: bool) -> 
                 None => Ok(()),
             }
         }
-        Life::Deleted => on_disk(move || remove_folder(&folder)).await,
+        Life::Deleted => {
+            let is_written_off = layout.written_off.iter().any(|it| it == machine.name());
+            machine.clear(&machine.folder_of(id), is_written_off.then(|| id.into())).await
+        }
     }
 }

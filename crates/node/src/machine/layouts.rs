@@ -46,6 +46,10 @@ pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Js
     machine.identify(&head).await?;
     let complete = machine.confirm().await;
     let (view, user) = (machine.view(), machine.gate.identify(bearer(&head.headers)?)?);
+    // The directory asks so, to be sure that no restart takes the answer back.
+    if head.uri.query() == Some("stored") && user.claims.is_none() {
+        machine.store_mirror().await.map_err(|error| Problem::unavailable(format!("{error:#}")))?;
+    }
     let mut layouts = Vec::from_iter(view.directory.layouts.iter());
     layouts.sort_by_key(|(id, layout)| (**id != view.directory.first, layout.name()));
     let listed = layouts.into_iter().filter_map(|(id, layout)| {

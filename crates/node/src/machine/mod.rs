@@ -13,7 +13,9 @@
 mod backups;
 pub mod brief;
 mod child;
+mod clearing;
 mod door;
+mod fingerprint;
 mod following;
 mod founding;
 mod keeper;
@@ -84,6 +86,8 @@ pub(crate) struct Machine {
     answered: crate::shown::Answered,
     gate: Gate,
     mirror: Mutex<Mirror>,
+    /// Held while that is written, so that no older one follows it to the disk.
+    storing: Arc<tokio::sync::Mutex<()>>,
     view: watch::Sender<Arc<View>>,
     /// By layout.
     children: watch::Sender<BTreeMap<String, child::Running>>,
@@ -107,6 +111,7 @@ impl Machine {
             connector: Connector::new(&ClusterFile { machines: Vec::new(), ..options.cluster.clone() })?,
             view: watch::Sender::new(Arc::new(View::new(&options.cluster, &mirror, None, &gate)?)),
             mirror: Mutex::new(mirror),
+            storing: Arc::default(),
             children: watch::Sender::default(),
             resting: watch::Sender::default(),
             keepsakes: Mutex::new(resting::take_over(&options)),

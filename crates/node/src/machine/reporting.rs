@@ -71,6 +71,7 @@ fn draw_up(machine: &Machine, view: &View, meter: &mut Meter) -> Report {
         rosters,
         crowds,
         failing: machine.failures.failing(),
+        unchecked: machine.unchecked(),
         capacity: capacity(),
         servers: meter.read(children.chain(own)).into_iter().collect(),
         founded: founding.map(|(id, _)| id.clone()).filter(|id| machine.has_founded(id)).collect(),

@@ -1,9 +1,10 @@
 //! Servers that have no process until somebody calls.
 //!
 //! The machine's memory vouches for a resting server's disk, by its [`Bookmark`](loft_server::Bookmark). A machine that has
-//! just started vouches for none. So it runs each server once, a few at a time, for its peers to do that.
+//! just started vouches for none. So it runs each server once, a few at a time, for its peers to do that. It does the same
+//! for one whose folder [has changed](super::fingerprint), and until then does not say that it is well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -44,7 +45,7 @@ pub type Keepsakes = BTreeMap<String, Arc<Keepsake>>;
 #[derive(Clone, Default)]
 pub struct Resting {
     pub shortcut: Option<Shortcut>,
-    /// There is none if it has not run since the machine started.
+    /// There is none if it has not run since the machine started, or since its folder changed.
     keepsake: Option<Arc<Keepsake>>,
     call: Arc<Notify>,
 }
@@ -69,7 +70,15 @@ pub async fn run_when_needed(machine: &Machine, id: &str, server: &str, is_due: 
     let outcome = loop {
         let Resting { keepsake, call, .. } = machine.lay_to_rest(id);
         let own_turn = async {
-            sleep(keepsake.map_or(Duration::ZERO, |_| LONGEST_REST)).await;
+            if let Some(keepsake) = keepsake {
+                let folder = machine.data_folder(id, server);
+                if timeout(LONGEST_REST, keepsake.until_folder_changes(&folder)).await.is_ok() {
+                    tracing::warn!("layout {id} is woken, since its folder has changed");
+                    machine
+                        .resting
+                        .send_modify(|all| all.get_mut(id).into_iter().for_each(|it| it.keepsake = None));
+                }
+            }
             machine.turns.acquire().await.ok()
         };
         let turn = tokio::select! {
@@ -115,6 +124,16 @@ impl Machine {
         resting
     }
 
+    /// The layouts whose servers have no process, and whose folders nothing vouches for.
+    pub(super) fn unchecked(&self) -> BTreeSet<String> {
+        self.resting
+            .borrow()
+            .iter()
+            .filter(|(_, it)| it.keepsake.is_none())
+            .map(|(id, _)| id.clone())
+            .collect()
+    }
+
     pub(super) fn note_awake(&self, id: &str) {
         self.resting.send_if_modified(|all| all.remove(id).is_some());
     }
@@ -138,8 +157,11 @@ impl Machine {
             file = file.following(&keepsake.roster);
         }
         let own = file.servers().find(|it| loft_roster::machine_of(&it.name) == self.name())?;
-        let status =
-            || NodeStatus::at_rest(&own.name, file.version(), keepsake.as_ref().map(|it| &it.status));
+        let last = match &keepsake {
+            Some(it) if it.matches(&self.data_folder(id, &own.name)).await => Some(&it.status),
+            _ => None,
+        };
+        let status = || NodeStatus::at_rest(&own.name, file.version(), last);
         let answer = match route_of(head.uri.path()) {
             "status" => Json(status()).into_response(),
             "metrics" => crate::gauges::page(own, &status()),

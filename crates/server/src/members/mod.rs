@@ -24,6 +24,7 @@ use crate::message::Message;
 use crate::register::{Register, Write};
 
 const ROSTER_KEY: &str = "members/roster";
+const WRITTEN_OFF: &str = "members/written-off/";
 
 impl Register {
     /// The roster, unless it is still the one that the cluster was created with.
@@ -39,6 +40,16 @@ impl Register {
     /// A write of the roster that follows this register's.
     pub fn replacing_roster(&self, next: &Roster) -> Write {
         self.replacing(ROSTER_KEY, Some(postcard::to_stdvec(next).expect("a roster is plain data").into()))
+    }
+
+    /// A write that records that a server is taken out with whatever it alone has saved.
+    pub fn writing_off(&self, server: &str) -> Write {
+        self.replacing(format!("{WRITTEN_OFF}{server}"), Some(Default::default()))
+    }
+
+    /// The names of those servers.
+    pub fn written_off(&self) -> impl Iterator<Item = &str> {
+        self.under(WRITTEN_OFF).map(|(key, _)| &key[WRITTEN_OFF.len()..])
     }
 }
 
@@ -175,6 +186,14 @@ impl Context {
         own == edition
             || own.covers(edition)
                 && seated_at(&self.config.roster.seats[server].name) <= Some(edition.roster)
+    }
+
+    /// Whether a server is a [witness](crate::join), and is this one or in its reach.
+    pub fn reaches_witness(&self, server: usize) -> bool {
+        match server == self.config.me {
+            true => self.is_witness,
+            false => self.reaches(server) && self.peers[server].is_witness,
+        }
     }
 
     pub fn panel(&self) -> &Panel {

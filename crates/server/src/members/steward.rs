@@ -7,6 +7,9 @@
 //!    set holds all that those servers held by then. A batch that only an old set saved was held by one of
 //!    them before it knew of the overlap, so it is among those. That majority is still whole.
 //!
+//! Any disk but a [witness's](crate::join) may have lost that batch. So the servers that leave are retired only on the word of a
+//! majority of witnesses, or of the whole old set. Otherwise they are left *missing*, until they [hand over](super::estates).
+//!
 //! An administrator may *withdraw* servers, by cancelling the change or abandoning their site. They stop counting for their site at
 //! once. They are retired only once the panel has handed over, since a retired voter never answers again.
 //!
@@ -15,7 +18,7 @@
 
 use std::sync::Arc;
 
-use loft_roster::{Request, Roster, Stage};
+use loft_roster::{Roster, Stage};
 use loft_wire::Vector;
 
 use super::estates::Estates;
@@ -25,6 +28,7 @@ use crate::context::Context;
 use crate::register::Change;
 
 const COPY_ALL: &str = "copy the releases, the history and the stored past";
+const LEARN: &str = "learn of the change";
 
 /// What a step waits for, for a person.
 type Awaited = String;
@@ -37,6 +41,8 @@ pub(crate) struct Steward {
     rulings: u64,
     /// What new servers must hold, and since when. It may name unsaved batches that are lost for good.
     target: Option<(Vector, u64)>,
+    /// The sites that may have saved more than the target has.
+    doubted: Vec<usize>,
     retargets: u64,
     estates: Estates,
     awaited: Option<Awaited>,
@@ -77,7 +83,7 @@ impl Steward {
             office.request(Change { id, writes: vec![register.replacing_roster(next)] });
         };
         if is_steady {
-            return roster.begin(&Request { remove: spent, ..Request::default() }).iter().for_each(step_to);
+            return roster.let_go(&spent).iter().for_each(step_to);
         }
         if roster.has_withdrawn() && !roster.is_overlapping {
             return step_to(&roster.finish());
@@ -104,7 +110,8 @@ impl Steward {
             let ready = self.newcomers_keep_up(cx, &is_whole).and_then(|()| new_sets_answer(cx));
             ready.and_then(new_sets_are_whole).map(|()| roster.overlap())
         } else {
-            self.new_sets_hold_all(cx).and_then(new_sets_are_whole).map(|()| roster.finish())
+            let ready = self.new_sets_hold_all(cx).and_then(new_sets_are_whole);
+            ready.map(|()| roster.finish_doubting(&self.doubted))
         };
         self.awaited = next.map(|next| step_to(&next)).err();
     }
@@ -125,18 +132,21 @@ impl Steward {
         let roster = &*cx.config.roster;
         if self.target.is_none() {
             let knows = |server| cx.held_by(server).is_some_and(|held| held.rulings >= self.rulings);
-            let mut target = cx.replica.visible().clone();
+            let (mut target, mut doubted) = (cx.replica.visible().clone(), Vec::new());
             for site in roster.changing_sites() {
                 // A new set that no old majority leads to must be known to a majority elsewhere, so that every `sync` comes to ask it.
                 let is_new = !cx.members.serving_sites.contains(&site) || roster.is_rebuilding(site);
                 for site in best_other_site(cx, site, &knows).filter(|_| is_new).into_iter().chain([site]) {
                     let elders = roster.set(site, Stage::is_old);
-                    majority(roster, elders.clone(), &knows, "learn of the change")?;
+                    majority(roster, elders.clone(), &knows, LEARN)?;
                     let informed = elders.filter(|&server| knows(server));
                     informed.filter_map(|server| cx.held_by(server)).for_each(|held| target.join(held));
                 }
+                if !has_told_all(cx, site, &knows)? {
+                    doubted.push(site);
+                }
             }
-            self.target = Some((target, cx.now_us()));
+            (self.target, self.doubted) = (Some((target, cx.now_us())), doubted);
         }
         let has_all = |server| self.target.as_ref().is_some_and(|(target, _)| holds(cx, server, target));
         let heir =
@@ -144,6 +154,24 @@ impl Steward {
         let mut sets = roster.changing_sites().map(|site| roster.set(heir(site), Stage::is_new));
         sets.try_for_each(|set| majority(roster, set, &has_all, "hold the edits from before the change"))
     }
+}
+
+/// Whether the old servers of a site that know of the overlap are sure to hold, between them, all that it saved before.
+fn has_told_all(cx: &Context, site: usize, knows: &dyn Fn(usize) -> bool) -> Result<bool, Awaited> {
+    let roster = &*cx.config.roster;
+    let elders = roster.set(site, Stage::is_old);
+    let most = |passes: &dyn Fn(usize) -> bool| majority(roster, elders.clone(), passes, LEARN);
+    if elders.clone().all(knows) {
+        return Ok(true);
+    }
+    if most(&|server| cx.reaches_witness(server)).is_ok() {
+        return most(&|server| cx.reaches_witness(server) && knows(server)).map(|()| true);
+    }
+    // Too few witnesses for the old set may be enough for a smaller one, and then nothing would wait for its silent servers.
+    if roster.set(site, Stage::is_new).count() < elders.clone().count() {
+        all_but(0, roster, roster.set(site, |stage| stage == Stage::Serving), knows, LEARN)?;
+    }
+    Ok(false)
 }
 
 /// Another site than this. A majority of it passes the test, if that is so anywhere.

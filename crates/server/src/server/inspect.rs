@@ -210,7 +210,7 @@ impl Server {
         (!missing.is_empty()).then(|| {
             format!(
                 "sync, exports and releases wait for {missing}, which may alone have saved edits: start their \
-                 machines, or run `loft machine drain` for each that is lost for good"
+                 machines, or run `loft machine write-off` for each that is lost for good"
             )
         })
     }

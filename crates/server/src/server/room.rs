@@ -9,11 +9,7 @@ use crate::shelf::Room;
 
 /// Whether most of some site are out of reach, or are not witnesses. No cut can come then.
 fn is_a_site_awaited(cx: &Context) -> bool {
-    let may_count = |server| match server == cx.config.me {
-        true => cx.is_witness,
-        false => cx.reaches(server) && cx.peers[server].is_witness,
-    };
-    cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, |it| may_count(it).into()) == 0)
+    cx.members.serving_sites.iter().any(|&site| cx.majority_at(site, |it| cx.reaches_witness(it).into()) == 0)
 }
 
 impl Server {

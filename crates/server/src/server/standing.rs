@@ -102,7 +102,7 @@ impl Server {
         let is_needed = cx.majority_at(cx.config.site(), |server| is_witness(server).into()) == 0;
         let silent =
             cx.names(cx.config.expected_peers().filter(|&peer| cx.config.is_near(peer) && !cx.reaches(peer)));
-        let or_replace = if self.hears_of_arbiter() { ", or replace it" } else { "" };
+        let or_replace = if self.hears_of_arbiter() { ", or replace it and write it off" } else { "" };
         (matches!(self.phase, Phase::OnProbation(_)) && is_needed && !silent.is_empty()).then(|| {
             format!(
                 "sync and settlement wait for {silent}, without which this server cannot tell that its disk lost \

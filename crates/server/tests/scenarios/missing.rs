@@ -1,6 +1,6 @@
 //! Servers that were given up, and come back with saved edits that no other has.
 
-use loft_roster::{Node, Request, Stage};
+use loft_roster::{Node, Request, Roster, Stage};
 use loft_wire::ToServer;
 
 use crate::cluster::{Cluster, SECOND, STEP_US};
@@ -9,12 +9,16 @@ use crate::copy::{create, define};
 const LOST: [usize; 2] = [7, 8];
 
 fn change(cluster: &mut Cluster, request: &Request) {
+    step(cluster, |roster| roster.begin(request).unwrap());
+}
+
+fn step(cluster: &mut Cluster, next_after: impl Fn(&Roster) -> Roster) {
     cluster.until("there is an arbiter", |it| it.status(0).arbiter.is_some_and(|it| !LOST.contains(&it)));
-    let next = cluster.server(0).roster().begin(request).unwrap();
+    let next = next_after(cluster.server(0).roster());
     let write = cluster.server(0).register().unwrap().replacing_roster(&next);
     let id = cluster.ask(0, vec![write]);
     cluster.outcome(id).unwrap();
-    request.add_servers.iter().for_each(|_| cluster.add(&next));
+    (cluster.nodes.len()..next.seats.len()).for_each(|_| cluster.add(&next));
     cluster.until("the change is over", |it| {
         let roster = it.server(0).register().unwrap().roster().unwrap();
         roster.version > next.version && !roster.is_changing()
@@ -39,10 +43,8 @@ fn give_up(cluster: &mut Cluster) {
 }
 
 fn write_off(cluster: &mut Cluster, servers: &[usize]) {
-    change(
-        cluster,
-        &Request { remove: servers.iter().map(|it| format!("s{it}")).collect(), ..Request::default() },
-    );
+    let names = Vec::from_iter(servers.iter().map(|it| format!("s{it}")));
+    step(cluster, |roster| roster.let_go(&names).unwrap());
 }
 
 fn assert_a_sync_has_the_edit(cluster: &mut Cluster, server: usize) {
@@ -73,7 +75,7 @@ fn a_sync_waits_for_an_edit_that_never_left_the_two() {
     readers.into_iter().for_each(|reader| cluster.send(reader, ToServer::Sync { id: 1 }));
     cluster.run(10 * SECOND);
     assert_eq!(readers.map(|it| cluster.copies[it].synced), [0; 3]);
-    assert!(cluster.status(0).awaits.unwrap().contains("loft machine drain"));
+    assert!(cluster.status(0).awaits.unwrap().contains("loft machine write-off"));
     cluster.cut.clear();
     cluster.until("all are answered", |it| {
         let answered = Vec::from_iter(readers.iter().map(|&at| &it.copies[at]).filter(|it| it.synced == 1));

@@ -101,7 +101,7 @@ fn rolled_back_unseen() -> (Cluster, usize) {
 #[test]
 fn a_restarted_server_advises_a_replacement_only_while_there_is_an_arbiter_to_make_it() {
     let (mut cluster, _) = rolled_back_unseen();
-    assert!(cluster.status(1).awaits.unwrap().ends_with("or replace it"));
+    assert!(cluster.status(1).awaits.unwrap().ends_with("or replace it and write it off"));
     (6..9).chain([4, 5]).for_each(|server| cluster.crash(server));
     cluster.run(10 * SECOND);
     assert!(cluster.status(1).awaits.unwrap().ends_with("start it, if need be on an empty folder"));
@@ -115,16 +115,58 @@ fn after_a_restart_sync_waits_for_the_server_that_may_have_what_this_one_lost() 
     assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
 }
 
-#[test]
-fn replacing_that_server_ends_the_wait_too() {
+/// The same, after a server of that site has been replaced.
+fn replaced_beside_a_rollback(server: usize) -> (Cluster, usize) {
     let (mut cluster, reader) = rolled_back_unseen();
-    let node = Node { name: "s9".into(), site: "0".into(), address: "s9".into() };
-    let request = Request { add_servers: vec![node], remove: vec!["s0".into()], ..Request::default() };
-    let next = cluster.server(3).roster().begin(&request).unwrap();
+    crate::members::begin(&mut cluster, &[0], &[server]);
+    cluster.until("the change is over", |it| !it.server(2).roster().seats[server].stage.is_old());
+    cluster.run(20 * SECOND);
+    assert_ne!(cluster.copies[reader].synced, 100, "a sync has ended without a saved edit");
+    (cluster, reader)
+}
+
+#[test]
+fn replacing_any_server_of_that_site_gives_up_no_saved_edit() {
+    for server in 0..3 {
+        let (mut cluster, reader) = replaced_beside_a_rollback(server);
+        cluster.start(0);
+        cluster.until("it has synced", |it| it.copies[reader].synced == 100);
+        assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+        cluster.until("it is retired", |it| it.server(3).roster().is_retired(server));
+    }
+}
+
+#[test]
+fn writing_off_the_replaced_server_ends_the_wait() {
+    let (mut cluster, reader) = replaced_beside_a_rollback(0);
+    let next = cluster.server(3).roster().let_go(&["s0".into()]).unwrap();
     let write = cluster.server(3).register().unwrap().replacing_roster(&next);
     cluster.ask(3, vec![write]);
-    cluster.add(&next);
     cluster.until("it has synced", |it| it.copies[reader].synced == 100);
+}
+
+#[test]
+fn a_site_does_not_shrink_to_witnesses_that_never_had_a_saved_edit() {
+    let mut cluster = Cluster::new(3, 5);
+    let (author, reader) = (cluster.open(0), cluster.open(5));
+    cluster.isolate(&[0, 1, 2]);
+    let snapshots = [1, 2].map(|server| (server, copy_of(cluster.nodes[server].dir.path())));
+    cluster.save(author, create("A", 1));
+    (0..3).for_each(|server| cluster.crash(server));
+    cluster.cut.clear();
+    for (server, snapshot) in &snapshots {
+        roll_back(&cluster, *server, snapshot);
+        cluster.start(*server);
+    }
+    cluster.run(10 * SECOND);
+    crate::members::begin(&mut cluster, &[], &[1, 2]);
+    cluster.send(reader, ToServer::Sync { id: 100 });
+    cluster.run(20 * SECOND);
+    assert_ne!(cluster.copies[reader].synced, 100, "a sync has ended without a saved edit");
+    cluster.start(0);
+    cluster.until("it has synced", |it| it.copies[reader].synced == 100);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+    cluster.until("they are retired", |it| it.server(5).roster().present().count() == 13);
 }
 
 #[test]

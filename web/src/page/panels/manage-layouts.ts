@@ -66,7 +66,10 @@ export function changeLayout({ id: layout, name: old, state }: Listed, done: () 
   const name = nameField(old);
   const archived = h("input", { type: "checkbox", checked: state === "archived", testid: "layout-archived" });
   const save = async () => {
-    const change = (op: string, more = {}) => postJson("../../directory", { op, layout, ...more });
+    const change = async (op: string, more = {}) => {
+      const { warning } = await postJson<{ warning?: string }>("../../directory", { op, layout, ...more });
+      if (warning) throw new Error(warning);
+    };
     if (name.value.trim() !== old) await change("rename_layout", { name: name.value.trim() });
     if (archived.checked !== (state === "archived"))
       await change(archived.checked ? "archive_layout" : "unarchive_layout");

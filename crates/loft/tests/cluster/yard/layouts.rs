@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::{api, assert_refused, copy, listed, run};
+use super::{api, assert_refused, command, copy, listed, run};
 use crate::harness::{Cluster, assert_converged, eventually, signal};
 
 #[test]
@@ -87,4 +87,23 @@ fn a_sister_starts_from_a_release_and_is_renamed_archived_and_deleted() {
     });
     assert_refused(file, "layout create sister", "a deleted layout");
     assert_eq!(listed(file, "name"), ["borealis"]);
+}
+
+#[test]
+fn a_layout_is_not_deleted_unasked_while_a_machine_may_still_be_saving_its_edits() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "2"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    let mut unaware = copy(file, "hull", "a");
+    unaware.save_box("A", 1);
+    signal(cluster.pid("a-2"), Signal::STOP);
+    let archiving = command(file, "layout archive hull").output().unwrap();
+    let said = String::from_utf8_lossy(&archiving.stderr);
+    assert!(archiving.status.code() == Some(3) && said.contains("a-2 did not confirm"), "{said}");
+    unaware.save_box("B", 2);
+    assert_refused(file, "layout delete hull --yes", "--write-off a-2");
+    run(file, "layout delete hull --yes --write-off a-2");
+    signal(cluster.pid("a-2"), Signal::CONT);
+    let aside = cluster.dir().join("a-2/layouts/written.off/hull/a-2/identity");
+    eventually("its folder is set aside", || aside.exists());
 }

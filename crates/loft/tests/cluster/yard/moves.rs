@@ -4,7 +4,7 @@ use loft_cluster::Located;
 use loft_roster::{Roster, Stage};
 
 use super::rest::wait_until_it_rests;
-use super::{api, command, copy, restart, run};
+use super::{api, assert_refused, command, copy, restart, run};
 use crate::harness::{Cluster, Copy, assert_converged, eventually};
 
 /// Somebody who goes on editing the layout `hull`.
@@ -66,13 +66,16 @@ fn two_dead_servers_of_one_site_are_replaced_and_retired_when_they_come_back() {
     editor.until_unsynced(&cluster, "both are replaced", |roster| names(roster, Stage::Missing) == dead);
     eventually("status says what to do", || {
         let output = command(file, "status --all").output().unwrap();
-        let cure = format!("loft machine drain {}", dead[1]);
+        let cure = format!("loft machine write-off {}", dead[1]);
         !output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&cure)
     });
 
     restart(&mut cluster, &dead[0]);
     editor.until_unsynced(&cluster, "one has handed over", |roster| roster.is_done_with(&dead[0]));
-    run(file, &format!("machine drain {}", dead[1]));
+    assert_refused(file, &format!("machine drain {}", dead[1]), "may alone have saved edits of hull");
+    assert_refused(file, &format!("machine write-off {}", dead[1]), "of hull, which this loses for good");
+    assert!(roster(&cluster).is_missing(&dead[1]));
+    run(file, &format!("machine write-off {} --yes", dead[1]));
     run(file, &format!("machine remove {}", dead[1]));
     run(file, "release create second --layout hull");
     editor.assert_nothing_lost(&cluster, "a", 0);
@@ -80,6 +83,15 @@ fn two_dead_servers_of_one_site_are_replaced_and_retired_when_they_come_back() {
 
 #[test]
 fn an_edit_that_only_a_dead_site_had_saved_comes_back_with_its_disk() {
+    lose_a_site_that_alone_has_an_edit(false);
+}
+
+#[test]
+fn draining_its_machine_does_not_give_that_edit_up() {
+    lose_a_site_that_alone_has_an_edit(true);
+}
+
+fn lose_a_site_that_alone_has_an_edit(is_drained: bool) {
     let mut cluster = Cluster::start(&["--servers", "1", "--machines", "3", "--allow-faults"]);
     let file = &cluster.path();
     run(file, "layout create hull");
@@ -95,6 +107,9 @@ fn an_edit_that_only_a_dead_site_had_saved_comes_back_with_its_disk() {
     drop(lonely);
     cluster.kill(&dead);
     cluster.cut(&[]);
+    if is_drained {
+        assert_refused(file, &format!("machine drain {dead}"), "may alone have saved edits");
+    }
     editor.until_unsynced(&cluster, "it is replaced", |roster| roster.is_missing(&dead));
     editor.copy.ask(serde_json::json!({"op": "sync", "timeout_ms": 2000}), "timeout");
     copy(file, "hull", "a").save_box("Later", 8);
@@ -141,8 +156,14 @@ fn a_resting_layout_is_rebuilt_and_rests_again() {
     wait_until_it_rests(file);
     assert_eq!(names(&roster(&cluster), Stage::Missing), dead);
     assert_eq!(copy(file, "hull", "a").get("A.x"), 1);
-    dead.iter().for_each(|machine| _ = run(file, &format!("machine drain {machine}")));
+    wait_until_it_rests(file);
+    assert_eq!(command(file, "status").output().unwrap().status.code(), Some(3));
+    dead.iter().for_each(|machine| _ = run(file, &format!("machine write-off {machine} --yes")));
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+
+    restart(&mut cluster, &dead[0]);
+    let aside = cluster.dir().join(format!("{0}/layouts/written.off/hull.{0}/identity", dead[0]));
+    eventually("its folder is set aside", || aside.exists());
 }
 
 #[test]

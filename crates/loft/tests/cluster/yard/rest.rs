@@ -82,6 +82,41 @@ fn a_layout_rests_again_after_a_drain_a_lost_disk_and_a_dead_machine() {
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
 }
 
+fn wait_until_all_is_well(file: &Path) {
+    eventually("all is well", || command(file, "status").output().unwrap().status.success());
+}
+
+#[test]
+fn a_resting_server_is_not_called_well_until_its_lost_folder_is_refilled() {
+    let cluster = Cluster::start(&["--sites", "1", "--machines", "3", "--rest-after", "1s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    copy(file, "hull", "a").save_box("A", 1);
+    for machine in ["a-1", "a-2", "a-3"] {
+        wait_until_it_rests(file);
+        let folder = cluster.dir().join(format!("{machine}/layouts/hull/{machine}"));
+        std::fs::rename(&folder, cluster.dir().join(format!("lost-{machine}"))).unwrap();
+        wait_until_all_is_well(file);
+        assert!(folder.exists(), "{machine} is called well with no folder");
+    }
+    assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}
+
+#[test]
+fn a_plain_status_speaks_for_a_resting_layout_that_shares_no_machine_with_the_first() {
+    let mut cluster =
+        Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "2", "--rest-after", "1s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    wait_until_it_rests(file);
+    wait_until_all_is_well(file);
+    cluster.kill("a-2");
+    let output = command(file, "status").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.code() == Some(4) && said.contains("hull: 0 of 1 nodes are well"), "{said}");
+    assert_eq!(cluster.status()["healthy"], false);
+}
+
 #[test]
 fn a_request_that_finds_a_server_in_its_last_moment_is_answered_by_the_next() {
     let cluster =
