@@ -6,7 +6,7 @@
 
 **The cause.** Consent was a boolean. The page compared only counts and kinds of question, and `--yes` compared nothing.
 
-**The fix.** Each answer has a `result`: a hash of every value before and after, the ties, and the questions. `yes=RESULT` gives the edit only while that is the same, or has merely lost all its questions. The editor always sends it, and checks each value that changes against its own copy. The command line prints it.
+**The fix.** Each answer has a `result`: a hash of every value before and after, the ties, and the questions. `yes=RESULT` gives the edit only while that is the same, or has merely lost all its questions. The editor always sends it. The command line prints it.
 
 **The test.** `consent_to_one_result_is_no_consent_to_another` in `crates/loft/tests/cluster/past/plans.rs`, and "a take-back that would no longer do what it showed is shown again" in `web/tests/take-back.test.ts`.
 

@@ -64,10 +64,10 @@ pub struct Traced {
 }
 
 impl Deed {
-    /// Whether a layout has the shape that it means, as it expects to find it.
+    /// Whether a layout has the shape that it means, and, if that is to go, as it expects to find it.
     pub fn can_be_done(&self, layout: &Layout) -> bool {
         let Some(shape) = self.shape_in(layout) else { return self.did == Did::Create };
-        self.before.iter().all(|(field, told)| {
+        self.before.iter().filter(|_| self.did == Did::Delete).all(|(field, told)| {
             shape.attributes().filter(|it| it.field().name() == field).any(|it| match it.value() {
                 Value::Number(number) => parse_mm(&told.to_string()) == Ok(number),
                 Value::Text(text) => *told == text,
