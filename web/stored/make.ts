@@ -3,6 +3,7 @@
  *
  * A release that changes a format adds a folder to crates/loft/tests/stored. It never rewrites an earlier one.
  * With `browser` after the folder, it writes only a browser's storage and its server's folder, as 0.1.0 and 0.2.0 can.
+ * With `teamwork`, it writes what 0.4.0 added, and what that program answered about it.
  */
 
 import assert from "node:assert/strict";
@@ -214,6 +215,48 @@ async function browserAlone(address: string): Promise<void> {
   await server.stop();
 }
 
+/** A freeze, comments, a branch, lost work, the activity and a stored copy. */
+async function teamwork(address: string): Promise<void> {
+  describeCluster("stored-sample", address);
+  const server = await serve("--dir", sample("data"), "--new");
+  for (const user of ["kari", "ola", "nils"]) loft(`user add ${user} --role editor --out ${user}.json`);
+  await workApart(1);
+  const kari = await open("kari");
+  await kari.save(...boxes("A", "B", "C", "D", "E", "F"), define("row", "F.y = E.y"));
+  await kari.end();
+  loft("freeze hull --cluster kari.json --where", 'id="D"');
+  loft("comment add --cluster kari.json --shape E", "Worn, @ola");
+  loft("branch create aft --cluster kari.json");
+  const steps = [set({ "E.y": 700 }), create("Spare", "box"), set({ "E.y": 900 }), { op: "sync" }];
+  const input = steps.map((it) => `${JSON.stringify(it)}\n`).join("");
+  execFileSync(LOFT, "client --site a --cluster kari.json --branch aft".split(" "), { input });
+  await useBrowser(address);
+
+  const laptop = await open("cluster", sample("client"));
+  await sleep(HISTORY_MS);
+  await laptop.go("offline");
+  await laptop.edit(create("Tank", "tank", { w: 800, h: 600 }), define("feed", "Tank.x = F.right + 200"));
+  await laptop.end();
+  rmSync(sample("client/lock"));
+
+  writeFileSync("problems.json", spawnSync(LOFT, ["problems", "--json"]).stdout);
+  loft("release create rev-A --cluster kari.json --accept-listed problems.json");
+  const questions = [
+    "export",
+    "release export rev-A",
+    "freezes --json",
+    "comment list --json",
+    "branch list --json",
+    "history Vessel1 --json",
+    "activity --json",
+  ];
+  const answers = Object.fromEntries(questions.map((it) => [it, loft(it)]));
+  writeFileSync(sample("answers.json"), `${JSON.stringify(answers, null, 1)}\n`);
+  loft("backup create", sample("main.loftbackup"));
+  await sleep(HISTORY_MS);
+  await server.stop();
+}
+
 async function everything(address: string): Promise<void> {
   await firstBackup(address);
   describeCluster("stored-sample", address);
@@ -271,7 +314,8 @@ async function main(): Promise<void> {
   const [work, address] = [temporaryFolder(), `127.0.0.1:${await freePort()}`];
   mkdirSync(samples);
   process.chdir(work);
-  await (process.argv[3] === "browser" ? browserAlone : everything)(address);
+  const kinds: Record<string, typeof everything> = { browser: browserAlone, teamwork };
+  await (kinds[process.argv[3]] ?? everything)(address);
   copyFileSync("cluster.json", sample("nodes.json"));
   rmSync(work, { recursive: true });
 }

@@ -9,7 +9,7 @@ import { Cluster } from "./harness/cluster";
 import { Tab } from "./harness/tab";
 
 /** Nils's tab, once it has saved his move. */
-async function delivered(t: TestContext, name: string): Promise<Tab> {
+async function delivered(t: TestContext, name: string, staysOffline = false): Promise<Tab> {
   const sample = join("../crates/loft/tests/stored", name);
   const [cluster, browser] = await Promise.all([Cluster.reopen(sample), launch()]);
   t.after(() => browser.close().finally(() => cluster.stop()));
@@ -22,6 +22,7 @@ async function delivered(t: TestContext, name: string): Promise<Tab> {
   const place = async () => (await colleague.export()).find((line) => line.shape === "C")?.y;
   assert.equal(await place(), 300);
   await nils.open(`${origin}/#secret=${cluster.command("token", "create", "nils").trim()}`);
+  if (staysOffline) await nils.setOnline(true);
   await nils.sync();
   await nils.has({ "C.y": 400 });
   assert.equal(await place(), 400);
@@ -30,6 +31,10 @@ async function delivered(t: TestContext, name: string): Promise<Tab> {
 
 test("a browser of 0.1.0 delivers its edits", async (t) => {
   await delivered(t, "0.1.0/tab");
+});
+
+test("a browser of 0.4.0 delivers its edits", async (t) => {
+  await delivered(t, "0.4.0", true);
 });
 
 for (const [release, sample] of Object.entries({ "0.2.0": "0.2.0/tab", "0.3.0": "0.3.0" }))

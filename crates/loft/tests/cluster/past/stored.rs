@@ -50,6 +50,9 @@ const SAMPLES: [Sample; 3] = [
     },
 ];
 
+/// It has `answers.json` in place of digests.
+const TEAMWORK: Sample = Sample { version: "0.4.0", state: "", export_with_unsaved: "", rev_b: "" };
+
 impl Sample {
     fn path(&self, name: &str) -> PathBuf {
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(self.version).join(name)
@@ -57,9 +60,8 @@ impl Sample {
 
     fn copy_folder(&self, name: &str, to: &Path) {
         fs::create_dir_all(to).unwrap();
-        for file in self.path(name).read_dir().unwrap().map(Result::unwrap) {
-            fs::write(to.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
-        }
+        let from = self.path(name).join(".");
+        assert!(std::process::Command::new("cp").arg("-r").arg(from).arg(to).status().unwrap().success());
     }
 
     fn cluster(&self) -> Cluster {
@@ -355,4 +357,44 @@ fn the_record_of_a_stored_folder_begins_with_the_first_work_that_is_lost_after_t
         edits.map(|edit| api.post("drafts", &edit)).iter().for_each(|draft| _ = api.post("edits", draft));
         assert_eq!(entries()[0]["lost"], json!({"Late.x": 1}), "{}", sample.version);
     }
+}
+
+/// Whether an answer says all that an earlier release's did. It may have further fields.
+fn says_all_of(old: &Value, new: &Value) -> bool {
+    match (old, new) {
+        (Value::Object(old), _) => old.iter().all(|(key, old)| says_all_of(old, &new[key])),
+        (Value::Array(old), Value::Array(new)) => {
+            old.len() == new.len() && old.iter().zip(new).all(|(old, new)| says_all_of(old, new))
+        }
+        _ => old == new,
+    }
+}
+
+#[test]
+fn stored_freezes_comments_branches_inboxes_and_activity_open_whole() {
+    let answers: serde_json::Map<_, _> =
+        serde_json::from_slice(&fs::read(TEAMWORK.path("answers.json")).unwrap()).unwrap();
+    let lines = |text: &str| Value::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
+    for cluster in [TEAMWORK.cluster(), TEAMWORK.new_cluster("--restore", "main.loftbackup")] {
+        eventually("the history is whole", || {
+            command(&cluster, "history Vessel1").output().unwrap().status.success()
+        });
+        for (question, old) in &answers {
+            let new = run(&cluster, question);
+            assert!(says_all_of(&lines(old.as_str().unwrap()), &lines(&new)), "{question}: {new}, not {old}");
+        }
+        run(&cluster, "token create kari --out kari.json");
+        assert!(output_of(offline(&cluster, "inbox --cluster kari.json")).contains("Bilge"));
+        run(&cluster, "branch publish aft");
+        assert_eq!(cluster.copy("a").sync().get("F.y"), 900);
+    }
+}
+
+#[test]
+fn a_client_folder_with_a_stored_copy_delivers_its_edits() {
+    let cluster = TEAMWORK.cluster();
+    let folder = beside(&cluster, "laptop");
+    TEAMWORK.copy_folder("client", &folder);
+    Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]).sync();
+    assert_eq!(cluster.copy("a").sync().get("Tank.x"), 1110);
 }
