@@ -300,3 +300,15 @@ fn a_stored_step_is_read() {
     assert_eq!(xs(live, ["A", "B", "N"]), [0, 8, 7]);
     assert_eq!([live.shape_count(), live.constraint_count(), live.check_count()], [3, 1, 1]);
 }
+
+#[test]
+fn a_value_that_no_longer_fits_is_left_out_alone() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"set","values":{"A.deck":"upper","B.deck":"upper","B.x":300,"A.x":5}}"#);
+    desk.step(r#"{"op":"set","values":{"C.y":1}}"#);
+    desk.colleague(r#"{"op":"set","values":{"A.deck":3}}"#);
+    desk.colleague(r#"{"op":"check","check":"k","rule":"A.deck <= 5"}"#);
+    assert!(matches!(&desk.questions()[..], [only] if only.contains("A.deck")), "{:?}", desk.questions());
+    desk.publish();
+    assert_eq!((desk.live.get("B.deck"), xs(&desk.live, ["A"])), (Some(Value::Text("upper".into())), [5]));
+}

@@ -1,7 +1,7 @@
 //! A scratch layout on which an edit is put together part by part, so that each part costs only what it changes.
 
 use loft_authoring::Authoring;
-use loft_layout::{Layout, Reason, Request, Writer};
+use loft_layout::{Layout, Reason, Refusal, Request, Value, Writer};
 
 use crate::{Doubt, Question};
 
@@ -12,6 +12,8 @@ pub struct Trial {
     pub layout: Layout,
     /// Its parts are no earlier than this.
     pub time_us: u64,
+    /// Who makes them.
+    pub writer: Writer,
     /// The parts that were made.
     pub requests: Vec<Request>,
     /// Why each other was not.
@@ -21,10 +23,11 @@ pub struct Trial {
 impl Trial {
     /// Its edits are no earlier than a time.
     pub fn on(layout: &Layout, time_us: u64) -> Self {
-        Self { layout: layout.clone(), time_us, requests: Vec::new(), questions: Vec::new() }
+        let (requests, questions) = Default::default();
+        Self { layout: layout.clone(), time_us, writer: Self::writer(), requests, questions }
     }
 
-    /// The writer of every trial's parts.
+    /// The writer that a trial starts with.
     pub fn writer() -> Writer {
         Writer::from_random(1)
     }
@@ -39,17 +42,43 @@ impl Trial {
         if parts.is_empty() {
             return;
         }
-        match self.layout.author(Self::writer(), self.time_us, &Request::Batch(parts.concat())) {
-            Ok(_) => self.requests.extend(parts.concat()),
-            Err(refusal) if parts.len() == 1 => {
-                let is_frozen = refusal.reason == Reason::Frozen || refusal.freeze.is_some();
-                let doubt = if is_frozen { Doubt::Frozen } else { Doubt::Misfit };
-                let shape =
-                    if let [Request::Delete { shape }] = parts[0] { Some(shape.clone()) } else { None };
-                self.questions
-                    .push(Question { shape, ..Question::new(doubt, format!("left out: {refusal}")) });
-            }
-            Err(_) => parts.chunks(parts.len().div_ceil(8)).for_each(|some| self.make_parts(some)),
+        let Err(refusal) = self.layout.author(self.writer, self.time_us, &Request::Batch(parts.concat()))
+        else {
+            return self.requests.extend(parts.concat());
+        };
+        match parts {
+            [[Request::Set { values }]] if values.len() > 1 => self.set_what_fits(values),
+            [[Request::Delete { shape }]] => self.leave_out(&refusal, Some(shape.clone())),
+            [_] => self.leave_out(&refusal, None),
+            _ => parts.chunks(parts.len().div_ceil(8)).for_each(|some| self.make_parts(some)),
         }
+    }
+
+    /// The values that fit stay in one `set`, since that decides which of them wins.
+    fn set_what_fits(&mut self, values: &[(String, Value)]) {
+        let fitting = self.sift(values);
+        // If each fits, they are too much together. The first is the strongest, so it comes last.
+        let most = if fitting.len() < values.len() { values.len() } else { values.len().div_ceil(2) };
+        for values in fitting.chunks(most).rev() {
+            self.make(&[Request::Set { values: values.into() }]);
+        }
+    }
+
+    /// Those that are not refused for themselves.
+    fn sift(&mut self, values: &[(String, Value)]) -> Vec<(String, Value)> {
+        match self.layout.rehearse(self.writer, self.time_us, &Request::Set { values: values.into() }) {
+            Ok(_) => values.into(),
+            Err(refusal) if values.len() == 1 => {
+                self.leave_out(&refusal, None);
+                Vec::new()
+            }
+            Err(_) => values.chunks(values.len().div_ceil(8)).flat_map(|some| self.sift(some)).collect(),
+        }
+    }
+
+    fn leave_out(&mut self, refusal: &Refusal, shape: Option<String>) {
+        let is_frozen = refusal.reason == Reason::Frozen || refusal.freeze.is_some();
+        let doubt = if is_frozen { Doubt::Frozen } else { Doubt::Misfit };
+        self.questions.push(Question { shape, ..Question::new(doubt, format!("left out: {refusal}")) });
     }
 }
