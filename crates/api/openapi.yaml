@@ -387,8 +387,10 @@ paths:
     delete:
       operationId: discardBranch
       summary: Throw a branch away. For editors
+      description: The answer is 409 if it was published meanwhile. Only `sync` makes that sure of other sites.
       parameters:
         - $ref: "#/components/parameters/branchName"
+        - { name: abandoned, in: query, description: "Remove a branch of edits that are set aside, whose copy is gone for good.", schema: { type: boolean } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -402,7 +404,7 @@ paths:
       description: It can be repeated at any server. Once the branch is published, the outcome is `repeated`.
       parameters:
         - $ref: "#/components/parameters/branchName"
-        - { name: version, in: query, description: The answer is 409 if the branch's is no longer this., schema: { type: string } }
+        - { name: version, in: query, description: "The answer is 409 if the branch has another, or was published with another.", schema: { type: string } }
         - $ref: "#/components/parameters/confirmed"
         - $ref: "#/components/parameters/listed"
         - $ref: "#/components/parameters/after"

@@ -90,3 +90,106 @@ scenario("work on a branch is undone, lasts offline, and is discarded", { layout
   await ann.wasTold(/has been discarded/);
   await ann.has({ "B.x": 580, "C.x": 450 });
 });
+
+async function join(tab: Tab): Promise<void> {
+  await tab.choose("branches");
+  await tab.the("branch-open").click();
+  await tab.says("branch-bar", /Not live/);
+}
+
+scenario(
+  "a value that is being typed on a branch stays out of the live layout",
+  { layout },
+  async (scene) => {
+    const { ann, cluster } = scene;
+    await start(ann, "aft");
+    await ann.move("C", [100, 0]);
+    await ann.sync();
+    await ann.the("attr-y").fill("999");
+    cluster.command("branch", "publish", "aft");
+    await ann.wasTold(/has been published/);
+    await ann.press("Enter");
+    await ann.says("problem", /begun before this tab left the branch/);
+    await ann.has({ "C.x": 550, "C.y": 400 });
+    await ann.enter("attr-y", "450");
+    await ann.has({ "C.y": 450 });
+  },
+);
+
+scenario("what is about the live layout is not done on a branch", { layout }, async ({ ann }) => {
+  await ann.move("C", [100, 0]);
+  await ann.the("who-moved").click();
+  await becomes(() => ann.the("take-back").count(), 2);
+  await ann.the("take-back").first().click();
+  await ann.says("plan", /changes 1 shape/);
+  await start(ann, "aft");
+  await ann.the("plan").waitFor({ state: "hidden" });
+  await ann.select("C");
+  await ann.says("activity", /live layout’s changes/);
+  await ann.choose("releases");
+  await ann.says("release-on-branch", /You are on a branch/);
+  assert.equal(await ann.the("release-make").count(), 0);
+});
+
+scenario("colleagues on a branch hear of a loss, and undo only their own work", { layout }, async (scene) => {
+  const { ann, bob } = scene;
+  await start(ann, "aft");
+  await join(bob);
+  await ann.setOnline(false);
+  await ann.move("A", [100, 0]);
+  await bob.move("A", [-100, 0]);
+  await ann.setOnline(true);
+  await ann.wasTold(/your work on A is lost/);
+  await ann.has({ "A.x": 350 });
+
+  await ann.move("C", [100, 100]);
+  await bob.has({ "C.x": 550 });
+  await bob.select("C");
+  await bob.enter("attr-x", "700");
+  await ann.has({ "C.x": 700 });
+  await ann.undo();
+  await bob.has({ "C.x": 700, "C.y": 400 });
+});
+
+scenario("a new branch lacks the comments of an older one with its name", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  await start(ann, "aft");
+  await ann.the("branch-comments").click();
+  await ann.enter("comment-text", "Approved");
+  await ann.says("branch-comments", /\(1\)/);
+  await ann.sync();
+  cluster.command("branch", "discard", "aft");
+  await ann.wasTold(/has been discarded/);
+  await start(ann, "aft");
+  await ann.says("branch-comments", /^Comments$/);
+});
+
+scenario("publishing does no more than the review showed", { layout }, async ({ ann, bob }) => {
+  await start(ann, "aft");
+  await ann.move("A", [50, 0]);
+  await ann.the("branch-review").click();
+  await ann.says("review", /changes 2 shapes.*no new problem/s);
+  await bob.constrain("right-of", "B", "C");
+  await bob.sync();
+  await ann.the("review-publish").click();
+  await ann.says("review", /Look again.*changes 3 shapes/s);
+  assert.deepEqual(await bob.values("A.x"), [450]);
+});
+
+scenario("a tie that is turned or changed on a branch clashes with work on it", { layout }, async (scene) => {
+  const { ann, bob } = scene;
+  await start(ann, "aft");
+  await ann.select("A", "B");
+  await ann.the("clockwise").click();
+  await ann.says("branch-bar", /1 step/);
+  await bob.select("B");
+  await bob.enter("constraint-gap", "70");
+  await bob.sync();
+  await ann.sync();
+  await ann.the("branch-review").click();
+  await ann.says("review", /has since been changed, and would be removed.*Publish anyway/s);
+  await bob.the("constraint-remove").click();
+  await bob.sync();
+  await ann.the("review-publish").click();
+  await ann.says("review", /Look again.*has since been removed, and would be made/s);
+});

@@ -38,7 +38,9 @@ pub async fn draft(
         let permit = live.permit(&call.user);
         if let Some(branch) = branch {
             call.user.require(loft_access::Role::Editor)?;
-            let step = move |layout: &mut _| Ok((crate::branches::step(layout, &branch, &request)?, ()));
+            let now_us = live.time_us().await?;
+            let step =
+                move |layout: &mut _| Ok((crate::branches::step(layout, &branch, now_us, &request)?, ()));
             return Ok(live.draft_with(call.user.author, step).await?.0);
         }
         let request = match loft_authoring::needs_signing(&request) {

@@ -20,6 +20,7 @@ mod oversight;
 mod plans;
 mod previews;
 mod problem;
+mod publishing;
 mod reads;
 mod routes;
 mod writers;

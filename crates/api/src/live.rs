@@ -153,6 +153,11 @@ impl Live {
         .await?
     }
 
+    /// The time that an edit would have now.
+    pub(crate) async fn time_us(&self) -> Result<u64, Problem> {
+        self.visit(|_, moment| moment.time_us).await
+    }
+
     pub(crate) fn permit(&self, user: &User) -> loft_wire::Permit {
         user.permit(self.host.level())
     }

@@ -8,7 +8,7 @@ use loft_cluster::ClusterFile;
 
 use crate::draft::Seal;
 use crate::oversight::{Users, oversee};
-use crate::{Live, branches, comments, edits, files, freezes, inbox, reads};
+use crate::{Live, branches, comments, edits, files, freezes, inbox, publishing, reads};
 
 /// It names no address or layout, so it is the same for every cluster, and no secret.
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -44,9 +44,9 @@ pub fn router(live: Live, cluster: &ClusterFile, others: Router) -> Router {
         .route("/layouts/{layout}/branches", get(branches::list))
         .route(
             "/layouts/{layout}/branches/{name}",
-            get(branches::compare).put(branches::create).delete(branches::discard),
+            get(publishing::compare).put(branches::create).delete(branches::discard),
         )
-        .route("/layouts/{layout}/branches/{name}/publish", post(branches::publish))
+        .route("/layouts/{layout}/branches/{name}/publish", post(publishing::publish))
         .route("/layouts/{layout}/export", get(files::export))
         .route("/layouts/{layout}/snapshot", get(files::snapshot))
         .route("/layouts/{layout}/import", post(files::import))

@@ -1,34 +1,39 @@
 //! Laying steps on a layout, with the ids that their shapes have there. What no longer fits is left out, with a question.
 
+use std::collections::BTreeSet;
+
 use loft_authoring::{Fit, Refitter};
 use loft_difference::{Doubt, Question, Trial, attribute_of, in_words, removal_of};
-use loft_layout::{Hold, Layout, Piece, Request, attribute_name};
+use loft_layout::{Hold, Id, Layout, Piece, Request, Writer, attribute_name};
 
-use crate::step::{Part, Step, Write, find};
+use crate::seen::Stamp;
+use crate::step::{Part, Write, find, line_of, lines_of};
 
 /// A view's edits are dated this far ahead, so that they outrank the live edits which it merges later.
 pub(crate) const AHEAD_US: u64 = 3 << 50;
 /// That leaves steps room until the year 2130.
 pub(crate) const MAX_TIME_US: u64 = 9 << 49;
 
-pub(crate) fn lay_all<'a>(live: &Layout, steps: impl IntoIterator<Item = &'a Step>) -> Trial {
-    let mut trial = Trial::on(live, 0);
-    for step in steps {
-        step.parts.iter().for_each(|part| lay(&mut trial, step.time_us, part));
-    }
-    trial
+/// The writer that a view's steps have in every view. It is none of the live layout's.
+pub(crate) fn writer_in_views(writer: u64) -> Writer {
+    Writer::from_random(!writer)
 }
 
-pub(crate) fn lay(trial: &mut Trial, time_us: u64, part: &Part) {
+/// What laying finds, besides its questions.
+#[derive(Default)]
+pub(crate) struct Notes {
+    /// Each piece whose id was taken, and the id that it has.
+    pub renamed: Vec<(Piece, String)>,
+    /// The ties that were to be removed, and were gone.
+    pub gone: Vec<Piece>,
+}
+
+pub(crate) fn lay(trial: &mut Trial, Stamp { time_us, writer }: Stamp, part: &Part, notes: &mut Notes) {
     let Trial { layout, questions, .. } = trial;
     let requests = match part {
-        Part::Create(pieces) => creations(layout, pieces, questions),
-        Part::Tie(pieces) => ties(layout, pieces, questions),
-        Part::Untie(pieces) => {
-            let mut fitter = Refitter::new(layout);
-            let found = pieces.iter().filter_map(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id)));
-            found.filter_map(|id| removal_of(layout, id)).collect()
-        }
+        Part::Create(pieces) => creations(layout, pieces, questions, &mut notes.renamed),
+        Part::Tie(pieces) => ties(layout, pieces, questions, &mut notes.renamed),
+        Part::Untie(pieces) => removals(layout, pieces, &mut notes.gone),
         Part::Delete(shapes) => {
             let found = shapes.iter().filter_map(|(shape, _)| find(layout, shape.1));
             found.map(|it| Request::Delete { shape: it.name().into() }).collect()
@@ -40,7 +45,7 @@ pub(crate) fn lay(trial: &mut Trial, time_us: u64, part: &Part) {
             Vec::new()
         }
     };
-    trial.time_us = time_us + AHEAD_US;
+    (trial.time_us, trial.writer) = (time_us.min(MAX_TIME_US) + AHEAD_US, writer_in_views(writer));
     trial.make(&requests);
 }
 
@@ -48,31 +53,75 @@ fn misfit(message: String) -> Question {
     Question::new(Doubt::Misfit, message)
 }
 
-fn creations(layout: &Layout, pieces: &[Piece], questions: &mut Vec<Question>) -> Vec<Request> {
+fn creations(
+    layout: &Layout,
+    pieces: &[Piece],
+    questions: &mut Vec<Question>,
+    renamed: &mut Vec<(Piece, String)>,
+) -> Vec<Request> {
     let (mut fitter, mut requests) = (Refitter::new(layout), Vec::new());
     for piece in pieces.iter().filter(|it| matches!(it.request(), Request::Create { .. })) {
         if piece.shapes().iter().all(|it| fitter.shape(it.1).is_none()) {
+            let known = fitter.renamed().len();
             requests.extend(fitter.remake(piece));
+            if let Some([old, new]) = fitter.renamed().get(known) {
+                questions.push(misfit(format!("{old} comes as {new}, since another shape has its id")));
+                renamed.push((piece.clone(), new.clone()));
+            }
         }
     }
-    let renamed =
-        |[old, new]: &[String; 2]| misfit(format!("{old} comes as {new}, since another shape has its id"));
-    questions.extend(fitter.renamed().iter().map(renamed));
     requests
 }
 
-fn ties(layout: &Layout, pieces: &[Piece], questions: &mut Vec<Question>) -> Vec<Request> {
+fn ties(
+    layout: &Layout,
+    pieces: &[Piece],
+    questions: &mut Vec<Question>,
+    renamed: &mut Vec<(Piece, String)>,
+) -> Vec<Request> {
     let (mut fitter, mut requests) = (Refitter::new(layout), Vec::new());
     for piece in pieces {
         let Some((id, text)) = piece.request().stated() else { continue };
         match fitter.tie(piece) {
             Fit::There => {}
-            Fit::Now(request) => requests.push(request),
+            Fit::Now(request) => {
+                renamed
+                    .extend(request.stated().filter(|it| it.0 != id).map(|it| (piece.clone(), it.0.into())));
+                requests.push(request)
+            }
             Fit::Later(_) => questions
                 .push(misfit(format!("left out: {id}, `{text:.120}`, names a shape that has been deleted"))),
         }
     }
     requests
+}
+
+fn removals(layout: &Layout, pieces: &[Piece], gone: &mut Vec<Piece>) -> Vec<Request> {
+    let (mut fitter, mut ties) = (Refitter::new(layout), Vec::new());
+    let changed = pieces
+        .iter()
+        .filter(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id)).map(|id| ties.push(id)).is_none());
+    for piece in Vec::from_iter(changed) {
+        match successor(layout, piece).filter(|id| !ties.contains(id)) {
+            Some(id) => ties.push(id),
+            None => gone.push(piece.clone()),
+        }
+    }
+    ties.into_iter().filter_map(|id| removal_of(layout, id)).collect()
+}
+
+/// The tie that has another's id and shapes, and says something else by now, as when its gap has been changed.
+fn successor(layout: &Layout, tie: &Piece) -> Option<Id> {
+    let (id, lines): (_, BTreeSet<_>) = match tie.request() {
+        Request::Define { constraint, .. } => {
+            layout.constraint(constraint).map(|it| (it.id(), it.shapes().map(line_of).collect()))?
+        }
+        Request::Check { check, .. } => {
+            layout.check(check).map(|it| (it.id(), it.shapes().map(line_of).collect()))?
+        }
+        _ => return None,
+    };
+    (lines == lines_of(tie)).then_some(id)
 }
 
 fn set(layout: &Layout, writes: &[Write], questions: &mut Vec<Question>) -> Option<Request> {

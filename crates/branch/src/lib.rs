@@ -4,13 +4,24 @@
 //! that it took to do so are the edit that publishes the branch, so what is published is what was seen.
 
 mod compare;
+mod ending;
+mod granted;
+mod identity;
 mod lay;
+mod mishap;
 mod note;
+mod outset;
 mod posts;
+mod seen;
 mod shelve;
+mod stack;
 mod step;
+mod undo;
 mod view;
 
 pub use compare::Comparison;
-pub use posts::{Branch, Ending, SET_ASIDE_PREFIX, check_name};
+pub use ending::Ending;
+pub use identity::{Identity, Mark, check_name};
+pub use mishap::{Mishap, What, Work};
+pub use posts::{Branch, SET_ASIDE_PREFIX, name_to_repost};
 pub use view::View;

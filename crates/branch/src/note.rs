@@ -39,7 +39,7 @@ impl<'a> Asked<'a> {
             }
             Request::Origin { shape, origin } => _ = self.origins.insert(shape, *origin),
             Request::Gesture(gesture) => self.gesture = Some(*gesture),
-            Request::Shift | Request::Incidental | Request::TakeBack { .. } | Request::Close { .. } => {}
+            Request::Shift | Request::Incidental | Request::Close { .. } => {}
             _ => {
                 let message = "a branch takes only changes to shapes, constraints and checks: do this in the live layout";
                 return Err(Refusal::new(Reason::Forbidden, message));
@@ -97,7 +97,8 @@ fn writes_of(shown: &mut Layout, live: &Layout, request: &Request) -> Vec<Write>
         let is_free = attr.map_or_else(|| !found.is_frozen(), |attr| holds.on(attr) == Hold::Free);
         (is_free && seen.insert((found.slot(), field.clone()))).then(|| {
             let shape = Shape::of(found);
-            Write { replaced: find(live, shape.1).map(|it| value_of(it, &field)), shape, field, value }
+            let replaced = Some(value_of(find(live, shape.1).unwrap_or(found), &field));
+            Write { replaced, shape, field, value }
         })
     };
     authored.edit.ops.into_iter().rev().filter_map(write).collect()

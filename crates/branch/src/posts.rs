@@ -2,85 +2,132 @@
 //!
 //! | under `branches/NAME/` | is |
 //! |---|---|
-//! | `head` | its note |
-//! | `steps/TIME-WRITER` | a step. They are laid in order of name |
-//! | `ended` | how the last branch of that name ended |
+//! | `head` | its note. The post's identity gives the branch its [`Mark`] |
+//! | `head-MARK` | the same, once it has had to be posted again |
+//! | `steps/TIME-WRITER-MARK` | a step. They are laid in order of name |
+//! | `undos/TIME-WRITER-TIME-MARK` | an undo that has removed the step with the second time. It is a step if that was published meanwhile |
+//! | `published-MARK`, `discarded-MARK`, `ended` | its [endings](crate::Ending) |
 //!
 //! A branch is open while it has a head or a step. Ending it removes those that its author has seen. So a step that comes
 //! later, as from a laptop that was offline, opens the branch again, and is neither lost nor published unseen.
+//!
+//! Of the open branches with one name, that with the earliest head **holds** the name, and any step without a mark.
+
+use std::collections::BTreeSet;
 
 use loft_layout::{Id, Layout, PostView, Reason, Refusal, Request};
+
+use crate::seen::Stamp;
+use crate::{Identity, Mark, check_name};
 
 /// How the name of a branch begins that only shows edits which are set aside.
 pub const SET_ASIDE_PREFIX: &str = "set-aside-";
 const FOLDER: &str = "branches/";
-const MAX_NAME_CHARS: usize = 64;
 const MAX_NOTE_BYTES: usize = 2_000;
 
 /// A branch of a layout, open or not.
 #[derive(Clone, Copy)]
 pub struct Branch<'a> {
     pub(crate) layout: &'a Layout,
-    name: &'a str,
+    given: &'a str,
+    pub(crate) mark: Mark,
+    holds_name: bool,
 }
 
-/// What has become of a branch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// It is in the live layout.
-    Published,
-    /// It has been thrown away.
-    Discarded,
+/// The name under which to make a post again that could not be saved. A head keeps its branch's mark.
+pub fn name_to_repost(id: Id, name: &str) -> String {
+    let is_head = name.starts_with(FOLDER) && name.ends_with("/head");
+    if is_head { format!("{name}-{}", Mark::of(id)) } else { name.into() }
 }
 
-impl Ending {
-    /// The word used for it in JSON.
-    pub fn as_str(self) -> &'static str {
-        ["published", "discarded"][self as usize]
-    }
+/// The parts of the last piece of a post's name.
+fn words_in(name: &str) -> impl Iterator<Item = &str> {
+    name.rsplit('/').next().unwrap_or(name).split('-')
 }
 
-/// Says why a text cannot be a branch's name, if it cannot.
-pub fn check_name(name: &str) -> Result<(), Refusal> {
-    let is_plain = name.chars().all(|it| !it.is_control() && it != '/') && name.trim() == name;
-    if is_plain && name.starts_with(char::is_alphanumeric) && name.chars().count() <= MAX_NAME_CHARS {
-        return Ok(());
-    }
-    Err(Refusal::malformed(format!(
-        "a branch's name starts with a letter or a digit, and has at most {MAX_NAME_CHARS} characters, no slash and no space at its end"
-    )))
+pub(crate) fn stamp_in(name: &str) -> Stamp {
+    let mut numbers = words_in(name).map(|it| u64::from_str_radix(it, 16).unwrap_or(0));
+    Stamp { time_us: numbers.next().unwrap_or(0), writer: numbers.next().unwrap_or(0) }
+}
+
+pub(crate) fn mark_in(post: PostView) -> Option<Mark> {
+    words_in(post.name).last().and_then(Mark::parse)
+}
+
+pub(crate) fn mark_of_head(head: PostView) -> Mark {
+    mark_in(head).unwrap_or_else(|| Mark::of(head.id))
 }
 
 impl<'a> Branch<'a> {
-    /// The branch with a name.
+    /// The branch that a name means: the one that holds it, or else the last to have ended.
     pub fn of(layout: &'a Layout, name: &'a str) -> Self {
-        Self { layout, name }
+        let marked = Mark::split(name).map(|(given, mark)| Self::marked(layout, given, mark));
+        marked.filter(|it| it.is_open() || it.has_ending()).unwrap_or_else(|| {
+            let any = Self::any(layout, name);
+            let mark = any.holder().or_else(|| any.last_to_end()).unwrap_or_default();
+            Self::marked(layout, name, mark)
+        })
     }
 
-    /// The same, if it is open.
+    /// The branch with an identity.
+    pub fn with(layout: &'a Layout, identity: &'a Identity) -> Self {
+        Self::marked(layout, &identity.name, identity.mark)
+    }
+
+    fn marked(layout: &'a Layout, given: &'a str, mark: Mark) -> Self {
+        Self { layout, given, mark, holds_name: Self::any(layout, given).holder() == Some(mark) }
+    }
+
+    /// For reading the posts of all the branches with a name.
+    fn any(layout: &'a Layout, given: &'a str) -> Self {
+        Self { layout, given, mark: Mark::default(), holds_name: false }
+    }
+
+    /// The branch that a name means, if it is open.
     pub fn open(layout: &'a Layout, name: &'a str) -> Result<Self, Refusal> {
-        check_name(name)?;
-        let branch = Self::of(layout, name);
-        let message = match branch.ending() {
-            _ if branch.is_open() => return Ok(branch),
-            Some((ending, _)) => format!("the branch {name} has been {}", ending.as_str()),
-            None => format!("there is no branch {name}"),
+        check_name(name).and_then(|()| Self::of(layout, name).if_open())
+    }
+
+    /// Itself, or what has become of it.
+    pub fn if_open(self) -> Result<Self, Refusal> {
+        if self.is_open() {
+            return Ok(self);
+        }
+        let message = match self.ending() {
+            Some(ending) => format!("the branch {} has been {ending}", self.given),
+            None => format!("there is no branch {}", self.given),
         };
         Err(Refusal::new(Reason::Unknown, message))
     }
 
     /// The open ones, in order of name.
     pub fn all(layout: &'a Layout) -> impl Iterator<Item = Self> {
-        let names =
-            layout.posts_under(FOLDER).filter_map(|it| Some(it.name[FOLDER.len()..].split_once('/')?.0));
-        std::collections::BTreeSet::from_iter(names)
-            .into_iter()
-            .filter_map(|name| Self::open(layout, name).ok())
+        Self::all_named(layout, "").filter(|it| !it.is_delivered())
     }
 
-    /// Its name.
-    pub fn name(&self) -> &'a str {
-        self.name
+    /// Those whose names start with a prefix, even if they only show edits that have been [delivered](Self::is_delivered).
+    pub fn all_named(layout: &'a Layout, prefix: &str) -> impl Iterator<Item = Self> + use<'a> {
+        let names = layout
+            .posts_under(&format!("{FOLDER}{prefix}"))
+            .filter_map(|it| Some(it.name[FOLDER.len()..].split_once('/')?.0));
+        BTreeSet::from_iter(names).into_iter().filter(|it| check_name(it).is_ok()).flat_map(|given| {
+            let any = Self::any(layout, given);
+            let (holder, steps) = (any.holder(), any.marks_of_steps().flatten());
+            let marks = BTreeSet::from_iter(any.posts("head").map(mark_of_head).chain(steps));
+            let others = marks.into_iter().filter(move |&it| Some(it) != holder);
+            holder.into_iter().chain(others).map(|mark| Self::marked(layout, given, mark))
+        })
+    }
+
+    /// The name that means it now. That has its mark, if the given one means another.
+    pub fn name(&self) -> String {
+        let is_meant = Self::of(self.layout, self.given).mark == self.mark;
+        if is_meant { self.given.into() } else { self.identity().to_string() }
+    }
+
+    /// What finds it later.
+    pub fn identity(&self) -> Identity {
+        Identity { name: self.given.into(), mark: self.mark }
     }
 
     /// The live layout.
@@ -99,10 +146,10 @@ impl<'a> Branch<'a> {
         self.head().is_some() || self.steps().next().is_some()
     }
 
-    /// Refuses one that shows edits which are set aside. Their copy sends those and then discards it, so to publish it would
-    /// make them twice, and a step that was added to it would be lost.
+    /// Refuses one that shows edits which are set aside. Their copy sends those and then ends it, so to publish it would
+    /// make them twice, a step that was added to it would be lost, and to discard it would not stop them.
     pub(crate) fn check_changeable(&self) -> Result<(), Refusal> {
-        if !self.name.starts_with(SET_ASIDE_PREFIX) {
+        if !self.given.starts_with(SET_ASIDE_PREFIX) {
             return Ok(());
         }
         let message = format!(
@@ -121,30 +168,26 @@ impl<'a> Branch<'a> {
         self.steps().count()
     }
 
+    /// The identity of the post that started it, while that is there.
+    pub fn start(&self) -> Option<Id> {
+        self.head().map(|it| it.id)
+    }
+
     /// The identities of its earliest and its latest post, which say who made those, and when.
     pub fn span(&self) -> Option<[Id; 2]> {
         let ids = || self.head().into_iter().chain(self.steps()).map(|it| it.id);
         Some([ids().min()?, ids().max()?])
     }
 
-    /// How it last ended, and the identity of that. Each ending has another.
-    pub fn ending(&self) -> Option<(Ending, Id)> {
-        let post = self.layout.post(&self.path("ended"))?;
-        Some((
-            if post.body == Ending::Published.as_str() { Ending::Published } else { Ending::Discarded },
-            post.id,
-        ))
-    }
-
-    /// The request that opens it.
+    /// The request that starts a new branch with its name.
     pub fn create(&self, note: &str) -> Result<Request, Refusal> {
         self.check_changeable().and_then(|()| self.begin(note))
     }
 
     pub(crate) fn begin(&self, note: &str) -> Result<Request, Refusal> {
-        check_name(self.name)?;
-        if self.is_open() {
-            return Err(Refusal::new(Reason::Duplicate, format!("there is a branch {} already", self.name)));
+        check_name(self.given)?;
+        if self.holder().is_some() {
+            return Err(Refusal::new(Reason::Duplicate, format!("there is a branch {} already", self.given)));
         }
         if note.len() > MAX_NOTE_BYTES {
             return Err(Refusal::new(
@@ -155,30 +198,69 @@ impl<'a> Branch<'a> {
         Ok(Request::Post { name: self.path("head"), body: note.into() })
     }
 
-    /// The request that throws it away.
-    pub fn discard(&self) -> Request {
-        Request::Batch(self.end(Ending::Discarded))
-    }
-
-    pub(crate) fn end(&self, ending: Ending) -> Vec<Request> {
-        let posts =
-            self.head().into_iter().chain(self.steps()).map(|it| Request::Unpost { name: it.name.into() });
-        posts.chain([Request::Post { name: self.path("ended"), body: ending.as_str().into() }]).collect()
+    /// The requests that take away its head and its steps. That ends every post named `head`, so namesakes' are made again.
+    pub(crate) fn removal(&self) -> Vec<Request> {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.posts("head").partition(|&it| mark_of_head(it) == self.mark);
+        let others = others.into_iter().filter(|other| own.iter().any(|it| it.name == other.name));
+        let kept =
+            others.map(|it| Request::Post { name: name_to_repost(it.id, it.name), body: it.body.into() });
+        let posts = own.iter().copied().chain(self.own_posts("steps/")).chain(self.own_posts("undos/"));
+        posts.map(|it| Request::Unpost { name: it.name.into() }).chain(kept).collect()
     }
 
     pub(crate) fn steps(&self) -> impl Iterator<Item = PostView<'a>> + use<'a> {
-        self.layout.posts_under(&self.path("steps/"))
+        let undos = self.late_undos().filter(|&it| mark_in(it) == Some(self.mark));
+        let mut steps = Vec::from_iter(self.own_posts("steps/").chain(undos));
+        steps.sort_by_key(|it| it.name.rsplit('/').next());
+        steps.into_iter()
     }
 
-    pub(crate) fn step_name(&self, time_us: u64, writer: u64) -> String {
-        self.path(&format!("steps/{time_us:014x}-{writer:012x}"))
+    /// Those that came too late, with its namesakes'.
+    fn late_undos(&self) -> impl Iterator<Item = PostView<'a>> + use<'a> {
+        let any = *self;
+        self.posts("undos/").filter(move |&post| {
+            let time_us = words_in(post.name).nth(2).and_then(|it| u64::from_str_radix(it, 16).ok());
+            let undone = time_us.map(|time_us| Stamp { time_us, ..stamp_in(post.name) });
+            mark_in(post).zip(undone).is_some_and(|(mark, undone)| Self { mark, ..any }.has_published(undone))
+        })
+    }
+
+    /// The mark of each of its steps, and of its namesakes'.
+    fn marks_of_steps(&self) -> impl Iterator<Item = Option<Mark>> + use<'a> {
+        self.posts("steps/").chain(self.late_undos()).map(mark_in)
+    }
+
+    fn own_posts(&self, prefix: &str) -> impl Iterator<Item = PostView<'a>> + use<'a> {
+        let Self { mark, holds_name, .. } = *self;
+        let all = self.layout.posts_under(&self.path(prefix));
+        all.filter(move |&post| mark_in(post).map_or(holds_name, |it| it == mark))
+    }
+
+    pub(crate) fn step_name(&self, Stamp { time_us, writer }: Stamp, mark: Option<Mark>) -> String {
+        let mark = mark.map_or(String::new(), |it| format!("-{it}"));
+        self.path(&format!("steps/{time_us:014x}-{writer:012x}{mark}"))
+    }
+
+    pub(crate) fn undo_name(&self, Stamp { time_us, writer }: Stamp, undone: Stamp) -> String {
+        self.path(&format!("undos/{time_us:014x}-{writer:012x}-{:014x}-{}", undone.time_us, self.mark))
     }
 
     fn head(&self) -> Option<PostView<'a>> {
-        self.layout.post(&self.path("head"))
+        self.posts("head").find(|&it| mark_of_head(it) == self.mark)
     }
 
-    fn path(&self, rest: &str) -> String {
-        format!("{FOLDER}{}/{rest}", self.name)
+    fn holder(&self) -> Option<Mark> {
+        let headless = || self.marks_of_steps().map(Option::unwrap_or_default).min();
+        self.posts("head").min_by_key(|it| it.id).map(mark_of_head).or_else(headless)
+    }
+
+    /// Some of its posts, with those of its namesakes.
+    pub(crate) fn posts(&self, prefix: &str) -> impl Iterator<Item = PostView<'a>> + use<'a> {
+        self.layout.all_posts_under(&self.path(prefix))
+    }
+
+    pub(crate) fn path(&self, rest: &str) -> String {
+        format!("{FOLDER}{}/{rest}", self.given)
     }
 }

@@ -3,11 +3,13 @@
 //! A shape's origin is the identity that its edit gives it. So one that is in the live layout after all is not made twice,
 //! and a later edit finds what an earlier one has made on the branch.
 
-use loft_difference::{pieces_of, value_of};
-use loft_layout::{Edit, Field, Handle, Id, Intent, Layout, Op, Piece, Ref, Request};
+use loft_difference::{attribute_of, pieces_of, value_of};
+use loft_layout::{Edit, Field, Handle, Id, Intent, Layout, Op, Piece, Ref, Refusal, Request, ShapeView};
 use rustc_hash::FxHashMap;
 
 use crate::Branch;
+use crate::posts::stamp_in;
+use crate::seen::Stamp;
 use crate::step::{Part, Shape, Step, Write, find, print_of};
 
 const WIDE_OPS: usize = 1_000;
@@ -23,19 +25,22 @@ struct Shelf<'a> {
 
 impl Branch<'_> {
     /// The request that adds some edits to it as one step, and opens it with a note if need be, unless they change nothing.
-    pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str) -> Option<Request> {
+    pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str) -> Option<Result<Request, Refusal>> {
         let (last, (names, ties)) = (edits.last()?, Default::default());
-        let time_us = last.time.min(now_us);
-        let mut shelf =
-            Shelf { live: self.layout, now_us, step: Step { time_us, parts: Vec::new() }, names, ties };
+        let step = Step { time_us: last.time.min(now_us), ..Step::default() };
+        let mut shelf = Shelf { live: self.layout, now_us, step, names, ties };
         edits.iter().for_each(|edit| shelf.add(edit));
         shelf.step.parts.first()?;
-        // Doing this again replaces the step.
-        let step = Request::Post {
-            name: self.step_name(last.time, last.writer.get()),
-            body: shelf.step.encode().into(),
-        };
-        Some(Request::Batch(self.begin(note).into_iter().chain([step]).collect()))
+        // Doing this again replaces the step. A head has no mark until it is posted.
+        let name = self.step_name(Stamp { time_us: last.time, writer: last.writer.get() }, None);
+        let step = shelf.step.encode().map(|body| Request::Post { name, body: body.into() });
+        Some(step.map(|step| Request::Batch(self.begin(note).into_iter().chain([step]).collect())))
+    }
+
+    /// Whether it shows edits that were set aside, and are in the live layout by now.
+    pub fn is_delivered(&self) -> bool {
+        let is_live = |Stamp { time_us, writer }| self.layout.has_seen(Id::new(time_us, writer, 0));
+        self.check_changeable().is_err() && self.steps().all(|it| is_live(stamp_in(it.name)))
     }
 }
 
@@ -59,7 +64,9 @@ impl Shelf<'_> {
                 }
                 Op::Write { shape, field, value } if !field.is_hidden() => {
                     let shape = shape_of(shape);
-                    let replaced = find(self.live, shape.1).map(|it| value_of(it, field));
+                    let is_older =
+                        |it: &ShapeView| attribute_of(*it, field).is_none_or(|it| it.written() <= id);
+                    let replaced = find(self.live, shape.1).filter(is_older).map(|it| value_of(it, field));
                     let write = Write { shape, field: field.clone(), value: value.clone(), replaced };
                     if is_move && let Some(Part::Write(together)) = parts.last_mut() {
                         together.push(write);

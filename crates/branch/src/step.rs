@@ -1,13 +1,17 @@
 //! A step, and its stored form: JSON, deflated, in base 64.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use flate2::Compression;
 use flate2::bufread::{DeflateDecoder, DeflateEncoder};
-use loft_layout::{Field, Handle, Id, Layout, Piece, ShapeView, Value};
+use loft_layout::{Field, Handle, Id, Layout, Piece, PostView, Reason, Refusal, ShapeView, Value};
 use serde::{Deserialize, Serialize};
+
+use crate::outset::Outset;
+use crate::seen::Seen;
 
 /// No post holds a step of more.
 const MAX_JSON_BYTES: u64 = 256 << 20;
@@ -15,8 +19,17 @@ const MAX_JSON_BYTES: u64 = 256 << 20;
 /// One edit or one drag. It never changes once it is posted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Step {
-    /// It is later than the steps that its author had seen, and gives what it makes the same identities in every view.
+    /// The name of its post.
+    #[serde(skip)]
+    pub name: String,
+    /// By its author's clock, and later than all that they had seen. It gives what the step makes the same identities in every view.
     pub time_us: u64,
+    /// The steps that its author had. Without it, they had all the earlier ones.
+    pub seen: Option<Seen>,
+    /// The live edits that they had, if there was no such step.
+    pub outset: Option<Outset>,
+    /// They had none from this time on. Without it, that is its own time.
+    pub live_us: Option<u64>,
     pub parts: Vec<Part>,
 }
 
@@ -47,7 +60,7 @@ pub(crate) struct Write {
     pub shape: Shape,
     pub field: Field,
     pub value: Value,
-    /// What the live layout showed, if that had the shape.
+    /// What the live layout showed, or the branch if only that had the shape.
     pub replaced: Option<Value>,
 }
 
@@ -65,6 +78,11 @@ pub(crate) fn find(layout: &Layout, line: Id) -> Option<ShapeView<'_>> {
     layout.shape_by(Handle::first(line))
 }
 
+/// The origins of a tie's shapes.
+pub(crate) fn lines_of(tie: &Piece) -> BTreeSet<Id> {
+    tie.shapes().iter().map(|it| it.1.origin).collect()
+}
+
 /// A hash of a shape's values, and of what its constraints and checks say.
 pub(crate) fn print_of(shape: ShapeView) -> u64 {
     let mut ties =
@@ -79,7 +97,7 @@ impl Part {
     pub fn lines(&self) -> Vec<Id> {
         match self {
             Self::Create(pieces) | Self::Tie(pieces) | Self::Untie(pieces) => {
-                pieces.iter().flat_map(|it| it.shapes()).map(|it| it.1.origin).collect()
+                pieces.iter().flat_map(lines_of).collect()
             }
             Self::Delete(shapes) => shapes.iter().map(|(shape, _)| shape.1).collect(),
             Self::Write(writes) | Self::Pulled(writes) => writes.iter().map(|it| it.shape.1).collect(),
@@ -89,6 +107,10 @@ impl Part {
 }
 
 impl Step {
+    pub fn writes(&self) -> impl DoubleEndedIterator<Item = &Write> {
+        self.parts.iter().flat_map(|part| if let Part::Write(writes) = part { &writes[..] } else { &[] })
+    }
+
     /// Adds a part. The frames of a drag take one another's place.
     pub fn push(&mut self, mut part: Part) {
         if let (Some(Part::Write(earlier)), Part::Write(writes)) = (self.parts.last_mut(), &mut part) {
@@ -107,24 +129,35 @@ impl Step {
         self.parts.push(part);
     }
 
-    pub fn encode(&self) -> String {
+    /// Refuses one that could not be read again.
+    pub fn encode(&self) -> Result<String, Refusal> {
         let (json, mut packed) = (serde_json::to_vec(self).expect("it is plain data"), Vec::new());
+        if json.len() as u64 > MAX_JSON_BYTES {
+            let most = MAX_JSON_BYTES >> 20;
+            let message =
+                format!("an edit on a branch holds at most {most} MiB, with the values that it replaces");
+            return Err(Refusal::new(Reason::Limit, message));
+        }
+        if self.time_us >= crate::lay::MAX_TIME_US {
+            return Err(Refusal::new(
+                Reason::Limit,
+                "a branch takes no edit that is dated after the year 2130",
+            ));
+        }
         DeflateEncoder::new(&json[..], Compression::new(3))
             .read_to_end(&mut packed)
             .expect("it is in memory");
-        BASE64_STANDARD.encode(packed)
+        Ok(BASE64_STANDARD.encode(packed))
     }
 
     /// Any editor can post anything, so one that cannot be read becomes a step that says so.
-    pub fn decode(body: &str) -> Self {
+    pub fn decode(post: PostView) -> Self {
         let read = || {
-            let (packed, mut json) = (BASE64_STANDARD.decode(body).ok()?, Vec::new());
+            let (packed, mut json) = (BASE64_STANDARD.decode(post.body).ok()?, Vec::new());
             DeflateDecoder::new(&packed[..]).take(MAX_JSON_BYTES).read_to_end(&mut json).ok()?;
             serde_json::from_slice(&json).ok().filter(|it: &Self| it.time_us < crate::lay::MAX_TIME_US)
         };
-        read().unwrap_or_else(|| Self {
-            time_us: 0,
-            parts: vec![Part::Caution("left out: a step that cannot be read".into())],
-        })
+        let parts = vec![Part::Caution("left out: a step that cannot be read".into())];
+        Self { name: post.name.into(), ..read().unwrap_or(Self { parts, ..Self::default() }) }
     }
 }

@@ -1,24 +1,25 @@
 //! The live layout with a branch on top, to look at and to edit.
 
-use std::collections::BTreeMap;
-
 use loft_authoring::Authoring;
-use loft_difference::Trial;
-use loft_layout::{Board, Edit, Gesture, Id, Layout, Priority, Refusal, Request, Role, Writer};
+use loft_layout::{Board, Edit, Gesture, Id, Layout, Op, Priority, Refusal, Request, Role, Writer};
+use rustc_hash::FxHashMap;
 
-use crate::Branch;
-use crate::compare::{named_by, reach};
-use crate::lay::{AHEAD_US, lay, lay_all};
+use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
 use crate::note::{Asked, part_for, pulled, terms_of};
-use crate::step::{Part, Step, find, print_of};
+use crate::outset::Outset;
+use crate::posts::stamp_in;
+use crate::seen::{Seen, Stamp};
+use crate::stack::Stack;
+use crate::step::{Part, Step};
+use crate::undo::cancels;
+use crate::{Branch, Identity, Mishap};
 
 /// One person's view of a branch. Every `live` is the solved layout that holds the branch.
 #[derive(Clone)]
 pub struct View {
-    name: String,
-    trial: Trial,
-    /// The steps that are laid, by the names of their posts, and then the one that is not posted yet.
-    steps: BTreeMap<String, Step>,
+    identity: Identity,
+    stack: Stack,
+    /// The step that is laid on top of those, and not posted yet.
     open: Option<(Step, Option<Gesture>)>,
     /// The steps that were made here, oldest first, each with the number of its gesture.
     own: Vec<(String, Option<u32>)>,
@@ -31,54 +32,61 @@ pub struct View {
 }
 
 impl View {
-    /// `seed` must differ from that of every other view.
+    /// Of the branch that a name means now. `seed` must differ from that of every other view.
     pub fn new(live: &Layout, name: &str, seed: u64) -> Self {
-        let (trial, writer) = (Trial::on(&Layout::new(), 0), Writer::from_random(seed));
-        let (steps, open, own, shapes_made, generation) = Default::default();
-        let mut view = Self {
-            name: name.into(),
-            trial,
-            steps,
-            open,
-            own,
-            writer,
-            shapes_made,
-            generation,
-            followed: None,
-        };
+        let (identity, writer) = (Branch::of(live, name).identity(), Writer::from_random(seed));
+        let (stack, (open, own, shapes_made, generation, followed)) =
+            (Stack::on(&Layout::new(), []), Default::default());
+        let mut view = Self { identity, stack, open, own, writer, shapes_made, generation, followed };
         view.renew(live);
         view
     }
 
-    /// The writer that a branch's steps have in any view.
-    pub fn writer() -> Writer {
-        Trial::writer()
+    /// The writer that its steps have in any view.
+    pub fn writer(&self) -> Writer {
+        writer_in_views(self.writer.get())
     }
 
-    /// The branch's name.
-    pub fn name(&self) -> &str {
-        &self.name
+    /// Its branch, which may have ended.
+    pub fn branch<'a>(&'a self, live: &'a Layout) -> Branch<'a> {
+        Branch::with(live, &self.identity)
+    }
+
+    /// What has befallen anybody's steps.
+    pub fn mishaps(&self) -> impl Iterator<Item = &Mishap> {
+        self.stack.mishaps()
     }
 
     /// What it shows, solved.
     pub fn layout(&self) -> &Layout {
-        &self.trial.layout
+        &self.stack.trial.layout
     }
 
     /// The same, for rehearsals, which leave it as it was.
     pub fn layout_to_rehearse(&mut self) -> &mut Layout {
-        &mut self.trial.layout
+        &mut self.stack.trial.layout
     }
 
     /// Takes in a live edit, beneath the branch, at no more than that costs any copy. [Solve](Self::solve) next. What the
     /// branch has untied stays behind, and what no longer fits may stay, until it is [renewed](Self::renew).
     pub fn merge(&mut self, edit: &Edit) {
-        self.trial.layout.apply(edit);
+        self.stack.trial.layout.apply(edit);
+    }
+
+    /// Whether it must be renewed as soon as it has merged a live edit: one that freezes or thaws, or takes an id which it shows.
+    pub fn is_upset_by(&self, edit: &Edit) -> bool {
+        let is_laid = |id: Option<Id>| id.is_some_and(|it| it.time() >= AHEAD_US);
+        edit.ops.iter().any(|op| match op {
+            Op::Create { name, .. } => is_laid(self.layout().shape(name).map(|it| it.id())),
+            Op::Define { name, .. } => is_laid(self.layout().constraint(name).map(|it| it.id())),
+            Op::Check { name, .. } => is_laid(self.layout().check(name).map(|it| it.id())),
+            _ => matches!(op, Op::Freeze(_) | Op::Thaw(_)),
+        })
     }
 
     /// Brings its values up to date.
     pub fn solve(&mut self) {
-        self.trial.layout.solve();
+        self.stack.trial.layout.solve();
     }
 
     /// Takes in the steps that have come or gone. Those that only follow its own are laid with no new clone.
@@ -87,15 +95,12 @@ impl View {
         if std::mem::replace(&mut self.followed, version) == version {
             return;
         }
-        let mut posts = Vec::from_iter(Branch::of(live, &self.name).steps());
-        let new = posts.split_off(self.steps.len().min(posts.len()));
-        if !posts.iter().map(|it| it.name).eq(self.steps.keys()) {
+        let mut posts = Vec::from_iter(Branch::with(live, &self.identity).steps());
+        let new = posts.split_off(self.stack.steps.len().min(posts.len()));
+        if !posts.iter().map(|it| it.name).eq(self.stack.steps.iter().map(|it| &it.name)) {
             return self.renew(live);
         }
-        for post in new {
-            let step = self.steps.entry(post.name.into()).or_insert(Step::decode(post.body));
-            step.parts.iter().for_each(|part| lay(&mut self.trial, step.time_us, part));
-        }
+        new.into_iter().for_each(|post| self.stack.lay(Step::decode(post)));
         self.forget_requests();
     }
 
@@ -106,58 +111,77 @@ impl View {
 
     /// Lays the branch afresh, on a new clone.
     pub fn renew(&mut self, live: &Layout) {
-        let mut known = std::mem::take(&mut self.steps);
-        for post in Branch::of(live, &self.name).steps() {
-            self.steps
-                .insert(post.name.into(), known.remove(post.name).unwrap_or_else(|| Step::decode(post.body)));
-        }
+        let mut known = FxHashMap::from_iter(self.stack.steps.drain(..).map(|it| (it.name.clone(), it)));
         // The new clone can then have the old one's memory.
-        self.trial.layout = Layout::new();
-        self.show(lay_all(live, self.steps.values().chain(self.open.as_ref().map(|it| &it.0))));
+        self.stack.trial.layout = Layout::new();
+        let steps = self
+            .branch(live)
+            .steps()
+            .map(|post| known.remove(post.name).unwrap_or_else(|| Step::decode(post)));
+        let mut stack = Stack::on(live, steps);
+        if let Some((step, _)) = &self.open {
+            step.parts
+                .iter()
+                .for_each(|part| lay(&mut stack.trial, self.stamp(step), part, &mut Notes::default()));
+        }
+        self.show(stack);
     }
 
-    /// Makes an edit on the branch, as part of the open step. A refusal changes nothing.
-    pub fn edit(&mut self, live: &Layout, request: &Request) -> Result<(), Refusal> {
-        Branch::of(live, &self.name).check_changeable()?;
-        let mut asked = Asked::default();
+    /// Makes an edit on the branch, as part of the open step, at the time that a live edit would have. A refusal changes nothing.
+    pub fn edit(&mut self, live: &Layout, now_us: u64, request: &Request) -> Result<(), Refusal> {
+        self.branch(live).check_changeable()?;
+        let (mut asked, writer) = (Asked::default(), self.writer());
         asked.add(request)?;
-        self.trial.layout.rehearse(Trial::writer(), 0, request)?;
+        self.stack.trial.layout.rehearse(writer, 0, request)?;
+        let mut step = self.take_open_step(live, now_us);
         for (kind, run) in &asked.runs {
-            let Self { trial, writer, shapes_made, .. } = self;
+            let Self { stack, writer, shapes_made, .. } = self;
             let origin = |name: &str| {
                 asked.origins.get(name).copied().unwrap_or_else(|| {
                     *shapes_made += 1;
                     Id::new(live.latest_time().max(1), writer.get(), *shapes_made & Priority::MAX_PART)
                 })
             };
-            let part = part_for((&mut trial.layout, live), (*kind, run), origin);
+            let part = part_for((&mut stack.trial.layout, live), (*kind, run), origin);
             let terms = terms_of(self.layout(), live, run);
-            self.add(live, part);
-            pulled(self.layout(), terms).into_iter().for_each(|part| self.add(live, part));
+            self.add(&mut step, part);
+            pulled(self.layout(), terms).into_iter().for_each(|part| self.add(&mut step, part));
         }
-        self.open_step(live).1 = asked.gesture;
+        self.open = Some((step, asked.gesture));
         Ok(())
     }
 
-    fn add(&mut self, live: &Layout, part: Part) {
-        let time_us = self.open_step(live).0.time_us;
-        lay(&mut self.trial, time_us, &part);
+    fn add(&mut self, step: &mut Step, part: Part) {
+        let stamp = self.stamp(step);
+        lay(&mut self.stack.trial, stamp, &part, &mut Notes::default());
         self.forget_requests();
-        self.open_step(live).0.push(part);
+        step.push(part);
     }
 
-    /// Ends the open step, and gives the edit of the live layout that saves it. If that is refused, [renew](Self::renew) the view.
-    pub fn post(&mut self, live: &Layout) -> Option<Request> {
-        let (step, gesture) = self.open.take()?;
+    /// Ends the open step, and gives the edit of the live layout that saves it. A step that is too large is undone. If the
+    /// edit is refused, [renew](Self::renew) the view.
+    pub fn post(&mut self, live: &Layout) -> Option<Result<Request, Refusal>> {
+        let (mut step, gesture) = self.open.take()?;
         self.followed = None;
+        let body = match step.encode() {
+            Ok(body) => body.into(),
+            Err(refusal) => {
+                self.renew(live);
+                return Some(Err(refusal));
+            }
+        };
         if let Some(undone) = gesture.and_then(|gesture| self.take_undone(live, &step, gesture)) {
-            return Some(Request::Batch(undone.into_iter().map(|name| Request::Unpost { name }).collect()));
+            let name = undone.first().map(|it| self.branch(live).undo_name(self.stamp(&step), stamp_in(it)));
+            let removals = undone.into_iter().map(|name| Request::Unpost { name });
+            return Some(Ok(Request::Batch(
+                removals.chain(name.map(|name| Request::Post { name, body })).collect(),
+            )));
         }
-        let name = Branch::of(live, &self.name).step_name(step.time_us, self.writer.get());
-        let body = step.encode().into();
+        let name = self.branch(live).step_name(self.stamp(&step), Some(self.identity.mark));
+        step.name = name.clone();
         self.own.push((name.clone(), gesture.map(|it| it.number)));
-        self.steps.insert(name.clone(), step);
-        Some(Request::Post { name, body })
+        self.stack.push_laid(step);
+        Some(Ok(Request::Post { name, body }))
     }
 
     /// An undo that leaves all as it would be without the last gesture takes that out of the branch. Otherwise the two would
@@ -171,18 +195,17 @@ impl View {
         let count = number.map_or(1, |_| self.own.iter().rev().take_while(|it| it.1 == number).count());
         let kept = self.own.len() - count;
         let (undone, rest): (Vec<_>, Vec<_>) =
-            self.steps.iter().partition(|(name, _)| self.own[kept..].iter().any(|it| it.0 == **name));
-        let without = lay_all(live, rest.into_iter().map(|it| it.1));
-        let (before, after) = (&without.layout, &self.trial.layout);
-        let reached = reach(before, after, &named_by(undone.into_iter().map(|it| it.1).chain([undo])));
-        if reached.into_iter().any(|line| find(before, line).map(print_of) != find(after, line).map(print_of))
-        {
-            return None;
-        }
-        self.show(without);
-        let names = Vec::from_iter(self.own.drain(kept..).map(|it| it.0));
-        self.steps.retain(|name, _| !names.contains(name));
-        Some(names)
+            self.stack.steps.iter().partition(|step| self.own[kept..].iter().any(|it| it.0 == step.name));
+        let without = Stack::on(live, rest.into_iter().cloned());
+        cancels(undo, &undone, &self.stack.trial, &without.trial.layout).then(|| {
+            self.show(without);
+            self.own.drain(kept..).map(|it| it.0).collect()
+        })
+    }
+
+    /// How many steps are laid.
+    pub fn step_count(&self) -> usize {
+        self.stack.steps.len()
     }
 
     /// How often its layout has been replaced by another.
@@ -190,22 +213,35 @@ impl View {
         self.generation
     }
 
-    fn show(&mut self, trial: Trial) {
-        self.trial = trial;
+    fn show(&mut self, stack: Stack) {
+        self.stack = stack;
         self.generation += 1;
         self.forget_requests();
     }
 
     fn forget_requests(&mut self) {
-        (self.trial.requests, self.trial.questions) = Default::default();
+        (self.stack.trial.requests, self.stack.trial.questions) = Default::default();
     }
 
-    fn open_step(&mut self, live: &Layout) -> &mut (Step, Option<Gesture>) {
-        let Self { open, trial, steps, .. } = self;
-        open.get_or_insert_with(|| {
-            let laid_us = trial.layout.latest_time().saturating_sub(AHEAD_US);
-            let last_us = steps.last_key_value().map_or(0, |it| it.1.time_us);
-            (Step { time_us: live.latest_time().max(laid_us).max(last_us) + 1, parts: Vec::new() }, None)
-        })
+    fn stamp(&self, step: &Step) -> Stamp {
+        Stamp { time_us: step.time_us, writer: self.writer.get() }
+    }
+
+    /// A drag has the time of its last frame. A step that has made something keeps its time, since identities come from that.
+    fn take_open_step(&mut self, live: &Layout, now_us: u64) -> Step {
+        let Some((mut step, _)) = self.open.take() else { return self.new_step(live, now_us) };
+        if step.parts.iter().all(|it| matches!(it, Part::Write(_))) {
+            step.time_us = now_us.max(step.time_us);
+        }
+        step
+    }
+
+    fn new_step(&self, live: &Layout, now_us: u64) -> Step {
+        let laid_us = self.layout().latest_time().saturating_sub(AHEAD_US);
+        let last_us = self.stack.steps.last().map_or(0, |it| it.time_us);
+        let time_us = now_us.max(live.latest_time().max(laid_us).max(last_us) + 1);
+        let outset = self.stack.steps.is_empty().then(|| Outset::of(live));
+        let (seen, live_us) = (Some(Seen::of(&self.stack.stamps)), Some(live.latest_time() + 1));
+        Step { time_us, seen, outset, live_us, ..Step::default() }
     }
 }

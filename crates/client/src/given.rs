@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use loft_copy::{Event, LocalCopy, Matter, Memo};
+use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
 use loft_layout::{Id, Request, WrittenBy, attributes_in, identity_in, split_attribute};
 use loft_settlement::lost::{Key, Thing, namesakes};
 
@@ -71,7 +71,7 @@ impl Given {
     pub(crate) fn hear(&mut self, event: &Event) {
         match event {
             Event::Notice { report, .. } if matches!(report.matter, Matter::Renamed { .. }) => {
-                self.told.extend(report.keys.iter().map(|key| key.priority()))
+                self.told.extend(report.own_op)
             }
             Event::Synced { id } if self.sync.take_if(|wanted| *wanted <= *id).is_some() => {
                 self.heeded.extend(self.told.drain(..))
@@ -87,11 +87,16 @@ impl Given {
         let heeded = RefCell::new(&mut self.heeded);
         let own = |thing, name: &str| {
             let is_meant = |id: Id| copy.is_own(id.writer()) && !heeded.borrow().contains(&id);
-            namesakes(copy.layout(), thing, name).into_iter().find(|&(id, _)| is_meant(id)).map(|it| it.1)
+            let had_it = |all: &&[Renaming]| all.iter().any(|it| it.from == name && is_meant(it.id));
+            let on_branch = copy.renamings(thing).filter(had_it).last().and_then(<[_]>::last);
+            let live = || namesakes(copy.layout(), thing, name).into_iter().find(|&(id, _)| is_meant(id));
+            on_branch.map(|it| it.to.clone()).or_else(|| live().map(|it| it.1))
         };
         let mut differs = false;
         visit_ids(request, &mut |thing, name| {
             heeded.borrow_mut().extend(identity_in(name).filter(|id| copy.is_own(id.writer())));
+            let used = copy.renamings(thing).flatten().filter(|it| it.to == name);
+            heeded.borrow_mut().extend(used.map(|it| it.id));
             differs |= own(thing, name).is_some();
         });
         differs.then(|| with_ids(request, &|thing, name| own(thing, name).unwrap_or_else(|| name.into())))

@@ -1,6 +1,7 @@
 //! What a thread is about.
 
-use loft_layout::{Layout, MAX_LENGTH, Reason, Refusal, ShapeView, Value, parse_identity};
+use loft_branch::{Branch, Identity, Mark};
+use loft_layout::{Id, Layout, MAX_LENGTH, Reason, Refusal, ShapeView, Value, parse_identity};
 use serde::{Deserialize, Serialize};
 
 const UM_PER_MM: f64 = 1_000.0;
@@ -22,9 +23,21 @@ pub enum Subject {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Anchor {
-    Shape { origin: String, id: String, at_um: [i64; 2] },
-    Place { at_um: [i64; 2] },
-    Branch { name: String },
+    Shape {
+        origin: String,
+        id: String,
+        at_um: [i64; 2],
+    },
+    Place {
+        at_um: [i64; 2],
+    },
+    Branch {
+        name: String,
+        /// Release 0.4.0 stored none, so its threads go by when they were started.
+        mark: Option<Mark>,
+        #[serde(skip)]
+        started: Id,
+    },
 }
 
 fn middle_um(shape: ShapeView) -> Option<[i64; 2]> {
@@ -53,9 +66,18 @@ impl Anchor {
             }
             Subject::Place(_) => Err(Refusal::new(Reason::Limit, "the place is out of range")),
             Subject::Branch(name) => {
-                loft_branch::Branch::open(layout, name).map(|_| Self::Branch { name: name.clone() })
+                let Identity { name, mark } = Branch::open(layout, name)?.identity();
+                Ok(Self::Branch { name, mark: Some(mark), started: Id::default() })
             }
         }
+    }
+
+    /// The same, for a thread whose first comment has an identity.
+    pub fn started_by(mut self, first: Id) -> Self {
+        if let Self::Branch { started, .. } = &mut self {
+            *started = first;
+        }
+        self
     }
 
     pub fn shape<'a>(&self, layout: &'a Layout) -> Option<ShapeView<'a>> {
@@ -73,7 +95,11 @@ impl Anchor {
                 Subject::Shape(self.shape(layout).map_or_else(|| id.clone(), |it| it.name().into()))
             }
             Self::Place { at_um } => Subject::Place(in_mm(*at_um)),
-            Self::Branch { name } => Subject::Branch(name.clone()),
+            Self::Branch { name, mark, started } => {
+                let namesake = || Some(Branch::of(layout, name)).filter(|it| it.start() <= Some(*started));
+                let mark = mark.or_else(|| Some(namesake()?.identity().mark)).unwrap_or_default();
+                Subject::Branch(Branch::with(layout, &Identity { name: name.clone(), mark }).name())
+            }
         }
     }
 

@@ -101,7 +101,7 @@ impl Held {
             Some((post.id, (name, serde_json::from_str::<Said>(post.body).ok()?)))
         });
         let said = BTreeMap::from_iter(said);
-        let anchor = said.values().next()?.1.on.clone();
+        let anchor = said.first_key_value().map(|(&id, (_, said))| said.on.clone().started_by(id))?;
         let marks = posts.iter().filter(|it| it.0.key == RESOLVED).map(|it| it.1);
         let resolved = listed_in(marks.max_by_key(|it| it.id));
         let is_resolved = said.values().all(|(name, _)| resolved.contains(name.key));

@@ -181,3 +181,22 @@ fn following_reads_only_the_threads_that_have_changed() {
     ann.reply(&threads[7], "y").unwrap();
     assert_eq!([follower.follow(&ann.layout), follower.follow(&ann.layout)], [1, 0]);
 }
+
+#[test]
+fn a_new_branch_has_none_of_the_threads_of_an_older_one_with_its_name() {
+    use loft_branch::Branch;
+    let ([mut ann, _], aft) = (desks(), || Subject::Branch("aft".into()));
+    let count =
+        |desk: &Desk| desk.threads.find(&desk.layout, &Sought { on: Some(aft()), ..Sought::default() }).len();
+    for round in 0..2 {
+        ann.edit(&Branch::of(&ann.layout, "aft").create("").unwrap()).unwrap();
+        assert_eq!(count(&ann), 0);
+        ann.act(Act::Start { on: aft(), text: "Approved".into() }).unwrap();
+        // As release 0.4.0 stores one.
+        let body = r#"{"on":{"branch":{"name":"aft"}},"text":"Approved"}"#.into();
+        ann.edit(&Request::Post { name: format!("comments/{round}/{round}/ann"), body }).unwrap();
+        assert_eq!(count(&ann), 2);
+        ann.edit(&Branch::of(&ann.layout, "aft").discard().unwrap()).unwrap();
+        assert!(count(&ann) >= 2);
+    }
+}

@@ -1,8 +1,9 @@
 //! Working on a branch. The copy's own layout stays the live one, and each step of the branch is an ordinary edit of that.
 
 use loft_branch::{Branch, View};
-use loft_layout::{Edit, Layout, Op, Refusal, Request};
+use loft_layout::{Closing, Edit, Layout, Op, Reason, Refusal, Request, Writer};
 
+use crate::mishaps::Told;
 use crate::{Applied, Event, LocalCopy};
 
 /// A view merges live edits as they come. It is also laid afresh, which takes about 1 µs a shape, at most this often.
@@ -10,7 +11,8 @@ const RENEWAL_US_PER_SHAPE: u64 = 100;
 
 #[derive(Clone)]
 pub(crate) struct OnBranch {
-    view: View,
+    pub view: View,
+    pub told: Told,
     /// When the view was laid, and whether the live layout has changed since.
     laid_us: u64,
     lag: Lag,
@@ -21,8 +23,15 @@ pub(crate) enum Lag {
     None,
     /// The view has every edit, and may lack verdicts and corrections.
     Slight,
-    /// It lacks edits.
+    /// It lacks edits, or one has upset it.
     Great,
+}
+
+fn calls_for_renewal(event: &Event) -> bool {
+    match event {
+        Event::Verdict { verdict, .. } => verdict.rejection.is_some(),
+        _ => matches!(event, Event::Synced { .. }),
+    }
 }
 
 /// Whether a request is about the live layout whichever branch its author is on.
@@ -41,7 +50,8 @@ impl LocalCopy {
         // A twin draws the same random numbers.
         let seed = rand::Rng::random::<u64>(&mut self.random) ^ now_us;
         let view = name.map(|name| View::new(&self.layout, name, seed));
-        self.on_branch = view.map(|view| Box::new(OnBranch { view, laid_us: now_us, lag: Lag::None }));
+        let told = Told::recalling(self.inbox.told().iter().map(|it| it.0));
+        self.on_branch = view.map(|view| Box::new(OnBranch { view, told, laid_us: now_us, lag: Lag::None }));
         Ok(())
     }
 
@@ -59,19 +69,32 @@ impl LocalCopy {
         self.on_branch.as_mut().map_or(&mut self.layout, |it| it.view.layout_to_rehearse())
     }
 
-    /// Adds a request to the open step of its branch. Gives nothing if the request is for the live layout.
-    pub fn edit_branch(&mut self, request: &Request) -> Option<Result<(), Refusal>> {
-        let name = self.branch().filter(|_| !is_always_live(request))?.name();
-        let allowed =
-            Branch::open(&self.layout, name).and_then(|_| self.check_room(&Request::Batch(Vec::new())));
+    /// Adds a request to the open step of its branch, and gives its writer there. Gives nothing if the request is for the live layout.
+    pub fn edit_branch(&mut self, now_us: u64, request: &Request) -> Option<Result<Writer, Refusal>> {
+        if self.on_branch.is_some() && self.restores_entry(request) {
+            let message = "that work was lost in the live layout, and this is a branch: restore it there";
+            return Some(Err(Refusal::new(Reason::Forbidden, message)));
+        }
+        let branch = self.branch().filter(|_| !is_always_live(request))?.branch(&self.layout);
+        let allowed = branch.if_open().and_then(|_| self.check_room(&Request::Batch(Vec::new())));
+        self.clock.watch(now_us);
+        let time_us = self.server_time(now_us);
         let view = &mut self.on_branch.as_mut()?.view;
-        Some(allowed.and_then(|()| view.edit(&self.layout, request)))
+        Some(allowed.and_then(|()| view.edit(&self.layout, time_us, request)).map(|()| view.writer()))
+    }
+
+    fn restores_entry(&self, request: &Request) -> bool {
+        match request {
+            Request::Batch(items) => items.iter().any(|it| self.restores_entry(it)),
+            Request::Close { key, closing: Closing::Restored } => !self.reports(&[*key]).is_empty(),
+            _ => false,
+        }
     }
 
     /// Queues the open step to be saved, if there is one. If that is refused, the step is undone.
     pub fn post_step(&mut self, now_us: u64) -> Option<Result<Applied, Refusal>> {
         let post = self.on_branch.as_mut()?.view.post(&self.layout)?;
-        let outcome = self.edit(now_us, &post);
+        let outcome = post.and_then(|post| self.edit(now_us, &post));
         self.tend_branch(now_us);
         Some(outcome)
     }
@@ -82,10 +105,12 @@ impl LocalCopy {
         let is_idle =
             |op: &Op| matches!(op, Op::Post(_) | Op::Unpost { .. } | Op::Start { .. } | Op::Names(_));
         for edit in edits {
-            view.merge(edit);
-            if !edit.ops.iter().all(is_idle) {
+            if view.is_upset_by(edit) {
+                *lag = Lag::Great;
+            } else if !edit.ops.iter().all(is_idle) {
                 *lag = Lag::Slight.max(*lag);
             }
+            view.merge(edit);
         }
     }
 
@@ -95,12 +120,12 @@ impl LocalCopy {
     }
 
     pub(crate) fn tend_branch(&mut self, now_us: u64) {
-        let Some(OnBranch { view, laid_us, lag }) = self.on_branch.as_deref_mut() else { return };
+        let Some(OnBranch { view, laid_us, lag, .. }) = self.on_branch.as_deref_mut() else { return };
         let is_due = match lag {
             Lag::None => false,
             Lag::Slight => {
                 now_us >= *laid_us + self.layout.shape_count() as u64 * RENEWAL_US_PER_SHAPE
-                    || self.events.iter().any(|it| matches!(it, Event::Synced { .. }))
+                    || self.events.iter().any(calls_for_renewal)
             }
             Lag::Great => true,
         };
@@ -113,5 +138,6 @@ impl LocalCopy {
             false => view.follow_steps(&self.layout),
         }
         view.solve();
+        self.tell_mishaps();
     }
 }

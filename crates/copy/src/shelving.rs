@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_branch::{Branch, SET_ASIDE_PREFIX};
-use loft_layout::{Edit, Op, Reason, Refusal, Request, Writer};
+use loft_branch::{Branch, SET_ASIDE_PREFIX, name_to_repost};
+use loft_layout::{Board, Edit, Op, Post, Reason, Refusal, Request, Writer};
 
 use crate::{Event, LocalCopy};
 
@@ -19,15 +19,20 @@ pub(crate) struct Shelving {
     handed_back: Vec<Edit>,
     /// The branch for the edits that are set aside.
     aside: Option<String>,
-    /// Earlier runs, whose edits a run since may have set aside. Their branches end once none is.
-    restored: Vec<Writer>,
+    /// The names of the branches that may show the edits which this run has restored. They end once none is set aside.
+    sent: BTreeSet<String>,
+    /// The version of the branches, when it last looked for those.
+    looked: u64,
     /// The names that have been posted again. That is tried only once, since a node may forbid it every time.
     reposted: BTreeSet<String>,
 }
 
 impl Shelving {
     pub(crate) fn new(restored: impl IntoIterator<Item = Writer>) -> Self {
-        Self { restored: Vec::from_iter(restored), ..Self::default() }
+        Self {
+            sent: restored.into_iter().map(|it| name_for(SET_ASIDE_PREFIX, it)).collect(),
+            ..Self::default()
+        }
     }
 }
 
@@ -52,38 +57,55 @@ impl LocalCopy {
             let request = branch.and_then(|it| it.shelve(self.date_of_edits(now_us), &edits, SET_ASIDE));
             self.make_unasked(now_us, request, Some(name));
         } else if self.edits_aside() == 0 {
-            let earlier = std::mem::take(&mut self.shelving.restored).into_iter();
-            for name in earlier.map(|it| name_for(SET_ASIDE_PREFIX, it)).chain(self.shelving.aside.take()) {
-                self.make_unasked(
-                    now_us,
-                    Branch::open(&self.layout, &name).ok().map(|it| it.discard()),
-                    None,
-                );
-            }
+            self.end_aside_branches(now_us);
         }
     }
 
-    /// A comment, or a step of a branch, is only posted again.
+    /// Such a branch may have been made at another site, and come only after its edits have been sent, or in a later run.
+    fn end_aside_branches(&mut self, now_us: u64) {
+        let (Shelving { aside, sent, looked, .. }, version) =
+            (&mut self.shelving, self.layout.board_version(Board::Branches));
+        if std::mem::replace(looked, version) == version && aside.is_none() {
+            return;
+        }
+        sent.extend(aside.take());
+        let is_done = |branch: &Branch| {
+            let name = branch.identity().name;
+            let is_own = || self.writers().any(|it| name == name_for(SET_ASIDE_PREFIX, it));
+            self.shelving.sent.contains(&name) || branch.is_delivered() && is_own()
+        };
+        let done = Branch::all_named(&self.layout, SET_ASIDE_PREFIX).filter(is_done);
+        for request in Vec::from_iter(done.map(|it| it.remove())) {
+            self.make_unasked(now_us, Some(Ok(request)), None);
+        }
+    }
+
+    /// A comment, or a step of a branch, is only posted or removed again.
     fn shelve_handed_back(&mut self, now_us: u64) {
         let mut edits = std::mem::take(&mut self.shelving.handed_back);
-        // A tab that is closed during a drag leaves such steps behind.
-        edits.retain(|it| !self.layout.has_superseded(it));
+        // A tab that is closed during a drag leaves such steps behind. One that follows another edit may undo that.
+        edits.drain(..edits.iter().take_while(|it| self.layout.has_superseded(it)).count());
         let Some(name) = edits.first().map(|first| name_for("unsaved-", first.writer)) else { return };
         let mut posts = BTreeMap::new();
-        for op in edits.iter().flat_map(|it| &it.ops) {
+        for (id, op) in edits.iter().flat_map(Edit::parts) {
             match op {
-                Op::Post(post) => _ = posts.insert(&*post.name, post.body.clone()),
-                Op::Unpost { name, .. } => _ = posts.remove(&**name),
-                _ => {}
-            }
+                Op::Post(Post { name, body }) => posts
+                    .insert(&**name, Request::Post { name: name_to_repost(id, name), body: body.clone() }),
+                Op::Unpost { name, post } => {
+                    match self.layout.post(name).map(|it| it.id) == Some(post.resolve(id.with_part(0))) {
+                        true => posts.insert(&**name, Request::Unpost { name: name.to_string() }),
+                        false => posts.remove(&**name),
+                    }
+                }
+                _ => None,
+            };
         }
         for (name, _) in posts.extract_if(.., |&name, _| !self.shelving.reposted.insert(name.into())) {
             let refusal = Refusal::new(Reason::Forbidden, format!("{name} has been handed back twice"));
             self.events.push_back(Event::Shelved { branch: None, outcome: Err(refusal.into()) });
         }
-        let posts =
-            Vec::from_iter(posts.into_iter().map(|(name, body)| Request::Post { name: name.into(), body }));
-        self.make_unasked(now_us, (!posts.is_empty()).then_some(Request::Batch(posts)), None);
+        let posts = Vec::from_iter(posts.into_values());
+        self.make_unasked(now_us, (!posts.is_empty()).then_some(Ok(Request::Batch(posts))), None);
         self.make_unasked(
             now_us,
             Branch::of(&self.layout, &name).shelve(self.date_of_edits(now_us), &edits, HANDED_BACK),
@@ -95,12 +117,14 @@ impl LocalCopy {
         self.server_time(now_us).max(self.layout.latest_time())
     }
 
-    fn make_unasked(&mut self, now_us: u64, request: Option<Request>, branch: Option<String>) {
-        let Some(outcome) =
-            request.map(|it| self.edit(now_us, &it).map(|applied| applied.ticket).map_err(Box::new))
-        else {
-            return;
-        };
+    fn make_unasked(
+        &mut self,
+        now_us: u64,
+        request: Option<Result<Request, Refusal>>,
+        branch: Option<String>,
+    ) {
+        let Some(request) = request else { return };
+        let outcome = request.and_then(|it| self.edit(now_us, &it)).map(|it| it.ticket).map_err(Box::new);
         if let Ok(ticket) = outcome {
             self.syncs.include(ticket);
         }

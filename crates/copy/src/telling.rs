@@ -99,7 +99,9 @@ impl LocalCopy {
 
     /// Those memos that still matter, with any that have yet to be given out.
     pub fn memos(&self) -> BTreeSet<Memo> {
-        let notices = self.inbox.told().iter().map(|&(key, side)| Memo::Notice(key, side));
+        let on_branch = self.on_branch.iter().flat_map(|it| &it.told.standing).map(|&key| (key, Side::Loser));
+        let notices =
+            self.inbox.told().iter().copied().chain(on_branch).map(|(key, side)| Memo::Notice(key, side));
         let rejections = self.layout.rejections_of(self.inbox.writers()).map(|it| Memo::Rejection(it.id));
         let belated = self.layout.belated().map(|(word, ..)| Memo::Belated(word));
         self.inbox.writers().map(Memo::Writer).chain(notices).chain(rejections).chain(belated).collect()
@@ -170,14 +172,17 @@ impl LocalCopy {
         reports.retain(|it| !matches!(it.matter, Matter::Rejected { .. } | Matter::Unfrozen(_)));
         self.add_earlier_work(&mut reports);
         for report in reports {
-            let tickets = &self.telling.tickets;
-            let place =
-                report.own_op.and_then(|op| tickets.binary_search_by_key(&op.with_part(0), |it| it.0).ok());
-            let ticket = place.map(|place| tickets[place].1);
+            let ticket = report.own_op.and_then(|op| self.ticket_of(op));
             self.events.push_back(Event::Notice { report: Box::new(report), ticket });
         }
         memos.extend(due.into_iter().map(|(key, side)| Memo::Notice(key, side)));
         self.events.extend(memos.into_iter().filter(|_| self.config.journal).map(Event::Memo));
+    }
+
+    /// That of the own edit with an op, if it is among the latest.
+    pub(crate) fn ticket_of(&self, op: Priority) -> Option<u64> {
+        let tickets = &self.telling.tickets;
+        tickets.binary_search_by_key(&op.with_part(0), |it| it.0).ok().map(|place| tickets[place].1)
     }
 
     /// A shape comes back only once, so its report brings back all that its reader has lost with it.

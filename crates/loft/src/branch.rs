@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail};
 use loft_link::reqwest::{Method, Url};
 use serde_json::Value;
 
-use crate::plans::{MOST_LISTED, conclude, describe};
+use crate::plans::{MOST_LISTED, Yes, conclude, describe};
 use crate::remote::{Remote, Target, advising, each, text};
 use crate::terminal::{print, printable, table};
 
@@ -36,12 +36,17 @@ enum Command {
     Publish {
         #[command(flatten)]
         branch: Named,
-        /// Publish what fits, even if there are questions
-        #[arg(long)]
-        yes: bool,
+        #[command(flatten)]
+        yes: Yes,
     },
     /// Throw a branch away
-    Discard(Named),
+    Discard {
+        #[command(flatten)]
+        branch: Named,
+        /// Remove a branch of edits that are set aside, whose copy is gone for good. If it is not, it still sends them
+        #[arg(long)]
+        abandoned: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -109,10 +114,7 @@ pub async fn run(Args { command }: Args) -> Result<ExitCode> {
                 branch.ask(&branch.asking.open().await?.0, Method::PUT, None, &[("note", &note)]).await?;
             branch.asking.print(&answer, format!("created the branch {}", branch.name))
         }
-        Command::Discard(branch) => {
-            let answer = branch.ask(&branch.asking.open().await?.0, Method::DELETE, None, &[]).await?;
-            branch.asking.print(&answer, format!("discarded the branch {}", branch.name))
-        }
+        Command::Discard { branch, abandoned } => discard(branch, abandoned).await,
         Command::List(asking) => {
             let answer: Value =
                 asking.open().await?.0.call(|node| node.get("branches")).await?.json().await?;
@@ -128,12 +130,22 @@ pub async fn run(Args { command }: Args) -> Result<ExitCode> {
     }
 }
 
-async fn publish(branch: Named, yes: bool) -> Result<ExitCode> {
+async fn discard(branch: Named, abandoned: bool) -> Result<ExitCode> {
     let (remote, is_behind) = branch.asking.open().await?;
-    if is_behind && !yes {
+    let syncs = !is_behind && !branch.asking.no_sync;
+    let flags = [("sync", syncs), ("abandoned", abandoned)];
+    let query = Vec::from_iter(flags.into_iter().filter(|it| it.1).map(|it| (it.0, "true")));
+    let answer = branch.ask(&remote, Method::DELETE, None, &query).await?;
+    let doubt = if syncs { "" } else { ", unless another site has published it" };
+    branch.asking.print(&answer, format!("discarded the branch {}{doubt}", branch.name))
+}
+
+async fn publish(branch: Named, yes: Yes) -> Result<ExitCode> {
+    let (remote, is_behind) = branch.asking.open().await?;
+    if is_behind && yes.value().is_none() {
         bail!("nothing was changed: add --no-sync to go by what this site has");
     }
-    let query = Vec::from_iter(branch.limit().into_iter().chain(yes.then_some(("yes", "true"))));
+    let query = Vec::from_iter(branch.limit().into_iter().chain(yes.value().map(|it| ("yes", it))));
     let plan = branch.ask(&remote, Method::POST, Some("publish"), &query).await?;
     let words = match plan["outcome"] == "repeated" {
         true => format!("the branch {} has been published already", branch.name),

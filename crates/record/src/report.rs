@@ -14,7 +14,7 @@ use crate::{OpenEntry, Side};
 pub struct Report {
     /// Which of the two people it is for.
     pub side: Side,
-    /// Its entries.
+    /// Its entries. One about a branch has none.
     pub keys: Vec<Key>,
     /// The latest op by its reader that had a part in it, if that is known.
     pub own_op: Option<Priority>,

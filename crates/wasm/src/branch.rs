@@ -1,6 +1,7 @@
 //! Branches, as the page lists, opens and ends them. A server compares and publishes one.
 
-use loft_branch::{Branch, View};
+use loft_branch::{Branch, Ending, Identity, View};
+use loft_copy::{Matter, Report};
 use loft_layout::{Board, Refusal};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
@@ -21,8 +22,12 @@ enum Errand {
 #[derive(Default)]
 pub(crate) struct Told {
     generation: Option<u64>,
-    /// The version of the posts, and the branch on show.
-    list: Option<(u64, Option<String>)>,
+    /// The version of the posts, and the number of moves.
+    list: Option<(u64, u32)>,
+    /// How often it has gone to a branch, or left one.
+    moves: u32,
+    /// The branches that it has discarded. Somebody may have published one unheard.
+    discarded: Vec<Identity>,
     /// What the page has yet to hear.
     news: Vec<Json>,
 }
@@ -33,6 +38,26 @@ impl Session {
     pub fn branch(&mut self, now: f64, errand: &str) -> Result<Option<String>, JsError> {
         self.copy.at(now);
         Ok(self.run_errand(serde_json::from_str(errand)?).err().map(|it| it.message))
+    }
+
+    /// Says how many moves the page knew of when its user began what it asks next. After any later one, an edit is refused.
+    #[wasm_bindgen(js_name = askedAfter)]
+    pub fn asked_after(&mut self, moves: Option<u32>) {
+        self.copy.is_misplaced = moves.is_some_and(|it| it != self.branches.moves);
+    }
+}
+
+/// What has befallen a step of this tab's user, in words.
+pub(crate) fn mishap_in_words(Report { matter, .. }: &Report) -> Option<String> {
+    match matter {
+        Matter::Renamed { from, to, .. } => {
+            Some(format!("On this branch your {from} is now {to}, since its id was taken."))
+        }
+        Matter::Lost { shape, deleted, .. } => {
+            let deed = if *deleted { "deleted it" } else { "changed it too" };
+            Some(format!("On this branch your work on {shape} is lost: somebody {deed} without seeing that."))
+        }
+        _ => None,
     }
 }
 
@@ -47,7 +72,10 @@ impl Session {
             Errand::Open { name } => self.go_to_branch(Some(&name)),
             Errand::Leave => self.go_to_branch(None),
             Errand::Discard { name } => {
-                copy.edit(now_us, &Branch::open(copy.layout(), &name)?.discard()).map(drop)
+                let branch = Branch::open(copy.layout(), &name)?;
+                let (request, unpublished) =
+                    (branch.discard()?, branch.publication().is_none().then(|| branch.identity()));
+                copy.edit(now_us, &request).map(|_| self.branches.discarded.extend(unpublished))
             }
         }
     }
@@ -56,6 +84,7 @@ impl Session {
         self.post_step();
         self.copy.copy.go_to_branch(self.copy.now_us, name)?;
         self.branches.generation = self.copy.copy.branch().map(View::generation);
+        self.branches.moves += 1;
         self.editor.start_afresh(self.copy.layout());
         self.branches.news.push(json!({"type": "changed"}));
         Ok(())
@@ -83,17 +112,22 @@ impl Session {
     /// Also leaves a branch that has ended.
     pub(crate) fn branch_news(&mut self) -> Vec<Json> {
         let (copy, is_at_rest) = (&self.copy.copy, !self.editor.is_dragging());
-        let ended = copy.branch().and_then(|it| Branch::open(copy.layout(), it.name()).err());
+        let ended = copy.branch().and_then(|it| it.branch(copy.layout()).if_open().err());
         if let Some(refusal) = ended.filter(|_| is_at_rest) {
             self.go_to_branch(None).expect("the live layout is always there");
             self.branches
                 .news
                 .push(json!({"type": "ended", "text": format!("This is the live layout: {refusal}.")}));
         }
-        let (live, current) =
-            (self.copy.copy.layout(), self.copy.copy.branch().map(|it| it.name().to_owned()));
-        let state = Some((live.board_version(Board::Branches), current.clone()));
-        if std::mem::replace(&mut self.branches.list, state.clone()) != state {
+        let (live, Told { list, moves, discarded, news, .. }) = (self.copy.copy.layout(), &mut self.branches);
+        let state = Some((live.board_version(Board::Branches), *moves));
+        if std::mem::replace(list, state) != state {
+            for late in discarded.extract_if(.., |it| Branch::with(live, it).publication().is_some()) {
+                let ending = Branch::with(live, &late).ending().unwrap_or(Ending::Published);
+                let text = format!("You discarded the branch {} too late: it has been {ending}.", late.name);
+                news.push(json!({"type": "unkept", "text": text}));
+            }
+            let current = self.copy.copy.branch().map(|it| it.branch(live).name());
             let listed = |it: Branch| {
                 let [first, last] = it.span().unwrap_or_default();
                 json!({
@@ -102,9 +136,9 @@ impl Session {
                 })
             };
             let all = Vec::from_iter(Branch::all(live).map(listed));
-            self.branches
-                .news
-                .push(json!({"type": "branches", "branches": {"current": current, "all": all}}));
+            news.push(
+                json!({"type": "branches", "moves": moves, "branches": {"current": current, "all": all}}),
+            );
         }
         std::mem::take(&mut self.branches.news)
     }

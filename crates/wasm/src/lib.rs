@@ -62,6 +62,8 @@ struct Timed {
     now_us: u64,
     /// What is shown instead of the copy's layout, if anything.
     release: Option<Layout>,
+    /// The call under way was made before the copy last went to a branch, or left one.
+    is_misplaced: bool,
 }
 
 impl Timed {
@@ -84,8 +86,13 @@ impl Timed {
         if self.release.is_some() {
             return Err(Refusal::new(Reason::Locked, "a release never changes"));
         }
-        if let Some(outcome) = self.copy.edit_branch(request) {
-            return outcome.map(|()| (loft_branch::View::writer(), Vec::new()));
+        if self.is_misplaced && !request.has_posts() {
+            let now = if self.copy.branch().is_some() { "went to this branch" } else { "left the branch" };
+            let message = format!("that was begun before this tab {now}, so nothing has changed");
+            return Err(Refusal::new(Reason::Forbidden, message));
+        }
+        if let Some(outcome) = self.copy.edit_branch(self.now_us, request) {
+            return outcome.map(|writer| (writer, Vec::new()));
         }
         self.copy.edit_from(self.now_us, request, sight).map(|applied| (applied.writer, applied.left_out))
     }
@@ -164,7 +171,7 @@ impl Session {
         Ok(Self {
             site: String::new(),
             lacks_image: !has_image,
-            copy: Timed { copy, now_us, release: None },
+            copy: Timed { copy, now_us, release: None, is_misplaced: false },
             editor: Editor::new(seed),
             picture: loft_editor::Picture::default(),
             seen: Vec::new(),

@@ -140,6 +140,9 @@ impl Session {
             Event::Memo(memo @ (Memo::Writer(_) | Memo::Belated(_))) => {
                 json!({"type": "memo", "memo": json!(memo).to_string()})
             }
+            Event::Notice { report, .. } if report.keys.is_empty() => {
+                json!({"type": "unkept", "text": crate::branch::mishap_in_words(&report)?})
+            }
             Event::Synced { id } => json!({"type": "synced", "id": id}),
             Event::Belated { edits } => json!({"type": "belated", "text": Belated::message(edits)}),
             Event::Checked { matched: false } => json!({"type": "mismatch"}),

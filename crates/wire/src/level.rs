@@ -21,6 +21,8 @@ pub struct Level(pub u32);
 impl Level {
     /// This release's.
     pub const NEWEST: Self = Self(7);
+    /// The first at which the register knows a publication by its branch's mark, and not by the name alone.
+    pub const BRANCH_MARKS: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

@@ -127,6 +127,8 @@ export type News = {
   /** Something for this browser’s other tabs, and later ones, to `recall`. */
   memo: string;
   branches: Branches;
+  /** How often the tab has gone to a branch, or left one. */
+  moves: number;
   /** The branch that edits which could not be sent have been put on. */
   shelved: string;
   crash: string;
@@ -200,7 +202,8 @@ export type Requests = {
   frames(): { scriptMs: number[]; intervalMs: number[]; wasmBytes: number };
 };
 
-export type ToWorker = { id: number; name: keyof Requests; args: unknown[] };
+/** `moves` is as it was when the user began what is asked, so that an edit lands where it was made or is refused. */
+export type ToWorker = { id: number; name: keyof Requests; args: unknown[]; moves: number };
 export type ToPage =
   | { id: number; answer?: unknown; error?: string }
   | { [Name in keyof News]: { news: Name; value: News[Name] } }[keyof News];

@@ -2,6 +2,7 @@
 
 import type { Answer, Args, Op } from "../model/calls";
 import type { News, Requests, ToPage, ToWorker } from "../model/messages";
+import { heldWhileTyping } from "./held";
 
 const worker = new Worker(`worker.js${new URL(import.meta.url).search}`, { type: "module" });
 const awaited = new Map<number, { resolve: (answer: never) => void; reject: (error: Error) => void }>();
@@ -32,9 +33,11 @@ export function on<Name extends keyof News>(news: Name, listener: (value: News[N
   listeners.set(news, [...(listeners.get(news) ?? []), listener]);
 }
 
+const moves = heldWhileTyping(() => latest.moves ?? 0);
+
 /** Asks for something whose answer does not matter. */
 export function send<Name extends keyof Requests>(name: Name, ...args: Parameters<Requests[Name]>): void {
-  worker.postMessage({ id: 0, name, args } satisfies ToWorker);
+  worker.postMessage({ id: 0, name, args, moves: moves() } satisfies ToWorker);
 }
 
 export function ask<Name extends keyof Requests>(
@@ -43,7 +46,7 @@ export function ask<Name extends keyof Requests>(
 ): Promise<Awaited<ReturnType<Requests[Name]>>> {
   const canvases =
     name === "start" ? Object.values(args[0] as object).filter((it) => it instanceof OffscreenCanvas) : [];
-  worker.postMessage({ id: ++lastId, name, args } satisfies ToWorker, canvases);
+  worker.postMessage({ id: ++lastId, name, args, moves: moves() } satisfies ToWorker, canvases);
   return new Promise((resolve, reject) => awaited.set(lastId, { resolve, reject }));
 }
 

@@ -21,7 +21,7 @@ export type CopyEvent =
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }
-  | { type: "branches"; branches: Branches }
+  | { type: "branches"; branches: Branches; moves: number }
   | { type: "shelved"; branch: string }
   | { type: "unshelved" | "unkept" | "ended"; text: string }
   | { type: "nodes"; list: NodeList }

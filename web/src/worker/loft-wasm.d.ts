@@ -42,6 +42,7 @@ declare module "loft-wasm" {
     lacksImage: boolean;
     call(now: number, call: string): string;
     touch(now: number): void;
+    askedAfter(moves?: number): void;
     branch(now: number, errand: string): string | undefined;
     writeLayout(pieces: { add(piece: Uint8Array<ArrayBuffer>): void }): void;
     showRelease(snapshot: Uint8Array): void;

@@ -23,6 +23,7 @@ import { Store } from "./store";
 
 const wasm = init({ module_or_path: `loft.wasm${location.search}` });
 const handlers: Partial<Requests> = { start };
+let askedAfter: (moves?: number) => void = () => {};
 
 /** The store opens while the WebAssembly compiles. */
 async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store | null> {
@@ -60,6 +61,7 @@ async function start(setup: Start): Promise<void> {
   const pieces = reading && gather(setup, await reading);
   const session = new Session(layout, secret, ways, seed, await journal, pieces, performance.now());
   session.site = nodes[0].site;
+  askedAfter = (moves) => session.askedAfter(moves);
 
   const stage = new Stage(session, setup.readOnly);
   const connection = new Connection(session, setup, store, new Keeping(session, setup, kept));
@@ -101,9 +103,16 @@ async function start(setup: Start): Promise<void> {
   connection.advance();
 }
 
-addEventListener("message", async ({ data: { id, name, args } }: MessageEvent<ToWorker>) => {
+function handle({ name, args, moves }: ToWorker): unknown {
+  askedAfter(moves);
+  const answer = (handlers[name] as (...args: unknown[]) => unknown)(...args);
+  askedAfter();
+  return answer;
+}
+
+addEventListener("message", async ({ data, data: { id } }: MessageEvent<ToWorker>) => {
   try {
-    const answer = await (handlers[name] as (...args: unknown[]) => unknown)(...args);
+    const answer = await handle(data);
     if (id > 0) postMessage({ id, answer } satisfies ToPage);
   } catch (error) {
     postMessage({ id, error: String(error) } satisfies ToPage);

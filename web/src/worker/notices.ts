@@ -6,6 +6,7 @@ import { tell } from "./page";
 
 export function announce(event: CopyEvent): void {
   if (event.type === "branches") {
+    tell("moves", event.moves);
     tell("branches", event.branches);
   } else if (event.type === "shelved") {
     tell("shelved", event.branch);

@@ -82,10 +82,10 @@ fn their_branch_only_shows_them_and_ends_in_whichever_run_sends_them() {
     assert_eq!(wait_until_served(&mut script), ["set aside 2", "ready"]);
     script.idle_ms(10);
     let branch = Branch::all(script.copy.layout()).next().unwrap();
-    let (name, plan) = (branch.name().to_owned(), branch.compare().plan);
+    let (name, plan) = (branch.name(), branch.compare().plan);
     assert_eq!((plan.deeds.len(), plan.questions.len(), plan.requests.len()), (2, 1, 0));
     script.copy.go_to_branch(script.now_us, Some(&name)).unwrap();
-    assert!(script.copy.edit_branch(&Request::Delete { shape: "D".into() }).unwrap().is_err());
+    assert!(script.copy.edit_branch(script.now_us, &Request::Delete { shape: "D".into() }).unwrap().is_err());
 
     script.stored();
     script.save_and_feed();
@@ -235,4 +235,29 @@ fn one_that_reads_what_a_lost_formula_gave_is_handed_back() {
     let unsaved = [set("A.y", 1), define("g", "B.w := A.depth")];
     let (mut script, _) = opened_without(script, &define("f", "A.depth := 1"), &unsaved);
     assert_eq!(fates_after_the_loss(&mut script), ["saved #1", "unconfirmed #2"]);
+}
+
+#[test]
+fn their_branch_cannot_be_discarded_and_ends_even_if_it_comes_after_they_are_sent() {
+    let (mut script, _) = opened_elsewhere(&[create("D"), set("A.x", 6)]);
+    let journal = script.journal.clone();
+    script.restart_shelving(3, true);
+    wait_until_served(&mut script);
+    script.idle_ms(10);
+    let layout = script.copy.layout();
+    assert!(Branch::all(layout).next().unwrap().discard().is_err());
+    let post =
+        |it: loft_layout::PostView| format!(r#"{{"op":"post","name":"{}","body":"{}"}}"#, it.name, it.body);
+    let posts = Vec::from_iter(layout.posts_under("branches/").map(post)).join(",");
+
+    script.journal = journal;
+    (0..2).for_each(|mm| _ = script.colleague(&set("B.x", mm)));
+    script.restart_shelving(4, true);
+    wait_until_served(&mut script);
+    script.stored();
+    script.save_and_feed();
+    let late = script.colleague(&format!(r#"{{"op":"batch","edits":[{posts}]}}"#));
+    assert_eq!(Branch::all(&script.saved).count(), 0);
+    script.receive([late]);
+    assert_eq!(Branch::all_named(script.copy.layout(), "").count(), 0);
 }

@@ -145,25 +145,33 @@ fn an_edit_after_a_date_is_set_hours_ahead_offline_waits_and_is_then_handed_back
     assert_eq!(hours_of_an_edit(&mut script), 0);
 }
 
-#[test]
-fn an_edit_from_the_future_is_kept_on_a_branch_that_can_be_published_now() {
+/// A copy whose edits, made offline with a wrong clock, have been handed back.
+fn shelved_from_the_future(edits: &[&str]) -> Script {
     let mut script = Script::open(|config| config.shelves = true);
     script.copy.handle_sleep_clock(SleepClock::Wall(0));
     script.copy.set_online(false);
     script.wait_ms(1_000);
     script.copy.handle_sleep_clock(SleepClock::Wall(9 * HOUR_US));
-    let create = loft_formats::parse_edit(r#"{"op":"create","shape":"N","kind":"box","deck":2}"#).unwrap();
-    script.copy.edit(script.now_us, &create).unwrap();
-    let time_us = script.copy.layout().latest_time();
+    let mut time_us = u64::MAX;
+    for edit in edits {
+        script.copy.edit(script.now_us, &loft_formats::parse_edit(edit).unwrap()).unwrap();
+        time_us = time_us.min(script.copy.layout().latest_time());
+    }
     script.copy.set_online(true);
     script.advance();
     script.receive([script.welcome(), ToCopy::CaughtUp]);
     script.receive([ToCopy::Early { time_us, left_us: 9 * HOUR_US, waited_us: EARLY_WAIT_US }]);
     script.serve();
-    assert!(script.take_transcript().contains(&"shelved Ok(2)".into()));
+    assert!(script.take_transcript().contains(&format!("shelved Ok({})", edits.len() + 1)));
     let live = script.copy.layout();
     assert!(live.shape("N").is_none() && live.latest_time() < time_us - 8 * HOUR_US);
-    let comparison = loft_branch::Branch::all(live).next().unwrap().compare();
+    script
+}
+
+#[test]
+fn an_edit_from_the_future_is_kept_on_a_branch_that_can_be_published_now() {
+    let script = shelved_from_the_future(&[r#"{"op":"create","shape":"N","kind":"box","deck":2}"#]);
+    let comparison = loft_branch::Branch::all(script.copy.layout()).next().unwrap().compare();
     assert_eq!(comparison.plan.questions, []);
     assert_eq!(comparison.after.get("N.deck"), Some(loft_layout::Value::Number(2_000)));
 }
@@ -176,4 +184,17 @@ fn a_time_that_has_been_pushed_to_its_limit_is_counted_on_from() {
     script.copy.set_online(false);
     script.wait_ms(HOUR_US / 1_000);
     assert_eq!(hours_of_an_edit(&mut script), 1);
+}
+
+#[test]
+fn what_edits_from_the_future_made_and_took_away_again_is_not_on_their_branch() {
+    let script = shelved_from_the_future(&[
+        r#"{"op":"create","shape":"M","kind":"box"}"#,
+        r#"{"op":"create","shape":"N","kind":"box"}"#,
+        r#"{"op":"delete","shape":"M"}"#,
+        r#"{"op":"define","constraint":"lock","eq":"N.x = 0"}"#,
+        r#"{"op":"remove","constraint":"lock"}"#,
+    ]);
+    let plan = loft_branch::Branch::all(script.copy.layout()).next().unwrap().compare().plan;
+    assert_eq!((plan.deeds.len(), plan.defined), (1, 0));
 }

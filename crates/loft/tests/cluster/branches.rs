@@ -108,3 +108,107 @@ fn a_site_that_is_cut_off_works_on_a_branch_and_does_not_publish_it_a_second_tim
     assert_eq!(mine.sync().ask(json!({"op": "find", "where": "x = 5"}), "found")["shapes"], json!(["M"]));
     assert_eq!(far.get("values?attr=M.y&sync=true")["values"]["M.y"], 6);
 }
+
+/// A cluster with a box V and a branch `aft`.
+fn with_branch() -> (Cluster, Copy) {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let mut live = cluster.copy("a");
+    live.save_box("V", 0);
+    branch(&cluster.path(), &["create", "aft"]);
+    (cluster, live)
+}
+
+fn on_aft(cluster: &Cluster) -> Copy {
+    Copy::open_with(&cluster.path(), "a", &["--branch", "aft"])
+}
+
+#[test]
+fn an_id_that_goes_to_a_colleague_goes_on_meaning_ones_own_on_a_branch() {
+    for is_live in [false, true] {
+        let (cluster, live) = with_branch();
+        let (mut ann, mut ben) = (if is_live { live } else { on_aft(&cluster) }, on_aft(&cluster));
+        let make = |label: &str, most: u32| {
+            let shape = json!({"op": "create", "shape": "N", "kind": "box", "label": label});
+            json!({"op": "batch", "edits": [shape, {"op": "check", "check": "k", "rule": format!("V.x >= {most}")}]})
+        };
+        ben.sync().ask(json!({"op": "offline"}), "offline");
+        ann.save(make("ann", 1));
+        ben.ask(make("ben", 2), "applied");
+        ben.ask(json!({"op": "online"}), "online");
+        assert_eq!([ben.hear("renamed"), ben.hear("renamed")].map(|it| it["to"].clone()), ["N_2", "k_2"]);
+        ben.save(
+            json!({"op": "batch", "edits": [{"op": "delete", "shape": "N"}, {"op": "remove", "check": "k"}]}),
+        );
+        assert_eq!([ben.sync().get("N.label"), ben.get("N_2.label")], [json!("ann"), Value::Null]);
+        assert_eq!(ben.ask(json!({"op": "problems"}), "problems")["problems"][0]["check"], "k");
+    }
+}
+
+#[test]
+fn the_loser_of_two_writes_on_a_branch_is_told_and_can_restore_it() {
+    let (cluster, _) = with_branch();
+    let (mut ann, api) = (on_aft(&cluster), Api::at(&cluster, "a-1"));
+    ann.sync().ask(json!({"op": "offline"}), "offline");
+    (1..=3).for_each(|x| _ = ann.ask(json!({"op": "set", "values": {"V.x": x}}), "applied"));
+    api.post("edits", &api.post("drafts?branch=aft", &json!({"op": "set", "values": {"V.x": 9}})));
+    ann.ask(json!({"op": "online"}), "online");
+    let loss = ann.hear("overridden");
+    assert_eq!([&loss["lost"]["V.x"], &ann.get("V.x")], [3, 9]);
+    ann.save(loss["restore"].clone());
+    assert_eq!(ann.get("V.x"), 3);
+}
+
+#[test]
+fn work_that_was_lost_in_the_live_layout_is_not_restored_on_a_branch() {
+    let (cluster, mut ben) = with_branch();
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path().to_str().unwrap();
+    let mut ann = Copy::open_with(&cluster.path(), "a", &["--dir", dir]);
+    ann.sync().ask(json!({"op": "offline"}), "offline");
+    ann.ask(json!({"op": "set", "values": {"V.x": 1}}), "applied");
+    ben.save(json!({"op": "delete", "shape": "V"}));
+    ann.ask(json!({"op": "online"}), "online");
+    let entries = ann.hear("overridden")["entries"].clone();
+    drop(ann);
+    let mut ann = Copy::open_with(&cluster.path(), "a", &["--dir", dir, "--branch", "aft"]);
+    assert_eq!(
+        ann.sync().ask(json!({"op": "restore", "entries": entries}), "refused")["reason"],
+        "forbidden"
+    );
+    assert_eq!(ann.sync().ask(json!({"op": "inbox"}), "inbox")["entries"][0]["entries"], entries);
+}
+
+#[test]
+fn a_publication_that_another_has_forestalled_does_not_claim_steps_which_that_lacked() {
+    let cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    let (file, [far, near]) = (cluster.path(), ["a-1", "c-1"].map(|node| Api::at(&cluster, node)));
+    branch(&file, &["create", "b", "--site", "c"]);
+    Copy::open_with(&file, "c", &["--branch", "b"]).save_box("M", 5);
+    far.get("branches?sync=true");
+    cluster.cut(&[("a", "c"), ("c", "a"), ("b", "c"), ("c", "b")]);
+    eventually("the cut holds", || near.text("branches?sync=true&timeout_ms=2000", None).0 == 504);
+    near.post("edits", &near.post("drafts?branch=b", &json!({"op": "set", "values": {"M.y": 6}})));
+    let publish = |api: &Api| api.post("branches/b/publish?timeout_ms=60000", &json!({}));
+    std::thread::scope(|scope| {
+        let later = scope.spawn(|| publish(&near));
+        assert_eq!(publish(&far)["steps"], 1);
+        cluster.cut(&[]);
+        assert_eq!(later.join().unwrap()["published"], true);
+    });
+    assert_eq!(far.get("values?attr=M.y&sync=true")["values"]["M.y"], 6);
+    far.expect(409, "branches/b/publish?version=0", Some(&json!({})));
+}
+
+#[test]
+fn consent_outlasts_unrelated_work_and_no_change_of_the_result() {
+    let (cluster, mut live) = with_branch();
+    let file = cluster.path();
+    on_aft(&cluster).save(json!({"op": "set", "values": {"V.x": 9}}));
+    let consent = || format!("--yes={}", branch(&file, &["compare", "aft"])["result"].as_str().unwrap());
+    let seen = consent();
+    live.save(json!({"op": "check", "check": "k", "rule": "V.x <= 5"}));
+    assert!(refusal(&file, &["branch", "publish", "aft", &seen]).contains("look again"));
+    let seen = consent();
+    live.save_box("W", 1);
+    assert_eq!(branch(&file, &["publish", "aft", &seen])["published"], true);
+}

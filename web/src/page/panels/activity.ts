@@ -5,6 +5,7 @@ import type { Deed, Rect } from "../../model/calls";
 import { viewOf } from "../../model/camera";
 import { shown, when } from "../../model/words";
 import { canEdit } from "../access/session";
+import { currentBranch } from "../branch";
 import { type Child, fill, h, whenChanged } from "../dom";
 import { filterQuery } from "../filter";
 import { iconButton } from "../icons";
@@ -122,6 +123,7 @@ async function refresh(): Promise<void> {
     const isWhole = await haveSitesAnswered(SITES_MS, within(SITES_MS));
     if (signal.aborted) return;
     showCautions([
+      currentBranch() && "These are the live layout’s changes. This branch’s steps are not listed.",
       !isWhole && unsettled(answer),
       latest.status?.paused && "Your offline edits are not listed.",
     ]);

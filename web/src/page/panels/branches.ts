@@ -12,13 +12,21 @@ import { findName } from "../people";
 import { sentence } from "../server";
 import { ask, latest, on } from "../worker";
 import { button, openSheet } from "./dialog";
+import { closePlan } from "./plan";
 import { review } from "./review";
 import { toast } from "./toasts";
+
+let knownMoves = 0;
 
 /** Goes to a branch, and shows what it would change. */
 export async function openBranch(name: string): Promise<void> {
   if ((await runErrand({ verb: "open", name })) && currentBranch()?.steps) void review();
 }
+
+on("moves", (moves) => {
+  if (moves !== knownMoves) closePlan();
+  knownMoves = moves;
+});
 
 on("shelved", (name) => {
   const text = `Edits that could not be sent are kept on the branch ${name}.`;

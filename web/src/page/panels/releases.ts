@@ -4,6 +4,7 @@ import { type Release, releasePath, type Unaccepted } from "../../model/past";
 import { count, when } from "../../model/words";
 import { canEdit, me } from "../access/session";
 import { releaseLink } from "../address";
+import { currentBranch } from "../branch";
 import { fill, h } from "../dom";
 import { filterQuery } from "../filter";
 import { icon } from "../icons";
@@ -19,6 +20,8 @@ import { chooseSistersChanges } from "./sister";
 import { toast } from "./toasts";
 
 const MOST_ACCEPTED = 200;
+const ON_BRANCH =
+  "Releases are made of the live layout, and compared with it. You are on a branch: publish or leave it to make one.";
 
 export function exportRelease(name: string): void {
   showExport(releasePath(name, "/export"), name);
@@ -120,6 +123,7 @@ async function makeRelease(asked: {
 }
 
 function form(made: () => Promise<void>, close: () => void): HTMLElement {
+  if (currentBranch()) return h("p", { class: "caution", testid: "release-on-branch" }, ON_BRANCH);
   const name = h("input", {
     testid: "release-name",
     required: true,

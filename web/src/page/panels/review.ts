@@ -124,14 +124,12 @@ function present(branch: Branch, comparison: Comparison, staysPut: boolean, warn
   );
 }
 
-/** Colleagues have gone on working during the review, so it goes ahead only with no question that was not seen. */
+/** Colleagues have gone on working during the review, so the server goes ahead only with the result that was seen. */
 async function publish(branch: Branch, seen: Comparison): Promise<void> {
-  const asked = (it: Comparison) => JSON.stringify([it.version, it.question_count, it.questions]);
   const changed = await attempt(branch, "Publishing…", async () => {
     await haveSitesAnswered(SITES_MS, AbortSignal.timeout(2 * SITES_MS));
-    const now = await compare(branch);
-    if (current !== branch || asked(now) !== asked(seen)) return now;
-    const query = `version=${seen.version}&yes=${seen.questions.length > 0}&limit=0`;
+    if (current !== branch) return;
+    const query = `version=${seen.version}&yes=${seen.result}&limit=0`;
     const answer = await requestJson<Publication>(`${pathOf(branch)}/publish?${query}`, { method: "POST" });
     if (!answer.published) return compare(branch);
     for (const { message } of answer.rejected?.slice(0, 1) ?? [])

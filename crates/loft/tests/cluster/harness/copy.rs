@@ -86,6 +86,12 @@ impl Copy {
         self.unclaimed.iter().any(is_wanted)
     }
 
+    /// The next event of a kind.
+    #[track_caller]
+    pub fn hear(&mut self, kind: &str) -> Value {
+        self.wait_for(kind, |event| event["event"] == kind)
+    }
+
     /// The verdicts received since the last call, by constraint.
     pub fn take_verdicts(&mut self) -> Vec<Value> {
         let mut verdicts: Vec<Value> = self.unclaimed.extract_if(.., |it| it["event"] == "verdict").collect();

@@ -1,7 +1,9 @@
 //! Branches on layouts with no cluster.
 
-#[path = "../../layout/tests/support/mod.rs"]
+mod clashes;
+#[path = "../../../layout/tests/support/mod.rs"]
 mod support;
+mod together;
 
 use std::collections::BTreeSet;
 
@@ -63,12 +65,12 @@ impl Desk {
     }
 
     fn step(&mut self, edits: &str) -> Edit {
-        self.view.edit(&self.live, &parse(edits)).unwrap();
+        self.view.edit(&self.live, 0, &parse(edits)).unwrap();
         self.post().unwrap()
     }
 
     fn post(&mut self) -> Option<Edit> {
-        self.view.post(&self.live).map(|post| make(&mut self.live, 2, &post))
+        self.view.post(&self.live).map(|post| make(&mut self.live, 2, &post.unwrap()))
     }
 
     fn colleague(&mut self, edits: &str) {
@@ -115,7 +117,7 @@ fn a_branch_shows_lists_and_publishes_what_its_edits_would_have_made() {
             let request = random_request(&direct, random, 0);
             let context = format!("seed {seed}, {request:?}");
             let is_made = direct.author(Writer::from_random(5), 0, &request).is_ok();
-            assert_eq!(desk.view.edit(&desk.live, &request).is_ok(), is_made, "{context}");
+            assert_eq!(desk.view.edit(&desk.live, 0, &request).is_ok(), is_made, "{context}");
             assert_same(&direct, desk.view.layout(), &context);
             random.random_bool(0.7).then(|| desk.post());
         }
@@ -137,7 +139,7 @@ fn whatever_colleagues_do_what_is_published_is_what_was_seen() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut desk = Desk::on(random_layout(random));
         for _ in 0..15 {
-            _ = desk.view.edit(&desk.live, &random_request(desk.view.layout(), random, 0));
+            _ = desk.view.edit(&desk.live, 0, &random_request(desk.view.layout(), random, 0));
             desk.post();
             let request = random_request(&desk.live, random, 0);
             if let Ok(theirs) = desk.live.author(Writer::from_random(3), 0, &request) {
@@ -163,7 +165,7 @@ fn shelved_edits_are_published_as_they_were_made() {
             edits.extend(laptop.author(Writer::from_random(5), 0, &request).map(|it| it.edit));
         }
         if let Some(post) = Branch::of(&desk.live, "b").shelve(2_000_000, &edits, "") {
-            desk.live.author(Writer::from_random(6), 2_000_000, &post).unwrap();
+            desk.live.author(Writer::from_random(6), 2_000_000, &post.unwrap()).unwrap();
         }
         desk.publish();
         assert_same(&laptop, &desk.live, &format!("seed {seed}"));
@@ -195,13 +197,14 @@ fn newer_work_and_freezes_are_asked_about() {
     desk.step(r#"{"op":"set","values":{"A.x":20}}"#);
     let expected = [
         "N comes as N_2, since another shape has its id",
-        "A.x has since been changed from 0 to 5, and would become 20",
         "C has since been changed, and would be deleted",
+        "A.x has since been changed from 0 to 5, and would become 20",
+        "B.x has since been set or tied, and would become 120",
     ];
     assert_eq!(desk.questions(), expected);
 
     let freeze = r#"{"op":"freeze","freeze":"f","shapes":["B"]}"#;
-    assert_eq!(desk.view.edit(&desk.live, &parse(freeze)).unwrap_err().reason, Reason::Forbidden);
+    assert_eq!(desk.view.edit(&desk.live, 0, &parse(freeze)).unwrap_err().reason, Reason::Forbidden);
     desk.colleague(freeze);
     let doubts = Vec::from_iter(desk.compare().plan.questions.iter().map(|it| it.doubt.as_str()));
     assert_eq!(doubts, ["frozen", "frozen", "frozen", "misfit", "changed"]);
@@ -234,7 +237,7 @@ fn an_undo_takes_its_step_out_unless_it_leaves_something_changed() {
     for (back_to, steps, shown) in [(0, 0, 50), (3, 2, 3)] {
         let mut desk = Desk::new();
         for request in [set(10, "do"), set(back_to, "undo")] {
-            desk.view.edit(&desk.live, &request).unwrap();
+            desk.view.edit(&desk.live, 0, &request).unwrap();
             desk.post();
         }
         desk.colleague(r#"{"op":"set","values":{"A.x":50}}"#);
@@ -250,7 +253,9 @@ fn a_drag_takes_no_more_room_for_its_frames() {
     let size = |frames: std::ops::RangeInclusive<u32>| {
         let mut desk = Desk::new();
         for x in frames {
-            desk.view.edit(&desk.live, &parse(&format!(r#"{{"op":"set","values":{{"A.x":{x}}}}}"#))).unwrap();
+            desk.view
+                .edit(&desk.live, 0, &parse(&format!(r#"{{"op":"set","values":{{"A.x":{x}}}}}"#)))
+                .unwrap();
         }
         desk.post().unwrap().encode().len()
     };
@@ -278,8 +283,8 @@ fn a_constraint_clashes_with_newer_work_on_its_follower_and_not_on_its_leader() 
 fn two_people_on_one_branch_come_to_see_the_same() {
     let mut ann = Desk::new();
     let mut bob = View::new(&ann.live, "b", 1);
-    bob.edit(&ann.live, &parse(r#"{"op":"set","values":{"B.x":1,"C.x":1}}"#)).unwrap();
-    let concurrent = bob.post(&ann.live).unwrap();
+    bob.edit(&ann.live, 0, &parse(r#"{"op":"set","values":{"B.x":1,"C.x":1}}"#)).unwrap();
+    let concurrent = bob.post(&ann.live).unwrap().unwrap();
     ann.step(r#"{"op":"set","values":{"A.x":2}}"#);
     make(&mut ann.live, 3, &concurrent);
     for (view, clones) in [(&mut ann.view, 2), (&mut bob, 1)] {
@@ -292,7 +297,7 @@ fn two_people_on_one_branch_come_to_see_the_same() {
 #[test]
 fn a_stored_step_is_read() {
     let mut desk = Desk::new();
-    let body = include_str!("step-0.4.0.txt").trim().into();
+    let body = include_str!("../step-0.4.0.txt").trim().into();
     make(&mut desk.live, 2, &Request::Post { name: "branches/b/steps/1".into(), body });
     assert_eq!(desk.questions(), [""; 0]);
     desk.publish();
@@ -311,4 +316,19 @@ fn a_value_that_no_longer_fits_is_left_out_alone() {
     assert!(matches!(&desk.questions()[..], [only] if only.contains("A.deck")), "{:?}", desk.questions());
     desk.publish();
     assert_eq!((desk.live.get("B.deck"), xs(&desk.live, ["A"])), (Some(Value::Text("upper".into())), [5]));
+}
+
+#[test]
+fn a_step_that_could_not_be_read_again_is_refused_and_undone() {
+    let mut desk = Desk::new();
+    // JSON takes six bytes for each of these characters.
+    let text = Value::Text("\u{1}".repeat(4_000));
+    let create = |at| Request::Create {
+        shape: format!("S{at}"),
+        kind: "box".into(),
+        values: vec![("spec".into(), text.clone())],
+    };
+    desk.view.edit(&desk.live, 0, &Request::Batch((0..12_000).map(create).collect())).unwrap();
+    assert_eq!(desk.view.post(&desk.live).unwrap().err().map(|it| it.reason), Some(Reason::Limit));
+    assert_eq!(desk.view.layout().shape_count(), 3);
 }

@@ -1,0 +1,36 @@
+//! Which live edits a branch's author had when the work on it began.
+
+use std::collections::BTreeMap;
+
+use loft_layout::{Layout, Priority};
+use serde::{Deserialize, Serialize};
+
+/// Servers retire a writer that has been idle for this long, and copies then forget it.
+const RETIRED_AFTER_US: u64 = 3_600_000_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Outset {
+    /// The time of each active writer's last edit.
+    lasts_us: BTreeMap<u64, u64>,
+    /// Other writers' edits count as had up to this time.
+    others_us: u64,
+}
+
+impl Outset {
+    pub fn of(live: &Layout) -> Self {
+        let active = live.last_edits().filter(|it| !live.is_retired(it.0));
+        let lasts_us = BTreeMap::from_iter(active.map(|(writer, _, time_us)| (writer.get(), time_us)));
+        let others_us =
+            lasts_us.values().copied().fold(live.latest_time().saturating_sub(RETIRED_AFTER_US), u64::min);
+        Self { lasts_us, others_us }
+    }
+
+    /// For a branch that has not noted its own.
+    pub fn before(time_us: u64) -> Self {
+        Self { lasts_us: BTreeMap::new(), others_us: time_us.saturating_sub(1) }
+    }
+
+    pub fn had(&self, edit: Priority) -> bool {
+        edit.time() <= self.lasts_us.get(&edit.writer_number()).copied().unwrap_or(self.others_us)
+    }
+}

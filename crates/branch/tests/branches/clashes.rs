@@ -1,0 +1,94 @@
+//! Work in the live layout that publishing would override.
+
+use loft_layout::{Gesture, Role};
+
+use super::*;
+
+const UNTIE: &str = r#"{"op":"remove","constraint":"ab"}"#;
+
+fn retie(eq: &str) -> String {
+    format!("{UNTIE}\n{{\"op\":\"define\",\"constraint\":\"ab\",\"eq\":\"{eq}\"}}")
+}
+
+fn undo(desk: &mut Desk, edits: &str) -> Edit {
+    desk.view.edit(&desk.live, 0, &parse(edits).in_gesture(Gesture { number: 9, role: Role::Undo })).unwrap();
+    desk.post().unwrap()
+}
+
+#[test]
+fn a_late_step_on_a_shape_that_the_branch_made_clashes_with_newer_work() {
+    let mut laptop = Desk::new();
+    laptop.step(r#"{"op":"create","shape":"N","kind":"box","x":1}"#);
+    let mut office = Desk { live: laptop.live.clone(), view: laptop.view.clone() };
+    office.publish();
+    office.colleague(r#"{"op":"set","values":{"N.x":3}}"#);
+    office.live.apply(&laptop.step(r#"{"op":"set","values":{"N.x":2}}"#));
+    assert_eq!(office.questions(), ["N.x has since been changed from 1 to 3, and would become 2"]);
+}
+
+#[test]
+fn a_ripple_that_reaches_newer_work_is_asked_about() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"set","values":{"A.x":500}}"#);
+    desk.colleague(r#"{"op":"set","values":{"C.x":300}}"#);
+    assert_eq!(desk.questions(), [""; 0]);
+    desk.colleague(r#"{"op":"define","constraint":"ca","eq":"C.x = A.x + 300"}"#);
+    assert_eq!(desk.questions(), ["C.x has since been set or tied, and would become 800"]);
+}
+
+#[test]
+fn a_tie_that_a_colleague_has_removed_does_not_come_back_unasked() {
+    let mut desk = Desk::new();
+    desk.step(&retie("B.y = A.y"));
+    desk.colleague(UNTIE);
+    assert!(matches!(&desk.questions()[..], [only] if only.contains("has since been removed")));
+}
+
+#[test]
+fn a_gap_that_is_changed_on_both_sides_is_asked_about_and_can_be_published() {
+    let mut desk = Desk::new();
+    desk.step(&retie("B.x = A.x + 150"));
+    desk.colleague(&retie("B.x = A.x + 120"));
+    let plan = desk.compare().plan;
+    assert!(plan.questions.iter().all(|it| it.doubt.as_str() == "changed"));
+    assert!(plan.questions.iter().any(|it| it.message.contains("A.x + 120")));
+    desk.publish();
+    assert_eq!((xs(&desk.live, ["B"]), desk.live.constraint_count()), ([150], 1));
+}
+
+#[test]
+fn a_shelved_edit_clashes_with_what_was_written_before_it_was_shelved() {
+    let mut desk = Desk::new();
+    let edit = make(&mut desk.live.clone(), 5, &parse(r#"{"op":"set","values":{"C.x":1}}"#));
+    (2..4).for_each(|x| desk.colleague(&format!(r#"{{"op":"set","values":{{"C.x":{x}}}}}"#)));
+    let post = Branch::of(&desk.live, "b").shelve(2_000_000, &[edit], "").unwrap().unwrap();
+    make(&mut desk.live, 6, &post);
+    assert_eq!(desk.questions(), ["C.x has since been set or tied, and would become 1"]);
+}
+
+#[test]
+fn an_undo_goes_back_to_what_the_live_layout_has_by_now() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"set","values":{"A.x":50}}"#);
+    desk.colleague(r#"{"op":"set","values":{"A.x":600}}"#);
+    undo(&mut desk, r#"{"op":"set","values":{"A.x":0}}"#);
+    assert_eq!((desk.view.step_count(), xs(desk.view.layout(), ["A", "B"])), (0, [600, 700]));
+}
+
+#[test]
+fn an_undo_of_a_step_that_is_published_meanwhile_opens_the_branch_again() {
+    let mut laptop = Desk::new();
+    laptop.step(r#"{"op":"set","values":{"A.x":50}}"#);
+    let mut office = Desk { live: laptop.live.clone(), view: laptop.view.clone() };
+    office.publish();
+    office.live.apply(&laptop.step(r#"{"op":"set","values":{"C.x":5}}"#));
+    office.live.apply(&undo(&mut laptop, r#"{"op":"set","values":{"C.x":0}}"#));
+    assert_eq!(Branch::all(&office.live).count(), 0);
+    office.live.apply(&undo(&mut laptop, r#"{"op":"set","values":{"A.x":0}}"#));
+    assert_eq!(
+        Vec::from_iter(Branch::all(&office.live).map(|it| (it.name(), it.step_count()))),
+        [("b".into(), 1)]
+    );
+    office.publish();
+    assert_eq!((xs(&office.live, ["A"]), Branch::all(&office.live).count()), ([0], 0));
+}

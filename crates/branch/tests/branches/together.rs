@@ -1,0 +1,188 @@
+//! People who work on one branch, or on one name, without seeing each other.
+
+use loft_branch::Ending;
+
+use super::*;
+
+const FELL: &str = "fell on the branch to a step whose author had not seen it";
+
+/// Somebody with a copy of their own.
+struct Person {
+    writer: u64,
+    live: Layout,
+    view: View,
+    unsent: Vec<Edit>,
+}
+
+impl Person {
+    fn with(live: &Layout, writer: u64) -> Self {
+        Self { writer, live: live.clone(), view: View::new(live, "b", writer), unsent: Vec::new() }
+    }
+
+    fn make(&mut self, request: &Request) {
+        self.unsent.push(make(&mut self.live, self.writer, request));
+    }
+
+    fn step(&mut self, second: u64, edits: &str) {
+        self.view.edit(&self.live, second * 1_000_000, &parse(edits)).unwrap();
+        let post = self.view.post(&self.live).unwrap().unwrap();
+        self.make(&post);
+    }
+
+    fn set_x(&mut self, second: u64, shape: &str, x: u64) {
+        self.step(second, &format!(r#"{{"op":"set","values":{{"{shape}.x":{x}}}}}"#));
+    }
+
+    fn branch(&self) -> Branch<'_> {
+        self.view.branch(&self.live)
+    }
+
+    fn questions(&self) -> Vec<String> {
+        self.branch().compare().plan.questions.into_iter().map(|it| it.message).collect()
+    }
+
+    fn publish(&mut self) {
+        self.make(&Request::Batch(self.branch().compare().plan.requests));
+    }
+
+    fn discard(&mut self) {
+        self.make(&self.branch().discard().unwrap());
+    }
+
+    fn start(&mut self, note: &str) {
+        self.make(&Branch::of(&self.live, "b").create(note).unwrap());
+        self.view = View::new(&self.live, "b", self.writer);
+    }
+
+    fn hear(&mut self, other: &mut Self) {
+        other.unsent.drain(..).for_each(|edit| _ = self.live.apply(&edit));
+        self.live.solve();
+        self.view.follow_steps(&self.live);
+    }
+
+    fn meet(&mut self, other: &mut Self) {
+        self.hear(other);
+        other.hear(self);
+    }
+}
+
+fn two_people() -> [Person; 2] {
+    let live = Desk::new().live;
+    [10, 11].map(|writer| Person::with(&live, writer))
+}
+
+#[test]
+fn the_later_write_wins_however_busy_the_other_author_was() {
+    let [mut ann, mut ben] = two_people();
+    (0..5).for_each(|x| ann.set_x(10, "C", x));
+    ann.set_x(10, "A", 1);
+    ben.set_x(12, "B", 300);
+    ann.meet(&mut ben);
+    assert_eq!([&ann, &ben].map(|it| xs(it.view.layout(), ["A"])), [[200]; 2]);
+    assert_eq!(ben.questions(), [format!("A.x = 1 {FELL}")]);
+    ben.set_x(13, "A", 3);
+    assert_eq!(ben.questions().len(), 1);
+    ann.meet(&mut ben);
+    ann.set_x(14, "A", 4);
+    assert_eq!(ann.questions(), [""; 0]);
+}
+
+#[test]
+fn work_on_a_shape_that_is_deleted_unseen_is_a_loss_whichever_came_first() {
+    for second in [9, 11] {
+        let [mut ann, mut ben] = two_people();
+        ann.set_x(10, "C", 1);
+        ann.step(10, r#"{"op":"check","check":"k","rule":"C.x <= 5"}"#);
+        ben.step(second, r#"{"op":"delete","shape":"C"}"#);
+        ann.meet(&mut ben);
+        assert_eq!(ann.view.mishaps().count(), 2);
+        assert!(ann.questions().ends_with(&[format!("k, `C.x <= 5`, {FELL}"), format!("C.x = 1 {FELL}")]));
+    }
+}
+
+#[test]
+fn a_loss_is_found_among_more_writers_than_a_step_lists() {
+    let [mut ann, mut scripts] = two_people();
+    ann.set_x(10, "A", 1);
+    for count in 0..40 {
+        scripts.view = View::new(&scripts.live, "b", 100 + count);
+        scripts.set_x(20 + count, if count < 39 { "C" } else { "A" }, count);
+    }
+    assert_eq!(scripts.questions(), [""; 0]);
+    scripts.hear(&mut ann);
+    assert_eq!(scripts.questions(), [format!("A.x = 1 {FELL}")]);
+}
+
+#[test]
+fn a_late_step_stays_out_of_a_new_branch_with_its_name() {
+    let [mut ann, mut ben] = two_people();
+    ann.step(10, r#"{"op":"delete","shape":"C"}"#);
+    ben.discard();
+    ben.start("anew");
+    ben.set_x(11, "A", 7);
+    ann.meet(&mut ben);
+    let names = Vec::from_iter(Branch::all(&ben.live).map(|it| it.name()));
+    assert_eq!(names, ["b".into(), ann.branch().identity().to_string()]);
+    assert_eq!(Branch::open(&ben.live, &names[1]).unwrap().step_count(), 1);
+    ben.publish();
+    assert_eq!(xs(&ben.live, ["A", "C"]), [7, 0]);
+
+    ann.discard();
+    assert_eq!(ann.branch().if_open().err().unwrap().message, "the branch b has been discarded");
+    assert_eq!(Branch::open(&ann.live, "b").unwrap().note(), "anew");
+}
+
+#[test]
+fn branches_that_are_started_apart_under_one_name_stay_apart() {
+    let [mut ann, mut ben] = two_people();
+    ann.discard();
+    ann.meet(&mut ben);
+    for (person, shape) in [(&mut ann, "A"), (&mut ben, "C")] {
+        person.start(shape);
+        person.set_x(10, shape, 5);
+    }
+    ann.meet(&mut ben);
+    ann.publish();
+    ann.meet(&mut ben);
+    assert_eq!(xs(&ben.live, ["A", "C"]), [5, 0]);
+    assert_eq!((&*ben.branch().name(), ben.branch().note(), ben.branch().step_count()), ("b", "C", 1));
+}
+
+#[test]
+fn a_discard_does_not_hide_a_publication() {
+    for (steps, ending) in
+        [([0, 0], Ending::Published), ([1, 0], Ending::Published), ([0, 1], Ending::PartlyPublished)]
+    {
+        let [mut ann, mut ben] = two_people();
+        ann.set_x(10, "A", 7);
+        ann.meet(&mut ben);
+        (0..steps[0]).for_each(|_| ann.set_x(11, "C", 1));
+        (0..steps[1]).for_each(|_| ben.set_x(11, "C", 2));
+        ann.publish();
+        ben.discard();
+        ann.meet(&mut ben);
+        assert_eq!(Branch::of(&ann.live, "b").ending(), Some(ending));
+    }
+}
+
+#[test]
+fn steps_without_marks_keep_their_order_before_new_ones() {
+    let [mut ann, _] = two_people();
+    let mut old = ann.live.clone();
+    (1..=2).for_each(|x| ann.set_x(10, "A", x));
+    for (post, name) in ann
+        .live
+        .posts_under("branches/b/steps/")
+        .zip(["00000000000002-000000000001", "00000000000001-000000000002"])
+    {
+        make(
+            &mut old,
+            2,
+            &Request::Post { name: format!("branches/b/steps/{name}"), body: post.body.into() },
+        );
+    }
+    let mut ben = Person::with(&old, 11);
+    assert_eq!(xs(ben.view.layout(), ["A"]), [1]);
+    ben.set_x(20, "A", 3);
+    assert_eq!((ben.branch().step_count(), xs(View::new(&ben.live, "b", 1).layout(), ["A"])), (3, [3]));
+}
