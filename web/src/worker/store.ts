@@ -4,10 +4,14 @@
  * Tabs share one store. Each holds the entries that it found at its start and those that it has added, and removes
  * an entry only in the transaction that stores whatever of it is still unsaved.
  *
+ * An entry does not say which unsaved edits it rests on, so it must never be left without them:
+ *
+ * - A tab's own entries are its whole journal. It copies those that it found, and writes all again if they have gone.
+ * - It removes those that it found only while no other tab has added any.
+ *
  * A viewer's tab holds only the entries that viewers' tabs have made, so a former editor's edits wait until they can be saved.
  */
 
-import type { Journal } from "loft-wasm";
 import { committed, result } from "../model/database";
 
 const ENTRIES = "unsaved";
@@ -17,12 +21,17 @@ const ASIDE = "aside";
 /** What the keys of viewers' entries start with. All others are numbers, which sort before any text. */
 const OF_VIEWERS = "viewer/";
 
+type Journal = { add(entry: Uint8Array): void };
 type Report = (error: unknown) => void;
 
 export class Store {
   /** Called if the browser's storage is cleared or closed under this tab. */
   onLost = () => {};
-  private held: IDBValidKey[] = [];
+  /** The keys of the entries that were there at the start, and of those that this tab has added. */
+  private found: IDBValidKey[] = [];
+  private own: IDBValidKey[] = [];
+  /** Every entry that this tab's next edit may rest on. */
+  private journal: Uint8Array[] = [];
   private readonly range: IDBKeyRange | undefined;
   private readonly tab = `${Date.now()}/${crypto.getRandomValues(new Uint32Array(2))}`;
   private added = 0;
@@ -53,29 +62,53 @@ export class Store {
   /** Reads every unsaved edit into a journal. */
   async restore(journal: Journal): Promise<void> {
     await this.gather();
-    this.held = await this.read(journal);
+    this.found = await this.read(journal);
   }
 
   /** The entries that other tabs have added since this one started. */
   async foreign(): Promise<Uint8Array[]> {
     const entries = this.database.transaction(ENTRIES).objectStore(ENTRIES);
-    const [keys, held] = [await result(entries.getAllKeys(this.range)), new Set(this.held)];
-    return Promise.all(keys.filter((key) => !held.has(key)).map((key) => result(entries.get(key))));
+    return Promise.all((await this.foreignKeys(entries)).map((key) => result(entries.get(key))));
   }
 
-  /** Adds an entry unless it is empty, and with `replace` removes all the others that this tab holds. */
+  /** Adds an entry unless it is empty. With `replace`, it takes the place of all the others that this tab holds. */
   async write(entry: Uint8Array, replace: boolean): Promise<void> {
     const transaction = this.change([ENTRIES]);
     const entries = transaction.objectStore(ENTRIES);
-    for (const key of replace ? this.held : []) entries.delete(key);
+    const writing = replace ? this.replace(entries, entry) : this.append(entries, entry);
+    await Promise.all([committed(transaction), writing]);
+  }
+
+  private async append(entries: IDBObjectStore, entry: Uint8Array): Promise<void> {
+    this.journal.push(entry);
+    const isWhole = this.own.length > 0 && (await result(entries.count(this.own[0]))) > 0;
+    if (isWhole) this.own.push(await this.add(entries, entry));
+    else await this.rewrite(entries);
+  }
+
+  private async replace(entries: IDBObjectStore, entry: Uint8Array): Promise<void> {
+    if (this.found.length > 0 && (await this.foreignKeys(entries)).length === 0)
+      for (const key of this.found.splice(0)) entries.delete(key);
+    this.journal = entry.length > 0 ? [entry] : [];
+    await this.rewrite(entries);
+  }
+
+  private async rewrite(entries: IDBObjectStore): Promise<void> {
+    for (const key of this.own) entries.delete(key);
+    this.own = await Promise.all(this.journal.map((entry) => this.add(entries, entry)));
+  }
+
+  private add(entries: IDBObjectStore, entry: Uint8Array): Promise<IDBValidKey> {
     const key = this.isViewer
       ? `${OF_VIEWERS}${this.tab}/${String(++this.added).padStart(9, "0")}`
       : undefined;
-    const added = entry.length > 0 ? entries.add(entry, key) : null;
-    transaction.commit();
-    await committed(transaction);
-    if (replace) this.held = [];
-    if (added) this.held.push(added.result);
+    return result(entries.add(entry, key));
+  }
+
+  private async foreignKeys(entries: IDBObjectStore): Promise<IDBValidKey[]> {
+    const keys = await result(entries.getAllKeys(this.range));
+    const held = new Set([...this.found, ...this.own]);
+    return keys.filter((key) => !held.has(key));
   }
 
   private async gather(): Promise<void> {
@@ -102,6 +135,7 @@ export class Store {
     return keys.filter((_, index) => {
       try {
         journal.add(values[index]);
+        this.journal.push(values[index]);
         return true;
       } catch (error) {
         this.report(error);
