@@ -16,5 +16,6 @@
 **A second case,** found while proving the first. Five servers shrink to three, and the two that leave have gone back. The two witnesses that never had the edit are then a majority, and the silent holder is not among those that leave. So a site shrinks without witnesses only once all that stay have spoken.
 
 **Tests.** `replacing_any_server_of_that_site_gives_up_no_saved_edit` and `a_site_does_not_shrink_to_witnesses_that_never_had_a_saved_edit`, in the server's scenarios. The first takes the place of a test that demanded the loss.
+The simulator now rolls disks back unseen during every kind of change. Seeds from 1,720,000,000 aim at this moment, and catch the old rule when it is planted.
 
 **Cost.** If a server is dead for good and a neighbour restarts before it is replaced, `sync` waits until somebody runs `loft machine write-off`. No message or stored form has changed.

@@ -147,6 +147,8 @@ pub enum Planted {
     SyncBeforeRecord,
     /// A server is whole before it has the releases and the history.
     WholeWithoutFiles,
+    /// Servers are retired on the word of members that are not witnesses.
+    RetireWithoutWitnesses,
 }
 
 /// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.

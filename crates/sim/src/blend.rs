@@ -3,7 +3,7 @@
 use crate::changes::{FIRST_CHANGING_SEED, reseats};
 use crate::dice::Dice;
 use crate::forker::FIRST_FORKING_SEED;
-use crate::{freezes, imports, lines, missing, posts, rest, rings};
+use crate::{freezes, imports, lapse, lines, missing, posts, rest, rings};
 
 /// Within each [`FIRST_CHANGING_SEED`] seeds, ten million from here on draw each feature at random.
 pub const FIRST_BLENDED_SEED: u64 = 400_000_000;
@@ -16,6 +16,7 @@ pub enum Changes {
     Any,
     GivingUp,
     Reseating,
+    AfterLapse,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +41,7 @@ impl Blend {
                 false => Changes::None,
                 true if missing::has_missing(seed) => Changes::GivingUp,
                 true if reseats(seed) => Changes::Reseating,
+                true if lapse::has_lapse(seed) => Changes::AfterLapse,
                 true => Changes::Any,
             },
             is_ring: rings::is_ring(seed),

@@ -91,6 +91,12 @@ impl Plan {
         true
     }
 
+    /// The site of its first change.
+    pub fn first_site(&self) -> usize {
+        let begun = self.rosters[0].begin(&self.requests[0]).expect("it was tried in planning");
+        begun.changing_sites().next().expect("it changes a server")
+    }
+
     pub fn closes(&self, site: usize) -> bool {
         self.last().serving_sites().all(|it| it != site)
     }
@@ -243,7 +249,7 @@ impl World<'_> {
     /// Asks some server for the next step, as far as that server knows.
     pub fn administer(&mut self) {
         self.schedule_administration();
-        if self.awaits_vanishing() {
+        if self.awaits_vanishing() || self.awaits_lapse() {
             return;
         }
         let (server, id) = (self.dice.index(self.machines.len()), self.dice.bits());

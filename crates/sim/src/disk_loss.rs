@@ -14,6 +14,9 @@ impl World<'_> {
     pub fn recovering_at(&mut self, site: usize) -> Vec<usize> {
         let mut servers = self.scenario.servers_at(site);
         servers.retain(|&server| {
+            if self.machines[server].lost_unseen && self.has_missing_at(site) {
+                return true;
+            }
             let recovered = self.status(server).is_some_and(|status| {
                 status.witness && status.serving && status.voting && status.unfinished.is_none()
             });
@@ -22,6 +25,11 @@ impl World<'_> {
             self.machines[server].lost_state && !self.administrator.roster().is_retired(server)
         });
         servers
+    }
+
+    /// Whether a site has a missing server, which may alone have what a disk there lost without a trace.
+    pub fn has_missing_at(&self, site: usize) -> bool {
+        self.administrator.roster().missing().any(|server| self.scenario.site_of(server) == site)
     }
 
     /// How many servers a site can do without.

@@ -74,13 +74,19 @@ impl World<'_> {
         self.check_caught_up(server)
     }
 
-    /// While a disk of its site has gone back without a trace, only a witness can be held to this.
+    /// While a disk of its site has gone back without a trace, only a witness can be held to this. None can if the site has
+    /// since gone on without a server, for which `sync` waits instead.
     fn check_caught_up(&mut self, server: usize) -> Checked {
         let is_due = |it: &&Process| it.has_caught_up && !it.has_been_checked;
         let Some(process) = self.machines[server].process.as_ref().filter(is_due) else { return Ok(()) };
         let own = process.server.status();
         let site = self.scenario.servers_at(self.scenario.site_of(server));
-        let may_be_misled = !own.witness && site.iter().any(|&it| self.machines[it].lost_unseen);
+        let has_gone_back = site.iter().any(|&it| self.machines[it].lost_unseen);
+        if has_gone_back && self.has_missing_at(self.scenario.site_of(server)) {
+            self.process(server).has_been_checked = true;
+            return Ok(());
+        }
+        let may_be_misled = !own.witness && has_gone_back;
         let roster = self.administrator.roster();
         let is_given_up =
             self.scenario.vanishing.servers.contains(&server) && !roster.seats[server].stage.is_old();

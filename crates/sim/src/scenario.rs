@@ -45,6 +45,7 @@ pub struct Scenario {
     pub server: Config,
     pub plan: Plan,
     pub vanishing: crate::missing::Vanishing,
+    pub lapse: crate::lapse::Lapse,
     pub is_ring: bool,
     pub is_thin: bool,
     pub copies: usize,
@@ -82,6 +83,7 @@ impl Scenario {
         Self {
             plan: Plan::none(&server.roster),
             vanishing: Default::default(),
+            lapse: Default::default(),
             is_ring,
             is_thin,
             server,
@@ -124,9 +126,9 @@ impl Scenario {
             && self.server.merge_after_batches > 1_000
     }
 
-    /// Whether a disk may go back in time without a trace. Not while servers are changed: retiring one gives up its disk too.
+    /// Whether a disk may go back in time without a trace.
     pub fn allows_unseen_loss(&self) -> bool {
-        self.faults.contains(&Fault::RollBackUnseen) && self.plan.last().version == 0
+        self.faults.contains(&Fault::RollBackUnseen)
     }
 }
 

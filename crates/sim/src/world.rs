@@ -157,6 +157,7 @@ impl<'a> World<'a> {
             Changes::None => {}
             Changes::Any => scenario.plan = Plan::draw(&mut dice, &scenario.server.roster),
             Changes::GivingUp => scenario = crate::missing::draw_scenario(&mut dice, blend),
+            Changes::AfterLapse => scenario = crate::lapse::draw_scenario(&mut dice, blend),
             Changes::Reseating => scenario.plan = Plan::draw_moves(&mut dice, &scenario.server.roster),
         }
         if seed >= FIRST_FORKING_SEED {

@@ -60,6 +60,11 @@ fn retiring_servers_before_the_new_ones_have_their_files_loses_those() {
 }
 
 #[test]
+fn retiring_a_server_on_the_word_of_an_old_disk_loses_saved_edits() {
+    assert_caught_from(loft_sim::FIRST_LAPSING_SEED, Planted::RetireWithoutWitnesses, Check::Sync);
+}
+
+#[test]
 fn answering_a_sync_before_the_record_has_its_edits_leaves_out_entries() {
     assert_caught(Planted::SyncBeforeRecord, Check::Inbox);
 }

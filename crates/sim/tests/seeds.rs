@@ -119,6 +119,12 @@ fn a_site_is_rebuilt_or_closed_and_seats_are_used_again_with_nothing_saved_lost(
 }
 
 #[test]
+fn servers_are_changed_beside_a_dead_one_and_old_disks_with_nothing_saved_lost() {
+    let summary = passing(loft_sim::FIRST_LAPSING_SEED..loft_sim::FIRST_LAPSING_SEED + 200);
+    assert!(summary.tally.times(Section::Path, "a server left with too few witnesses to retire it") > 10);
+}
+
+#[test]
 fn nothing_in_an_accepted_freeze_changes_unless_a_breach_is_reported() {
     let summary = passing(FIRST_FREEZING_SEED..FIRST_FREEZING_SEED + 400);
     for path in [

@@ -24,6 +24,7 @@ use loft_wire::Vector;
 use super::estates::Estates;
 use super::{Membership, Panel};
 use crate::arbiter::Office;
+use crate::config::planted;
 use crate::context::Context;
 use crate::register::Change;
 
@@ -161,7 +162,7 @@ fn has_told_all(cx: &Context, site: usize, knows: &dyn Fn(usize) -> bool) -> Res
     let roster = &*cx.config.roster;
     let elders = roster.set(site, Stage::is_old);
     let most = |passes: &dyn Fn(usize) -> bool| majority(roster, elders.clone(), passes, LEARN);
-    if elders.clone().all(knows) {
+    if elders.clone().all(knows) || planted!(cx.config, RetireWithoutWitnesses) {
         return Ok(true);
     }
     if most(&|server| cx.reaches_witness(server)).is_ok() {
