@@ -11,6 +11,8 @@ Machines report such servers to the planner, since Prometheus scrapes only layou
 
 Reading the bookmark from the log would miss every other file. Waking for each status would end rest for a cluster that is watched. A sector that rots with no write is still found only by the daily waking.
 
-**Test.** `a_resting_server_is_not_called_well_until_its_lost_folder_is_refilled`.
+A running server had the same fault, since its open files go on taking writes. It now looks for its folder every second and for each status, and starts again if that has gone.
+
+**Tests.** `a_resting_server_is_not_called_well_until_its_lost_folder_is_refilled` and `nor_is_one_that_is_running`.
 
 **Cost.** One `stat` for each resting file every 5 s. A `chmod` wakes the layout once.

@@ -212,6 +212,11 @@ impl Health {
         self.report(machine).is_some_and(|report| !report.has_disk_failed)
     }
 
+    /// Whether it could run this layout's. A change to one where that keeps failing would be cancelled at once.
+    pub fn can_run(&self, machine: &str, id: &str) -> bool {
+        self.is_fit(machine) && self.report(machine).is_some_and(|report| !report.failing.contains(id))
+    }
+
     pub fn has_failed_lately(&self, machine: &str) -> bool {
         self.failed_ms.contains_key(machine)
     }

@@ -214,7 +214,7 @@ impl<'a> Case<'a> {
             return;
         }
         let mut free = loads.ranked(need.site, usage);
-        free.retain(|it| self.health.is_fit(it) && !used.contains(it) && !receiving.contains(it));
+        free.retain(|it| self.health.can_run(it, self.id) && !used.contains(it) && !receiving.contains(it));
         free.retain(|machine| {
             need.cause != Cause::Overload
                 || self.roster().relay_on(machine).is_none()

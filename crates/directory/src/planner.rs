@@ -10,7 +10,7 @@ use crate::health::{Health, is_majority};
 use crate::moves::{self, Case, Step};
 use crate::placing::Loads;
 use crate::relays::Relays;
-use crate::{Directory, Life, Placement, Receipt, Report, Wanted};
+use crate::{Directory, Layout, Life, Placement, Receipt, Report, Wanted};
 
 /// How long a layout that most founders are ready for waits for the rest, which must otherwise copy it from those.
 const FOUNDING_GRACE_MS: u64 = 3_000;
@@ -172,10 +172,7 @@ impl Planner {
 
     fn calls_for(&self, directory: &Directory) -> BTreeMap<String, BTreeSet<String>> {
         let mut accusers = BTreeMap::<&str, Vec<&str>>::new();
-        for layout in directory.layouts.values() {
-            let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &layout.life else {
-                continue;
-            };
+        for roster in directory.layouts.values().filter_map(Layout::roster) {
             let servers =
                 roster.servers(|stage| stage.is_old() || stage.is_new()).map(|it| &roster.seats[it]);
             let servers = servers.map(|it| (machine_of(&it.name), &roster.sites[it.site]));

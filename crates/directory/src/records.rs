@@ -24,7 +24,7 @@ pub struct Machine {
     pub address: String,
     /// Whether it takes servers.
     pub duty: Duty,
-    /// Otherwise it is a server of the first layout, and ends when that is retired.
+    /// Otherwise it is a server of the first layout, and ends once that is retired and no other is left on it.
     pub has_joined: bool,
 }
 
@@ -163,10 +163,16 @@ impl Layout {
 
     /// The machines that have one of its servers.
     pub fn machines(&self) -> Vec<&str> {
-        let (Life::Founding(roster, _) | Life::Placed(Placement { roster, .. })) = &self.life else {
-            return Vec::new();
-        };
+        let Some(roster) = self.roster() else { return Vec::new() };
         roster.present().map(|seat| machine_of(&roster.seats[seat].name)).collect()
+    }
+
+    /// Its servers, once they have been chosen.
+    pub(crate) fn roster(&self) -> Option<&Roster> {
+        match &self.life {
+            Life::Founding(roster, _) | Life::Placed(Placement { roster, .. }) => Some(roster),
+            Life::Wanted(_) | Life::Deleted => None,
+        }
     }
 }
 
@@ -225,7 +231,18 @@ impl Directory {
                 directory.layouts.insert(first.into(), layout);
             }
         }
+        directory.keep_outlasting_machines();
         Ok(directory)
+    }
+
+    /// A machine that never joined outlasts its server of the first layout for as long as it has others, and is drained of those.
+    fn keep_outlasting_machines(&mut self) {
+        for roster in self.layouts.values().filter_map(Layout::roster) {
+            for Node { name, site, address } in roster.present().map(|seat| roster.node(seat)) {
+                let machine = Machine { site, address, duty: Duty::Draining, has_joined: false };
+                self.machines.entry(machine_of(&name).into()).or_insert(machine);
+            }
+        }
     }
 
     /// The keys to set, or with `None` to remove, to turn an earlier directory into this one. Any two changes have

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use loft_cluster::ClusterFile;
 use loft_directory::{Change, Duty};
-use loft_node::{Joining, ListedMachine, ListedMachines, MachineOptions};
+use loft_node::{Joining, ListedMachine, ListedMachines};
 
 use crate::directory::{call, change};
 use crate::init::{parse_name, parse_server};
@@ -105,17 +105,9 @@ fn join(cluster: ClusterFile, path: &Path, Join { place, name, dir, service }: J
     let (site, address) = (place.or(listed.map(|it| (it.site, it.address))))
         .with_context(|| format!("the cluster file has no machine {name}, so give its SITE=HOST:PORT"))?;
     service.bind_fate();
-    let machine = MachineOptions {
-        certificates: service.certificates(path, &name),
-        disk_budget_bytes: service.disk_budget_bytes(),
-        rest_after: service.rest_after,
-        own: loft_roster::Node { name, site, address },
-        origins: service.origin.clone(),
-        cuts: service.cuts.clone(),
-        cluster,
-        dir,
-    };
-    let ending = loft_node::run_machine(Joining { machine, listen: service.listen, create: service.new })?;
+    let machine = service.machine(cluster, path, loft_roster::Node { name, site, address }, dir);
+    let joining = Joining { machine, listen: service.listen, create: service.new, is_leaving: false };
+    let ending = loft_node::run_machine(joining)?;
     crate::serve::end(&service, ending)
 }
 

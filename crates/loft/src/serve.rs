@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use loft_cluster::ClusterFile;
-use loft_node::{Bookmark, Certificates, Ending, REMOVED, Waking};
+use loft_node::{Bookmark, Certificates, Ending, Joining, MachineOptions, REMOVED, Waking};
 
 /// Run one node of a cluster
 #[derive(clap::Args)]
@@ -31,6 +31,9 @@ pub struct Args {
     /// Somebody waits for it to wake
     #[arg(long, hide = true, requires = "bookmark")]
     called: bool,
+    /// The server has been retired, and its machine goes on for other layouts' servers
+    #[arg(long, hide = true, requires = "dir")]
+    retired: bool,
     #[command(flatten)]
     service: Service,
 }
@@ -98,22 +101,51 @@ impl Service {
         }
     }
 
-    pub fn certificates(&self, cluster: &Path, name: &str) -> Certificates {
+    /// The options of a machine whose cluster file is at `path`.
+    pub fn machine(
+        &self,
+        cluster: ClusterFile,
+        path: &Path,
+        own: loft_roster::Node,
+        dir: PathBuf,
+    ) -> MachineOptions {
+        MachineOptions {
+            certificates: self.certificates(path, &own.name),
+            disk_budget_bytes: self.disk_budget_bytes(),
+            rest_after: self.rest_after,
+            origins: self.origin.clone(),
+            cuts: self.cuts.clone(),
+            cluster,
+            own,
+            dir,
+        }
+    }
+
+    fn certificates(&self, cluster: &Path, name: &str) -> Certificates {
         Certificates {
             own: self.certificate.clone().unwrap_or_else(|| loft_link::certificate_path(cluster, name)),
             for_browsers: self.browser_certificate.clone().zip(self.browser_key.clone()),
         }
     }
 
-    pub fn disk_budget_bytes(&self) -> Option<u64> {
+    fn disk_budget_bytes(&self) -> Option<u64> {
         self.disk_budget_mb.map(|mib| u64::from(mib) << 20)
     }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.service.bind_fate();
+    let cluster = ClusterFile::read(&args.cluster)?;
+    let machine_dir = args.dir.clone().filter(|_| args.behind.is_none());
+    if let Some(dir) = machine_dir.clone().filter(|_| args.retired) {
+        let roster = cluster.roster();
+        let own = roster.node(roster.index_of(&args.name).context("the cluster file has no such server")?);
+        let machine = args.service.machine(cluster, &args.cluster, own, dir);
+        let joining = Joining { machine, listen: args.service.listen, create: false, is_leaving: true };
+        return end(&args.service, loft_node::run_machine(joining)?);
+    }
     let ending = loft_node::run(loft_node::Options {
-        cluster: ClusterFile::read(&args.cluster)?,
+        cluster,
         certificates: args.service.certificates(&args.cluster, &args.name),
         disk_budget_bytes: args.service.disk_budget_bytes(),
         origins: args.service.origin.clone(),
@@ -126,6 +158,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         create: args.service.new,
         cuts: args.service.cuts.clone(),
     })?;
+    if ending == Ending::Removed && machine_dir.is_some_and(|dir| loft_node::has_servers(&dir)) {
+        return Err(start_again(&["--retired"]));
+    }
     end(&args.service, ending)
 }
 
@@ -137,13 +172,13 @@ pub fn end(service: &Service, ending: Ending) -> Result<ExitCode> {
             Ok(ExitCode::from(REMOVED))
         }
         Ending::Restart if service.restart_by_exit => Ok(ExitCode::SUCCESS),
-        Ending::Restart => Err(start_again()),
+        Ending::Restart => Err(start_again(&[])),
     }
 }
 
 /// Becomes whatever program now has this one's name, in the same process. It returns only if that fails.
-fn start_again() -> anyhow::Error {
+fn start_again(more: &[&str]) -> anyhow::Error {
     let words = std::env::args_os().skip(1).filter(|word| word != "--new");
-    let error = Command::new(loft_node::program()).args(words).exec();
+    let error = Command::new(loft_node::program()).args(words).args(more).exec();
     anyhow::Error::new(error).context("cannot start again")
 }

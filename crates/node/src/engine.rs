@@ -142,6 +142,8 @@ impl Engine {
             Input::Done(results) => results.into_iter().for_each(|done| self.server.handle_done(now, done)),
             Input::Visit(lane, visit) => self.visits.push((lane, visit)),
             Input::Inspect(read) => read(&mut self.server),
+            Input::Failed(cause) => self.failure = Some(cause),
+            Input::Status(_) if self.failure.is_some() => {}
             Input::Status(reply) => _ = reply.send(self.server.status()),
         }
     }

@@ -61,6 +61,8 @@ pub enum Input {
     Visit(Lane, Visit),
     Inspect(Box<dyn FnOnce(&mut Server) + Send>),
     Status(oneshot::Sender<Status>),
+    /// The server must stop, for this cause.
+    Failed(String),
     Relay(RelayInput),
 }
 

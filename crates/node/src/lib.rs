@@ -25,6 +25,7 @@ mod directory;
 mod engine;
 mod engine_thread;
 mod express;
+mod folder;
 mod gauges;
 mod http;
 mod in_use;
@@ -65,7 +66,8 @@ pub use in_use::once_released;
 pub use loft_server::Bookmark;
 pub use loft_server::Checkup;
 pub use machine::{
-    Joining, ListedLayout, ListedLayouts, MachineOptions, MachineRun, create_first_folder, run_machine,
+    Joining, ListedLayout, ListedLayouts, MachineOptions, MachineRun, create_first_folder, has_servers,
+    run_machine,
 };
 pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
 pub use past::Restore;

@@ -60,6 +60,19 @@ pub fn editor_url(cluster: &ClusterFile) -> String {
     format!("{}#secret={}", cluster.page_at(&cluster.nodes[0].address), cluster.secret)
 }
 
+/// Whether to believe `--new`. It is wrong for an empty folder if another server has edits, since this one may have saved those.
+pub(crate) async fn is_really_new(cluster: &ClusterFile, dir: &Path) -> Result<bool> {
+    let answers = crate::StatusClient::new(cluster)?.all().await;
+    let has_edits = answers.iter().flatten().flat_map(|it| &it.server).any(|it| it.latest_us > 0);
+    let is_lost = has_edits && cluster.version() == 0 && !Store::is_in(dir) && !crate::has_servers(dir);
+    if is_lost {
+        tracing::warn!(
+            "the cluster has edits already, so --new is ignored, and the server catches up from its peers"
+        );
+    }
+    Ok(!is_lost)
+}
+
 /// Makes the data folder of one server of a new cluster.
 pub fn create_folder(cluster: &ClusterFile, name: &str, dir: &Path) -> Result<()> {
     ensure!(

@@ -116,6 +116,7 @@ pub(crate) struct Node {
     pub is_upgrading: watch::Sender<bool>,
     pub rest: crate::rest::Rest,
     pub ailments: Ailments,
+    pub folder: crate::folder::OpenFolder,
     pub cuts: Cuts,
     pub next_copy: AtomicU64,
     pub large_turns: Arc<Semaphore>,
@@ -207,6 +208,10 @@ async fn serve(options: Options) -> Result<Ending> {
     let listen = listen.map_or_else(|| loopback_for(address), Ok)?;
     let (acceptor, connector, certificate_expires_s) =
         certificates.load(&cluster, &cluster.nodes[me], listen)?;
+    let create = match dir.as_ref().filter(|_| create) {
+        Some(dir) => crate::members::is_really_new(&cluster, dir).await?,
+        None => false,
+    };
     let entrance = match behind {
         Some((socket, heard)) => Entrance::Behind(socket, heard),
         None => Entrance::Port(
@@ -257,6 +262,7 @@ async fn serve(options: Options) -> Result<Ending> {
         is_upgrading: watch::Sender::new(dir.is_some() && !create),
         rest: Default::default(),
         ailments: Ailments::default(),
+        folder: Default::default(),
         cuts: Cuts::none(),
         next_copy: AtomicU64::new(0),
         large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
@@ -286,6 +292,7 @@ async fn serve(options: Options) -> Result<Ending> {
         presence.watch_servers();
         tokio::spawn(crate::level::note_first(node.clone(), *first_level.borrow()));
         tokio::spawn(crate::level::follow_first(node.clone(), first_level));
+        tokio::spawn(crate::folder::watch(node.clone()));
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
         tokio::spawn(crate::sweeping::sweep(node.clone()));

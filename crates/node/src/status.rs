@@ -110,6 +110,7 @@ async fn status(
     Extension(caller): Extension<Caller>,
     Query(wanted): Query<Wanted>,
 ) -> Json<NodeStatus> {
+    crate::folder::check(node.clone()).await;
     let mut status = NodeStatus { is_full: caller.is_spare, ..of(&node).await };
     if let Some(time_us) = wanted.digest_at_us.filter(|_| status.server.is_some()) {
         status.settled_digest = digest::settled_up_to(&node, time_us).await;
@@ -140,6 +141,12 @@ pub(crate) async fn of_relay(node: &Node) -> Option<loft_relay::Status> {
 }
 
 impl NodeStatus {
+    /// Whether it rests without something that another server has settled, as after a cut.
+    pub fn rests_behind(&self, other: &Self) -> bool {
+        let (Some(own), Some(theirs)) = (&self.settled_digest, &other.settled_digest) else { return false };
+        self.is_resting && own.ruling < theirs.ruling && (other.is_resting || own.digest != theirs.digest)
+    }
+
     /// That of a server with no process. `last` is what it said as it came to rest.
     pub(crate) fn at_rest(name: &str, roster: u64, last: Option<&Self>) -> Self {
         Self {

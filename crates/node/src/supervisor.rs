@@ -85,7 +85,9 @@ impl Supervisor {
         config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;
         node.past.open(&self.dir, free_bytes, &mut config).with_context(context)?;
-        Engine::run(node, config, store, watchdog, self.ends.clone().blocking_lock_owned())
-            .with_context(context)
+        node.folder.note(Some(&self.dir));
+        let outcome = Engine::run(node, config, store, watchdog, self.ends.clone().blocking_lock_owned());
+        node.folder.note(None);
+        outcome.with_context(context)
     }
 }

@@ -269,6 +269,27 @@ fn servers_leave_a_failed_disk_and_one_that_keeps_failing_leaves_alone() {
 }
 
 #[test]
+fn no_server_is_sent_to_a_machine_where_that_layout_keeps_failing() {
+    let mut world = yard(11, 3, 12, 0);
+    ["s1-0", "s1-3"].into_iter().for_each(|name| _ = world.machine(name).failing.insert("main".into()));
+    world.run(10 * MINUTE_MS);
+    assert_eq!(world.moves, 0);
+    world.machine("s1-3").failing.clear();
+    world.run(MINUTE_MS);
+    assert_eq!(world.moves, 1);
+}
+
+#[test]
+#[should_panic(expected = "main is not whole")]
+fn a_layout_that_loses_five_of_its_nine_servers_is_mended() {
+    let mut world = yard(11, 3, 36, 0);
+    for name in ["s0-0", "s0-1", "s1-0", "s1-1", "s2-0"] {
+        world.machine(name).down_until_ms = u64::MAX;
+    }
+    world.run_until_whole(20 * MINUTE_MS);
+}
+
+#[test]
 fn one_of_two_layouts_leaves_a_machine_that_they_overload_unless_no_other_would_be_better_off() {
     let half = [Usage { memory_mib: 2_000, millicores: 0 }, Usage { memory_mib: 0, millicores: 480 }];
     for (usage, machines, moves) in [(half[0], 18, 9), (half[1], 18, 9), (CAPACITY, 18, 0)] {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use loft_cluster::{ClusterFile, Node};
 use loft_link::{Authority, Connector, host_of};
 use loft_node::{NodeStatus, StatusClient};
-use loft_roster::{Request, Roster, Stage};
+use loft_roster::{Request, Roster, Stage, machine_of};
 
 use serde::Serialize;
 
@@ -208,11 +208,11 @@ impl Session {
         let is_done = added.iter().all(|&server| !self.roster.is_retired(server))
             && removed.iter().all(|&server| !self.roster.seats[server].stage.is_old());
         ensure!(is_done, "the change was cancelled");
-        self.sum_up(&begun, &removed);
+        self.sum_up(&begun, &removed).await;
         Ok(crate::terminal::exit_status(self.roster.missing().next().is_none()))
     }
 
-    fn sum_up(&self, begun: &Roster, removed: &[usize]) {
+    async fn sum_up(&self, begun: &Roster, removed: &[usize]) {
         for site in begun.changing_sites().map(|site| &begun.sites[site]) {
             let servers = self.file.servers().filter(|node| node.site == *site);
             let names: Vec<&str> = servers.map(|node| node.name.as_str()).collect();
@@ -223,9 +223,29 @@ impl Session {
             println!("{}", crate::status::missing(&self.roster.seats[server].name));
         }
         for &server in removed.iter().filter(|&&server| self.roster.is_retired(server)) {
-            println!("{} is retired, and its data folder can be deleted.", begun.seats[server].name);
+            let (name, machine) = (&begun.seats[server].name, machine_of(&begun.seats[server].name));
+            match self.layouts_on(machine).await.join(", ").as_str() {
+                "" => println!("{name} is retired, and its data folder can be deleted."),
+                others => println!(
+                    "{name} is retired, but its machine has servers of {others}. Keep it and its folder until \
+                     `loft machine drain {machine}` has ended."
+                ),
+            }
         }
         self.mention_file();
+    }
+
+    /// The other layouts that have a server on a machine.
+    async fn layouts_on(&self, machine: &str) -> Vec<String> {
+        let mut progress = Progress::default();
+        loop {
+            if let Ok(listed) = crate::machine::list(&self.file).await {
+                let layouts =
+                    listed.machines.into_iter().filter(|it| it.name == machine).flat_map(|it| it.layouts);
+                return layouts.filter(|it| *it != self.file.layout).collect();
+            }
+            progress.pause("waiting for the directory".into()).await;
+        }
     }
 
     /// Asks the arbiter for a step.

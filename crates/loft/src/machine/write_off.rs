@@ -4,10 +4,10 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use loft_client::{ask_any, find_layout};
-use loft_cluster::ClusterFile;
+use loft_cluster::{ClusterFile, Located};
 use loft_link::Connector;
 use loft_node::{ListedLayouts, StatusClient};
 use loft_roster::machine_of;
@@ -34,7 +34,7 @@ pub async fn run(cluster: &ClusterFile, machine: &str, is_confirmed: bool) -> Re
          Add --yes to go ahead"
     );
     let write_off = async |(file, server): &Missing| {
-        let outcome = write_off(file, server).await;
+        let outcome = write_off(cluster, file, server).await;
         match &outcome {
             Ok(()) => eprintln!("{} no longer waits for {server}.", file.layout),
             Err(error) => eprintln!("loft: {} still waits for {server}: {error:#}", file.layout),
@@ -62,16 +62,20 @@ async fn missing_on(cluster: &ClusterFile, machine: &str) -> Result<Vec<Missing>
     Ok(found)
 }
 
-async fn write_off(file: &ClusterFile, server: &str) -> Result<()> {
+/// Returns once the directory has followed, so that the machine can be removed.
+async fn write_off(cluster: &ClusterFile, file: &ClusterFile, server: &str) -> Result<()> {
     let (connector, began) = (Connector::new(file)?, Instant::now());
     loop {
         let ask = |node: loft_link::Endpoint| node.post("roster/write-offs").json(server).timeout(PATIENCE);
         let outcome = connector.call(None, ask).await;
-        if StatusClient::new(file)?.roster().await?.is_done_with(server) {
+        let placed =
+            ask_any::<Located>(cluster, &format!("/layouts/{}/placement", file.layout)).await.flatten();
+        if placed.is_ok_and(|it| it.roster.is_done_with(server)) {
             return Ok(());
         }
         if began.elapsed() > PATIENCE {
-            return outcome.map(drop).context("see `loft status`");
+            outcome?;
+            bail!("the change has yet to end; see `loft status`");
         }
         tokio::time::sleep(LOOK_INTERVAL).await;
     }

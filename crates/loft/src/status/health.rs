@@ -123,12 +123,9 @@ impl Survey<'_> {
         ])
     }
 
-    /// Whether a server rests without what others have settled, as after a cut.
     fn slept_through(&self, status: &NodeStatus) -> Option<String> {
-        let own = status.settled_digest.as_ref().filter(|_| status.is_resting)?;
-        let mut taken = self.answers.iter().flatten().flat_map(|status| &status.settled_digest);
-        let is_behind = taken.any(|it| it.ruling > own.ruling && it.digest != own.digest);
-        is_behind.then(|| "resting without the latest edits: opening the layout has it catch up".into())
+        let is_behind = self.answers.iter().flatten().any(|other| status.rests_behind(other));
+        is_behind.then(|| "resting, but not caught up: it is woken once its peers can reach it".into())
     }
 
     fn unchecked(&self, status: &NodeStatus) -> Option<String> {

@@ -12,6 +12,7 @@ use loft_access::{Denied, Role, User};
 use loft_api::Problem;
 use loft_directory::{Change, Directory, Refusal, Source};
 use loft_link::Connector;
+use loft_link::reqwest::Method;
 use loft_release::Release;
 use loft_roster::{Request, machine_of};
 use loft_server::RegisterError;
@@ -20,12 +21,13 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::archiving::RollCall;
-use super::{file_of, release_path, writes_for};
+use super::{ask, file_of, release_path, writes_for};
 use crate::process::Node;
-use crate::{NodeStatus, StatusClient, check_name, port_of};
+use crate::{MachineRun, NodeStatus, StatusClient, check_name, port_of};
 
 pub(super) const OPENING_PATIENCE: Duration = Duration::from_secs(120);
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Failure(pub Problem);
 
@@ -103,6 +105,7 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
             super::feed::require_machine(user)?;
             check_name(machine).and(check_name(site)).and(port_of(address)).map_err(malformed)?;
             loft_link::check_plain(node.cluster.tls.as_ref(), address).map_err(malformed)?;
+            check_no_twin(node, machine, site, address).await?;
         }
         _ => {}
     }
@@ -132,6 +135,25 @@ async fn make(node: &Node, user: &User, mut change: Change) -> Result<Json<Value
         made["warning"] = warning.into();
     }
     Ok(Json(made))
+}
+
+/// Checks that a machine which joins at a new address is not still running at its old one.
+async fn check_no_twin(node: &Node, name: &str, site: &str, address: &str) -> Result<(), Problem> {
+    let directory = node.directory_in(&*node.register.read().map_err(|it| Failure::from(it).0)?)?;
+    let moved = directory.machines.get(name).filter(|it| it.site == site && it.address != address);
+    let Some(old) = moved.map(|it| &it.address) else { return Ok(()) };
+    let get = |address, path| node.connector.bare_request(Method::GET, address, path).timeout(CALL_TIMEOUT);
+    let run_at = async |address| {
+        Some(ask::<MachineRun>(&node.cluster, get(address, "/machine/restart")).await.ok()?.run)
+    };
+    let is_there = ask::<String>(&node.cluster, get(old, "/machine")).await.is_ok_and(|it| it == name);
+    // Both addresses may lead to one machine.
+    if is_there && run_at(old).await != run_at(address).await {
+        return Err(refused(Refusal::Rule(format!(
+            "{name} is running at {old}: stop that, or use another name"
+        ))));
+    }
+    Ok(())
 }
 
 /// Checks that a release is there to start from, and puts its layout's id in place of the name.

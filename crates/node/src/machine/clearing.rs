@@ -5,13 +5,14 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use loft_link::first_answer;
 use loft_link::reqwest::Method;
+use loft_store::Store;
 
 use super::Machine;
 use super::keeper::{layouts_in, make_folder, on_disk, remove_folder};
@@ -36,6 +37,13 @@ pub async fn clear_retired(machine: Arc<Machine>, id: String) {
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Whether a machine's folder holds the data folder of any server that it runs.
+pub fn has_servers(dir: &Path) -> bool {
+    let within =
+        |path: PathBuf| folders_in(&path).unwrap_or_default().into_iter().map(move |it| path.join(it));
+    within(layouts_in(dir)).filter(|it| !it.ends_with(ASIDE)).flat_map(within).any(|it| Store::is_in(&it))
 }
 
 fn folders_in(path: &Path) -> Result<Vec<String>> {

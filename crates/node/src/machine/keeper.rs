@@ -16,6 +16,7 @@ use loft_store::Store;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
+use super::view::View;
 use super::{Machine, child, clearing, founding};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
@@ -85,8 +86,12 @@ pub async fn keep_all(machine: Arc<Machine>) {
     let folder = layouts_in(&machine.options.dir);
     let list = move || Ok(Vec::from_iter(std::fs::read_dir(folder)?.flatten().map(|it| it.file_name())));
     let stored = on_disk(list).await.unwrap_or_default();
-    loop {
-        let view = views.borrow_and_update().clone();
+    let dir = machine.options.dir.clone();
+    let has_folders = on_disk(move || Ok(clearing::has_servers(&dir))).await.unwrap_or_default();
+    // Until the directory has let it take that name, its servers would be twins of ones that may be running.
+    let may_run =
+        |view: &Arc<View>| has_folders || machine.resident.is_some() || !machine.is_listed_elsewhere(view);
+    while let Ok(view) = views.wait_for(may_run).await.map(|it| it.clone()) {
         let is_resident = |id: &String| machine.resident.is_some() && *id == view.directory.first;
         for (id, layout) in view.directory.layouts.iter().filter(|(id, _)| !is_resident(id)) {
             let has_relay = layout.placement().is_some_and(|it| it.roster.relay_on(machine.name()).is_some());

@@ -27,6 +27,7 @@ mod restart;
 mod resting;
 mod service;
 mod shares;
+mod stragglers;
 mod troubles;
 mod usage;
 mod view;
@@ -44,6 +45,7 @@ use loft_link::reqwest::Url;
 use loft_link::{Child, Connector, Shortcuts};
 use tokio::sync::{Notify, watch};
 
+pub use self::clearing::has_servers;
 pub use self::keeper::create_first_folder;
 pub use self::layouts::{ListedLayout, ListedLayouts};
 pub use self::restart::MachineRun;
@@ -186,6 +188,11 @@ impl Machine {
     /// Waits until there is more to the cluster than this process knows as a server of the first layout.
     async fn until_needed(&self) {
         _ = self.view.subscribe().wait_for(|view| view.has_records || self.resident.is_none()).await;
+    }
+
+    /// Whether the directory has a machine by this one's name at another address.
+    fn is_listed_elsewhere(&self, view: &View) -> bool {
+        view.directory.machines.get(self.name()).is_some_and(|it| it.address != self.options.own.address)
     }
 
     /// Whether a fault test has cut the link to another machine, either way.

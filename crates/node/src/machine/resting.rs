@@ -71,13 +71,7 @@ pub async fn run_when_needed(machine: &Machine, id: &str, server: &str, is_due: 
         let Resting { keepsake, call, .. } = machine.lay_to_rest(id);
         let own_turn = async {
             if let Some(keepsake) = keepsake {
-                let folder = machine.data_folder(id, server);
-                if timeout(LONGEST_REST, keepsake.until_folder_changes(&folder)).await.is_ok() {
-                    tracing::warn!("layout {id} is woken, since its folder has changed");
-                    machine
-                        .resting
-                        .send_modify(|all| all.get_mut(id).into_iter().for_each(|it| it.keepsake = None));
-                }
+                _ = timeout(LONGEST_REST, machine.until_due(id, server, &keepsake)).await;
             }
             machine.turns.acquire().await.ok()
         };
@@ -122,6 +116,20 @@ impl Machine {
             Resting { shortcut, keepsake: self.keepsakes().get(id).cloned(), call: Arc::default() };
         self.resting.send_modify(|all| resting = all.entry(id.into()).or_insert(resting.clone()).clone());
         resting
+    }
+
+    /// Waits until a resting server should run though nobody has called.
+    async fn until_due(&self, id: &str, server: &str, keepsake: &Keepsake) {
+        let folder = self.data_folder(id, server);
+        tokio::select! {
+            () = keepsake.until_folder_changes(&folder) => {
+                tracing::warn!("layout {id} is woken, since its folder has changed");
+                self.resting.send_modify(|all| all.get_mut(id).into_iter().for_each(|it| it.keepsake = None));
+            }
+            () = self.until_peer_is_behind(id, &keepsake.status) => {
+                tracing::info!("layout {id} is woken, since one of its servers is behind");
+            }
+        }
     }
 
     /// The layouts whose servers have no process, and whose folders nothing vouches for.

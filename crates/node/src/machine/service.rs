@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use loft_cluster::{Node, Role};
 use loft_directory::Change;
 use loft_link::reqwest::Method;
@@ -11,7 +11,7 @@ use loft_store::Folder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Machine, MachineOptions, keeper};
-use crate::members::{check_cluster, check_name, create_folder};
+use crate::members::{check_cluster, check_name, create_folder, is_really_new};
 use crate::once_released;
 use crate::process::{Ending, LAST_WORDS, bind, block_on, loopback_for, max_connections};
 
@@ -26,6 +26,8 @@ pub struct Joining {
     pub listen: Option<SocketAddr>,
     /// Whether this is the first start of a new cluster.
     pub create: bool,
+    /// Whether it is what is left of a retired `loft serve`. It then does not join, and ends with its last server.
+    pub is_leaving: bool,
 }
 
 /// Runs a machine until it is told to end, or until the cluster refuses it.
@@ -33,13 +35,14 @@ pub fn run_machine(joining: Joining) -> Result<Ending> {
     block_on(serve(joining))
 }
 
-async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<Ending> {
+async fn serve(Joining { machine: options, listen, create, is_leaving }: Joining) -> Result<Ending> {
     let MachineOptions { cluster, own, dir, certificates, .. } = &options;
     check_cluster(cluster).context("the cluster file is unusable")?;
     check_name(&own.name).and(check_name(&own.site))?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let listen = listen.map_or_else(|| loopback_for(&own.address), Ok)?;
     let (acceptor, ..) = certificates.load(cluster, &Node::new(own.clone(), Role::Server), listen)?;
+    let create = create && is_really_new(cluster, dir).await?;
     let listener =
         once_released(listen, || bind(listen)).with_context(|| format!("cannot listen on {listen}"))?;
     if create && cluster.servers().any(|server| server.name == own.name) {
@@ -61,7 +64,8 @@ async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<
         machine.shortcuts(),
     ));
     let outcome = tokio::select! {
-        Err(refusal) = join(&machine) => Err(refusal),
+        Err(refusal) = stay_joined(&machine), if !is_leaving => Err(refusal),
+        () = until_empty(&machine), if is_leaving => Ok(Ending::Removed),
         _ = interrupt.recv() => Ok(Ending::Stopped),
         _ = terminate.recv() => Ok(Ending::Stopped),
         () = machine.restart_now.notified() => {
@@ -71,6 +75,31 @@ async fn serve(Joining { machine: options, listen, create }: Joining) -> Result<
     };
     machine.stop(*outcome.as_ref().unwrap_or(&Ending::Stopped)).await;
     outcome
+}
+
+async fn until_empty(machine: &Machine) {
+    tracing::warn!(
+        "its server is retired, and it goes on until those of other layouts have moved: keep its folder"
+    );
+    loop {
+        let dir = machine.options.dir.clone();
+        if let Ok(false) = keeper::on_disk(move || Ok(super::has_servers(&dir))).await {
+            return;
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Fails if the cluster refuses this machine, or later lets another take its name.
+async fn stay_joined(machine: &Machine) -> Result<()> {
+    join(machine).await?;
+    let mut views = machine.view.subscribe();
+    loop {
+        views.wait_for(|view| machine.is_listed_elsewhere(view)).await?;
+        let is_sure = machine.confirm().await && machine.is_listed_elsewhere(&machine.view());
+        ensure!(!is_sure, "another machine has joined as {}", machine.name());
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
 }
 
 /// Has the directory list this machine, however long that takes. What is placed on it runs meanwhile.

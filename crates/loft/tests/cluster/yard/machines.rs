@@ -106,6 +106,69 @@ fn a_machine_joins_a_cluster_with_tls_and_takes_over_from_one_of_its_servers() {
 }
 
 #[test]
+fn a_retired_servers_machine_goes_on_until_another_layouts_only_server_has_moved() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let file = &cluster.path();
+    run(file, "layout create hull --servers 1");
+    copy(file, "hull", "a").save_box("A", 1);
+    let (host, (address, _claim)) =
+        (listed(file, "machines")[1][0].as_str().unwrap().to_owned(), free_address());
+    let _spare =
+        Process::start(&mut command(file, &format!("machine join a={address} --name spare --dir spare")));
+    run(file, "machine replace-after 3s");
+    cluster.kill(&host);
+    eventually("its server of main is replaced", || {
+        !listed(file, "machines")[0].as_array().unwrap().contains(&json!(host))
+    });
+    run(file, "machine replace-after 2m");
+    let mut returned = Process::start(&mut command(file, &format!("serve --name {host} --dir {host}")));
+    eventually("it has ended", || returned.child.try_wait().unwrap().is_some());
+    assert_eq!(returned.child.wait().unwrap().code(), Some(loft_node::REMOVED.into()));
+    assert!(!is_used(file, &host));
+    assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}
+
+#[test]
+fn a_folder_that_holds_another_layout_is_not_said_to_be_spent() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "4", "--machines", "4"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    let said = run(file, "cluster retire a-4");
+    assert!(said.contains("has servers of hull") && !said.contains("can be deleted"), "{said}");
+}
+
+#[test]
+fn no_machine_joins_under_the_name_of_one_that_runs() {
+    let cluster = Cluster::start(&["--sites", "1", "--machines", "3"]);
+    let (file, (address, _claim)) = (&cluster.path(), free_address());
+    cluster.copy("a").save_box("A", 1);
+    let joining = format!("machine join a={address} --name a-3 --dir twin");
+    assert_refused(file, &joining, "a-3 is running at");
+    assert!(!cluster.dir().join("twin/layouts/main").exists());
+
+    signal(cluster.pid("a-3"), Signal::STOP);
+    let _twin = Process::start(&mut command(file, &joining));
+    eventually("it has joined", || cluster.dir().join("twin/layouts/main").exists());
+    signal(cluster.pid("a-3"), Signal::CONT);
+    eventually("the first has stopped", || cluster.log("a-3").contains("another machine has joined as a-3"));
+}
+
+#[test]
+fn a_lost_disk_that_is_started_as_new_catches_up_like_any_other() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1"]);
+    let file = &cluster.path();
+    cluster.copy("a").save_box("A", 1);
+    cluster.copy("b").sync();
+    cluster.kill("a-1");
+    let mut start = command(file, "serve --name a-1 --dir empty --new");
+    let log = cluster.dir().join("empty.log");
+    let _server = Process::start(start.stderr(std::fs::File::create(&log).unwrap()));
+    assert_eq!(cluster.copy("a").sync().get("A.x"), 1);
+    let log = std::fs::read_to_string(log).unwrap();
+    assert!(log.contains("--new is ignored") && !log.contains("Fresh"), "{log}");
+}
+
+#[test]
 fn a_cut_off_site_opens_a_layout_and_the_directory_follows_when_it_is_abandoned() {
     let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
     let file = &cluster.path();

@@ -1,13 +1,17 @@
 //! Layouts that come to rest, and wake.
 
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{api, command, copy, listed, restart, run};
-use crate::harness::{Cluster, eventually, signal};
+use crate::harness::{Cluster, Process, eventually, free_address, signal};
 
 pub fn status(file: &Path) -> Value {
     let output = command(file, "status --layout hull --json").output().unwrap();
@@ -88,18 +92,68 @@ fn wait_until_all_is_well(file: &Path) {
 
 #[test]
 fn a_resting_server_is_not_called_well_until_its_lost_folder_is_refilled() {
-    let cluster = Cluster::start(&["--sites", "1", "--machines", "3", "--rest-after", "1s"]);
+    lose_each_folder("1s", wait_until_it_rests);
+}
+
+#[test]
+fn nor_is_one_that_is_running() {
+    lose_each_folder("1h", wait_until_all_is_well);
+}
+
+fn lose_each_folder(rest_after: &str, wait: fn(&Path)) {
+    let cluster = Cluster::start(&["--sites", "1", "--machines", "3", "--rest-after", rest_after]);
     let file = &cluster.path();
     run(file, "layout create hull");
     copy(file, "hull", "a").save_box("A", 1);
     for machine in ["a-1", "a-2", "a-3"] {
-        wait_until_it_rests(file);
+        wait(file);
         let folder = cluster.dir().join(format!("{machine}/layouts/hull/{machine}"));
         std::fs::rename(&folder, cluster.dir().join(format!("lost-{machine}"))).unwrap();
         wait_until_all_is_well(file);
         assert!(folder.exists(), "{machine} is called well with no folder");
     }
     assert_eq!(copy(file, "hull", "a").sync().get("A.x"), 1);
+}
+
+/// Passes connections on from one address to another, but for new ones while the flag that it gives is set.
+fn forward(from: &str, to: String) -> Arc<AtomicBool> {
+    let (listener, is_cut) = (TcpListener::bind(from).unwrap(), Arc::new(AtomicBool::new(false)));
+    let flag = is_cut.clone();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten().filter(|_| !is_cut.load(SeqCst)) {
+            let Ok(far) = TcpStream::connect(&to) else { continue };
+            for (mut source, mut sink) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)]
+            {
+                std::thread::spawn(move || {
+                    _ = std::io::copy(&mut source, &mut sink);
+                    _ = sink.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    flag
+}
+
+#[test]
+fn a_server_that_rested_through_a_cut_catches_up_with_nobody_calling() {
+    let cluster =
+        Cluster::start(&["--sites", "1", "--servers", "1", "--machines", "2", "--rest-after", "1s"]);
+    let (file, [(outer, _outer_claim), (inner, _inner_claim)]) =
+        (&cluster.path(), [free_address(), free_address()]);
+    let joining = format!("machine join a={outer} --listen {inner} --name a-3 --dir a-3 --rest-after 1s");
+    let (is_cut, _third) = (forward(&outer, inner), Process::start(&mut command(file, &joining)));
+    eventually("it has joined", || run(file, "machine list").contains("a-3"));
+    run(file, "layout create hull --servers 3");
+    copy(file, "hull", "a").save_box("A", 1);
+    wait_until_it_rests(file);
+    is_cut.store(true, SeqCst);
+    let first = api(&cluster, "a-1", file, "hull");
+    eventually("it is awake", || first.text("shapes", None).0 == 200);
+    first.edit(json!({"op": "create", "shape": "B", "kind": "box"}));
+    eventually("the others rest", || first.get("status")["memory_bytes"] == 0);
+    is_cut.store(false, SeqCst);
+    wait_until_it_rests(file);
+    assert_eq!(status(file)["digests"], "equal");
 }
 
 #[test]
