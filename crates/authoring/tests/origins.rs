@@ -1,7 +1,7 @@
 //! Shapes that come back, and the work that finds them again.
 
 use loft_authoring::{Authoring, Restoration, Restoring};
-use loft_layout::{Edit, Layout, Piece, Reason, Request, Value, Writer};
+use loft_layout::{Edit, Key, Layout, Piece, Reason, Request, Value, Writer};
 use loft_piping::{LayoutPiping, ProblemKind};
 
 #[derive(Clone)]
@@ -139,4 +139,18 @@ fn only_the_edit_that_makes_a_shape_can_give_it_an_origin() {
     for request in [claim, write] {
         assert!(ann.layout.rehearse(ann.writer, 0, &request).is_err());
     }
+}
+
+#[test]
+fn of_two_lost_values_that_have_been_tied_since_only_the_one_that_shows_is_closed() {
+    let mut ann = Person::with(vec![create("A"), create("B"), define("B.y = A.y")]);
+    let pieces = [("A", 100), ("B", 120)].map(|(name, y)| {
+        let shape = ann.layout.shape(name).unwrap();
+        Piece::write(name, shape.handle(), "y", Value::Number(y)).for_entry(Key::Work(shape.id()))
+    });
+    let back = ann.restore(&pieces);
+    let closed = |it: &Request| if let Request::Close { key, .. } = it { Some(*key) } else { None };
+    assert_eq!(ann.layout.get("B.y"), Some(Value::Number(100)));
+    assert_eq!(Vec::from_iter(back.requests.iter().filter_map(closed)), [pieces[0].entry().unwrap()]);
+    assert_eq!(back.left_out, ["B.y is now tied to another of these values"]);
 }

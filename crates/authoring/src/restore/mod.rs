@@ -203,10 +203,10 @@ fn add_values(
     back: &mut Restoration,
     values: Vec<(String, Value, Option<Key>)>,
 ) -> BTreeSet<Key> {
-    let mut entries = BTreeSet::new();
     if values.is_empty() {
-        return entries;
+        return BTreeSet::new();
     }
+    let mut aims = Vec::new();
     // On a shape that comes back they are written in any case, so that a merge can tell them from its first values.
     let (mut wanted, mut is_astray) =
         (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
@@ -221,7 +221,7 @@ fn add_values(
                 back.left_out.push(format!("{name} is held by {holder}"));
                 continue;
             }
-            entries.extend(*entry);
+            aims.push((name.clone(), value, *entry));
             if !after.attribute(&name).is_some_and(|it| it.is_locked()) {
                 is_astray |= !shows;
                 wanted.push((name, value.clone()));
@@ -229,7 +229,12 @@ fn add_values(
         }
     });
     back.requests.extend((is_astray && !wanted.is_empty()).then_some(Request::Set { values: wanted }));
-    entries
+    _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
+        let missed = aims.extract_if(.., |(name, value, _)| after.get(name).as_ref() != Some(*value));
+        back.left_out
+            .extend(missed.map(|(name, ..)| format!("{name} is now tied to another of these values")));
+    });
+    aims.into_iter().filter_map(|(.., entry)| entry).collect()
 }
 
 /// Requests for free shapes in the place of those that the `later` ties wait for, with the attributes that they name.
