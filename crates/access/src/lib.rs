@@ -25,4 +25,4 @@ pub use provider::{Begin, Begun, Finish, Provider};
 pub use quota::Pass;
 pub use scope::{Guarded, Scope};
 pub use user::{AnyLayout, Diagnosis, User, bearer};
-pub use users::{ListedToken, ListedUser, Listing, Users};
+pub use users::{Ceiling, ListedToken, ListedUser, Listing, Users};

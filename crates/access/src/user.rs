@@ -28,14 +28,18 @@ impl User {
     /// Checks that the user has at least this role.
     pub fn require(&self, needed: Role) -> Result<(), Denied> {
         let Self { name, role, .. } = self;
-        if self.is_archived && needed == Role::Editor {
-            return Err(Denied::Forbidden(
-                "the layout is archived; `loft layout unarchive` lets it be edited".into(),
-            ));
+        if needed == Role::Editor {
+            self.require_unarchived()?;
         }
         let problem =
             || Denied::Forbidden(format!("this needs the {needed} role, and {name} has the {role} role"));
         (*role >= needed).then_some(()).ok_or_else(problem)
+    }
+
+    /// Checks that the layout can be changed at all.
+    pub fn require_unarchived(&self) -> Result<(), Denied> {
+        let refusal = "the layout is archived; `loft layout unarchive` lets it be edited";
+        if self.is_archived { Err(Denied::Forbidden(refusal.into())) } else { Ok(()) }
     }
 
     /// Checks that the user may make an edit. One that only comments needs no more than a layout that is not archived.

@@ -95,6 +95,14 @@ pub struct ListedUser {
     pub removed: bool,
 }
 
+/// What keeps a restore from giving back a role that has been withdrawn since its backup.
+pub enum Ceiling<'a> {
+    /// Nobody gets more than they now have on this layout.
+    RolesOn(Scope),
+    /// Only those get a role who still have the [generations](Users::generations) that they had in the backup.
+    Unrevoked(&'a [u32]),
+}
+
 /// One row of `loft token list`. It holds nothing secret.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListedToken {
@@ -182,28 +190,38 @@ impl Users {
         self.changes_since(&Self::default()).into_iter().filter_map(|(key, value)| Some((key, value?)))
     }
 
-    /// The changes that give a backup's users their roles on a layout that is restored from it. Nobody who has been removed
-    /// comes back. Edits name users by number, so the backup's must be this cluster's first.
+    /// The changes that give a backup's users their roles on a layout that is restored from it. Edits name users by number, so the
+    /// backup's must be this cluster's first.
     pub fn restoring_roles(
         &self,
         scope: &Scope,
         users: &[ListedUser],
+        ceiling: Ceiling,
     ) -> anyhow::Result<Vec<(String, Option<Vec<u8>>)>> {
         let mut new = self.clone();
         let mut accounts = new.accounts.values_mut();
-        for ListedUser { name, role, .. } in users {
+        for (place, ListedUser { name, role, .. }) in users.iter().enumerate() {
             let Some(account) = accounts.next().filter(|account| account.name == *name) else {
                 anyhow::bail!(
                     "the backup's user {name:.80} is not this cluster's, so it can only start a new cluster"
                 );
             };
+            let role = match &ceiling {
+                Ceiling::RolesOn(layout) => account.role_on(layout).min(*role),
+                Ceiling::Unrevoked(then) => role.filter(|_| then.get(place) == Some(&account.generation)),
+            };
             if let (Some(Role::Viewer | Role::Editor), Some(Role::Viewer | Role::Editor)) =
                 (account.role, role)
             {
-                account.set_role(scope, *role)?;
+                account.set_role(scope, role)?;
             }
         }
         Ok(new.changes_since(self))
+    }
+
+    /// For each user, a number that grows when the user is removed or has every token revoked.
+    pub fn generations(&self) -> Vec<u32> {
+        self.accounts.values().map(|account| account.generation).collect()
     }
 
     /// The users, and the tokens that work at this time.

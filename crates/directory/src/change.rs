@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Stage, machine_of};
+use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage, machine_of};
 use serde::{Deserialize, Serialize};
 
 use crate::{Directory, Duty, Layout, Life, Machine, Placement, Source, Wanted};
@@ -61,6 +61,14 @@ pub enum Change {
     RemoveMachine { machine: String },
     /// Sets how long a machine must be dead before its servers are replaced.
     ReplaceAfter { seconds: u32 },
+}
+
+/// Each site that a roster serves, with the number of its servers there.
+pub fn servers_by_site(roster: &Roster) -> Vec<(String, usize)> {
+    roster
+        .serving_sites()
+        .map(|it| (roster.sites[it].clone(), roster.set(it, Stage::is_old).count()))
+        .collect()
 }
 
 impl Directory {
@@ -160,35 +168,44 @@ impl Directory {
         machines.map(|(name, _)| name.as_str())
     }
 
+    /// The first layout's sites, with the number of its servers at each.
+    pub(crate) fn usual_sites(&self) -> Vec<(String, usize)> {
+        servers_by_site(self.roster(&self.first).expect("the first layout is placed"))
+    }
+
+    pub(crate) fn usual_servers(&self, site: &str) -> usize {
+        self.usual_sites().iter().find(|(it, _)| it == site).map_or(USUAL_SERVERS, |&(_, count)| count)
+    }
+
     fn sites_for(
         &self,
         sites: Option<&[String]>,
         servers: Option<usize>,
     ) -> Result<Vec<(String, usize)>, Refusal> {
-        let first = &self.layouts[&self.first].placement().expect("the first layout is placed").roster;
-        let usual =
-            first.serving_sites().map(|it| (first.sites[it].clone(), first.set(it, Stage::is_old).count()));
-        let usual = Vec::from_iter(usual);
-        let names = sites.map_or_else(|| usual.iter().map(|(site, _)| site.clone()).collect(), Vec::from);
+        let names = sites.map_or_else(|| self.usual_sites().into_iter().map(|it| it.0).collect(), Vec::from);
+        let with_count = |site: &String| (site.clone(), servers.unwrap_or(self.usual_servers(site)));
+        self.checked_sites(names.iter().map(with_count).collect())
+    }
+
+    pub(crate) fn checked_sites(&self, sites: Vec<(String, usize)>) -> Result<Vec<(String, usize)>, Refusal> {
+        let names = BTreeSet::from_iter(sites.iter().map(|(site, _)| site));
         require!(
-            (1..=MAX_SITES).contains(&names.len()) && BTreeSet::from_iter(&names).len() == names.len(),
+            (1..=MAX_SITES).contains(&sites.len()) && names.len() == sites.len(),
             "a layout is at 1 to {MAX_SITES} different sites"
         );
-        let with_count = |site: String| {
-            let usual = usual.iter().find(|(it, _)| *it == site).map_or(USUAL_SERVERS, |&(_, count)| count);
-            let (count, machines) = (servers.unwrap_or(usual), self.working_at(&site).count());
-            require!((1..=MAX_SITE_SERVERS).contains(&count), "a site has 1 to {MAX_SITE_SERVERS} servers");
+        for (site, count) in &sites {
+            let machines = self.working_at(site).count();
+            require!((1..=MAX_SITE_SERVERS).contains(count), "a site has 1 to {MAX_SITE_SERVERS} servers");
             require!(
-                count <= machines,
+                *count <= machines,
                 "site {site:.80} has {machines} machines, and the layout needs {count}"
             );
-            Ok((site, count))
-        };
-        names.into_iter().map(with_count).collect()
+        }
+        Ok(sites)
     }
 
     /// Names ignore case, as some file systems do.
-    fn check_free(&self, name: &str, except: Option<&str>) -> Result<(), Refusal> {
+    pub(crate) fn check_free(&self, name: &str, except: Option<&str>) -> Result<(), Refusal> {
         for (_, layout) in self.layouts.iter().filter(|(id, _)| Some(id.as_str()) != except) {
             if layout.names.iter().any(|it| it.eq_ignore_ascii_case(name)) {
                 require!(

@@ -15,11 +15,13 @@ mod placing;
 mod planner;
 mod records;
 mod relays;
+mod restoring;
 
-pub use change::{Change, Refusal};
+pub use change::{Change, Refusal, servers_by_site};
 pub use health::{Memo, Receipt, Report, Usage};
 pub use mirror::{Mirror, Taken, Update};
 pub use moves::{MOVES_PER_SITE, Step};
 pub use planner::Planner;
 pub use records::{Directory, Duty, Layout, Life, Machine, Placement, Source, Wanted};
 pub use relays::Crowd;
+pub use restoring::Staffing;

@@ -3,6 +3,7 @@
 
 mod adding;
 pub mod all;
+pub mod list;
 
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
@@ -86,20 +87,31 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             kept.iter().for_each(|kept| eprintln!("loft: the earlier backup is now {}", kept.display()));
             backup.manifest
         }
-        Action::Verify { file } if file.is_dir() => return all::verify(&file).await,
+        Action::Verify { file } if list::is_at(&file) => return all::verify(&file).await,
         Action::Verify { file } => verified(&file)?.manifest,
-        Action::Restore { file, cluster, name } if file.is_dir() => {
+        Action::Restore { file, cluster, name } if list::is_at(&file) => {
             ensure!(name.is_none(), "--as is for one layout: give one of the folder's files");
-            return print(all::restore(&ClusterFile::read(&cluster)?, &file).await?);
+            return all::restore(&ClusterFile::read(&cluster)?, &file).await?.end("restored");
         }
         Action::Restore { file, cluster, name } => {
-            let name = name.map_or_else(|| Backup::open(&file).map(|it| it.manifest.layout), Ok)?;
-            let manifest = adding::add(&ClusterFile::read(&cluster)?, &file, &name, None).await?;
-            return print(format!("{}\nrestored  as {name}", describe(&manifest)));
+            return add(&ClusterFile::read(&cluster)?, &file, name).await;
         }
     };
     print(describe(&manifest))?;
     Ok(exit_status(manifest.is_whole()))
+}
+
+async fn add(cluster: &ClusterFile, file: &Path, name: Option<String>) -> Result<ExitCode> {
+    let name = name.map_or_else(|| Backup::open(file).map(|it| it.manifest.layout), Ok)?;
+    let (manifest, is_new) = adding::add(cluster, file, &name, None).await?;
+    ensure!(
+        is_new,
+        "there is a layout {name} already. It began as this backup, and is left as it is now; give another name with --as"
+    );
+    let servers = adding::in_words(&adding::servers_of(cluster, &name).await?);
+    let mut lines = vec![describe(&manifest), format!("restored  as {name}"), format!("servers   {servers}")];
+    lines.extend(adding::withheld_roles(cluster, &name, &manifest).await?.iter().map(|it| printable(it)));
+    print(lines.join("\n")).map(|_| exit_status(manifest.is_whole()))
 }
 
 fn solved(backup: Backup) -> Result<Backup> {
@@ -123,8 +135,7 @@ async fn create(target: Target, path: &Path) -> Result<(Backup, Vec<PathBuf>)> {
     let backup = Backup::check(replacement.file().try_clone()?).and_then(solved);
     let backup = backup.context("the server's answer is unusable")?;
     if backup.manifest.is_whole() || !path.exists() {
-        let suffix = |old: &std::fs::Metadata| stamp(old.modified().unwrap_or(SystemTime::UNIX_EPOCH));
-        return Ok((backup, replacement.commit_keeping(suffix)?));
+        return Ok((backup, replacement.commit_keeping(stamp_of)?));
     }
     let place = replacement.commit_beside(&stamp(SystemTime::now()))?;
     eprintln!("loft: the new backup lacks something, so it is {}", place.display());
@@ -136,13 +147,47 @@ fn stamp(time: SystemTime) -> String {
     humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string().replace(['-', ':'], "")
 }
 
-pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Result<ExitCode> {
-    let (cluster, restore) = (ClusterFile::read(&cluster)?, Restore::read(&all::first_file(&backup)?)?);
-    restore.create_folder(&cluster, &name, &dir)?;
-    print(format!("{}\nrestored  into {}, for {name}", describe(restore.manifest()), dir.display()))
+fn stamp_of(old: &std::fs::Metadata) -> String {
+    stamp(old.modified().unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
-pub fn describe(manifest: &Manifest) -> String {
+/// What a new cluster starts from: a backup, or a folder's first.
+pub struct Start {
+    pub restore: Restore,
+    /// What the rest of the folder lacks.
+    warnings: Vec<String>,
+}
+
+impl Start {
+    pub fn read(path: &Path) -> Result<Self> {
+        if !list::is_at(path) {
+            return Ok(Self { restore: Restore::read(path)?, warnings: Vec::new() });
+        }
+        let list = list::List::read(path)?;
+        let (restore, mut lines) = (Restore::read(&list.first_file()?)?, list.warnings());
+        for entry in list.later() {
+            let lacks = match entry.file_in(&list.folder).and_then(|file| Backup::open(&file)) {
+                Ok(backup) => warnings(&backup.manifest),
+                Err(error) => vec![printable(&format!("WARNING   {error:#}"))],
+            };
+            lines.extend(lacks.iter().map(|line| format!("{line} ({})", entry.layout.id)));
+        }
+        Ok(Self { restore, warnings: lines })
+    }
+
+    pub fn describe(&self) -> String {
+        [&[describe(self.restore.manifest())], &self.warnings[..]].concat().join("\n")
+    }
+}
+
+pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Result<ExitCode> {
+    let (cluster, start) = (ClusterFile::read(&cluster)?, Start::read(&backup)?);
+    start.restore.create_folder(&cluster, &name, &dir)?;
+    print(format!("{}\nrestored  into {}, for {name}", start.describe(), dir.display()))?;
+    Ok(exit_status(start.restore.manifest().is_whole() && start.warnings.is_empty()))
+}
+
+fn describe(manifest: &Manifest) -> String {
     let Manifest { layout, server, time, state, shapes, constraints, .. } = manifest;
     let users =
         manifest.register.iter().filter(|(key, _)| key.starts_with(loft_access::Users::USERS)).count();

@@ -191,8 +191,8 @@ async fn roster_with_other_nodes(cluster: &ClusterFile) -> Option<Roster> {
 async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Import>) -> Result<()> {
     let has_edits = wait_until_serving(cluster).await?;
     wait_until_joined(cluster).await;
-    if let Some(folder) = args.restore.as_deref().filter(|path| path.is_dir()) {
-        say(crate::backup::all::restore(cluster, folder).await?);
+    if let Some(folder) = args.restore.as_deref().filter(|path| crate::backup::list::is_at(path)) {
+        say(crate::backup::all::restore(cluster, folder).await?.summary("restored")?);
     }
     let import = match import {
         Some(_) if has_edits => {

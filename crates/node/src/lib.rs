@@ -61,7 +61,7 @@ mod watchdog;
 
 pub use access::NamedFork;
 pub use digest::SettledDigest;
-pub use directory::{ListedMachine, ListedMachines, Restoring};
+pub use directory::{ListedMachine, ListedMachines, Restored, Restoring};
 pub use in_use::once_released;
 pub use loft_server::Bookmark;
 pub use loft_server::Checkup;

@@ -46,7 +46,7 @@ pub struct Manifest {
     pub constraints: usize,
     /// Whether it is settled, and has every edit, release and user that any site had when it was asked for.
     pub has_every_site: bool,
-    /// The register's records of users, releases and imports, and of the backup that its cluster was restored from.
+    /// The register's records of users, releases, imports and deleted layouts, and of the backup that its cluster was restored from.
     pub register: Vec<(String, Bytes)>,
     /// The size of the layout's checkpoint.
     pub layout_bytes: u64,
@@ -135,6 +135,13 @@ impl Backup {
         let mut start = Vec::new();
         File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
         Ok(MAGIC.starts_with(&start))
+    }
+
+    /// The checksum that a file ends with, which nothing has checked.
+    pub fn stated_checksum(path: &Path) -> io::Result<Digest> {
+        let (file, mut hash) = (File::open(path)?, [0; HASH_BYTES as usize]);
+        file.read_exact_at(&mut hash, file.metadata()?.len().saturating_sub(HASH_BYTES))?;
+        Ok(Digest(hash))
     }
 
     /// Checks a file that is open at its start.

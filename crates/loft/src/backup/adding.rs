@@ -1,4 +1,4 @@
-//! Restoring a backup as a new layout of a running cluster. Doing that again finishes it, or changes nothing.
+//! Restoring a backup as a new layout of a running cluster. Doing that again finishes it, and a layout that has opened is left alone.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -6,42 +6,74 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
+use loft_access::{ListedUser, Listing, Role, Scope, Users};
 use loft_client::ask_any;
-use loft_cluster::ClusterFile;
+use loft_cluster::{ClusterFile, Located};
+use loft_directory::{Staffing, servers_by_site};
 use loft_link::reqwest::Method;
 use loft_link::{Connector, message_in};
-use loft_node::{ListedLayouts, Restoring};
-use loft_release::backup::{Backup, Manifest};
+use loft_node::Restoring;
+use loft_release::backup::Manifest;
 use loft_roster::Node;
 
-use crate::directory::call;
+use crate::directory::{call, layouts};
 
 const OPENING_PATIENCE: Duration = Duration::from_secs(600);
 const SILENCE: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
-async fn origin(cluster: &ClusterFile, layout: &str) -> Result<Option<u64>> {
+/// The id of the backup that a layout was started from.
+pub async fn origin(cluster: &ClusterFile, layout: &str) -> Result<Option<u64>> {
     let path = format!("layouts/{layout}/backup/origin");
     Ok(call(cluster, |machine| machine.get(&path)).await?.json().await?)
 }
 
-/// Whether a layout was started from a backup.
-pub async fn is_from(cluster: &ClusterFile, layout: &str, file: &Path) -> Result<bool> {
-    Ok(Some(Backup::open(file)?.id()) == origin(cluster, layout).await?)
+/// Each of a layout's sites, with the number of its servers there.
+pub async fn servers_of(cluster: &ClusterFile, layout: &str) -> Result<Vec<(String, usize)>> {
+    let located: Located = ask_any(cluster, &format!("/layouts/{layout}/placement")).await??;
+    Ok(servers_by_site(&located.roster))
 }
 
+/// Such as `3 at a, 1 at b`.
+pub fn in_words(servers: &[(String, usize)]) -> String {
+    Vec::from_iter(servers.iter().map(|(site, count)| format!("{count} at {site}"))).join(", ")
+}
+
+fn users_in(manifest: &Manifest) -> Result<Users> {
+    Users::read(manifest.register.iter().map(|(key, value)| (&key[..], &value[..])))
+}
+
+/// A line for each user who has less on a restored layout than in its backup.
+pub async fn withheld_roles(cluster: &ClusterFile, layout: &str, manifest: &Manifest) -> Result<Vec<String>> {
+    let path = format!("layouts/{layout}/access");
+    let now: Listing = call(cluster, |machine| machine.get(&path)).await?.json().await?;
+    let line = |(then, now): (ListedUser, ListedUser)| {
+        let role = then.role.filter(|&role| role != Role::Administrator && now.role < Some(role))?;
+        Some(format!("withheld  {} had the {role} role, and is not given it again", then.name))
+    };
+    Ok(users_in(manifest)?.list(&Scope::First, 0).users.into_iter().zip(now.users).filter_map(line).collect())
+}
+
+/// Gives the manifest, and whether the layout had yet to open. `listed` is what the folder that the cluster was started from
+/// says of its servers, if the backup is one of that folder's.
 pub async fn add(
     cluster: &ClusterFile,
     file: &Path,
     name: &str,
-    sites: Option<Vec<String>>,
-) -> Result<Manifest> {
+    listed: Option<Staffing>,
+) -> Result<(Manifest, bool)> {
     let backup = super::verified(file)?;
-    let listed: ListedLayouts = ask_any(cluster, "/layouts").await??;
-    if !listed.layouts.iter().any(|it| it.id == name && it.state != "creating") {
-        let entries = backup.manifest.register.iter().map(|(key, value)| (&key[..], &value[..]));
-        let users = loft_access::Users::read(entries)?.list(&loft_access::Scope::First, 0).users;
-        let wanted = Restoring { name: name.into(), sites, checksum: backup.checksum.to_string(), users };
+    let is_new = !layouts(cluster).await?.layouts.iter().any(|it| it.id == name && it.state != "creating");
+    if is_new {
+        let users = users_in(&backup.manifest)?;
+        let wanted = Restoring {
+            name: name.into(),
+            original: listed.is_none().then(|| backup.manifest.layout.clone()),
+            servers: listed.unwrap_or_default(),
+            checksum: backup.checksum.to_string(),
+            users: users.list(&Scope::First, 0).users,
+            generations: users.generations(),
+        };
         let founders: Vec<Node> = call(cluster, |it| it.post("restores").json(&wanted)).await?.json().await?;
         let sites = BTreeSet::from_iter(founders.iter().map(|it| it.site.clone()));
         let at = |site| founders.iter().filter(|it| it.site == site).cloned().collect();
@@ -55,7 +87,7 @@ pub async fn add(
         }
     };
     ensure!(found == Some(backup.id()), "there is a layout {name} already, which is not from this backup");
-    Ok(backup.manifest)
+    Ok((backup.manifest, is_new))
 }
 
 /// Gives the file to the first of a site's founders that takes it.

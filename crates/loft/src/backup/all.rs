@@ -1,147 +1,188 @@
 //! Backups of a whole cluster: a folder with a backup of each layout, and a list of those.
 
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use loft_client::ask_any;
 use loft_cluster::ClusterFile;
-use loft_directory::Change;
-use loft_durable::Replacement;
-use loft_node::{ListedLayout, ListedLayouts};
+use loft_directory::{Directory, Staffing};
+use loft_node::{ListedLayout, ListedLayouts, Restored};
+use loft_release::backup::{Backup, Manifest};
 
-use super::{adding, stamp, warnings};
-use crate::directory::change;
+use super::adding::{self, in_words, servers_of};
+use super::list::{Entry, List, usual_file};
+use super::warnings;
+use crate::directory::call;
 use crate::remote::Target;
-use crate::terminal::{exit_status, print};
+use crate::terminal::{exit_status, print, printable};
 
-const LIST_FILE: &str = "layouts.json";
 /// Each takes the memory of a copy.
 const AT_ONCE: usize = 4;
 
-fn file_in(folder: &Path, layout: &ListedLayout) -> PathBuf {
-    folder.join(format!("{}.loftbackup", layout.id))
-}
-
-/// The cluster's first layout, and the others.
-fn read_list(folder: &Path) -> Result<(ListedLayout, Vec<ListedLayout>)> {
-    let read = || {
-        let mut layouts: Vec<ListedLayout> = serde_json::from_slice(&std::fs::read(folder.join(LIST_FILE))?)?;
-        layouts.iter().try_for_each(|layout| loft_node::check_name(&layout.id))?;
-        ensure!(!layouts.is_empty(), "it lists no layout");
-        Ok((layouts.remove(0), layouts))
-    };
-    read().with_context(|| format!("{} is no cluster's backup: cannot use its {LIST_FILE}", folder.display()))
-}
-
-/// The backup that a new cluster starts from: this file, or this folder's first.
-pub fn first_file(path: &Path) -> Result<PathBuf> {
-    Ok(if path.is_dir() { file_in(path, &read_list(path)?.0) } else { path.into() })
-}
-
 /// How a job on many layouts has gone. One that fails stops no other.
 #[derive(Default)]
-struct Tally {
-    whole: usize,
+pub struct Tally {
+    done: usize,
+    /// Of those.
     lacking: usize,
     failed: usize,
+    /// Those that a restore found in place.
+    untouched: usize,
+    lacks_anything: bool,
+}
+
+fn tell(layout: &ListedLayout, lines: impl IntoIterator<Item = String>) {
+    lines.into_iter().for_each(|line| eprintln!("loft: {}", printable(&format!("{}: {line}", layout.name))));
 }
 
 impl Tally {
-    /// The job gives its warnings. Only those and failures get a line.
-    async fn run<Job>(&mut self, layouts: Vec<ListedLayout>, job: impl Fn(ListedLayout) -> Job)
+    /// Gives the outcomes of those that did not fail.
+    async fn run<T: Send + 'static, Job>(
+        &mut self,
+        entries: impl Iterator<Item = &Entry>,
+        job: impl Fn(Entry) -> Job,
+    ) -> Vec<(ListedLayout, T)>
     where
-        Job: Future<Output = Result<Vec<String>>> + Send + 'static,
+        Job: Future<Output = Result<T>> + Send + 'static,
     {
-        let start = async |layout: ListedLayout| (layout.name.clone(), tokio::spawn(job(layout)).await);
-        let mut outcomes = stream::iter(layouts).map(start).buffer_unordered(AT_ONCE);
-        while let Some((name, outcome)) = outcomes.next().await {
-            let (count, lines) = match outcome.map_err(Into::into).flatten() {
-                Ok(warnings) if warnings.is_empty() => (&mut self.whole, warnings),
-                Ok(warnings) => (&mut self.lacking, warnings),
-                Err(error) => (&mut self.failed, vec![format!("{error:#}")]),
-            };
-            lines.iter().for_each(|line| eprintln!("loft: {name}: {line}"));
-            *count += 1;
+        let start = async |entry: &Entry| (entry.layout.clone(), tokio::spawn(job(entry.clone())).await);
+        let (mut outcomes, mut done) =
+            (stream::iter(entries).map(start).buffer_unordered(AT_ONCE), Vec::new());
+        while let Some((layout, outcome)) = outcomes.next().await {
+            match outcome.map_err(Into::into).flatten() {
+                Ok(outcome) => done.push((layout, outcome)),
+                Err(error) => {
+                    tell(&layout, [format!("{error:#}")]);
+                    self.failed += 1;
+                }
+            }
+        }
+        done
+    }
+
+    fn count(&mut self, layout: &ListedLayout, manifest: &Manifest, is_done: bool) {
+        tell(layout, warnings(manifest));
+        self.lacks_anything |= !manifest.is_whole();
+        self.lacking += usize::from(is_done && !manifest.is_whole());
+        *if is_done { &mut self.done } else { &mut self.untouched } += 1;
+    }
+
+    fn note_missing(&mut self, list: &List) {
+        for line in list.warnings() {
+            eprintln!("loft: {line}");
+            self.lacks_anything = true;
         }
     }
 
-    fn summary(&self, done: &str) -> Result<String> {
-        let Self { whole, lacking, failed } = self;
-        let all = whole + lacking + failed;
-        ensure!(*failed == 0, "{failed} of {all} layouts were not {done}");
-        let rest = if *lacking > 0 { format!(", of which {lacking} lack something") } else { String::new() };
-        Ok(format!("{done} {all} layouts{rest}"))
+    pub fn summary(&self, deed: &str) -> Result<String> {
+        let &Self { done, lacking, failed, untouched, .. } = self;
+        ensure!(failed == 0, "{failed} of {} layouts were not {deed}", done + failed + untouched);
+        let mut summary = format!("{deed} {done} layouts");
+        if lacking > 0 {
+            summary += &format!(", of which {lacking} lack something");
+        }
+        if untouched > 0 {
+            summary += &format!("; {untouched} were there already, and are left as they are");
+        }
+        Ok(summary)
     }
 
-    fn end(&self, done: &str) -> Result<ExitCode> {
-        print(self.summary(done)?).map(|_| exit_status(self.lacking == 0))
+    pub fn end(&self, deed: &str) -> Result<ExitCode> {
+        print(self.summary(deed)?).map(|_| exit_status(!self.lacks_anything))
     }
 }
 
 pub async fn create(target: Target, folder: &Path) -> Result<ExitCode> {
-    let ListedLayouts { mut layouts, complete } = ask_any(&target.read_file()?, "/layouts").await??;
-    layouts.retain(|layout| layout.state != "creating");
+    let cluster = target.read_file()?;
+    let ListedLayouts { layouts, complete } = crate::directory::layouts(&cluster).await?;
     let is_administrator = layouts.first().is_some_and(|it| it.role == loft_access::Role::Administrator);
     ensure!(is_administrator, "a backup needs the administrator role");
     std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    let list = Replacement::private(&folder.join(LIST_FILE))?;
-    list.file().write_all(&serde_json::to_vec_pretty(&layouts)?)?;
-    let back_up = |layout: ListedLayout| {
-        let (target, file) = (target.of_layout(&layout.id), file_in(folder, &layout));
-        async move { Ok(warnings(&super::create(target, &file).await?.0.manifest)) }
+    let usual = servers_of(&cluster, &layouts[0].id).await?;
+    let back_up = |Entry { layout: ListedLayout { id, .. }, .. }| {
+        let (target, file) = (target.of_layout(&id), usual_file(folder, &id));
+        let (cluster, usual) = (cluster.clone(), usual.clone());
+        async move {
+            let sites = servers_of(&cluster, &id).await?;
+            let servers = Staffing { is_usual: sites.iter().all(|it| usual.contains(it)), sites };
+            let (backup, _) = super::create(target, &file).await?;
+            Ok((servers, backup.checksum, backup.manifest))
+        }
     };
+    let entries =
+        layouts.into_iter().map(|layout| Entry { layout, servers: Staffing::default(), checksum: None });
+    let (mut list, mut tally) =
+        (List { folder: folder.into(), layouts: entries.collect(), complete }, Tally::default());
     // The first layout's backup starts the new cluster, so it must be the last to read the users.
-    let (later, mut tally) = (layouts.split_off(1), Tally::default());
-    tally.run(later, &back_up).await;
-    tally.run(layouts, &back_up).await;
-    list.commit_keeping(|old| stamp(old.modified().unwrap_or(SystemTime::UNIX_EPOCH)))?;
-    if !complete {
-        eprintln!("loft: the directory is out of reach, so the newest layouts may be missing");
+    let mut made =
+        tally.run(list.layouts[1..].iter().filter(|it| it.layout.state != "creating"), &back_up).await;
+    made.extend(tally.run(list.layouts[..1].iter(), &back_up).await);
+    for (layout, (servers, checksum, manifest)) in made {
+        tally.count(&layout, &manifest, true);
+        let entry = list.layouts.iter_mut().find(|it| it.layout.id == layout.id).expect("it is from there");
+        (entry.servers, entry.checksum) = (servers, Some(checksum));
     }
-    tally.end("backed up").map(|status| if complete { status } else { exit_status(false) })
+    list.write()?;
+    tally.note_missing(&list);
+    tally.end("backed up")
 }
 
-pub async fn verify(folder: &Path) -> Result<ExitCode> {
-    let ((first, mut layouts), mut tally) = (read_list(folder)?, Tally::default());
-    layouts.push(first);
-    let check = |layout| {
-        let file = file_in(folder, &layout);
-        async move { Ok(warnings(&super::verified(&file)?.manifest)) }
+pub async fn verify(path: &Path) -> Result<ExitCode> {
+    let (list, mut tally) = (List::read(path)?, Tally::default());
+    let check = |entry: Entry| {
+        let file = entry.file_in(&list.folder);
+        async move { Ok(super::verified(&file?)?.manifest) }
     };
-    tally.run(layouts, check).await;
+    for (layout, manifest) in tally.run(list.layouts[..1].iter().chain(list.later()), check).await {
+        tally.count(&layout, &manifest, true);
+    }
+    tally.note_missing(&list);
     tally.end("verified")
 }
 
-/// Adds a folder's layouts to the cluster that was started from its first, and says how many there are.
-pub async fn restore(cluster: &ClusterFile, folder: &Path) -> Result<String> {
-    let ((first, later), mut tally) = (read_list(folder)?, Tally::default());
+/// Adds a folder's layouts to the cluster that was started from its first.
+pub async fn restore(cluster: &ClusterFile, path: &Path) -> Result<Tally> {
+    let (list, mut tally) = (List::read(path)?, Tally::default());
+    let (first, backup) = (&list.layouts[0].layout, Backup::open(&list.first_file()?)?);
     ensure!(
-        adding::is_from(cluster, &cluster.layout, &file_in(folder, &first)).await?,
+        adding::origin(cluster, &cluster.layout).await? == Some(backup.id()),
         "this cluster was not started from that backup, which has the users: make a new one with `loft restore`"
     );
-    let add = |layout: ListedLayout| {
-        let (cluster, file) = (cluster.clone(), file_in(folder, &layout));
-        async move {
-            let manifest = adding::add(&cluster, &file, &layout.id, Some(layout.sites.clone())).await?;
-            name_and_archive(&cluster, &layout.id, &layout).await.map(|()| warnings(&manifest))
-        }
+    let add = |entry: Entry| {
+        let (cluster, file) = (cluster.clone(), entry.file_in(&list.folder));
+        async move { restore_later(&cluster, &file?, entry).await }
     };
-    tally.run(later, add).await;
-    name_and_archive(cluster, &cluster.layout, &first).await?;
-    tally.whole += 1;
-    tally.summary("restored")
+    let outlived_the_run = |entry: &&Entry| {
+        let key = Directory::key_of(&entry.layout.id);
+        let is_deleted = backup.manifest.register.iter().any(|(it, _)| *it == key);
+        tell(&entry.layout, is_deleted.then(|| "it was deleted while the backup was made".into()));
+        !is_deleted
+    };
+    for (layout, (manifest, is_done)) in tally.run(list.later().filter(outlived_the_run), add).await {
+        tally.count(&layout, &manifest, is_done);
+    }
+    tally.count(first, &backup.manifest, finish(cluster, &cluster.layout, first).await?);
+    tally.note_missing(&list);
+    Ok(tally)
 }
 
-async fn name_and_archive(cluster: &ClusterFile, id: &str, like: &ListedLayout) -> Result<()> {
-    for name in like.names.iter().filter(|_| like.names != [id]) {
-        change(cluster, &Change::RenameLayout { layout: id.into(), name: name.clone() }).await?;
+/// Gives the manifest, and whether anything was left to do.
+async fn restore_later(cluster: &ClusterFile, file: &Path, entry: Entry) -> Result<(Manifest, bool)> {
+    let Entry { layout, servers, .. } = entry;
+    let (manifest, _) = adding::add(cluster, file, &layout.id, Some(servers.clone())).await?;
+    let is_done = finish(cluster, &layout.id, &layout).await?;
+    if is_done {
+        let (had, has) = (in_words(&servers.sites), in_words(&servers_of(cluster, &layout.id).await?));
+        tell(&layout, (had != has).then(|| format!("servers   {has}, where it had {had}")));
+        tell(&layout, adding::withheld_roles(cluster, &layout.id, &manifest).await?);
     }
-    if like.state == "archived" {
-        change(cluster, &Change::ArchiveLayout { layout: id.into() }).await?;
-    }
-    Ok(())
+    Ok((manifest, is_done))
+}
+
+/// Names and archives a layout as it was, unless an earlier restore has. Says whether it did.
+async fn finish(cluster: &ClusterFile, id: &str, like: &ListedLayout) -> Result<bool> {
+    let restored =
+        Restored { id: id.into(), names: like.names.clone(), is_archived: like.state == "archived" };
+    Ok(call(cluster, |machine| machine.put("restores").json(&restored)).await?.json().await?)
 }

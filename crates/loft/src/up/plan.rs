@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use loft_cluster::{ClusterFile, Machine, Node, Ports, Role, machine_of};
-use loft_node::{Restore, create_first_folder, once_released};
+use loft_node::{create_first_folder, once_released};
 use loft_roster::Roster;
 use loft_store::Folder;
 
@@ -31,11 +31,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
         "{} holds a cluster already; restore into a new --dir, or leave --restore out to reopen this one",
         dir.display()
     );
-    let restore = args
-        .restore
-        .as_deref()
-        .map(|path| Restore::read(&crate::backup::all::first_file(path)?))
-        .transpose()?;
+    let restore = args.restore.as_deref().map(crate::backup::Start::read).transpose()?;
     let mut cluster = if is_new { lay_out(args, dir)? } else { reopen(args, dir)? };
     if let Some(machines) = args.machines {
         add_machines(&mut cluster, machines.into())?;
@@ -67,7 +63,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
     cluster.url = loft_node::editor_url(&cluster);
     if is_new {
         let create = |cluster: &ClusterFile, name: &str, folder: &Path| match &restore {
-            Some(restore) => restore.create_folder(cluster, name, folder),
+            Some(start) => start.restore.create_folder(cluster, name, folder),
             None => loft_node::create_folder(cluster, name, folder),
         };
         for Node { name, .. } in cluster.servers() {
@@ -76,7 +72,7 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
                 false => create(&cluster, name, &dir.join(name))?,
             }
         }
-        restore.into_iter().for_each(|it| super::say(crate::backup::describe(it.manifest())));
+        restore.into_iter().for_each(|it| super::say(it.describe()));
     }
     cluster.write(&nodes_file)?;
 

@@ -25,7 +25,7 @@ pub(crate) use self::changes::check_request;
 pub(crate) use self::feed::{FIRST_LEVEL, FIRST_ROSTER, LONGEST_WAIT, Wanted, update_from};
 pub(crate) use self::planning::Receipt;
 pub use self::planning::{ListedMachine, ListedMachines};
-pub use self::restoring::Restoring;
+pub use self::restoring::{Restored, Restoring};
 use crate::process::Node;
 
 /// A server's part in keeping the directory.
@@ -50,7 +50,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/targets", get(watching::targets))
         .route_layer(from_fn(crate::access::read_first))
         .route("/machines/{machine}/report", post(planning::report))
-        .route("/restores", post(restoring::begin))
+        .route("/restores", post(restoring::begin).put(restoring::finish))
         .route_layer(Extension(AnyLayout))
 }
 

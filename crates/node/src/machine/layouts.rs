@@ -24,7 +24,7 @@ pub struct ListedLayouts {
 }
 
 /// One of them.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ListedLayout {
     /// The name that it was created with.
     pub id: String,
@@ -45,6 +45,9 @@ pub struct ListedLayout {
 pub async fn list(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Json<ListedLayouts>, Problem> {
     machine.identify(&head).await?;
     let complete = machine.confirm().await;
+    if !complete && head.uri.query() == Some("confirmed") {
+        return Err(Problem::unavailable("the directory is out of this machine's reach"));
+    }
     let (view, user) = (machine.view(), machine.gate.identify(bearer(&head.headers)?)?);
     // The directory asks so, to be sure that no restart takes the answer back.
     if head.uri.query() == Some("stored") && user.claims.is_none() {

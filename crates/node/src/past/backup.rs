@@ -18,6 +18,7 @@ use axum::{Json, Router};
 use loft_access::Role;
 use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
+use loft_directory::Directory;
 use loft_history::{History, Limits};
 use loft_layout::{Layout, Ruling};
 use loft_record::Record;
@@ -90,7 +91,8 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         }
     }
     let areas = [AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];
-    let records = areas.into_iter().flat_map(|it| register.under(it));
+    let deleted = register.under("").filter(|(key, it)| Directory::is_deleted_entry(key, &it.value));
+    let records = areas.into_iter().flat_map(|it| register.under(it)).chain(deleted);
     let records = records.map(|(key, stored)| (key.into(), stored.value.clone()));
     crate::access::directory_in(&register)
         .map_err(|error| Problem::unavailable(format!("the server cannot read the users: {error}")))?;

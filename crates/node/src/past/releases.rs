@@ -188,7 +188,7 @@ async fn record(
 
 /// Asking again gives the same answer. Each server removes the snapshot by itself, once no release names it.
 async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Json<Deletion>, Problem> {
-    call.user.require(Role::Administrator)?;
+    call.user.require(Role::Administrator).and(call.user.require_unarchived())?;
     call.finish_query()?;
     loop {
         let (Release { name, contents, .. }, version) = match entry(&node, &name).await? {
