@@ -224,3 +224,41 @@ scenario(
     await ann.wasTold(/plain values in place of “B.y := A.h \* 2”/);
   },
 );
+
+const plant = [
+  box("A", 400, 150, { kind: "tank" }),
+  box("B", 900, 150, { kind: "tank" }),
+  box("C", 660, 560, { kind: "tank" }),
+];
+
+async function put(tab: Tab, kind: string, at: Point): Promise<string[]> {
+  await tab.the(`tool-${kind}`).click();
+  await tab.click(at);
+  return tab.selection();
+}
+
+scenario("a sloped pipe keeps its fittings, and takes more", { layout: plant }, async ({ ann, bob }) => {
+  const [main] = await run(ann, "A", "B");
+  const [early] = await put(ann, "flange", [800, 180]);
+  await ann.enter("equation", `${main}.y2 = ${main}.y1 + (${main}.x2 - ${main}.x1) / 20`);
+  await ann.the("problem-fix").first().click();
+  await bob.has({ [`${early}.cy`]: 196 });
+  const branch = await run(ann, "C", [700, 191]);
+  assert.equal(branch.length, 1);
+  const [late] = await put(ann, "flange", [600, 186]);
+  await bob.has({ [`${branch[0]}.y2`]: 191, [`${late}.cy`]: 186 });
+  await counts(bob, 0);
+});
+
+scenario("a valve that is pushed onto a tee is listed", { layout: plant }, async ({ ann, bob }) => {
+  await run(ann, "A", "B");
+  await run(ann, "C", [700, 180]);
+  await put(ann, "tee", [700, 180]);
+  await put(ann, "valve", [700, 400]);
+  await counts(ann, 0);
+  await ann.press("Escape");
+  await ann.move("C", [0, -100]);
+  await bob.the("canvas").focus();
+  await bob.press("Shift+P");
+  await bob.says("problem-entry", /V\S+ lies over T\S+ on P/);
+});

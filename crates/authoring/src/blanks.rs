@@ -22,11 +22,11 @@ pub(crate) fn among_blanks(layout: &Layout, definition: &Request) -> Option<Layo
     Some(alone)
 }
 
-/// If an equation is a slope, the positions of its rise, with the follower first. A definition that adjusts only those
-/// keeps its length whatever people do to its heights.
+/// If an equation is a slope, the positions of its rise, with the follower first.
 pub fn rise_of(layout: &Layout, eq: &str) -> Option<Vec<String>> {
     let definition = Request::Define { constraint: "c".into(), eq: eq.into(), adjust: None, computes: None };
     let alone = among_blanks(layout, &definition)?;
-    let rise = alone.constraints().next()?.rise()?;
-    Some(rise.iter().map(|position| position.name()).collect())
+    let slope = alone.constraints().next()?;
+    // Only a slope is given a list that its author did not write.
+    slope.adjust().map(|_| slope.terms().take(slope.adjustable()).map(|position| position.name()).collect())
 }

@@ -1,6 +1,6 @@
 //! A sloped pipe keeps its length unless an edit means to change it.
 
-use loft_authoring::Authoring;
+use loft_authoring::{Authoring, old_slopes, restating_old_slopes};
 use loft_layout::{Edit, Layout, Op, Request, Value, Writer};
 
 const ACROSS: [&str; 4] = ["Pump.x", "P.x1", "P.x2", "Tank.x"];
@@ -31,7 +31,7 @@ fn numbers<const N: usize>(layout: &Layout, names: [&str; N]) -> [i64; N] {
 }
 
 /// A drain from a pump to a tank, which falls 1 in 1,000 and so has its lower end rounded to 12.345.
-fn drain() -> Vec<Request> {
+fn plain_drain() -> Vec<Request> {
     let shapes = [("Pump", "pump"), ("P", "pipe"), ("Tank", "tank")];
     let shapes = shapes.map(|(shape, kind)| Request::Create {
         shape: shape.into(),
@@ -40,6 +40,32 @@ fn drain() -> Vec<Request> {
     });
     let ties = ["P.y2 = P.y1 + (P.x2 - P.x1) / 1000", "Pump.x = P.x1", "Tank.x = P.x2"];
     [&shapes[..], &[set(&[("P.x2", 12_345_440)])], &ties.map(define)].concat()
+}
+
+/// The same slope of a pipe, whose author lets it adjust the run too.
+fn stretching(pipe: &str, mut slope: Request) -> Request {
+    let Request::Define { adjust, .. } = &mut slope else { unreachable!() };
+    *adjust = Some(["y2", "y1", "x2", "x1"].map(|field| format!("{pipe}.{field}")).into());
+    slope
+}
+
+fn drain() -> Vec<Request> {
+    let mut requests = plain_drain();
+    requests[4] = stretching("P", requests[4].clone());
+    requests
+}
+
+/// As releases before 0.5.0 stored it.
+fn old_drain() -> Layout {
+    let (mut layout, mut old) = (Layout::new(), edit(&mut Layout::new(), 1, &Request::Batch(drain())));
+    for op in &mut old.ops {
+        if let Op::Template(template) = op {
+            template.adjust = None;
+        }
+    }
+    assert!(layout.apply(&old));
+    layout.solve();
+    layout
 }
 
 fn made(requests: &[Request]) -> Layout {
@@ -131,12 +157,9 @@ fn setting_a_scaled_size_to_what_it_is_leaves_the_other() {
 }
 
 /// The run of a drain after two people, apart, have each set the height of one end.
-fn run_after_two_heights(adjust: Option<Vec<String>>) -> [i64; 4] {
-    let mut requests = drain();
-    let Request::Define { adjust: listed, .. } = &mut requests[4] else { unreachable!() };
-    *listed = adjust;
-    requests.push(set(&[("P.y2", 22_345)]));
-    let (mut mine, mut theirs) = (made(&requests), made(&requests));
+fn run_after_two_heights(mut mine: Layout) -> [i64; 4] {
+    edit(&mut mine, 1, &set(&[("P.y2", 22_345)]));
+    let mut theirs = mine.clone();
     edit(&mut mine, 1, &set(&[("P.y2", 32_345)]));
     assert!(mine.apply(&edit(&mut theirs, 2, &set(&[("P.y1", 40_000)]))));
     mine.solve();
@@ -144,15 +167,48 @@ fn run_after_two_heights(adjust: Option<Vec<String>>) -> [i64; 4] {
 }
 
 #[test]
-fn two_peoples_heights_leave_the_length_of_a_slope_that_adjusts_only_those() {
-    let heights = ["P.y2", "P.y1"].map(String::from).into();
-    assert_eq!(run_after_two_heights(Some(heights)), [0, 0, 12_345_440, 12_345_440]);
+fn two_peoples_heights_leave_the_length_of_a_slope() {
+    assert_eq!(run_after_two_heights(made(&plain_drain())), [0, 0, 12_345_440, 12_345_440]);
+}
+
+#[test]
+fn so_they_do_once_a_stored_slope_is_restated_which_moves_nothing() {
+    let every = ["P.x1", "P.y1", "P.x2", "P.y2", "Pump.x", "Tank.x"];
+    for (request, _) in moves(0).into_iter().chain([(set(&[("P.y1", 1), ("P.y2", 20_000)]), [0; 2])]) {
+        let mut layout = old_drain();
+        edit(&mut layout, 1, &request);
+        let (before, restating) =
+            (numbers(&layout, every), restating_old_slopes(&layout, Writer::from_random(3)));
+        edit(&mut layout, 3, &restating.unwrap());
+        assert_eq!((numbers(&layout, every), old_slopes(&layout).count()), (before, 0), "{request:?}");
+        assert_eq!(numbers(&layout, ACROSS), run_after_two_heights(layout.clone()));
+    }
+}
+
+#[test]
+fn a_stored_slope_whose_heights_are_both_locked_is_left_as_it_is() {
+    let mut layout = old_drain();
+    edit(&mut layout, 1, &Request::Batch(vec![define("P.y1 := 0"), define("P.y2 := 20")]));
+    assert_eq!(restating_old_slopes(&layout, Writer::from_random(3)), None);
+}
+
+#[test]
+fn lowering_one_end_of_two_slopes_in_a_row_leaves_both_lengths_however_steep() {
+    for one_in in [1000, 2, 1] {
+        let pipe = |name: &str| Request::Create { shape: name.into(), kind: "pipe".into(), values: vec![] };
+        let slope = |it| define(&format!("{it}.y2 = {it}.y1 + ({it}.x2 - {it}.x1) / {one_in}"));
+        let runs = set(&[("P.x2", 5_000_000), ("Q.x1", 5_000_000), ("Q.x2", 10_000_000)]);
+        let lowering = set(&[("Q.y2", 15_000)]);
+        let layout =
+            made(&[pipe("P"), pipe("Q"), runs, slope("P"), slope("Q"), define("Q.y1 = P.y2"), lowering]);
+        assert_eq!(numbers(&layout, ["P.x1", "P.x2", "Q.x1", "Q.x2"]), [0, 5_000_000, 5_000_000, 10_000_000]);
+    }
 }
 
 /// Both heights are the newest wishes, so they show. The run is adjustable, and is the only thing that can make the slope hold.
 #[test]
-fn two_peoples_heights_decide_the_length_of_a_slope_that_adjusts_every_position() {
-    let [_, from, to, _] = run_after_two_heights(None);
+fn two_peoples_heights_decide_the_length_of_a_slope_that_is_told_to_adjust_every_position() {
+    let [_, from, to, _] = run_after_two_heights(made(&drain()));
     assert_eq!(to - from, (32_345 - 40_000) * 1_000);
 }
 
@@ -160,7 +216,10 @@ fn two_peoples_heights_decide_the_length_of_a_slope_that_adjusts_every_position(
 fn it_keeps_its_length_among_so_many_slopes_that_its_own_is_found_by_a_walk() {
     let others = (0..300).flat_map(|n| {
         let pipe = Request::Create { shape: format!("Q{n}"), kind: "pipe".into(), values: vec![] };
-        [pipe, define(&format!("Q{n}.y2 = Q{n}.y1 + (Q{n}.x2 - Q{n}.x1) / 1000"))]
+        [
+            pipe,
+            stretching(&format!("Q{n}"), define(&format!("Q{n}.y2 = Q{n}.y1 + (Q{n}.x2 - Q{n}.x1) / 1000"))),
+        ]
     });
     let mut layout = made(&[vec![Request::Batch(others.collect())], drain()].concat());
     for index in 0..9 {

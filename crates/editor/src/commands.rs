@@ -13,7 +13,7 @@ use crate::history::{definition_of, in_deleting_order};
 use crate::length::{is_plainly_a_length, parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::selection::Mode;
-use crate::ties::Tie;
+use crate::slope::typed_ties;
 use crate::{Editor, Host};
 
 /// The writes that widen a text about its centre to hold a label, unless that would move anything else.
@@ -162,7 +162,7 @@ impl Editor {
     }
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
-        let ties = parse_equation(eq).map(|eq| vec![Tie::typed(host.layout(), eq)]);
+        let ties = parse_equation(eq).map(|eq| typed_ties(host.layout(), eq));
         let request = ties.map(|ties| self.define_all(host.layout(), ties));
         self.focus.show_moving(&[]);
         self.commit_parsed(host, "Add constraint", request)

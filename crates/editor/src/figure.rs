@@ -145,6 +145,23 @@ impl Figure {
         Some(run.major_axis()).filter(|axis| self.symbol.is_line() && run[axis.other()] == 0)
     }
 
+    /// The axis that a line runs mainly along.
+    pub fn course(&self) -> Axis {
+        (self.to - self.from).major_axis()
+    }
+
+    pub fn is_slanted(&self) -> bool {
+        self.symbol == Symbol::Pipe && self.heading().is_none()
+    }
+
+    /// The place on a line that is straight across its course from a point, or else the nearer end.
+    pub fn abreast_of(&self, point: Point) -> Point {
+        let (along, run) = (self.course(), self.to - self.from);
+        let gone = i128::from(self.bounds().nearest(point)[along] - self.from[along]);
+        let share = |axis| (i128::from(run[axis]) * gone).checked_div(run[along].into()).unwrap_or(0) as i64;
+        self.from + Point::from_fn(share)
+    }
+
     /// How far a point is from the shape: 0 inside it.
     pub fn distance(&self, point: Point) -> i64 {
         if !self.symbol.is_line() {

@@ -43,6 +43,7 @@ mod rules;
 mod scene;
 mod search;
 mod selection;
+mod slope;
 mod survivors;
 mod ties;
 mod turn;

@@ -29,10 +29,14 @@ pub enum Rule {
     /// The formulas by which `A` rides at an offset from the middle of `B`, and stops at its ends.
     BodyRides,
     CentreRides,
+    /// The formulas that keep the centre of `A`, its start or its end on the slanted pipe `B`, which runs mainly along the axis.
+    CentreFollows,
+    StartFollows,
+    EndFollows,
 }
 
 /// Each rule's text, what it says, and what is wrong when it is broken.
-const RULES: [(Rule, &str, &str, &str); 11] = [
+const RULES: [(Rule, &str, &str, &str); 14] = [
     (Rule::Square, "A.x2 = A.x1", "{A} stays {way}", "{A} is no longer {way}"),
     (Rule::Forwards, "A.x2 >= A.x1", "{A} keeps its direction", "{A} runs backwards"),
     (Rule::Backwards, "A.x2 <= A.x1", "{A} keeps its direction", "{A} runs backwards"),
@@ -79,14 +83,33 @@ const RULES: [(Rule, &str, &str, &str); 11] = [
         "{A} rides on {B}",
         "{A} is off {B}",
     ),
+    (
+        Rule::CentreFollows,
+        "A.cy := B.y1 + (B.y2 - B.y1) * abs(A.cx - B.x1) / max(abs(B.x2 - B.x1), 0.001)",
+        "{A} follows the slope of {B}",
+        "{A} is off {B}",
+    ),
+    (
+        Rule::StartFollows,
+        "A.y1 := B.y1 + (B.y2 - B.y1) * abs(A.x1 - B.x1) / max(abs(B.x2 - B.x1), 0.001)",
+        "{A} follows the slope of {B}",
+        "{A} is off {B}",
+    ),
+    (
+        Rule::EndFollows,
+        "A.y2 := B.y1 + (B.y2 - B.y1) * abs(A.x2 - B.x1) / max(abs(B.x2 - B.x1), 0.001)",
+        "{A} follows the slope of {B}",
+        "{A} is off {B}",
+    ),
 ];
 
 /// The texts along `x` and along `y`, in the order of [`RULES`].
 static TEXTS: LazyLock<[[String; 2]; RULES.len()]> = LazyLock::new(|| {
     let turns = [(".x", ".y"), (".cx", ".cy"), (".dx", ".dy"), (".w", ".h")];
-    RULES.map(|(_, text, ..)| {
-        [text.into(), turns.iter().fold(text.into(), |text: String, (x, y)| text.replace(x, y))]
-    })
+    let swap = |text: String, &(x, y): &(&str, &str)| {
+        Vec::from_iter(text.split(x).map(|it| it.replace(y, x))).join(y)
+    };
+    RULES.map(|(_, text, ..)| [text.into(), turns.iter().fold(text.into(), swap)])
 });
 
 /// How a check on a joint ends. A port may lie between two micrometres, where a pipe's end cannot.
@@ -101,7 +124,7 @@ pub fn about(text: &str, shapes: &[&str]) -> String {
 
 /// The check that says what a square tie or a joint says.
 pub fn watching(eq: &str) -> Option<String> {
-    if Rule::of(eq).is_some() {
+    if matches!(Rule::of(eq), Some((Rule::Square, _))) {
         return Some(eq.into());
     }
     // Every other piece between quotes is an id, which may hold any sign.

@@ -1,6 +1,5 @@
 //! Constraints and checks that the editor writes for the user.
 
-use loft_authoring::rise_of;
 use loft_layout::{Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
 use loft_piping::MOUNTS;
 use rustc_hash::FxHashSet;
@@ -27,6 +26,8 @@ pub struct Tie {
     pub watch: Option<String>,
     /// The ids of the checks that it takes the place of.
     pub retires: Vec<String>,
+    /// The id of the constraint that it takes the place of.
+    pub replaces: Option<String>,
 }
 
 impl Tie {
@@ -41,9 +42,9 @@ impl Tie {
         Self { eq, ..Self::default() }
     }
 
-    /// An equation from the box. A slope only reads the positions along its run.
-    pub fn typed(layout: &Layout, eq: String) -> Self {
-        Self { adjust: rise_of(layout, &eq), eq, ..Self::default() }
+    /// A constraint that adjusts what it does by default.
+    pub fn stating(eq: String) -> Self {
+        Self { eq, ..Self::default() }
     }
 
     pub fn check(rule: String) -> Self {
@@ -90,13 +91,14 @@ pub fn ride(rider: &str, figure: &Figure, owner: ShapeView, owner_figure: &Figur
     Tie { eq, adjust: Some(vec![position]), offset: Some((offset, distance)), ..Tie::default() }
 }
 
-/// The check that a pipe's ends agree on an axis, unless a constraint sees to that.
+/// The check that a pipe's ends agree on an axis, unless a constraint sees to that, or it is slanted.
 pub fn square_check(pipe: ShapeView, across: Axis) -> Option<Tie> {
     let ends = [false, true].map(|end| pipe.attribute(end_field(across, end)));
     let is_held = pipe.constraints().any(|tie| {
         tie.terms().all(|term| ends.contains(&Some(term))) && tie.adjustable() == 2 && !tie.is_pending()
     });
-    (!is_held).then(|| Tie::check(Rule::Square.text(across, &[&pipe.name()])))
+    let is_slanted = Figure::of(pipe.layout(), pipe).is_slanted();
+    (!is_held && !is_slanted).then(|| Tie::check(Rule::Square.text(across, &[&pipe.name()])))
 }
 
 /// Whether the layout has a check with this rule.
@@ -112,6 +114,8 @@ fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Reque
     let values: Vec<_> =
         offsets.map(|(name, distance)| (name, Value::Number(distance))).chain(others).collect();
     let mut requests: Vec<_> = (!values.is_empty()).then_some(Request::Set { values }).into_iter().collect();
+    requests
+        .extend(ties.iter().filter_map(|tie| Some(Request::Remove { constraint: tie.replaces.clone()? })));
     for Tie { eq, adjust, is_check, watch, retires, .. } in ties.iter().cloned() {
         requests.extend(retires.into_iter().map(|check| Request::Uncheck { check }));
         let rule = if is_check {

@@ -23,12 +23,29 @@ impl Form {
 
     /// Whether its fine terms are positions on one axis, and its other adjustable ones are on the other.
     pub fn is_slope(&self) -> bool {
-        let axis = |term: usize| match self.terms[term].1 {
+        let Some(rise) = self.is_on_y(0) else { return false };
+        (0..self.relation.adjustable()).all(|term| self.is_on_y(term) == Some(rise != self.is_fine(term)))
+    }
+
+    /// If it is a slope that may adjust positions along its run, the others that it may adjust: its heights. Between the ends
+    /// of one pipe, a slope may be as steep as 1 in 1.
+    pub fn rise(&self) -> Option<impl Iterator<Item = usize>> {
+        let (all, count) = (self.relation.coefficients()?, self.relation.adjustable());
+        let is_of_its_pipe = |term: usize| {
+            self.terms[term].0 == self.terms[0].0
+                && self.is_on_y(term).is_some()
+                && all[term].abs() <= all[0].abs()
+        };
+        (count > 2 && self.is_gear() && self.is_slope() || count == 4 && (0..count).all(is_of_its_pipe))
+            .then(|| (0..count).filter(|&term| self.is_on_y(term) == self.is_on_y(0)))
+    }
+
+    /// `None` if a term is no position.
+    fn is_on_y(&self, term: usize) -> Option<bool> {
+        match self.terms[term].1 {
             Field::X | Field::X1 | Field::X2 => Some(false),
             Field::Y | Field::Y1 | Field::Y2 => Some(true),
             _ => None,
-        };
-        let Some(rise) = axis(0) else { return false };
-        (0..self.relation.adjustable()).all(|term| axis(term) == Some(rise != self.is_fine(term)))
+        }
     }
 }

@@ -106,7 +106,7 @@ async fn finish(node: &Node) {
     }
 }
 
-async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
+pub(crate) async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
     loop {
         if let Ok(outcome) = attempt().await {
             return outcome;
@@ -119,7 +119,7 @@ async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> 
 async fn draft(live: &Live) -> Result<Option<(Draft, (usize, Digest))>, Problem> {
     let drafted = live.draft_for_nobody(|layout| {
         let before = Digest(layout.digest());
-        let (writer, values) = declaration(layout, before)?;
+        let (writer, values) = declaration(layout)?;
         let count = values.len();
         Some((writer, Request::Set { values }, (count, before)))
     });
@@ -132,17 +132,19 @@ async fn draft(live: &Live) -> Result<Option<(Draft, (usize, Digest))>, Problem>
     }
 }
 
-fn declaration(
-    layout: &Layout,
-    Digest(digest): Digest,
-) -> Option<(Writer, Vec<(String, loft_layout::Value)>)> {
+/// One of some writers, which is the same on servers that have the same layout.
+pub(crate) fn writer_among(writers: Range<u64>, layout: &Layout) -> Writer {
+    let pick =
+        u64::from_le_bytes(*layout.digest().first_chunk().expect("a hash is longer")) ^ layout.latest_time();
+    Writer::from_random(writers.start + pick % (writers.end - writers.start))
+}
+
+fn declaration(layout: &Layout) -> Option<(Writer, Vec<(String, loft_layout::Value)>)> {
     if layout.last_edits().any(|(writer, ..)| WRITERS.contains(&writer.get())) {
         return None;
     }
-    let pick = u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) ^ layout.latest_time();
     let ends = layout.shapes().flat_map(|shape| shape.ends()).filter(EndView::was_taken_as_open);
-    let writer = Writer::from_random(WRITERS.start + pick % (WRITERS.end - WRITERS.start));
-    Some((writer, ends.filter_map(|end| end.declaring(REASON)).collect()))
+    Some((writer_among(WRITERS, layout), ends.filter_map(|end| end.declaring(REASON)).collect()))
 }
 
 #[cfg(test)]
@@ -161,16 +163,15 @@ mod tests {
 
     #[test]
     fn a_server_that_starts_late_declares_nothing_that_was_freed_since_even_an_empty_declaration() {
-        let declared = |layout: &Layout| declaration(layout, Digest(layout.digest()));
         for old_valves in [0, 1] {
             let mut layout = Layout::new();
             (0..old_valves).for_each(|_| add_valve(&mut layout, Writer::from_random(1), "Old"));
-            let (writer, values) = declared(&layout).unwrap();
+            let (writer, values) = declaration(&layout).unwrap();
             assert_eq!(values.len(), old_valves);
             let edit = Edit { writer, seq: 1, time: layout.latest_time() + 1, ops: Vec::new() };
             layout.apply(&Edit::decode_new(&edit.encode()).unwrap());
             add_valve(&mut layout, Writer::from_random(2), "New");
-            assert_eq!(declared(&Layout::load(&layout.snapshot()).unwrap()), None);
+            assert_eq!(declaration(&Layout::load(&layout.snapshot()).unwrap()), None);
         }
     }
 }

@@ -72,10 +72,13 @@ impl Fitting {
             return (0..2).find(|&end| pipe.held[end] || is_in_line && body.touches(line.0[end])).map(at_end);
         }
         let leaving = (0..2).find(|&end| pipe.held[end] && body.is_left_by(line.starting_at(end)));
-        let is_threaded = pipe.is_along && pipe.is_tied && !body.is_round && body.is_threaded_by(line, axis);
+        // On a slope, a fitting that is off the centre line has been left behind.
+        let is_held_aside = pipe.is_along && pipe.is_tied && !body.is_round && line.heading().is_some();
         Some(match leaving {
-            Some(end) if !is_in_line || !body.holds(line.0[end]) => at_end(end),
-            _ if is_in_line || is_threaded => Contact::Joint(body.span_on(line, length)),
+            Some(end) if !pipe.is_centred || !body.holds(line.0[end]) => at_end(end),
+            _ if leaving.is_some() || is_in_line || is_held_aside => {
+                Contact::Joint(body.span_on(line, length))
+            }
             _ => Contact::Doubt(if pipe.is_along { Doubt::Aside } else { Doubt::Across }),
         })
     }

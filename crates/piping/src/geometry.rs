@@ -35,7 +35,7 @@ fn cross(one: [i128; 2], other: [i128; 2]) -> i128 {
 
 /// A pipe's start and end.
 #[derive(Clone, Copy)]
-pub(crate) struct Line(pub [Point; 2]);
+pub struct Line(pub [Point; 2]);
 
 impl Line {
     fn run(self) -> [i128; 2] {
@@ -46,36 +46,36 @@ impl Line {
         Self(self.0.map(|end| end.map(|at| 2 * at)))
     }
 
-    pub fn length(self) -> i64 {
+    pub(crate) fn length(self) -> i64 {
         let Self([from, to]) = self.doubled();
         (distance(from, to) + 1) / 2
     }
 
-    pub fn bounds(self) -> Area {
+    pub(crate) fn bounds(self) -> Area {
         [i64::min, i64::max].map(|pick| [0, 1].map(|axis| pick(self.0[0][axis], self.0[1][axis])))
     }
 
     /// The axis that it runs along, if it is level or upright.
-    pub fn heading(self) -> Option<usize> {
+    pub(crate) fn heading(self) -> Option<usize> {
         (0..2).find(|&axis| self.run()[1 - axis] == 0)
     }
 
     /// Whether it runs at least as far along an axis as across it.
-    pub fn runs_along(self, axis: usize) -> bool {
+    pub(crate) fn runs_along(self, axis: usize) -> bool {
         self.run()[axis].abs() >= self.run()[1 - axis].abs()
     }
 
-    pub fn major_axis(self) -> usize {
+    pub(crate) fn major_axis(self) -> usize {
         usize::from(!self.runs_along(0))
     }
 
     /// The nearest place on it, and whether the point lies beyond one of its ends.
-    pub fn nearest(self, point: Point) -> (Point, bool) {
+    pub(crate) fn nearest(self, point: Point) -> (Point, bool) {
         let (whole, part) = (dot(self.run(), self.run()), dot(offset(self.0[0], point), self.run()));
         (self.share(part.clamp(0, whole), whole), !(0..=whole).contains(&part))
     }
 
-    pub fn has(self, point: Point) -> bool {
+    pub(crate) fn has(self, point: Point) -> bool {
         distance(point, self.nearest(point).0) <= ROUNDING
     }
 
@@ -90,7 +90,7 @@ impl Line {
     }
 
     /// The same line, from its start or from its end.
-    pub fn starting_at(self, end: usize) -> Self {
+    pub(crate) fn starting_at(self, end: usize) -> Self {
         Self([self.0[end], self.0[1 - end]])
     }
 
@@ -174,17 +174,6 @@ impl Body {
         let sides = [low, high, [low[0], high[1]], [high[0], low[1]]].map(|corner| side_of(line, corner));
         (0..2).all(|axis| from[axis] < high[axis] && to[axis] > low[axis] && low[axis] < high[axis])
             && (from == to || sides.contains(&1) && sides.contains(&-1))
-    }
-
-    /// Whether a line, if it were long enough, would pass through both its faces on an axis.
-    pub fn is_threaded_by(self, line: Line, axis: usize) -> bool {
-        self.bounds.into_iter().all(|face| {
-            let corner = |mut corner: Point| {
-                corner[axis] = face[axis];
-                side_of(line, corner)
-            };
-            corner(self.bounds[0]) != corner(self.bounds[1])
-        })
     }
 
     /// How far its middle is to one side of a line.

@@ -23,7 +23,7 @@ use loft_solver::Solver;
 pub use self::cuts::{Fittings, Piece};
 pub use self::ends::EndView;
 pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE};
-pub use self::geometry::{Area, Point, ROUNDING};
+pub use self::geometry::{Area, Line, Point, ROUNDING};
 pub use self::list::problem_part_of;
 use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};

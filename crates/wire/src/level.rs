@@ -23,6 +23,8 @@ impl Level {
     pub const NEWEST: Self = Self(7);
     /// The first at which the register knows a publication by its branch's mark, and not by the name alone.
     pub const BRANCH_MARKS: Self = Self(7);
+    /// The first at which no node defines a slope that may change its length unasked.
+    pub const STEADY_SLOPES: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

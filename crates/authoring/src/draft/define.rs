@@ -1,7 +1,9 @@
 //! Requests that define a constraint: binding an equation's names to this copy's shapes.
 
 use loft_layout::raw::{Slotted, Statement, check_term_count, shorthand};
-use loft_layout::{Field, Hold, MAX_NAMED, Op, Reason, Ref, Refusal, Template, Value, split_attribute};
+use loft_layout::{
+    Field, Hold, MAX_NAMED, Op, Reason, Ref, Refusal, Template, Value, attribute_name, split_attribute,
+};
 use loft_solver::RelationId;
 use smallvec::SmallVec;
 
@@ -13,7 +15,7 @@ const MOST_CHANGES_FOLLOWED: usize = 20_000_000;
 
 /// A definition as its author stated it.
 struct Source<'a> {
-    statement: Statement<'a>,
+    statement: &'a Statement<'a>,
     adjust: Option<&'a [String]>,
     computes: Option<&'a str>,
 }
@@ -45,8 +47,8 @@ impl Draft<'_> {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a constraint {name} already")));
         }
         let explain = |refusal: Refusal| refusal.within(name, eq);
-        let source = Source { statement: Statement::new(eq).map_err(explain)?, adjust, computes };
-        let statement = &source.statement;
+        let statement = &Statement::new(eq).map_err(explain)?;
+        let source = Source { statement, adjust, computes };
         let bound = self.bind(name, &source);
         self.new_output = None;
         let (op, may_turn_a_gear) = bound.map_err(|refusal| {
@@ -102,8 +104,8 @@ impl Draft<'_> {
 
     /// Also says whether it may turn a gear though it holds, which it cannot if its follower is a source.
     fn bind(&mut self, name: &str, source: &Source) -> Result<(Op, bool), Refusal> {
-        let mut names = self.shapes_in(&source.statement)?;
-        self.add_missing_output(&source.statement)?;
+        let mut names = self.shapes_in(source.statement)?;
+        self.add_missing_output(source.statement)?;
         let (mut relation, mut gap) = self.template(source, &names)?;
         // A shape whose attributes all cancel out takes no part, so the equation is restated without it.
         let form = self.layout.raw().form(relation);
@@ -112,6 +114,14 @@ impl Draft<'_> {
             let (ids, slots) = taking_part.map(|place| (names.ids[place], names.slots[place])).unzip();
             names = Named { ids, slots };
             (relation, gap) = self.template(source, &names)?;
+        }
+        // A slope keeps its length, unless its author lists the positions along its run.
+        let form = self.layout.raw().form(relation);
+        let name_of = |term: usize| attribute_name(names.ids[form.terms[term].0], form.terms[term].1.name());
+        let heights =
+            form.rise().filter(|_| source.adjust.is_none()).map(|it| Vec::from_iter(it.map(name_of)));
+        if let Some(heights) = &heights {
+            (relation, gap) = self.template(&Source { adjust: Some(heights), ..*source }, &names)?;
         }
         let (form, held) = (self.layout.raw().form(relation), self.layout.raw());
         let (is_gear, (slot, field)) = (form.is_gear(), &form.terms[0]);
@@ -246,7 +256,7 @@ impl Draft<'_> {
             computes: source.computes.map(slotted).transpose()?,
             ..Template::default()
         };
-        let (template, gap) = self.spell(&source.statement, names, template)?;
+        let (template, gap) = self.spell(source.statement, names, template)?;
 
         let relation = self.layout.raw_mut().acquire_template(&template)?;
         let stated = self.state_template(relation, template);

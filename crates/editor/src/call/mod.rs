@@ -22,7 +22,7 @@ use crate::panel::Panel;
 use crate::recipes::{Preview, Recipe};
 use crate::search::{Completion, Found, Matches, matching, search};
 use crate::selection::Mode;
-use crate::ties::Tie;
+use crate::slope::typed_ties;
 use crate::turn::Turn;
 use crate::{Editor, Host, freezes, plans};
 
@@ -138,8 +138,8 @@ calls! { |editor, host, layout|
     PreviewRecipe(recipe: Recipe, gap: String) -> Preview =
         editor.preview_recipe(host, recipe, parse_length(&gap).ok());
     PreviewEquation(eq: String) -> Preview = {
-        let tie = Tie::typed(layout, parse_equation(&eq).unwrap_or_default());
-        editor.preview(host, vec![tie])
+        let ties = typed_ties(layout, parse_equation(&eq).unwrap_or_default());
+        editor.preview(host, ties)
     };
     Trace(deeds: Vec<Deed>) -> Traced = editor.trace(layout, &deeds);
     /// Puts only a refusal away.

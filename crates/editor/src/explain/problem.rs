@@ -13,7 +13,7 @@ use crate::figure::Figure;
 use crate::geometry::Rect;
 use crate::named::Named;
 use crate::ties::{Tie, is_watched};
-use crate::{Editor, Host, count, items, rules};
+use crate::{Editor, Host, count, items, rules, slope};
 
 const WHO_THAWS: &str = "Only its owner or an administrator can thaw it.";
 const MOST_FIXES: usize = 3;
@@ -401,9 +401,10 @@ impl Editor {
         let Some(problem) = self.trouble.shown() else { return false };
         let Some(fix) = problem.fixes.get(index) else { return false };
         let (removed, retry) = (fix.target(host.layout()), problem.meant.follow(host.layout(), &fix.retry));
-        // A check takes the place of a tie of piping.
+        // A check takes the place of a tie of piping, unless a slope does.
         let check =
             removed.as_ref().filter(|it| is_piping(it)).and_then(|it| rules::watching(&describe(it).eq));
+        let check = check.filter(|rule| !slope::tilts(host.layout(), &retry, rule));
         let removal = Vec::from_iter(removed.map(|it| Request::Remove { constraint: it.name().into() }));
         let dismissal = Vec::from_iter(problem.dismissal.clone());
         let watch = self.define_all(host.layout(), check.iter().cloned().map(Tie::check).collect());

@@ -77,11 +77,11 @@ impl Stretch {
 
 /// The checks that watched an end where it was. They go when it is joined elsewhere, or is said to be open.
 pub fn checks_on_end<'a>(layout: &'a Layout, pipe: ShapeView<'a>, last: bool) -> Vec<CheckView<'a>> {
-    let (name, heading) = (pipe.name(), Figure::of(layout, pipe).heading());
+    let (name, course) = (pipe.name(), Figure::of(layout, pipe).course());
     // At a corner, or at an open end, either direction is sound.
     let other_end_has_a_direction = hosts(pipe, !last).into_iter().any(|host| {
         let figure = Figure::of(layout, host);
-        figure.symbol != Symbol::Pipe || figure.heading() == heading
+        figure.symbol != Symbol::Pipe || figure.course() == course
     });
     let is_about_it = |check: &CheckView| {
         let rule = check.rule();

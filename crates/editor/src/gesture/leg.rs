@@ -1,5 +1,7 @@
 //! The bends of a run between two of its points.
 
+use loft_piping::Line;
+
 use super::Port;
 use crate::figure::Figure;
 use crate::geometry::{AXES, Axis, Point, Rect};
@@ -30,13 +32,8 @@ pub fn turn_at(corners: &mut Vec<Point>, corner: Point) {
     }
 }
 
-fn lies_along(stretch: Rect, pipe: &Figure) -> bool {
-    pipe.heading().is_some_and(|axis| {
-        let (across, bounds) = (axis.other(), pipe.bounds());
-        stretch.size()[across] == 0
-            && (stretch.min[across] - bounds.min[across]).abs() <= pipe.bore
-            && stretch.max[axis].min(bounds.max[axis]) > stretch.min[axis].max(bounds.min[axis])
-    })
+fn lies_along(from: Point, to: Point, pipe: &Figure) -> bool {
+    Line([pipe.from.0, pipe.to.0]).shared_with(Line([from.0, to.0]), pipe.bore).is_some()
 }
 
 impl Leg<'_> {
@@ -104,7 +101,7 @@ impl Leg<'_> {
             let is_own = |body: Rect| ports.clone().any(|(port, _)| port.figure.bounds() == body);
             wrong += ports.clone().filter(is_wrong).count();
             wrong += self.bodies.iter().filter(|&&body| body.cuts(stretch) && !is_own(body)).count();
-            hidden += usize::from(self.pipes.iter().any(|pipe| lies_along(stretch, pipe)));
+            hidden += usize::from(self.pipes.iter().any(|pipe| lies_along(pair[0], pair[1], pipe)));
         }
         (wrong, hidden)
     }

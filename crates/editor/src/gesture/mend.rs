@@ -1,8 +1,7 @@
 //! Mending a pipe's end or a fitting that the problem list has: tying it where it is, or declaring it open.
 
 use loft_layout::{Layout, Request, ShapeView, Value, attributes_in};
-use loft_piping::EndView;
-use loft_piping::{LayoutPiping, MOUNTS, ShapePiping};
+use loft_piping::{EndView, LayoutPiping, MOUNTS, ROUNDING, ShapePiping};
 
 use super::joined::checks_on_end;
 use super::ports::port_at;
@@ -13,8 +12,6 @@ use crate::{Editor, Host, items};
 
 /// The reason that one click gives. It can be changed in the inspector.
 const USUAL_REASON: &str = "meant to be open";
-/// As far as a pipe's end may be from what it touches.
-const ROUNDING: i64 = 2;
 
 /// The requests that remove the checks which watched an end where it was.
 pub fn unwatching(layout: &Layout, end: EndView) -> Vec<Request> {

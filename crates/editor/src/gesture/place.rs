@@ -1,10 +1,10 @@
 //! Placing a symbol from the palette, and seating a fitting on a pipe.
 
 use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribute_name};
-use loft_piping::ShapePiping;
+use loft_piping::{ROUNDING, ShapePiping};
 
 use super::ports::is_tied;
-use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, term, text};
+use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
 use crate::pose::{FACING, Pose};
 use crate::rules::Rule;
@@ -20,8 +20,8 @@ const MOST_SEATED: usize = 100;
 pub struct Seat<'a> {
     pub pipe: ShapeView<'a>,
     along: Axis,
-    /// The second pipe of the junction that a tee is put on.
-    branch: Option<ShapeView<'a>>,
+    /// The second pipe of the junction that a tee is put on, and whether its end, and not its start, places the tee.
+    branch: Option<(ShapeView<'a>, bool)>,
     /// The fitting that is to go there, if it exists already.
     guest: Option<Id>,
 }
@@ -54,12 +54,12 @@ impl<'a> Seat<'a> {
 
     /// Where the centre of a fitting goes, that is wanted at a point.
     fn centre_for(&self, layout: &Layout, symbol: Symbol, wanted: Point, size: Point) -> Point {
-        let (along, centre) = (self.along, Figure::of(layout, self.pipe).bounds().nearest(wanted));
+        let (along, line) = (self.along, Figure::of(layout, self.pipe));
         let place = match self.branch {
-            Some(branch) => Figure::of(layout, branch).from[along],
-            None => self.vacancy(layout, centre[along], size[along], symbol == Symbol::Tee),
+            Some((branch, last)) => number(branch, end_field(along, last)),
+            None => self.vacancy(layout, line.abreast_of(wanted)[along], size[along], symbol == Symbol::Tee),
         };
-        centre.with(along, place)
+        line.abreast_of(wanted.with(along, place)).with(along, place)
     }
 
     /// All that seats a fitting that exists already, but for the ties that it has to the pipe. One that lies across is turned.
@@ -80,7 +80,7 @@ impl<'a> Seat<'a> {
             centred(self.centre_for(layout, figure.symbol, figure.bounds().centre(), size), size);
         let mut ties = self.ties(layout, &name, &Figure { from: min, to: max, ..figure });
         let mut axes = [self.along, self.along.other()].into_iter();
-        let owners = [self.branch.unwrap_or(self.pipe), self.pipe].map(|pipe| pipe.name());
+        let owners = [self.branch.map_or(self.pipe, |it| it.0), self.pipe].map(|pipe| pipe.name());
         let has =
             |axis: Axis| is_tied(fitting, axis.pick("x", "y"), &owners[usize::from(axis != self.along)]);
         ties.retain(|_| !axes.next().is_some_and(has));
@@ -100,19 +100,23 @@ impl<'a> Seat<'a> {
         let distance = (figure.bounds().centre() - line.bounds().centre())[along];
         let offset = Some((attribute_name(name, along.pick("dx", "dy")), distance));
         let centred = Tie::equal(own(across, Side::Middle), &term(pipe, line.field(across, Side::Middle)), 0);
+        let centred = match line.is_slanted() {
+            true => Tie::stating(Rule::CentreFollows.text(along, &[name, &owner])),
+            false => centred.one_way(own(across, Side::Low)),
+        };
         let mut ties = vec![
             // A branch keeps its place while its pipe stretches, so a tee that rode would leave the junction.
             match branch {
-                Some(branch) => {
-                    Tie::equal(own(along, Side::Middle), &term(branch, end_field(along, false)), 0)
+                Some((branch, last)) => {
+                    Tie::equal(own(along, Side::Middle), &term(branch, end_field(along, last)), 0)
                 }
                 None => Tie { eq: rides.text(along, &[name, &owner]), offset, ..Tie::default() },
             },
-            centred.one_way(own(across, Side::Low)).seating(name, &owner),
+            centred.seating(name, &owner),
             Tie::check(stays.text(along, &[name, &owner])),
         ];
         ties.extend(square_check(pipe, across));
-        ties.extend(branch.and_then(|branch| square_check(branch, along)));
+        ties.extend(branch.and_then(|(branch, _)| square_check(branch, along)));
         ties.extend(
             self.neighbours().map(|other| Tie::check(Rule::Apart.text(along, &[name, &other.name()]))),
         );
@@ -163,10 +167,17 @@ impl Editor {
             symbol.is_fitting() && figure.symbol == Symbol::Pipe && figure.from != figure.to && allowed(shape)
         });
         near.sort_by_key(|(_, figure)| figure.distance(point));
-        let &(pipe, line) = near.first()?;
-        let along = line.heading()?;
-        let branch = near.iter().find(|(_, it)| symbol == Symbol::Tee && it.heading() == Some(along.other()));
-        Some(Seat { pipe, along, branch: branch.map(|&(branch, _)| branch), guest: None })
+        let &first = near.first()?;
+        let seat =
+            |(pipe, line): (_, Figure), branch| Seat { pipe, along: line.course(), branch, guest: None };
+        // Only an end of a slanted branch says where the junction is.
+        let junction = |main: (_, Figure), (branch, line): (_, Figure)| {
+            let is_there = |&(_, end): &(bool, Point)| !line.is_slanted() || main.1.distance(end) <= ROUNDING;
+            let (last, _) = [(false, line.from), (true, line.to)].into_iter().find(is_there)?;
+            Some(seat(main, Some((branch, last))))
+        };
+        let second = near.iter().find(|(_, it)| symbol == Symbol::Tee && it.course() != first.1.course());
+        second.and_then(|&it| junction(first, it).or_else(|| junction(it, first))).or(Some(seat(first, None)))
     }
 
     /// The seat that a fitting is at, if it could ride there. A pipe that ends on it, or follows it, gives it none.

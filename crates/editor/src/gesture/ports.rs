@@ -1,7 +1,7 @@
 //! The places where a pipe can attach, and what holds it there.
 
 use loft_layout::{CheckView, Layout, ShapeView, attribute_name, format_mm};
-use loft_piping::MOUNTS;
+use loft_piping::{MOUNTS, ROUNDING};
 
 use super::joined::{Stretch, checks_on_end, hosts};
 use crate::Editor;
@@ -17,8 +17,6 @@ const ROOM_PORT_PX: f64 = 120.0;
 const EQUIPMENT_PORT_PX: f64 = 320.0;
 /// A side is halved, and its halves are halved, this many times at most to find a pipe a place of its own.
 const MOST_HALVINGS: u32 = 6;
-/// A port's place is rounded once here and once by the layout.
-const ROUNDING: i64 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Port {
@@ -61,6 +59,10 @@ impl Port {
     pub fn joints(&self, pipe: &str, last: bool) -> Vec<Tie> {
         let joint = |axis: Axis| {
             let term = about(self.terms[axis as usize].as_ref()?, &[&self.owner]);
+            if self.figure.is_slanted() && self.heading.is_some() {
+                let rule = if last { Rule::EndFollows } else { Rule::StartFollows };
+                return Some(Tie::stating(rule.text(axis.other(), &[pipe, &self.owner])));
+            }
             Some(Tie::equal(attribute_name(pipe, end_field(axis, last)), &term, 0))
         };
         let mut joints = AXES.into_iter().filter_map(joint);
@@ -81,7 +83,7 @@ impl Port {
                 [Tie::check(rule.text(across.other(), &[pipe, owner]))].into_iter().chain(square).collect()
             }
             // Two pipes in line could fold back over each other. At a corner either way is sound.
-            (Symbol::Pipe, None) if self.figure.heading() == Some(axis) => {
+            (Symbol::Pipe, None) if self.figure.course() == axis => {
                 let own_run = self.figure.to - self.figure.from;
                 vec![direction(pipe, axis, run[axis]), direction(owner, axis, own_run[axis])]
             }
@@ -175,12 +177,9 @@ fn ports_of(owner: &str, figure: &Figure, near: Point) -> Vec<Port> {
         Symbol::Pipe => {
             let ends = [(figure.from, false), (figure.to, true)]
                 .map(|(at, end)| port(at, AXES.map(|axis| Some(end_field(axis, end))), None));
-            let along = figure.heading().map(|axis| {
-                let mut fields = middle;
-                fields[axis as usize] = None;
-                port(figure.bounds().nearest(near), fields, Some(axis.other()))
-            });
-            ends.into_iter().chain(along).collect()
+            let (along, mut fields) = (figure.course(), middle);
+            fields[along as usize] = None;
+            ends.into_iter().chain([port(figure.abreast_of(near), fields, Some(along.other()))]).collect()
         }
         _ => {
             let side = |(axis, side): (Axis, Side)| {
@@ -200,6 +199,7 @@ fn ports_of(owner: &str, figure: &Figure, near: Point) -> Vec<Port> {
 /// The place on a shape that is exactly at a point of it. One that is no port keeps its distance from the nearest.
 pub(super) fn port_at(layout: &Layout, shape: ShapeView, at: Point) -> Option<Port> {
     let ports = ports_of(&shape.name(), &Figure::of(layout, shape), at).into_iter();
+    let ports = ports.filter(|port| port.heading.is_none() || !port.figure.is_slanted());
     let off_its_side = |port: &Port| port.heading.map_or(0, |axis| port.at[axis].abs_diff(at[axis]));
     let mut port = ports.min_by_key(|port| (off_its_side(port), port.at.distance(at)))?;
     for axis in AXES {
@@ -212,7 +212,7 @@ pub(super) fn port_at(layout: &Layout, shape: ShapeView, at: Point) -> Option<Po
 }
 
 /// Whether a constraint names both a field of one shape, and another shape.
-pub(super) fn is_tied(shape: ShapeView, field: &str, other: &str) -> bool {
+pub fn is_tied(shape: ShapeView, field: &str, other: &str) -> bool {
     let own = shape.attribute(field);
     shape.constraints().any(|tie| {
         tie.terms().any(|term| Some(term) == own) && tie.terms().any(|term| term.shape().name() == other)

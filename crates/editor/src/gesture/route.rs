@@ -127,7 +127,10 @@ impl Editor {
                 from[axis] = to[axis];
             }
         }
-        port.into_iter().for_each(|port| port.at = to);
+        if let Some(port) = port {
+            to = if port.figure.is_slanted() { port.figure.abreast_of(to) } else { to };
+            port.at = to;
+        }
         to
     }
 

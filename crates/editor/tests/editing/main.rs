@@ -3,6 +3,7 @@
 mod breaking;
 mod colleagues;
 mod constraints;
+mod cutting;
 mod desk;
 mod dimensions;
 mod ends;
@@ -19,6 +20,7 @@ mod piping;
 mod problems;
 mod restoring;
 mod scene;
+mod slopes;
 mod sparing;
 mod together;
 mod truth;

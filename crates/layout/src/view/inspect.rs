@@ -155,9 +155,9 @@ impl<'a> ConstraintView<'a> {
     /// If it is a slope that may adjust positions along its run, the others that it may adjust.
     pub fn rise(&self) -> Option<Vec<AttributeView<'a>>> {
         let form = self.layout.forms.form(self.layout.solver.equation(self.con).0);
-        let adjustable = self.terms().take(self.adjustable()).enumerate();
-        let rise = adjustable.filter(|&(at, _)| !form.is_fine(at)).map(|(_, term)| term);
-        (form.is_gear() && form.is_slope()).then(|| rise.collect())
+        let rise = form.rise()?;
+        let terms = Vec::from_iter(self.terms());
+        Some(rise.map(|term| terms[term]).collect())
     }
 
     /// The attribute that it computes now.

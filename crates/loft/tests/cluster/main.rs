@@ -27,6 +27,7 @@ mod presence;
 mod provider;
 mod queries;
 mod relays;
+mod slopes;
 mod tls;
 mod watching;
 mod yard;

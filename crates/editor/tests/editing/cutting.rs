@@ -1,0 +1,168 @@
+//! Crowded piping is made and changed by gestures. Then a problem is listed, or the cut list is what a ruler would give.
+
+use loft_editor::pose::Pose;
+use loft_piping::{Fittings, LayoutPiping};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+
+use crate::desk::{Desk, seeds};
+
+const FITTINGS: [&str; 3] = ["valve", "flange", "tee"];
+const RADIUS: f64 = 25.0;
+const SLACK: f64 = 0.01;
+
+/// A pipe, as a ruler that is laid along it.
+struct Ruler {
+    start: [f64; 2],
+    way: [f64; 2],
+    length: f64,
+}
+
+impl Ruler {
+    fn along(desk: &Desk, pipe: &str) -> Self {
+        let [x1, y1, x2, y2] = desk.of(pipe, ["x1", "y1", "x2", "y2"]);
+        let length = (x2 - x1).hypot(y2 - y1);
+        Self { start: [x1, y1], way: [x2 - x1, y2 - y1].map(|it| it / length.max(1e-9)), length }
+    }
+
+    fn at(&self, along: f64) -> [f64; 2] {
+        [0, 1].map(|axis| self.start[axis] + self.way[axis] * along)
+    }
+
+    /// How far along it a place is, and how far aside.
+    fn measure(&self, [x, y]: [f64; 2]) -> [f64; 2] {
+        let [x, y] = [x - self.start[0], y - self.start[1]];
+        [x * self.way[0] + y * self.way[1], (x * self.way[1] - y * self.way[0]).abs()]
+    }
+
+    /// From where to where it has a fitting that is drawn in line with it.
+    fn span_of(&self, desk: &Desk, fitting: &str) -> Option<[f64; 2]> {
+        let (shape, is_upright) = (desk.host.layout.shape(fitting)?, self.way[1].abs() > self.way[0].abs());
+        let flows_upright = Pose::of_shape(shape).is_upright() != (shape.kind() == "flange");
+        let [along, aside] = self.measure(desk.of(fitting, ["cx", "cy"]));
+        let half = desk.of(fitting, ["w", "h"])[usize::from(is_upright)] / 2.0;
+        let is_in_line = aside <= RADIUS + 0.002 && (shape.kind() == "tee" || flows_upright == is_upright);
+        // A pipe that is drawn from a flange starts at its middle.
+        let starts_there = aside < SLACK && [0.0, self.length].iter().any(|end| (along - end).abs() < SLACK);
+        let (axis, middle) = (usize::from(is_upright), desk.of(fitting, ["cx", "cy"]));
+        let [start, end] = [0.0, self.length].map(|end| self.at(end)[axis] - middle[axis]);
+        let is_between_its_faces = start.min(end) < half - SLACK && start.max(end) > SLACK - half;
+        ((is_in_line || starts_there) && is_between_its_faces).then_some([along - half, along + half])
+    }
+}
+
+impl Desk {
+    pub fn cuts(&self, pipe: &str) -> Vec<f64> {
+        let pieces = Fittings::of(&self.host.layout).pieces(self.host.layout.shape(pipe).unwrap());
+        pieces.expect("it has a length").iter().map(|piece| piece.length as f64 / 1000.0).collect()
+    }
+
+    fn all(&self, kinds: &[&str]) -> Vec<String> {
+        self.host.layout.shapes().filter(|it| kinds.contains(&it.kind())).map(|it| it.name().into()).collect()
+    }
+}
+
+/// What is wrong with a pipe or its pieces, or else how many fittings it has.
+fn judge(desk: &Desk, pipe: &str) -> Result<usize, String> {
+    let ruler = Ruler::along(desk, pipe);
+    for other in desk.all(&["pipe"]).iter().filter(|it| *it != pipe) {
+        let [one, two] = [["x1", "y1"], ["x2", "y2"]].map(|end| ruler.measure(desk.of(other, end)));
+        let shared = one[0].max(two[0]).min(ruler.length) - one[0].min(two[0]).max(0.0);
+        if one[1].max(two[1]) < 10.0 && shared > 11.0 {
+            return Err(format!("{other} is hidden in it"));
+        }
+    }
+    let mut spans = Vec::from_iter(desk.all(&FITTINGS).iter().filter_map(|it| ruler.span_of(desk, it)));
+    spans.sort_by(|one, other| one[0].total_cmp(&other[0]));
+    if spans.windows(2).any(|pair| pair[0][1] > pair[1][0] + SLACK) {
+        return Err(format!("its fittings overlap: {spans:?}"));
+    }
+    let marks = [&[0.0], spans.as_flattened(), &[ruler.length]].concat();
+    let gaps = marks.chunks(2).map(|gap| gap[1] - gap[0]);
+    let wanted = Vec::from_iter(gaps.filter(|&gap| gap >= 1.0));
+    let cuts = Vec::from_iter(desk.cuts(pipe).into_iter().filter(|&cut| cut >= 1.0));
+    match wanted.len() == cuts.len()
+        && wanted.iter().zip(&cuts).all(|(one, other)| (one - other).abs() < SLACK)
+    {
+        true => Ok(spans.len()),
+        false => Err(format!("it is cut {cuts:?}, and not {wanted:?}")),
+    }
+}
+
+/// A place on a pipe, which is often at an end or close to one.
+fn place_on_a_pipe(desk: &Desk, random: &mut ChaCha8Rng) -> Option<[i64; 2]> {
+    let ruler = Ruler::along(desk, desk.all(&["pipe"]).choose(random)?);
+    let along = *[0.0, 150.0, ruler.length / 2.0, ruler.length * random.random::<f64>()].choose(random)?;
+    Some(ruler.at(if random.random() { along } else { ruler.length - along }).map(|it| it.round() as i64))
+}
+
+fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) -> Option<()> {
+    let any = desk.all(&["tank", "pipe", "valve", "flange", "tee"]).choose(random)?.clone();
+    let turn = json!({"turn": (["clockwise", "mirror-across", "mirror-down"].choose(random))});
+    match random.random_range(0..16) {
+        0..3 => {
+            let from = desk.all(&["tank", "valve", "flange", "tee"]).choose(random)?.clone();
+            let mut points =
+                [desk.of(&from, ["cx", "cy"]).map(|it| it as i64), place_on_a_pipe(desk, random)?];
+            points.rotate_left(random.random_range(0..2));
+            desk.call("drawPipe", json!({"points": points}));
+        }
+        3..8 => {
+            let at = place_on_a_pipe(desk, random)?;
+            desk.call("place", json!({"kind": FITTINGS.choose(random), "from": at, "to": at}));
+        }
+        8 => desk.slope(&desk.all(&["pipe"]).choose(random)?.clone(), *[20, -50, 1000].choose(random)?),
+        9 => {
+            desk.select(&[&any]);
+            desk.call("turn", turn);
+        }
+        10 => {
+            desk.call("selectMatches", json!({"query": "has kind"}));
+            desk.call("turn", turn);
+        }
+        11 => {
+            desk.select(&[&any]);
+            desk.run("delete");
+            desk.leave_open();
+        }
+        _ => desk.drag(&[&any], [(); 2].map(|()| f64::from(random.random_range(-20..=20)) * 40.0)),
+    }
+    Some(())
+}
+
+#[test]
+fn either_a_problem_is_listed_or_the_cut_list_is_right() {
+    let (mut listed, mut level, mut sloped) = (0, 0, 0);
+    for seed in seeds(300) {
+        let (mut random, (mut desk, _)) = (ChaCha8Rng::seed_from_u64(seed), Desk::with_main());
+        for step in 0..40 {
+            gesture(&mut desk, &mut random);
+            desk.run("dismiss");
+            desk.judge();
+            let problems = Vec::from_iter(desk.host.layout.problems().iter().map(|it| it.name()));
+            assert_eq!(
+                Vec::from_iter(desk.listed().iter().map(|it| it["name"].clone())),
+                problems,
+                "seed {seed}"
+            );
+            if !problems.is_empty() {
+                listed += 1;
+                desk.run("undo");
+                continue;
+            }
+            for pipe in desk.all(&["pipe"]).iter().filter(|it| Ruler::along(&desk, it).length > 0.0) {
+                let count = judge(&desk, pipe).unwrap_or_else(|fault| {
+                    let mut file = Vec::new();
+                    loft_formats::write_layout(&desk.host.layout, &mut file).unwrap();
+                    panic!("seed {seed}, step {step}: {pipe}: {fault}\n{}", String::from_utf8_lossy(&file))
+                });
+                *(if Ruler::along(&desk, pipe).way.contains(&0.0) { &mut level } else { &mut sloped }) +=
+                    count;
+            }
+        }
+    }
+    println!("{listed} states with problems; fittings measured: {level} level, {sloped} on slopes");
+    assert!(listed > 0 && level > 0 && sloped > 0);
+}
