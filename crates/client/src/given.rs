@@ -1,13 +1,16 @@
 //! The ids that a script gave, and that have gone to a colleague's shape, constraint or check.
 //!
 //! A script's edit may have been written before it could hear of that. So in its edits such an id goes on meaning its own,
-//! as it would have a moment earlier, until the script has used the new id or has finished a sync since.
+//! as it would have a moment earlier, until the script has used the new id or has finished a sync since. If its own has been
+//! deleted or rejected, the id means nothing until then.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
-use loft_layout::{Id, Request, WrittenBy, attributes_in, identity_in, split_attribute};
+use loft_layout::{
+    Handle, Id, Layout, Request, Subject, WrittenBy, attributes_in, identity_in, split_attribute,
+};
 use loft_settlement::lost::{Key, Thing, namesakes};
 
 #[derive(Default)]
@@ -15,6 +18,8 @@ pub(crate) struct Given {
     /// What the script has been told the new id of, and what it must know that of.
     told: Vec<Id>,
     heeded: BTreeSet<Id>,
+    /// Those of `told` that lost an id in the live layout, by that id. They may be gone since.
+    lost: BTreeMap<(Thing, String), Id>,
     /// The script's latest sync, until that has ended.
     pub(crate) sync: Option<u64>,
 }
@@ -60,6 +65,14 @@ fn with_ids(request: &Request, rename: &impl Fn(Thing, &str) -> String) -> Reque
     }
 }
 
+fn holder(layout: &Layout, thing: Thing, name: &str) -> Option<Id> {
+    match thing {
+        Thing::Shape => layout.shape(name).map(|it| it.id()),
+        Thing::Constraint => layout.constraint(name).map(|it| it.id()),
+        Thing::Check => layout.check(name).map(|it| it.id()),
+    }
+}
+
 impl Given {
     /// What earlier runs have told is known.
     pub(crate) fn recall(&mut self, memos: &[Memo]) {
@@ -70,11 +83,19 @@ impl Given {
     /// Takes each event that the script is given.
     pub(crate) fn hear(&mut self, event: &Event) {
         match event {
-            Event::Notice { report, .. } if matches!(report.matter, Matter::Renamed { .. }) => {
-                self.told.extend(report.own_op)
+            Event::Notice { report, .. } if let Matter::Renamed { thing, from, .. } = &report.matter => {
+                self.told.extend(report.own_op);
+                self.lost.extend(report.keys.first().map(|key| ((*thing, from.clone()), key.priority())));
+            }
+            Event::Verdict { verdict, own: true }
+                if verdict.rejection.is_some() && verdict.subject == Subject::Constraint =>
+            {
+                self.told.push(verdict.id);
+                self.lost.insert((Thing::Constraint, verdict.constraint.clone()), verdict.id);
             }
             Event::Synced { id } if self.sync.take_if(|wanted| *wanted <= *id).is_some() => {
-                self.heeded.extend(self.told.drain(..))
+                self.heeded.extend(self.told.drain(..));
+                self.lost.clear();
             }
             _ => {}
         }
@@ -90,7 +111,12 @@ impl Given {
             let had_it = |all: &&[Renaming]| all.iter().any(|it| it.from == name && is_meant(it.id));
             let on_branch = copy.renamings(thing).filter(had_it).last().and_then(<[_]>::last);
             let live = || namesakes(copy.layout(), thing, name).into_iter().find(|&(id, _)| is_meant(id));
-            on_branch.map(|it| it.to.clone()).or_else(|| live().map(|it| it.1))
+            let gone = || {
+                let id = *self.lost.get(&(thing, name.into())).filter(|&&id| is_meant(id))?;
+                let is_theirs = !copy.is_own(holder(copy.layout(), thing, name)?.writer());
+                is_theirs.then(|| Handle::first(id).lasting_id(name))
+            };
+            on_branch.map(|it| it.to.clone()).or_else(|| live().map(|it| it.1)).or_else(gone)
         };
         let mut differs = false;
         visit_ids(request, &mut |thing, name| {

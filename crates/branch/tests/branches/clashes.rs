@@ -10,6 +10,12 @@ fn retie(eq: &str) -> String {
     format!("{UNTIE}\n{{\"op\":\"define\",\"constraint\":\"ab\",\"eq\":\"{eq}\"}}")
 }
 
+fn published_apart_from(laptop: &Desk) -> Desk {
+    let mut office = Desk { live: laptop.live.clone(), view: laptop.view.clone() };
+    office.publish();
+    office
+}
+
 fn undo(desk: &mut Desk, edits: &str) -> Edit {
     desk.view.edit(&desk.live, 0, &parse(edits).in_gesture(Gesture { number: 9, role: Role::Undo })).unwrap();
     desk.post().unwrap()
@@ -19,8 +25,7 @@ fn undo(desk: &mut Desk, edits: &str) -> Edit {
 fn a_late_step_on_a_shape_that_the_branch_made_clashes_with_newer_work() {
     let mut laptop = Desk::new();
     laptop.step(r#"{"op":"create","shape":"N","kind":"box","x":1}"#);
-    let mut office = Desk { live: laptop.live.clone(), view: laptop.view.clone() };
-    office.publish();
+    let mut office = published_apart_from(&laptop);
     office.colleague(r#"{"op":"set","values":{"N.x":3}}"#);
     office.live.apply(&laptop.step(r#"{"op":"set","values":{"N.x":2}}"#));
     assert_eq!(office.questions(), ["N.x has since been changed from 1 to 3, and would become 2"]);
@@ -79,8 +84,7 @@ fn an_undo_goes_back_to_what_the_live_layout_has_by_now() {
 fn an_undo_of_a_step_that_is_published_meanwhile_opens_the_branch_again() {
     let mut laptop = Desk::new();
     laptop.step(r#"{"op":"set","values":{"A.x":50}}"#);
-    let mut office = Desk { live: laptop.live.clone(), view: laptop.view.clone() };
-    office.publish();
+    let mut office = published_apart_from(&laptop);
     office.live.apply(&laptop.step(r#"{"op":"set","values":{"C.x":5}}"#));
     office.live.apply(&undo(&mut laptop, r#"{"op":"set","values":{"C.x":0}}"#));
     assert_eq!(Branch::all(&office.live).count(), 0);
@@ -91,4 +95,20 @@ fn an_undo_of_a_step_that_is_published_meanwhile_opens_the_branch_again() {
     );
     office.publish();
     assert_eq!((xs(&office.live, ["A"]), Branch::all(&office.live).count()), ([0], 0));
+}
+
+/// A known issue. On a large layout, a copy renews its view only every 25 s.
+#[test]
+#[should_panic(expected = "the view is late")]
+fn a_view_shows_a_clash_of_constraints_before_it_is_renewed() {
+    let mut desk = Desk::new();
+    desk.step(&retie("B.x = A.x + 150"));
+    let theirs =
+        make(&mut desk.live, 3, &parse(&retie("B.x = A.x + 120").replace(r#""ab","eq"#, r#""other","eq"#)));
+    match desk.view.is_upset_by(&theirs) {
+        true => desk.view.renew(&desk.live),
+        false => desk.view.merge(&theirs),
+    }
+    desk.view.solve();
+    assert_same(desk.view.layout(), &desk.compare().after, "the view is late");
 }

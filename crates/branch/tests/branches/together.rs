@@ -186,3 +186,30 @@ fn steps_without_marks_keep_their_order_before_new_ones() {
     ben.set_x(20, "A", 3);
     assert_eq!((ben.branch().step_count(), xs(View::new(&ben.live, "b", 1).layout(), ["A"])), (3, [3]));
 }
+
+#[test]
+fn whatever_two_people_do_apart_both_see_what_is_published_and_hear_of_the_same_losses() {
+    for seed in seeds(200) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let live = Desk::on(random_layout(random)).live;
+        let [mut ann, mut ben] = [10, 11].map(|writer| Person::with(&live, writer));
+        for second in 10..40 {
+            let person = if random.random() { &mut ann } else { &mut ben };
+            let request = random_request(person.view.layout(), random, 0);
+            _ = person.view.edit(&person.live, second * 1_000_000, &request);
+            person.view.post(&person.live).into_iter().for_each(|post| person.make(&post.unwrap()));
+            random.random_bool(0.2).then(|| ann.meet(&mut ben));
+        }
+        ann.meet(&mut ben);
+        let losses = |view: &View| {
+            let all = view.mishaps().filter(|it| matches!(it.what, loft_branch::What::Lost { .. }));
+            Vec::from_iter(all.map(|it| format!("{it:?}")))
+        };
+        let afresh = losses(&View::new(&ann.live, "b", 1));
+        assert_eq!([&losses(&ann.view), &losses(&ben.view)], [&afresh; 2], "seed {seed}");
+        ann.publish();
+        for person in [&ann, &ben] {
+            assert_same(person.view.layout(), &ann.live, &format!("seed {seed}"));
+        }
+    }
+}

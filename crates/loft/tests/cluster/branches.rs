@@ -133,6 +133,7 @@ fn an_id_that_goes_to_a_colleague_goes_on_meaning_ones_own_on_a_branch() {
         };
         ben.sync().ask(json!({"op": "offline"}), "offline");
         ann.save(make("ann", 1));
+        ann.sync();
         ben.ask(make("ben", 2), "applied");
         ben.ask(json!({"op": "online"}), "online");
         assert_eq!([ben.hear("renamed"), ben.hear("renamed")].map(|it| it["to"].clone()), ["N_2", "k_2"]);
@@ -150,7 +151,7 @@ fn the_loser_of_two_writes_on_a_branch_is_told_and_can_restore_it() {
     let (mut ann, api) = (on_aft(&cluster), Api::at(&cluster, "a-1"));
     ann.sync().ask(json!({"op": "offline"}), "offline");
     (1..=3).for_each(|x| _ = ann.ask(json!({"op": "set", "values": {"V.x": x}}), "applied"));
-    api.post("edits", &api.post("drafts?branch=aft", &json!({"op": "set", "values": {"V.x": 9}})));
+    api.post("edits", &api.post("drafts?branch=aft&sync=true", &json!({"op": "set", "values": {"V.x": 9}})));
     ann.ask(json!({"op": "online"}), "online");
     let loss = ann.hear("overridden");
     assert_eq!([&loss["lost"]["V.x"], &ann.get("V.x")], [3, 9]);

@@ -18,6 +18,7 @@ mod floods;
 mod forks;
 mod freezes;
 mod harness;
+mod ids;
 mod inbox;
 mod levels;
 mod load;
