@@ -127,10 +127,15 @@ pub fn watching(eq: &str) -> Option<String> {
     if matches!(Rule::of(eq), Some((Rule::Square, _))) {
         return Some(eq.into());
     }
+    sides(eq).map(|(left, right)| format!("abs({left} - ({right}{JOINT_SLACK}"))
+}
+
+/// The two sides of a constraint's equation.
+pub fn sides(eq: &str) -> Option<(&str, &str)> {
     // Every other piece between quotes is an id, which may hold any sign.
     let (sign, _) =
         eq.match_indices('=').find(|&(at, _)| eq[..at].matches('\'').count().is_multiple_of(2))?;
-    Some(format!("abs({} - ({}{JOINT_SLACK}", eq[..sign].trim_end_matches([':', ' ']), eq[sign + 1..].trim()))
+    Some((eq[..sign].trim_end_matches([':', ' ']), eq[sign + 1..].trim()))
 }
 
 /// Whether a rule is the check beside a joint.

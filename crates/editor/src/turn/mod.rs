@@ -2,6 +2,7 @@
 //! where the turn puts it.
 
 mod facing;
+mod halves;
 mod load;
 mod motion;
 mod plan;
@@ -51,6 +52,8 @@ impl Editor {
     }
 
     fn turning(&mut self, host: &mut impl Host, turn: Turn, about: Rect) -> Result<Vec<Request>, String> {
+        let trials = halves::trials(&load::with_load(&self.selection.shapes(host.layout())));
+        let rounded = halves::rounded(host, trials);
         let layout = host.layout();
         let shapes = load::with_load(&self.selection.shapes(layout));
         for &shape in &shapes {
@@ -60,7 +63,7 @@ impl Editor {
                 return Err(format!("a value of {} is an error", shape.name()));
             }
         }
-        let mut plan = Plan::new(layout, &shapes, turn, about);
+        let mut plan = Plan::new(layout, &shapes, turn, about, rounded);
         while !plan.edit.is_empty() {
             let mut fault = None;
             let outcome =

@@ -6,19 +6,20 @@
 use std::collections::BTreeMap;
 
 use loft_layout::{
-    ConstraintView, Layout, Request, ShapeView, Successor, Value, attribute_name, attributes_in,
+    ConstraintView, Id, Layout, Request, ShapeView, Successor, Value, attribute_name, attributes_in,
     split_attribute,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::facing::facing_writes;
+use super::halves::rounding_down;
 use super::motion::{OFFSETS, SIZES, Turn};
 use crate::figure::{Figure, Symbol, axis_of, term};
 use crate::geometry::Rect;
 use crate::history::definition_of;
 use crate::rules::Rule;
 
-/// A half micrometre rounds the other way in a mirror, and that can add up along a run.
+/// A shape that is further than this from its aim has been put somewhere else, and not just rounded.
 const ROUNDING: u64 = 50;
 
 /// Each attribute that must have a value afterwards, with that, in micrometres.
@@ -30,6 +31,8 @@ pub struct Plan {
     shapes: FxHashSet<String>,
     riders: FxHashSet<String>,
     aims: Aims,
+    /// The constraints that have [rounded a half](super::halves).
+    rounded: FxHashSet<Id>,
     /// Each restated constraint: its place in the edit, the follower that it must have, and its old equation.
     pub restated: Vec<(usize, String, String)>,
     /// What may be in the way: the attributes that would then miss their aims, and what to say.
@@ -60,10 +63,16 @@ fn setting(values: Vec<(String, Value)>) -> Option<Request> {
 }
 
 impl Plan {
-    pub fn new(layout: &Layout, shapes: &[ShapeView], turn: Turn, about: Rect) -> Self {
+    pub fn new(
+        layout: &Layout,
+        shapes: &[ShapeView],
+        turn: Turn,
+        about: Rect,
+        rounded: FxHashSet<Id>,
+    ) -> Self {
         let (riders, aims, restated, obstacles, edit) = Default::default();
         let names = shapes.iter().map(|it| it.name().into()).collect();
-        let mut plan = Self { turn, shapes: names, riders, aims, restated, obstacles, edit };
+        let mut plan = Self { turn, shapes: names, riders, aims, rounded, restated, obstacles, edit };
         let ties =
             BTreeMap::from_iter(shapes.iter().flat_map(ShapeView::constraints).map(|it| (it.id(), it)));
         for tie in ties.values() {
@@ -151,15 +160,18 @@ impl Plan {
         )
     }
 
+    /// Whether a constraint has rounded a half along an axis that is reversed.
+    fn rounds_wrongly(&self, tie: &ConstraintView) -> bool {
+        let output = tie.output().filter(|_| self.rounded.contains(&tie.id()));
+        output.and_then(|it| self.turn.field(it.field().name())).is_some_and(|it| it.is_reversed)
+    }
+
     fn redefinition(&self, tie: &ConstraintView) -> Option<Request> {
         let Request::Define { constraint, eq, adjust, computes } = definition_of(tie) else { return None };
+        let eq = self.restate(&eq)?;
+        let eq = if self.rounds_wrongly(tie) && Rule::of(&eq).is_none() { rounding_down(&eq)? } else { eq };
         let adjust = adjust.map(|list| list.iter().map(|it| self.rename(it)).collect());
-        Some(Request::Define {
-            constraint,
-            eq: self.restate(&eq)?,
-            adjust,
-            computes: computes.map(|it| self.rename(&it)),
-        })
+        Some(Request::Define { constraint, eq, adjust, computes: computes.map(|it| self.rename(&it)) })
     }
 
     fn moor(&mut self, tie: &ConstraintView) {
@@ -206,8 +218,15 @@ impl Plan {
         for (old, new) in OFFSETS.into_iter().filter_map(|it| Some((it, self.successor(&shape.name(), it)?)))
         {
             let distance = if let Some(Value::Number(it)) = shape.value(old) { Some(it) } else { None };
-            fields
-                .push((new.field, distance.map(|it| Value::Number(if new.is_reversed { -it } else { it }))));
+            // A fitting's formula stays in its words, so its offset makes up for the rounding.
+            let rides = |tie: &ConstraintView| {
+                tie.terms().any(|it| Some(it) == shape.attribute(old)) && Rule::of(&tie.eq()).is_some()
+            };
+            let half = i64::from(shape.constraints().any(|tie| self.rounds_wrongly(&tie) && rides(&tie)));
+            fields.push((
+                new.field,
+                distance.map(|it| Value::Number(if new.is_reversed { -it - half } else { it })),
+            ));
         }
         fields.retain(|(field, value)| shape.value(field) != *value);
         values.extend(

@@ -44,11 +44,8 @@ impl Desk {
 
     /// Makes each round, with no new problem on the way, and takes it back step by step.
     fn assert_rounds_close(&mut self, case: &str) {
-        let problems = |desk: &Desk| {
-            // Fittings that touch at a half micrometre may overlap by that in a mirror.
-            let real = desk.host.layout.problems().into_iter().filter(|it| it.by != Some(1));
-            BTreeSet::from_iter(real.map(|it| it.subject))
-        };
+        let problems =
+            |desk: &Desk| BTreeSet::from_iter(desk.host.layout.problems().iter().map(|it| it.name()));
         let (first, wrong) = (self.exported(), problems(self));
         for round in ROUNDS {
             let (case, mut states) = (format!("{case}, {round:?}"), Vec::new());
@@ -128,6 +125,39 @@ fn a_size_that_follows_another_shape_keeps_its_length() {
         (desk.equations(), desk.mm(["A.w", "A.h", "B.w"])),
         (vec!["A.h = B.w".into()], [60.0, 100.0, 100.0])
     );
+}
+
+#[test]
+fn a_mirror_keeps_every_distance_where_ties_round_a_half() {
+    for sign in ["=", ":="] {
+        let boxes = (0..30).map(|n| json!({"shape": format!("S{n}"), "kind": "box", "w": 50.0 + f64::from(n % 2) * 0.001, "h": 9}));
+        let ties = (1..30).map(
+            |n| json!({"constraint": format!("c{n}"), "eq": format!("S{n}.cx {sign} S{}.cx + 100", n - 1)}),
+        );
+        let mut desk = Desk::new(&[&String::from_iter(boxes.chain(ties).map(|line| format!("{line}\n")))]);
+        let gaps = |desk: &Desk, side| {
+            Vec::from_iter((0..30).map(|n| {
+                ((desk.of(&format!("S{n}"), [side])[0] - desk.of("S0", [side])[0]).abs() * 1e3).round()
+            }))
+        };
+        let before = gaps(&desk, "x");
+        desk.call("selectMatches", json!({"query": "has kind"}));
+        desk.assert_rounds_close(sign);
+        assert!(desk.turn("mirror-across"));
+        assert_eq!(gaps(&desk, "right"), before, "{sign}");
+    }
+}
+
+#[test]
+fn fittings_that_touch_at_a_half_do_not_overlap_in_a_mirror() {
+    let (mut desk, _) = Desk::with_main();
+    let [valve, flange] = [desk.put("valve", [1000, 0]), desk.put("flange", [1160, 0])];
+    assert!(desk.set(&valve, "w", "269.999"));
+    assert_eq!((desk.of(&valve, ["right"]), desk.wrongs()), (desk.of(&flange, ["x"]), vec![]));
+    desk.call("selectMatches", json!({"query": "has kind"}));
+    desk.assert_rounds_close("touching");
+    assert!(desk.turn("mirror-across"));
+    assert_eq!(desk.of(&valve, ["x"]), desk.of(&flange, ["right"]));
 }
 
 #[test]
