@@ -6,9 +6,10 @@ use loft_query::Query;
 use crate::ObjectWriter;
 use crate::event::with_sign;
 
-/// The request that freezes the shapes which match a query now.
+/// The request that freezes the shapes which match a query now, with the fittings in their pipes.
 pub fn freeze_where(layout: &Layout, sign: Box<Sign>, query: &Query) -> Result<Request, Refusal> {
-    let shapes = Vec::from_iter(query.shapes(layout).map(|shape| shape.name().into()));
+    let shapes = loft_piping::with_their_fittings(layout, query.shapes(layout).collect());
+    let shapes = Vec::from_iter(shapes.iter().map(|shape| shape.name().into()));
     if shapes.is_empty() {
         let doubt = query.doubt(layout).map(|it| format!(": {it}")).unwrap_or_default();
         return Err(Refusal::malformed(format!("no shape matches `{query:.200}`{doubt}")));

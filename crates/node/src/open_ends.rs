@@ -14,7 +14,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use loft_api::{Draft, Live, Problem};
 use loft_layout::{Layout, Request, Writer};
-use loft_piping::{EndView, ShapePiping};
+use loft_piping::{EndView, ShapePiping, UPGRADE_REASON};
 use loft_release::Digest;
 use loft_server::{Register, RegisterError};
 use tokio::time::{sleep, timeout};
@@ -24,7 +24,6 @@ use crate::process::Node;
 /// Where the register says that it is done. A backup takes that along.
 pub(crate) const KEY: &str = "upgrade/open-ends";
 const DONE: &str = "\"Done\"";
-const REASON: &str = "open before the upgrade";
 /// How long callers wait for the other sites, and then for the edit. A site that is cut off must still serve.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -144,7 +143,7 @@ fn declaration(layout: &Layout) -> Option<(Writer, Vec<(String, loft_layout::Val
         return None;
     }
     let ends = layout.shapes().flat_map(|shape| shape.ends()).filter(EndView::was_taken_as_open);
-    Some((writer_among(WRITERS, layout), ends.filter_map(|end| end.declaring(REASON)).collect()))
+    Some((writer_among(WRITERS, layout), ends.filter_map(|end| end.declaring(UPGRADE_REASON)).collect()))
 }
 
 #[cfg(test)]

@@ -1,11 +1,13 @@
 //! What is left of each pipe once the fittings in it are taken off.
 
+use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, ShapeView};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Plant;
 use crate::astray::is_fitting;
 use crate::contacts::Contact;
+use crate::geometry::ROUNDING;
 use crate::joints::Part;
 use crate::nearby::Atlas;
 
@@ -19,6 +21,31 @@ pub struct Fittings<'a> {
     joints: FxHashMap<u32, Vec<([i64; 2], ShapeView<'a>)>>,
     /// The pipes of which that cannot be told.
     doubtful: FxHashSet<u32>,
+}
+
+/// Some shapes, and the other fittings that come off the pipes among them.
+pub fn with_their_fittings<'a>(layout: &'a Layout, mut shapes: Vec<ShapeView<'a>>) -> Vec<ShapeView<'a>> {
+    let pipes = Vec::from_iter(shapes.iter().filter(|it| it.kind() == PIPE_KIND).map(ShapeView::slot));
+    if !pipes.is_empty() {
+        let (mut all, mut known) =
+            (Fittings::of(layout), FxHashSet::from_iter(shapes.iter().map(ShapeView::slot)));
+        for pipe in pipes {
+            let joints = all
+                .joints
+                .remove(&pipe)
+                .into_iter()
+                .flatten()
+                .filter(|it| all.plant.is_shortened_by(pipe, it.0));
+            shapes.extend(joints.map(|(_, fitting)| fitting).filter(|it| known.insert(it.slot())));
+        }
+    }
+    shapes
+}
+
+impl Plant<'_> {
+    pub(crate) fn is_shortened_by(self, pipe: u32, [start, end]: [i64; 2]) -> bool {
+        end > ROUNDING && self.line(pipe).is_some_and(|line| start < line.length() - ROUNDING)
+    }
 }
 
 /// A stretch of bare pipe.

@@ -52,7 +52,8 @@ impl<'a> EndView<'a> {
 
     /// Whether its declaration holds a reason.
     pub fn is_declared(&self) -> bool {
-        self.plant.text_named(self.part.shape, self.declaration()).is_some_and(|it| !it.trim().is_empty())
+        let reason = self.plant.text_named(self.part.shape, self.declaration());
+        reason.is_some_and(|it| !it.trim().is_empty() && !self.has_outlived(it))
     }
 
     /// Whether it is neither joined nor declared.
@@ -76,7 +77,7 @@ impl<'a> Plant<'a> {
         self.solver().texts.get(self.solver().value(attr))
     }
 
-    fn mount_of(self, part: Part) -> Option<&'a str> {
+    pub(crate) fn mount_of(self, part: Part) -> Option<&'a str> {
         self.text_named(part.shape, MOUNTS[part.index]).filter(|name| !name.is_empty())
     }
 

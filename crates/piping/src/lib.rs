@@ -20,7 +20,7 @@ use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, split_attribute};
 use loft_solver::Solver;
 
-pub use self::cuts::{Fittings, Piece};
+pub use self::cuts::{Fittings, Piece, with_their_fittings};
 pub use self::ends::EndView;
 pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE};
 pub use self::geometry::{Area, Line, Point, ROUNDING};
@@ -28,6 +28,7 @@ pub use self::list::problem_part_of;
 use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
+pub use self::upgrade::UPGRADE_REASON;
 
 /// The texts that say why a pipe's start, a pipe's end or a fitting is meant to be joined to nothing.
 pub const DECLARATIONS: [&str; 3] = ["start_open", "end_open", "sits_open"];

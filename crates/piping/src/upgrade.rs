@@ -5,6 +5,9 @@ use loft_layout::{Layout, Priority, identity_in};
 
 use crate::{EndView, LayoutPiping, MOUNTS, Plant, Problem, ProblemKind, Remedy};
 
+/// The reason that the upgrade gives.
+pub const UPGRADE_REASON: &str = "open before the upgrade";
+
 impl Problem {
     /// Whether those releases listed it too.
     pub fn was_listed(&self, layout: &Layout) -> bool {
@@ -22,11 +25,19 @@ impl EndView<'_> {
     /// Whether it is free, and those releases took it to be meant so.
     pub fn was_taken_as_open(&self) -> bool {
         let Self { plant, part } = *self;
-        let has_lost_its_shape = || match plant.text_named(part.shape, MOUNTS[part.index]) {
-            None | Some("") => self.has_lost_anchor(),
-            Some(name) => plant.raw().shape_named(name).is_none_or(|host| !plant.is_on(part, host)),
-        };
+        let has_lost_its_shape = || self.has_left_its_mount().unwrap_or_else(|| self.has_lost_anchor());
         self.is_free() && plant.astray(part).is_none() && !has_lost_its_shape()
+    }
+
+    /// Whether a reason no longer counts. The upgrade's holds only while a part is on its mount, which those releases watched.
+    pub(crate) fn has_outlived(&self, reason: &str) -> bool {
+        reason == UPGRADE_REASON && self.has_left_its_mount() == Some(true)
+    }
+
+    /// `None` if it has no mount.
+    fn has_left_its_mount(&self) -> Option<bool> {
+        let Self { plant, part } = *self;
+        Some(plant.raw().shape_named(plant.mount_of(part)?).is_none_or(|host| !plant.is_on(part, host)))
     }
 
     /// Whether a hidden text names a shape that is gone, and is newer than any mount.

@@ -403,3 +403,17 @@ fn a_shape_with_no_width_or_height_is_listed_unless_it_is_a_frame_or_was_never_g
         assert_eq!(names(&layout), expected);
     }
 }
+
+#[test]
+fn what_the_upgrade_declared_is_listed_once_it_has_left_its_mount() {
+    let say = |name: &str, text: &str| Request::Set { values: vec![(name.into(), Value::Text(text.into()))] };
+    let mut layout = Layout::new();
+    edit(&mut layout, 1, &[shape("P", "pipe", &[0, 0, 900, 0]), shape("V", "valve", &[400, -40, 120, 80])]);
+    let declaration = say("V.sits_open", loft_piping::UPGRADE_REASON);
+    edit(&mut layout, 1, &[open(&["P.start_open", "P.end_open"]), say("V.sits_on", "P"), declaration]);
+    assert_eq!(listed(&layout), []);
+    edit(&mut layout, 1, &[set("P.y1", -500), set("P.y2", -500)]);
+    assert_eq!(listed(&layout), one("loose:V.sits_on", 500));
+    edit(&mut layout, 1, &[open(&["V.sits_open"])]);
+    assert_eq!(listed(&layout), []);
+}

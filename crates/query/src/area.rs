@@ -48,7 +48,7 @@ impl Area {
     }
 
     /// Whether all its corners are on one side of the line through two points.
-    pub(crate) fn is_beside(self, line: [[i64; 2]; 2]) -> bool {
+    pub fn is_beside(self, line: [[i64; 2]; 2]) -> bool {
         let [from, to] = line.map(|point| point.map(i128::from));
         let side = |x: i64, y: i64| {
             ((to[0] - from[0]) * (i128::from(y) - from[1]) - (to[1] - from[1]) * (i128::from(x) - from[0]))

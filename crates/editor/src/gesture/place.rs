@@ -4,6 +4,7 @@ use loft_layout::{AttributeView, Id, Layout, Request, ShapeView, Value, attribut
 use loft_piping::{ROUNDING, ShapePiping};
 
 use super::ports::is_tied;
+use crate::explain::Problem;
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
 use crate::pose::{FACING, Pose};
@@ -225,6 +226,11 @@ impl Editor {
         let layout = host.layout();
         let (figure, seat) = self.placement(layout, symbol, points);
         let (kind, prefix, _) = symbol.catalogue();
+        if let Some((pipe, freeze)) = seat.as_ref().and_then(|it| Some((it.pipe.name(), it.pipe.freeze()?))) {
+            let refusal = freeze.refusal(&format!("A {kind} would change how {pipe} is cut, which is in"));
+            self.trouble.problem = Some(Problem::refused(layout, &Request::Batch(Vec::new()), &refusal));
+            return false;
+        }
         let name = self.names.fresh(layout, prefix);
         let system = seat.as_ref().map_or(system, |seat| text(seat.pipe, SYSTEM));
         let numbers =

@@ -331,3 +331,23 @@ fn checks_come_with_a_paste_a_duplicate_and_an_undone_deletion() {
         assert_eq!(desk.wrongs(), [format!("{} no longer reaches {}", names[1], names[0])], "{way}");
     }
 }
+
+#[test]
+fn a_frozen_pipe_keeps_its_pieces_or_is_listed() {
+    let (mut ana, main) = Desk::with_main();
+    let valve = ana.put("valve", [1000, 0]);
+    let (mut ben, cuts) = (ana.colleague(), ana.cuts(&main));
+    ana.host.edits.clear();
+    ana.select(&[&main]);
+    assert_eq!(ana.call("freeze", json!({"name": "F", "note": "", "query": null})), Json::Null);
+    ana.select(&[&valve]);
+    ana.run("delete");
+    assert_eq!(ana.call("place", json!({"kind": "valve", "from": [2000, 0], "to": [2000, 0]})), false);
+    assert_eq!(
+        (ana.problem()["reason"].take(), ana.cuts(&main), ana.wrongs()),
+        (json!("frozen"), cuts, vec![])
+    );
+    let unheard = ben.put("valve", [3000, 0]);
+    ana.exchange(&mut ben);
+    assert_eq!(ana.listed()[0]["name"], format!("overlap:{unheard}/{main}"));
+}

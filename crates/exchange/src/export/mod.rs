@@ -180,6 +180,9 @@ pub fn export_with(
         Format::Pdf => pdf::write,
     };
     let mut sheet = Sheet::new(layout, query, options);
+    if format == Format::Pdf && query.is_some() {
+        sheet.add_fittings();
+    }
     let left_out = if format == Format::Csv { Vec::new() } else { sheet.drop_broken() };
     let shortfall = write(&sheet, output)?;
     output.flush()?;

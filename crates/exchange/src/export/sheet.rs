@@ -1,11 +1,12 @@
 //! The shapes that an export holds, sorted into a layer for each system, and the editor's colours for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use loft_editor::print::{Print, prints};
 use loft_formats::{check_line, constraint_line};
 use loft_layout::{ConstraintView, Crew, Layout, ShapeView};
+use loft_piping::with_their_fittings;
 use loft_query::{Matcher, Query};
 
 use crate::{Area, ExportOptions};
@@ -50,6 +51,13 @@ impl<'a> Sheet<'a> {
         let mut matcher = query.map(|query| Matcher::new(query, layout));
         let wanted = |print: &Print| matcher.as_mut().is_none_or(|it| it.matches(print.shape.slot()));
         Sheet { layout, options, query, prints: prints(layout).filter(wanted).collect() }
+    }
+
+    /// Adds the fittings that come off its pipes, so that no pipe looks bare where it is not.
+    pub fn add_fittings(&mut self) {
+        let shapes = with_their_fittings(self.layout, self.prints.iter().map(|print| print.shape).collect());
+        let slots = BTreeSet::from_iter(shapes.iter().map(ShapeView::slot));
+        self.prints = prints(self.layout).filter(|print| slots.contains(&print.shape.slot())).collect();
     }
 
     /// Takes out the shapes that cannot be drawn, and returns their ids.

@@ -116,3 +116,14 @@ fn a_length_that_cannot_be_known_is_no_number() {
         serde_json::json!({"kind": "pipe", "part": "ST-50", "bore": 50, "quantity": 3, "length_mm": "#error"})
     );
 }
+
+#[test]
+fn a_sheet_has_the_fittings_of_its_pipes() {
+    let (layout, _) = open("spool.jsonl", SPOOL);
+    let drawn = |query: &str| {
+        loft_exchange::export(&layout, Format::Pdf, Some(&query.parse().unwrap()), std::io::sink())
+            .unwrap()
+            .shapes
+    };
+    assert_eq!(["id = P1", "touches(0, -9, 100, 9)", "id = X"].map(drawn), [3, 3, 1]);
+}

@@ -13,14 +13,17 @@ use krilla::geom::Transform;
 use krilla::graphic::Graphic;
 use krilla::metadata::Metadata;
 use krilla::page::PageSettings;
+use loft_editor::print::Print;
+use loft_query::Query;
 use rstar::RTree;
 
 use self::border::LIGHT;
 use self::figures::Figure;
 use self::lettering::Lettering;
 use self::pen::{Pen, fill, rectangle};
-use self::tiles::{Reduction, Tile, Tiles, View};
-use super::sheet::{Colour, Sheet, reach};
+use self::tiles::{Extent, Reduction, Tile, Tiles, View};
+use super::sheet::{Colour, Sheet, mm, reach};
+use super::symbols::Point;
 use crate::{Area, Shortfall};
 
 const POINTS_PER_MM: f64 = 72.0 / 25.4;
@@ -45,7 +48,11 @@ pub fn write(sheet: &Sheet, output: &mut impl Write) -> io::Result<Option<Shortf
     let figures =
         layers.iter().flat_map(|layer| layer.prints.iter().map(|print| Figure { print, ink: layer.ink }));
     let figures = Vec::from_iter(figures);
-    let areas = Vec::from_iter(figures.iter().map(|figure| reach(figure.print)));
+    let line = |print: &Print| {
+        (print.symbol() == "pipe" && print.label().is_empty()).then(|| (print.ends(), print.bore() / 2))
+    };
+    let areas =
+        Vec::from_iter(figures.iter().map(|it| Extent { bounds: reach(it.print), line: line(it.print) }));
     let tiles = Tiles::new(sheet.extent(), &areas, options.paper, options.scale)?;
     let set = Set { sheet, figures, tiles, weight_mm: sheet.line_weight_mm() };
 
@@ -82,6 +89,14 @@ impl Set<'_> {
         rectangle(self.tiles.corners(tile).map(|corner| view.at(corner)))
     }
 
+    /// The part of a frame that shows the layout. If that is a region, it draws its edge.
+    fn window(&self, pen: &mut Pen, view: View, frame @ [low, high]: [Point; 2]) -> [Point; 2] {
+        let Some(Area { min, max }) = self.sheet.query.and_then(Query::region) else { return frame };
+        let corners = [min, max].map(|corner| view.at(corner.map(mm)));
+        pen.within(frame, |pen| pen.rule(rectangle(corners), LIGHT));
+        corners.map(|corner| [0, 1].map(|axis| corner[axis].clamp(low[axis], high[axis])))
+    }
+
     fn key_plan(&self, pen: &mut Pen) {
         let (paper, [middle, size]) = (self.sheet.options.paper, self.tiles.span());
         let least = (size[0] / paper.frame()[0]).max(size[1] / paper.frame()[1]);
@@ -97,7 +112,8 @@ impl Set<'_> {
         });
         largest.truncate(KEY_SHAPES);
         largest.sort_unstable();
-        pen.within(frame, |pen| {
+        let window = self.window(pen, view, frame);
+        pen.within(window, |pen| {
             largest.iter().for_each(|&it| self.figures[it].draw(pen, view, THINNEST));
             largest.iter().for_each(|&it| self.figures[it].label(pen, view, KEY_FONT));
         });
@@ -129,9 +145,10 @@ impl Set<'_> {
         let figures = || shapes.iter().map(|&it| &self.figures[it]);
         let taken = RTree::bulk_load(figures().filter_map(|figure| figure.footprint(view)).collect());
         let weight = (self.weight_mm / view.times).clamp(THINNEST, THICKEST);
-        pen.within(frame, |pen| {
+        let window = self.window(pen, view, frame);
+        pen.within(window, |pen| {
             figures().for_each(|figure| figure.draw(pen, view, weight));
-            figures().for_each(|figure| figure.dimension(pen, view, frame, &taken));
+            figures().for_each(|figure| figure.dimension(pen, view, window, &taken));
             figures().for_each(|figure| figure.label(pen, view, 0.0));
         });
         border::coordinates(pen, paper, view);

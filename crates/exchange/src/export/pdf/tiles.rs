@@ -106,6 +106,13 @@ impl View {
     }
 }
 
+/// Where a shape is drawn.
+pub struct Extent {
+    pub bounds: Area,
+    /// If it is only a line, its ends and half its width, in micrometres.
+    pub line: Option<([[i64; 2]; 2], i64)>,
+}
+
 /// A sheet's row and column.
 pub type Tile = [i64; 2];
 
@@ -119,7 +126,7 @@ pub struct Tiles {
 
 impl Tiles {
     /// With no scale given, it takes the largest that needs only one sheet, but keeps labels legible while it can.
-    pub fn new(extent: Area, shapes: &[Area], paper: Paper, scale: Option<Reduction>) -> io::Result<Self> {
+    pub fn new(extent: Area, shapes: &[Extent], paper: Paper, scale: Option<Reduction>) -> io::Result<Self> {
         let room = paper.frame().map(|side| side - 2.0 * OVERLAP);
         let suits = |it: &Reduction| {
             it.0 >= LEGIBLE || (0..2).all(|axis| mm(extent.size()[axis]) <= room[axis] * f64::from(it.0))
@@ -133,27 +140,35 @@ impl Tiles {
         })
     }
 
-    fn lay(extent: Area, shapes: &[Area], room: Point, scale: Reduction) -> Option<Self> {
+    fn lay(extent: Area, shapes: &[Extent], room: Point, scale: Reduction) -> Option<Self> {
         let times = f64::from(scale.0);
         let (step, size) = (room.map(|side| side * times), extent.size().map(mm));
         let counts = [0, 1].map(|axis| (size[axis] / step[axis]).ceil().max(1.0));
         let corner = [0, 1].map(|axis| mm(extent.min[axis]) - (counts[axis] * step[axis] - size[axis]) / 2.0);
-        let under = |shape: &Area, reach: f64| {
+        // The tiles under its bounds, with `None` for those that it misses, which count towards the limit.
+        let under = |&Extent { bounds: shape, line }: &Extent, reach: f64| {
             let [columns, rows] = [0, 1].map(|axis| {
                 let index =
                     |at: f64| ((at - corner[axis]) / step[axis]).clamp(0.0, counts[axis] - 1.0) as i64;
                 index(mm(shape.min[axis]) - reach)..=index(mm(shape.max[axis]) + reach)
             });
+            let is_crossed = move |&[row, column]: &Tile| {
+                let at =
+                    |far: i64, axis: usize| corner[axis] + ([column, row][axis] + far) as f64 * step[axis];
+                let tile = Area::between([0, 1].map(|far| [0, 1].map(|axis| (at(far, axis) * 1e3) as i64)));
+                line.is_none_or(|(ends, half)| !tile.grown(half + (reach * 1e3) as i64 + 1).is_beside(ends))
+            };
             rows.flat_map(move |row| columns.clone().map(move |column| [row, column]))
+                .map(move |tile| Some(tile).filter(is_crossed))
         };
         let mut filled = BTreeMap::<Tile, Vec<usize>>::new();
         for (count, tile) in shapes.iter().flat_map(|shape| under(shape, 0.0)).enumerate() {
-            filled.entry(tile).or_default();
+            filled.extend(tile.map(|tile| (tile, Vec::new())));
             (filled.len() <= MOST_SHEETS && count < MOST_SPREAD * shapes.len().max(MOST_SHEETS))
                 .then_some(())?;
         }
         for (index, shape) in shapes.iter().enumerate() {
-            for tile in under(shape, OVERLAP * times) {
+            for tile in under(shape, OVERLAP * times).flatten() {
                 filled.entry(tile).and_modify(|shapes| shapes.push(index));
             }
         }
@@ -190,17 +205,32 @@ impl Tiles {
 mod tests {
     use super::*;
 
+    fn solid(bounds: Area) -> Extent {
+        Extent { bounds, line: None }
+    }
+
+    #[test]
+    fn a_slanted_pipe_is_only_on_the_sheets_that_it_crosses() {
+        let ends = [[0, 0], [24_000_000, 18_000_000]];
+        let (bounds, scale) = (Area::between(ends), Some(Reduction(20)));
+        let sheets = |line| {
+            Tiles::new(bounds, &[Extent { bounds, line }], Paper::default(), scale).unwrap().filled.len()
+        };
+        assert_eq!([None, Some((ends, 50_000))].map(sheets), [16, 8]);
+    }
+
     #[test]
     fn a_shape_is_on_every_sheet_that_it_reaches_at_its_true_scale_and_empty_sheets_are_left_out() {
         let metres = |from: i64, to: i64| Area::between([[from * 1_000_000, 0], [to * 1_000_000, 0]]);
-        let lay =
-            |scale| Tiles::new(metres(0, 76), &[metres(0, 30), metres(75, 76)], Paper::default(), scale);
+        let lay = |scale| {
+            Tiles::new(metres(0, 76), &[metres(0, 30), metres(75, 76)].map(solid), Paper::default(), scale)
+        };
         let tiles = lay(None).unwrap();
         assert_eq!(tiles.filled, [([0, 0], vec![0]), ([0, 1], vec![0]), ([0, 3], vec![1])]);
         assert_eq!([19_000.0, 30_000.0].map(|x| tiles.view([0, 1]).at([x, 0.0])[0]), [20.0, 240.0]);
         assert_eq!([[0, 2], [0, 3]].map(|tile| tiles.number(tile)), [None, Some(3)]);
-        let vast = [metres(0, 1_000_000)];
-        assert!(Tiles::new(vast[0], &vast, Paper::default(), Some(Reduction(50))).is_err());
-        assert_eq!(Tiles::new(vast[0], &vast, Paper::default(), None).unwrap().scale, Reduction(2000));
+        let vast = [solid(metres(0, 1_000_000))];
+        assert!(Tiles::new(vast[0].bounds, &vast, Paper::default(), Some(Reduction(50))).is_err());
+        assert_eq!(Tiles::new(vast[0].bounds, &vast, Paper::default(), None).unwrap().scale, Reduction(2000));
     }
 }
