@@ -17,9 +17,17 @@ Each fault has its own entry. This one has the rule that they share, which is `P
 - A pipe that ends on the side of a flange was given the flange's length along its flow. Seed 60 of the test that pushes piping about then saw two fittings overlap that only touched.
 - One mounted end decided which way a valve faced, so a valve whose main had been deleted turned to face its drain. A valve that was once put on a pipe now keeps its way.
 
+## What a new tester found
+
+Both scripts ran on the first version of this change, and their cases are now in `crates/piping/tests/contacts.rs`.
+
+- `shop-crossing-pipe-is-cut-at-anothers-fitting`: a pipe that crossed a main's valve at 27 degrees, or passed over another system's pump, was cut there with no problem. Any untied pipe that ran with the flow and had
+  the middle within its bore was a joint. Where the fitting has other pipes, it must now hit the middle and have no rival. The seeded test had missed this, since it has no pumps, and no slope steeper than 1 in 20.
+- `shop-pipe-inside-a-pipe-or-tank-is-unlisted`: different decks hid a fold between two joined pipes, and any check on a pipe was taken to say that it is meant to be in its tank. Only one on its direction is now.
+
 ## Costs
 
-- The whole list builds an R-tree of the piping. The editor uses the index that it has already.
+- The whole list builds an R-tree of the piping. The editor uses the index that it has already, and reads 128 shapes at a time where it read 512.
 - On the generated ship of 250,000 shapes, all 148,973 pieces have the lengths that they had.
 - Layouts gain problems. Pipes that lie above one another need a `deck`.
 - `overlap` and `through` are named by their two shapes, since an attribute no longer tells them apart.

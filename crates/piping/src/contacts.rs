@@ -13,6 +13,9 @@ use crate::{EndView, Plant};
 /// The attribute that gives a drawing depth. Piping on one deck does not touch that on another.
 const DECK: &str = "deck";
 
+/// How near to its middle a pipe must pass to be in a fitting that has other pipes, if no tie says so.
+const EXACTLY: i64 = 1000;
+
 /// How a fitting and a pipe touch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Contact {
@@ -97,10 +100,6 @@ impl Fitting {
 
     /// What a pipe is to it, given the pipes that would each be its `own`.
     fn among(&self, own: &[&Pipe], pipe: &Pipe, alone: Contact) -> Contact {
-        let is_sideways = |other: &&&Pipe| other.line.major_axis() != pipe.line.major_axis();
-        let width = self.body.size()[1 - pipe.line.major_axis()];
-        let is_beside =
-            |other: &&Pipe| other.slot != pipe.slot && pipe.line.shared_with(other.line, width).is_some();
         let ends_inside = || pipe.line.0.iter().any(|&end| self.body.holds(end));
         match alone {
             // A drain may leave from inside a valve, but not the only pipe that the valve has.
@@ -108,14 +107,7 @@ impl Fitting {
                 Contact::Doubt(Doubt::Across)
             }
             _ if pipe.is_tied => alone,
-            Contact::Joint([start, end])
-                if start > 0
-                    && end < pipe.line.length()
-                    && self.legs(own.iter().filter(is_sideways)) == 2 =>
-            {
-                Contact::Doubt(Doubt::Untied)
-            }
-            Contact::Joint(_) if own.iter().any(is_beside) => Contact::Doubt(Doubt::Untied),
+            Contact::Joint(_) if self.body.is_cut_by(pipe.line) => self.in_line_untied(own, pipe, alone),
             Contact::Doubt(_) if own.iter().any(|it| self.covers_junction(it.line, pipe.line)) => {
                 Contact::Doubt(Doubt::Junction)
             }
@@ -126,6 +118,25 @@ impl Fitting {
             }
             _ => alone,
         }
+    }
+
+    /// What a pipe is that is in line with it and has no tie. It is the `joint` only if nothing else could be meant.
+    fn in_line_untied(&self, own: &[&Pipe], pipe: &Pipe, joint: Contact) -> Contact {
+        let others = || own.iter().filter(|it| it.is_along && it.slot != pipe.slot);
+        let askew = || others().filter(|it| !it.line.is_nearly_parallel_to(pipe.line));
+        let is_exact = self.body.offset_from(pipe.line) <= EXACTLY;
+        if others().next().is_none() {
+            return if is_exact || !self.is_declared_open { joint } else { Contact::Crossing };
+        }
+        if self.flow.is_some() && askew().next().is_some() {
+            let is_elsewhere = self.legs(askew().filter(|it| it.is_tied)) == 2
+                && !askew().any(|it| self.covers_junction(it.line, pipe.line));
+            return if is_elsewhere { Contact::Crossing } else { Contact::Doubt(Doubt::Untied) };
+        }
+        let width = self.body.size()[1 - pipe.line.major_axis()];
+        let has_rival = others().any(|it| pipe.line.shared_with(it.line, width).is_some())
+            || self.legs([pipe].iter()) == 2 && self.legs(askew()) == 2;
+        if is_exact && !has_rival && !self.body.is_round { joint } else { Contact::Doubt(Doubt::Untied) }
     }
 }
 
@@ -161,7 +172,9 @@ impl Plant<'_> {
             let at = self
                 .line(pipe)?
                 .shared_with(self.line(other)?, self.radius(pipe).min(self.radius(other)) / 2)?;
-            (!self.decks_differ(pipe, other)).then_some((other, at))
+            let is_joined = |one, other| self.parts_of(one).any(|end| self.is_joined_to(end, other));
+            (!self.decks_differ(pipe, other) || is_joined(pipe, other) || is_joined(other, pipe))
+                .then_some((other, at))
         })
     }
 

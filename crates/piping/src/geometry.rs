@@ -94,10 +94,13 @@ impl Line {
         Self([self.0[end], self.0[1 - end]])
     }
 
+    pub(crate) fn is_nearly_parallel_to(self, other: Self) -> bool {
+        cross(self.run(), other.run()).abs() * SHALLOW <= dot(self.run(), other.run()).abs()
+    }
+
     /// The middle of the stretch that it shares with a nearly parallel line, if that comes within `reach` of it there.
     pub fn shared_with(self, other: Self, reach: i64) -> Option<Point> {
-        (cross(self.run(), other.run()).abs() * SHALLOW <= dot(self.run(), other.run()).abs())
-            .then_some(())?;
+        self.is_nearly_parallel_to(other).then_some(())?;
         let mut ends = other.0.map(|end| self.place(end).map(i128::from));
         ends.sort_unstable();
         let ([[first, near], [last, far]], length) = (ends, i128::from(self.length()));

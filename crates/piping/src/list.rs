@@ -5,8 +5,8 @@ use loft_solver::{Con, ERROR, in_range};
 
 use crate::{CheckPiping, Nearby, Plant, Problem, ProblemKind};
 
-/// The shapes in one part of the search, which then takes about a fifth of a millisecond.
-const PART_SLOTS: u32 = 512;
+/// The shapes in one part of the search, which must fit in a frame beside other work.
+const PART_SLOTS: u32 = 128;
 
 /// The [part](crate::LayoutPiping::problems_in) that finds the problems whose first shape is in a slot.
 pub fn problem_part_of(slot: u32) -> usize {

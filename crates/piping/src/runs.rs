@@ -3,9 +3,10 @@
 //! The tools add a check for each pipe that they can see. When two people each make part of a run apart, neither sees
 //! both the shape and the far pipes.
 
+use loft_layout::attribute_name;
 use loft_layout::raw::PIPE_KIND;
 
-use crate::astray::is_fitting;
+use crate::astray::{ENDS, is_fitting};
 use crate::geometry::{Body, Line};
 use crate::joints::Part;
 use crate::{Plant, Problem, ProblemKind};
@@ -60,15 +61,26 @@ impl Plant<'_> {
     }
 
     /// Whether a run that heads into its shape is meant to, as in a fitting or a room, or as a dip pipe or a coil in a tank.
-    /// It has a `far_end` if it never comes out. A check on its first pipe alone says which way that is meant to run.
+    /// It has a `far_end` if it never comes out.
     fn may_start_inside(self, host: u32, body: Body, end: Part, far_end: Option<Part>) -> bool {
         let kind = self.raw().kind(host);
         is_fitting(kind)
             || self.spot(end).is_some_and(|at| body.is_deep(at))
             || far_end.is_some_and(|far| kind == "box" || self.hosts(far).all(|it| it == host))
-            || self
-                .checks_between(end.shape, end.shape)
-                .any(|check| check.shapes().all(|it| it.slot() == end.shape))
+            || self.has_direction(end.shape)
+    }
+
+    /// Whether a check says which way a pipe is meant to run, as `P.x2 >= P.x1` does.
+    fn has_direction(self, pipe: u32) -> bool {
+        let (name, axis) = (self.raw().shape_name(pipe), self.line(pipe).map_or(0, Line::major_axis));
+        let [start, end] = ENDS.each_ref().map(|end| attribute_name(&name, end[axis].name()));
+        self.checks_between(pipe, pipe).any(|check| {
+            let rule = check.rule();
+            let sign = [(&start, &end), (&end, &start)]
+                .into_iter()
+                .find_map(|(left, right)| rule.trim().strip_prefix(left)?.strip_suffix(right));
+            sign.is_some_and(|sign| ["<=", ">=", "≤", "≥"].contains(&sign.trim()))
+        })
     }
 
     /// The pipes that pass through a shape which their run is joined to, unless a broken check says so.

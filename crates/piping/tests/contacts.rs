@@ -125,6 +125,26 @@ fn a_pipe_that_only_crosses_is_whole_and_no_problem() {
 }
 
 #[test]
+fn a_pipe_that_passes_near_the_middle_of_anothers_fitting_is_never_cut_there() {
+    let slanted = Yard::with_main().pipe("X", [400, -1000, 4400, 1000]);
+    let valve = slanted.clone().put("V", "valve", [2400, 0], VALVE).tie("V.cy := M.y1");
+    assert_eq!((valve.cuts("X"), valve.wrongs()), ("4472.136".into(), vec![]));
+    assert_eq!(slanted.put("T", "tee", [2400, 0], TEE).tie("T.cy := M.y1").cuts("X"), "?");
+    for aside in [0, 20] {
+        let pump = Yard::with_main().put("U", "pump", [2400, aside], [440, 440]);
+        assert_eq!(pump.pipe("D", [2400, 220 + aside, 2400, 3000]).tie("D.y1 = U.bottom").cuts("M"), "?");
+    }
+    let spare = Yard::with_main().put("U", "pump", [2400, 20], [440, 440]).say("U.sits_open", "a spare");
+    assert_eq!((spare.cuts("M"), spare.wrongs()), ("4800".into(), vec![]));
+}
+
+#[test]
+fn a_run_that_doubles_back_is_listed_though_its_decks_differ() {
+    let yard = Yard::with_main().pipe("Q", [4800, 0, 2000, 0]).tie("Q.x1 = M.x2");
+    assert_eq!(yard.say("M.deck", "3").say("Q.deck", "4").wrongs(), ["Q doubles back over M"]);
+}
+
+#[test]
 fn what_cannot_be_told_is_a_problem_and_has_no_length() {
     let valve = Yard::with_main().put("V", "valve", [2400, 0], VALVE);
     let seated = valve.clone().tie("V.cy := M.y1");
@@ -196,6 +216,10 @@ fn a_run_that_turns_into_its_tank_is_listed_unless_it_is_meant_to_be_there() {
     assert_eq!(dip.wrongs(), NOTHING);
     let swallowed = dip.put("G", "ellipse", [100, 800], [200, 200]).tie("Q.y2 = G.bottom");
     assert_eq!(swallowed.wrongs(), ["P passes through T", "Q passes through T"]);
+    for rule in ["P.bore >= 40", "P.y2 = P.y1", "abs(P.x2 - P.x1) >= 9"] {
+        let other = Request::Check { check: "k".into(), rule: rule.into() };
+        assert_eq!(swallowed.clone().edit(other).wrongs(), swallowed.wrongs());
+    }
     let meant = Request::Check { check: "k".into(), rule: "P.x2 >= P.x1".into() };
     assert_eq!(swallowed.edit(meant).wrongs(), NOTHING);
 }

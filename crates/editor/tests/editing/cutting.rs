@@ -1,7 +1,7 @@
 //! Crowded piping is made and changed by gestures. Then a problem is listed, or the cut list is what a ruler would give.
 
 use loft_editor::pose::Pose;
-use loft_piping::{Fittings, LayoutPiping};
+use loft_piping::{Fittings, LayoutPiping, ShapePiping};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -43,7 +43,9 @@ impl Ruler {
         let flows_upright = Pose::of_shape(shape).is_upright() != (shape.kind() == "flange");
         let [along, aside] = self.measure(desk.of(fitting, ["cx", "cy"]));
         let half = desk.of(fitting, ["w", "h"])[usize::from(is_upright)] / 2.0;
-        let is_in_line = aside <= RADIUS + 0.002 && (shape.kind() == "tee" || flows_upright == is_upright);
+        let is_spare = shape.ends().any(|it| it.is_declared());
+        let is_in_line = aside <= if is_spare { 1.0 } else { RADIUS + 0.002 }
+            && (shape.kind() == "tee" || flows_upright == is_upright);
         // A pipe that is drawn from a flange starts at its middle.
         let starts_there = aside < SLACK && [0.0, self.length].iter().any(|end| (along - end).abs() < SLACK);
         let (axis, middle) = (usize::from(is_upright), desk.of(fitting, ["cx", "cy"]));
