@@ -613,6 +613,7 @@ paths:
           description: The list.
           headers:
             Loft-Shapes: { description: How many shapes were counted., schema: { type: integer } }
+            Loft-Note: { description: "A sentence about a name in the query that is perhaps misspelt.", schema: { type: string } }
             Loft-Shortfall: { description: "What it lacks, if anything.", schema: { type: string } }
           content:
             text/csv: {}
@@ -1655,6 +1656,8 @@ components:
         time: { type: string, format: date-time }
         sites: { type: array, items: { type: string }, description: The sites that each computed both hashes. }
         where: { type: string, description: "The query for its shapes, unless it has all." }
+        exact: { type: boolean, description: "Without it, the release is older than 0.5.0, and its query rounds a text to 0.001 to compare it with a number." }
+        doubt: { type: string, description: A sentence about a name in that query that was perhaps misspelt. }
         digest: { type: string, description: The BLAKE3 hash of its layout file. }
         state: { type: string, description: "The hash of its whole state, priorities included." }
         shapes: { type: integer }

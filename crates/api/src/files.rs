@@ -120,7 +120,8 @@ impl Download {
             (HeaderName::from_static("loft-left-out"), self.exported.left_out.len().to_string()),
         ];
         let shortfall = self.exported.shortfall.map(|it| [(Shortfall::HEADER, it.to_string())]);
-        (headers, shortfall, body_of(self.file)).into_response()
+        let note = self.exported.note.map(|it| [(Exported::NOTE_HEADER, it.replace(char::is_control, " "))]);
+        (headers, shortfall, note, body_of(self.file)).into_response()
     }
 }
 

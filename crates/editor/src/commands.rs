@@ -4,16 +4,17 @@ use loft_authoring::free_id;
 use loft_layout::{
     ConstraintView, Field, Layout, Request, ShapeView, Value, attribute_name, attributes_in, format_mm,
 };
-use loft_piping::{DECLARATIONS, LayoutPiping};
+use loft_piping::LayoutPiping;
 
 use crate::explain::{Problem, eq_showing, noun};
 use crate::figure::{SYSTEM, number, term};
 use crate::gesture::{offset_of, unwatching};
 use crate::history::{definition_of, in_deleting_order};
-use crate::length::{is_plainly_a_length, parse_equation, parse_length};
+use crate::length::{parse_equation, parse_length};
 use crate::recipes::Recipe;
 use crate::selection::Mode;
 use crate::slope::typed_ties;
+use crate::typed::Typed;
 use crate::{Editor, Host};
 
 /// The writes that widen a text about its centre to hold a label, unless that would move anything else.
@@ -64,27 +65,27 @@ impl Editor {
         typed: &str,
     ) -> bool {
         // The inspector shows `x` as X and `label` as Label.
-        let lower = field.to_lowercase();
+        let (lower, name) = (field.trim().to_lowercase(), Typed::in_form(host.layout(), field).name);
         let clash = host.layout().shape(shape).and_then(|view| {
             let is_standard =
                 view.attribute(&lower).is_some_and(|it| Field::standard(view.kind()).contains(it.field()));
             if is_standard {
                 Some(format!("“{field}” is the name of {shape}’s {}. Choose another name", noun(&lower)))
             } else {
-                let message = || format!("{shape} has “{field:.40}” already. Change it in its own box");
-                (field != SYSTEM && view.attribute(field).is_some()).then(message)
+                let message = || format!("{shape} has “{name:.40}” already. Change it in its own box");
+                (name != SYSTEM && view.attribute(&name).is_some()).then(message)
             }
         });
         match clash {
             Some(message) => self.commit_parsed(host, "", Err(message)),
             None => {
                 self.history.begin_typing(host.layout(), None);
-                self.set_value(host, shape, field, typed)
+                self.set_value(host, shape, &name, typed)
             }
         }
     }
 
-    /// Sets an attribute from what was typed. A new one holds text, unless a length was plainly meant.
+    /// Sets an attribute from what was typed.
     pub(crate) fn set_value(&mut self, host: &mut impl Host, shape: &str, field: &str, typed: &str) -> bool {
         // The shape's id may have passed to another meanwhile.
         let shape = &match self.history.typing_on.take().filter(|(name, _)| name == shape) {
@@ -98,23 +99,15 @@ impl Editor {
             },
             None => shape.to_owned(),
         };
-        let attribute = host.layout().shape(shape).and_then(|shape| shape.attribute(field));
-        let (name, length) = (attribute_name(shape, field), parse_length(typed));
-        let is_text = attribute.map_or(
-            field == SYSTEM
-                || DECLARATIONS.contains(&field)
-                || Field::named(field, !is_plainly_a_length(typed)).is_text(),
-            |it| it.field().is_text(),
-        );
-        let offset = attribute.filter(|it| it.is_locked()).and_then(offset_of);
-        let aim = length.clone().ok().filter(|_| offset.is_some()).map(|wanted| (name.clone(), wanted));
-        let write = match (length, offset) {
-            _ if is_text => Ok((name, Value::Text(typed.into()))),
-            (Ok(..0), _) if ["w", "h", "bore"].contains(&field) => {
-                Err(format!("a {} cannot be less than zero", noun(field)))
+        let (view, meant) = (host.layout().shape(shape), Typed::named(host.layout(), field));
+        let field = &*meant.name;
+        let attribute = view.and_then(|shape| shape.attribute(field));
+        let (name, value) = (attribute_name(shape, field), meant.value_in_form(view, typed));
+        let (write, aim) = match (value, attribute.filter(|it| it.is_locked()).and_then(offset_of)) {
+            (Ok(Value::Number(wanted)), Some(offset)) => {
+                (offset.write(wanted - number(offset.attribute.shape(), field)), Some((name, wanted)))
             }
-            (Ok(wanted), Some(offset)) => offset.write(wanted - number(offset.attribute.shape(), field)),
-            (length, _) => length.map(|length| (name, Value::Number(length))),
+            (value, _) => (value.map(|value| (name, value)), None),
         };
         let label = attribute.filter(|it| field == "label" && !it.is_locked());
         let room = label.map(|label| room_for(label.shape(), typed)).unwrap_or_default();
@@ -146,8 +139,8 @@ impl Editor {
 
     pub(crate) fn set_system(&mut self, host: &mut impl Host, system: &str) -> bool {
         let shapes = self.selection.shapes(host.layout());
-        let values: Vec<_> =
-            shapes.into_iter().map(|it| (term(it, SYSTEM), Value::Text(system.into()))).collect();
+        let system = Typed::named(host.layout(), SYSTEM).value(None, system, None);
+        let values: Vec<_> = shapes.into_iter().map(|it| (term(it, SYSTEM), system.clone())).collect();
         !values.is_empty() && self.commit(host, "Change system", &Request::Set { values })
     }
 

@@ -7,6 +7,8 @@ use crate::geometry::{Axis, MM, Point, Rect, Side};
 
 /// The attribute that decides a shape's colour.
 pub const SYSTEM: &str = "system";
+/// What a text says until something is typed.
+pub const NEW_TEXT: &str = "Text";
 
 /// The symbols, in the order that they are drawn. A kind that is not here is drawn as a box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Lengths as people type them. One that could be read in two ways is refused, never guessed at.
 
-use loft_layout::{format_mm, parse_mm, plain_equation};
+use loft_layout::{parse_mm, plain_equation};
 
 /// Why some text is not read as a length.
 #[derive(Debug, PartialEq, Eq)]
@@ -42,16 +42,6 @@ pub(crate) fn parse_equation(typed: &str) -> Result<String, String> {
 /// A number that is typed into the editor, as digits with a decimal point, unrounded.
 pub(crate) fn parse_number(typed: &str) -> Result<String, String> {
     plain_number(typed, '.').map_err(|unread| advice(typed, unread))
-}
-
-/// Whether it has the unit, or reads back digit for digit, as the codes `0042`, `1.10` and `12E3` would not.
-pub(crate) fn is_plainly_a_length(typed: &str) -> bool {
-    let typed = typed.trim();
-    let reads_back = |length| format_mm(length) == typed.replace(',', ".").replace('−', "-");
-    match read_length(typed, '.') {
-        Ok(length) => typed.ends_with("mm") || reads_back(length),
-        Err(unread) => unread == Unread::Ambiguous && typed.ends_with("mm"),
-    }
 }
 
 fn advice(typed: &str, unread: Unread) -> String {

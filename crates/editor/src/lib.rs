@@ -47,6 +47,7 @@ mod slope;
 mod survivors;
 mod ties;
 mod turn;
+pub mod typed;
 
 use loft_layout::{Refusal, Request, Role, Sight, Writer};
 

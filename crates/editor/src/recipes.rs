@@ -3,7 +3,7 @@
 use loft_layout::{Field, Layout, Reason, Request, ShapeView, format_mm};
 use serde::{Deserialize, Serialize};
 
-use crate::figure::{Figure, Symbol, axis_of, end_field, number, term, text};
+use crate::figure::{Figure, NEW_TEXT, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, MM, Side};
 use crate::gesture::attachment;
 use crate::ties::{Tie, ride, trial_of};
@@ -102,7 +102,8 @@ impl Recipe {
                     pair(shapes, Symbol::Text).or(<[Placed; 1]>::try_from(shapes).ok().map(|[it]| [it, it]));
                 let tie = |[label, owner]: [Placed; 2]| {
                     // A part that is empty takes the text, which would otherwise be lost.
-                    let follower = usize::from(text(owner.0, "part").is_empty());
+                    let is_typed = text(label.0, "label") != NEW_TEXT;
+                    let follower = usize::from(is_typed && text(owner.0, "part").is_empty());
                     let sides = [term(label.0, "label"), term(owner.0, "part")];
                     Tie::equal(sides[follower].clone(), &sides[1 - follower], 0)
                 };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 
 use loft_layout::raw::PIPE_KIND;
-use loft_layout::{Field, Layout, ShapeView, Value, format_mm};
+use loft_layout::{Field, Layout, ShapeView, Value, format_mm, parse_mm};
 use loft_piping::Fittings;
 use loft_query::{Matcher, Query};
 
@@ -132,7 +132,8 @@ impl Bill {
         if self.is_json { write_json(&columns, &rows, output) } else { write_csv(&columns, &rows, output) }?;
         output.flush()?;
         let shortfall = (unmeasured > 0).then_some(Shortfall::Unmeasured(unmeasured));
-        Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall })
+        let note = self.query.as_ref().and_then(|query| query.doubt(stock.layout));
+        Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall, note })
     }
 
     fn shapes<'a>(&self, layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {
@@ -149,7 +150,8 @@ impl Bill {
         let cell = |name: &String| match &**name {
             "id" => Cell::Text(shape.name().into()),
             "kind" => Cell::Text(shape.kind().into()),
-            name => shape.value(name).into(),
+            "part" | "label" => shape.value(name).into(),
+            name => Cell::from(shape.value(name)).by_its_looks(),
         };
         self.keys.iter().map(cell).collect()
     }
@@ -218,7 +220,7 @@ impl Bill {
 impl From<Option<Value>> for Cell {
     fn from(value: Option<Value>) -> Self {
         match value {
-            Some(Value::Text(text)) if !text.is_empty() => Cell::Text(text),
+            Some(Value::Text(text)) if !text.trim().is_empty() => Cell::Text(text.trim().into()),
             Some(Value::Number(number)) => Cell::Length(number),
             Some(Value::Error) => Cell::Error,
             _ => Cell::Empty,
@@ -227,6 +229,12 @@ impl From<Option<Value>> for Cell {
 }
 
 impl Cell {
+    /// The text `3` is the number, since their rows would read the same.
+    fn by_its_looks(self) -> Self {
+        let Cell::Text(text) = &self else { return self };
+        parse_mm(text).ok().filter(|&length| format_mm(length) == *text).map_or(self, Cell::Length)
+    }
+
     fn written(&self, empty: &str, quote: impl Fn(&str) -> String) -> String {
         match self {
             Cell::Empty => empty.into(),

@@ -108,7 +108,7 @@ pub use size::Size;
 pub use slices::SLICES;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use twins::Trace;
-pub use value::{Value, parse_held_mm, parse_mm};
+pub use value::{Value, parse_decimal, parse_held_mm, parse_mm};
 pub use verdict_states::VerdictStates;
 pub use view::{
     AttributeView, CheckView, ConstraintView, Reach, ShapeView, attributes_in, rename_shapes, shown_values,

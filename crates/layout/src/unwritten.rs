@@ -78,7 +78,7 @@ impl Layout {
     }
 
     /// Whether a constraint or a check names an attribute.
-    fn is_named(&self, attr: Attr) -> bool {
+    pub(crate) fn is_named(&self, attr: Attr) -> bool {
         let attr = self.solver.cell(attr).unwrap_or(attr);
         let is_in = |check| self.attrs_in_check(check).any(|it| it == attr);
         self.is_constrained(attr) || self.checks.on(self.solver.owner(attr)).into_iter().any(is_in)

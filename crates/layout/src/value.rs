@@ -60,7 +60,7 @@ impl Value {
 const MOST_DECIMALS: i64 = 24;
 
 /// Reads a decimal number with an optional sign and exponent. `None` if it is not one, or is too large to hold.
-pub(crate) fn parse_decimal(text: &str) -> Option<Fraction> {
+pub fn parse_decimal(text: &str) -> Option<Fraction> {
     let (sign, text) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, decimals) = mantissa.split_once('.').unwrap_or((mantissa, ""));

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
-use loft_exchange::{Bill, Listing, Shortfall, Stock};
+use loft_exchange::{Bill, Exported, Listing, Shortfall, Stock};
 
 use crate::export::{Part, layout_from, write_to};
 use crate::release::parse_name;
@@ -49,15 +49,17 @@ struct Written {
     file: Vec<u8>,
     is_empty: bool,
     shortfall: Option<String>,
+    note: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Written { file, is_empty, shortfall } =
+    let Written { file, is_empty, shortfall, note } =
         if args.from.is_empty() { fetch(&args) } else { count(&args) }?;
     write_to(args.output.as_deref(), |output: &mut dyn Write| output.write_all(&file))?;
     if is_empty {
         eprintln!("loft: there is nothing to count there");
     }
+    note.inspect(|note| eprintln!("loft: {note}"));
     Ok(exit_status(shortfall.inspect(|it| eprintln!("loft: {it}")).is_none()))
 }
 
@@ -72,6 +74,7 @@ fn count(args: &Args) -> Result<Written> {
         file,
         is_empty: exported.shapes == 0,
         shortfall: exported.shortfall.map(|it| it.to_string()),
+        note: exported.note,
     })
 }
 
@@ -85,7 +88,9 @@ async fn fetch(args: &Args) -> Result<Written> {
     asked.extend(args.since.clone().map(|name| ("since", name)));
     let answer = args.target.clone().open().await?.call(|node| node.get("bom").query(&asked)).await;
     let answer = answer.map_err(|error| anyhow!(advising(&error, Some("--no-sync"))))?;
-    let header = |name: &str| Some(answer.headers().get(name)?.to_str().ok()?.to_owned());
+    let header =
+        |name: &str| Some(String::from_utf8_lossy(answer.headers().get(name)?.as_bytes()).into_owned());
+    let note = header(Exported::NOTE_HEADER);
     let (is_empty, shortfall) = (header("loft-shapes").as_deref() == Some("0"), header(Shortfall::HEADER));
-    Ok(Written { file: answer.bytes().await?.into(), is_empty, shortfall })
+    Ok(Written { file: answer.bytes().await?.into(), is_empty, shortfall, note })
 }

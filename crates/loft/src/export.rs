@@ -133,7 +133,8 @@ impl Output {
             ..ExportOptions::default()
         };
         let write = |file: &mut dyn Write| export_with(layout, format, query.as_ref(), &options, file);
-        let Some(Exported { shapes, left_out, shortfall }) = write_to(self.output.as_deref(), write)? else {
+        let Some(Exported { shapes, left_out, shortfall, .. }) = write_to(self.output.as_deref(), write)?
+        else {
             return Ok(ExitCode::SUCCESS);
         };
         shortfall.iter().for_each(|shortfall| eprintln!("loft: {shortfall}"));

@@ -114,7 +114,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             );
             let (remote, wanted) =
                 (target.open().await?, json!({"name": name, "note": note, "where": part, "accept": accept}));
-            let release = remote.call(|node| node.post("releases").json(&wanted)).await?.json().await?;
+            let release: Release =
+                remote.call(|node| node.post("releases").json(&wanted)).await?.json().await?;
+            release.doubt.iter().for_each(|doubt| eprintln!("loft: {doubt}"));
             print(if json { serde_json::to_string(&release)? } else { describe(&remote, &release) })
         }
         Action::List { target, json } => list(&target.open().await?, json).await,
@@ -184,7 +186,7 @@ async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Release)> 
 
 fn describe(
     remote: &Remote,
-    Release { name, note, user, time, sites, part, contents, accepted }: &Release,
+    Release { name, note, user, time, sites, part, contents, accepted, .. }: &Release,
 ) -> String {
     let cluster = remote.cluster();
     let mut lines = vec![

@@ -2,8 +2,9 @@
 
 use std::cmp::Ordering;
 
-use loft_layout::parse_held_mm;
-use rustc_hash::FxHashSet;
+use loft_layout::{parse_decimal, parse_held_mm};
+use loft_solver::Fraction;
+use rustc_hash::{FxHashMap, FxHashSet};
 use wildmatch::WildMatch;
 
 use crate::Area;
@@ -62,17 +63,33 @@ pub enum Test {
     /// These two are held against a text that is folded.
     Contains(String),
     Like(WildMatch),
+    /// The same as another, but a text and a number are both rounded to 0.001 before they are compared.
+    Rounded(Box<Test>),
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct List {
     texts: FxHashSet<String>,
     numbers: FxHashSet<i64>,
-    unquoted_numbers: FxHashSet<i64>,
+    /// Each with all its digits, under what it is rounded to.
+    unquoted_numbers: FxHashMap<i64, Vec<Fraction>>,
 }
 
 /// The micrometres that a text reads as: a decimal number of millimetres, or of a unit that follows it.
 pub fn number_in(text: &str) -> Option<i64> {
+    read_number(text, parse_held_mm)
+}
+
+/// The same in millimetres, with all its digits. Those tell the steel 1.4404 from 1.4401.
+fn exactly(text: &str) -> Option<Fraction> {
+    read_number(text, parse_decimal)
+}
+
+fn order_of(text: &str, number: Fraction) -> Option<Ordering> {
+    exactly(text)?.compare(number)
+}
+
+fn read_number<T>(text: &str, parse: fn(&str) -> Option<T>) -> Option<T> {
     let text = text.trim();
     if !text.starts_with(|first: char| first.is_ascii_digit() || "+-−.".contains(first)) {
         return None;
@@ -80,8 +97,8 @@ pub fn number_in(text: &str) -> Option<i64> {
     let units = [("mm", ""), ("cm", "e1"), ("m", "e3"), ("", "")].into_iter();
     let (digits, power) = units.filter_map(|(unit, power)| Some((text.strip_suffix(unit)?, power))).next()?;
     match digits.trim_end() {
-        plain if power.is_empty() && !plain.starts_with(['+', '−']) => parse_held_mm(plain),
-        digits => parse_held_mm(&(digits.strip_prefix('+').unwrap_or(digits).replace('−', "-") + power)),
+        plain if power.is_empty() && !plain.starts_with(['+', '−']) => parse(plain),
+        digits => parse(&(digits.strip_prefix('+').unwrap_or(digits).replace('−', "-") + power)),
     }
 }
 
@@ -95,9 +112,11 @@ impl FromIterator<Constant> for List {
     fn from_iter<T: IntoIterator<Item = Constant>>(constants: T) -> Self {
         let mut list = Self::default();
         for Constant { text, number, is_quoted } in constants {
+            if let Some((rounded, exact)) = number.zip(exactly(&text)).filter(|_| !is_quoted) {
+                list.unquoted_numbers.entry(rounded).or_default().push(exact);
+            }
             list.texts.insert(text);
             list.numbers.extend(number);
-            list.unquoted_numbers.extend(number.filter(|_| !is_quoted));
         }
         list
     }
@@ -112,6 +131,7 @@ impl Test {
             Self::Beyond(side, or_equal, constant) => {
                 constant.number.is_some_and(|it| number.cmp(&it) == *side || *or_equal && number == it)
             }
+            Self::Rounded(test) => test.passes_number(number),
             Self::Error | Self::Contains(_) | Self::Like(_) => false,
         }
     }
@@ -124,14 +144,21 @@ impl Test {
     pub fn passes_text(&self, text: &str, room: &mut String) -> bool {
         match self {
             Self::Among(List { texts, unquoted_numbers: numbers, .. }) => {
-                texts.contains(text)
-                    || !numbers.is_empty() && number_in(text).is_some_and(|it| numbers.contains(&it))
+                let is_it = |number: &Fraction| order_of(text, *number) == Some(Ordering::Equal);
+                let near = || numbers.get(&number_in(text)?);
+                texts.contains(text) || !numbers.is_empty() && near().is_some_and(|it| it.iter().any(is_it))
             }
+            Self::Rounded(test) => match (&**test, number_in(text)) {
+                (Self::Among(list), Some(number)) if list.unquoted_numbers.contains_key(&number) => true,
+                (Self::Beyond(..), Some(number)) => test.passes_number(number),
+                _ => test.passes_text(text, room),
+            },
             _ if text.is_empty() => false,
             Self::Has => true,
             Self::Error => false,
-            Self::Beyond(_, _, Constant { number: Some(_), is_quoted: false, .. }) => {
-                number_in(text).is_some_and(|number| self.passes_number(number))
+            Self::Beyond(side, or_equal, Constant { number: Some(_), is_quoted: false, text: bound }) => {
+                let order = exactly(bound).and_then(|bound| order_of(text, bound));
+                order.is_some_and(|order| order == *side || *or_equal && order.is_eq())
             }
             Self::Beyond(side, or_equal, constant) => {
                 text.cmp(&constant.text) == *side || *or_equal && text == constant.text
@@ -152,6 +179,17 @@ impl Condition {
 
     pub fn negated_if(self, is_negated: bool) -> Self {
         if is_negated { Self::Not(Box::new(self)) } else { self }
+    }
+
+    pub fn round_texts(&mut self) {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(Self::round_texts),
+            Self::Not(part) => part.round_texts(),
+            Self::Is(_, test @ (Test::Among(_) | Test::Beyond(_, _, Constant { is_quoted: false, .. }))) => {
+                *test = Test::Rounded(test.clone().into());
+            }
+            _ => {}
+        }
     }
 
     pub fn region(&self) -> Option<Area> {

@@ -147,6 +147,12 @@ impl Query {
         part.into_iter().chain(asked).reduce(Self::and)
     }
 
+    /// The same as it was read before 0.5.0, when a text was rounded to meet a number. Releases of that time need it.
+    pub fn rounding_texts(mut self) -> Self {
+        self.condition.round_texts();
+        self
+    }
+
     /// The first rectangle that it asks every shape to touch. A picture is cut to that.
     pub fn region(&self) -> Option<Area> {
         self.condition.region()
@@ -190,11 +196,20 @@ impl Query {
             }
             Condition::Is(Subject::Attribute(name), _) => {
                 let stem = name.strip_suffix("~text").unwrap_or(name);
-                known().all(|it| it != stem).then(|| {
+                let unknown = known().all(|it| it != stem).then(|| {
                     let meant = known().filter(|it| it.eq_ignore_ascii_case(name)).min();
                     let advice =
                         meant.map(|it| format!("; did you mean {}?", quoted(it))).unwrap_or_default();
                     format!("no shape has an attribute {:.80}{advice}", quoted(name))
+                });
+                unknown.or_else(|| {
+                    let twins =
+                        layout.further_fields(|it| it != stem && it.trim().eq_ignore_ascii_case(stem));
+                    let twin = quoted(twins.into_iter().min()?.name());
+                    Some(format!(
+                        "some shapes have {twin:.80}, which is not the attribute {:.80}",
+                        quoted(name)
+                    ))
                 })
             }
             _ => None,

@@ -55,6 +55,26 @@ fn found(layout: &Layout, query: &Query) -> String {
     Vec::from_iter(query.shapes(layout).map(|shape| shape.name())).join(" ")
 }
 
+#[test]
+fn every_digit_of_a_text_counts() {
+    let steels = [("A", "1.4404"), ("B", "1.4401"), ("C", "1.44")];
+    let mut requests = steels.map(|(id, steel)| create(id, "valve", &[("material", text(steel))])).to_vec();
+    requests.push(create("D", "valve", &[("Material", text("1.4404"))]));
+    let mut layout = Layout::new();
+    layout.author(Writer::from_random(7), 1_000, &Request::Batch(requests)).unwrap();
+    for (test, ids, when_rounded) in [
+        ("= 1.4404", "A", "A B C"),
+        ("!= 1.4404", "B C D", "D"),
+        ("in (1.44, 1.44010)", "B C", "A B C"),
+        ("> 1.4401", "A", ""),
+    ] {
+        let query: Query = format!("material {test}").parse().unwrap();
+        assert_eq!(found(&layout, &query), ids, "{test}");
+        assert!(query.doubt(&layout).unwrap().contains("Material"));
+        assert_eq!(found(&layout, &query.rounding_texts()), when_rounded, "{test}");
+    }
+}
+
 fn assert_finds(cases: &[(&str, &str)]) {
     let layout = sample();
     for (query, ids) in cases {

@@ -21,6 +21,7 @@ const MAX_PART_BYTES: usize = 2000;
 
 /// A named, settled state of the layout.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Release {
     /// Its name.
     pub name: String,
@@ -35,12 +36,33 @@ pub struct Release {
     /// Which shapes it has, unless it has all. Its snapshot is of the whole layout even so.
     #[serde(rename = "where", default, skip_serializing_if = "Option::is_none")]
     pub part: Option<Query>,
+    /// Whether that query heeds every digit of a text, as it does since 0.5.0.
+    #[serde(rename = "exact", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exact: bool,
+    /// A sentence about a name in that query that was perhaps misspelt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// What is in it.
     #[serde(flatten)]
     pub contents: Contents,
     /// The first of its problems, all of which its maker accepted by name.
     #[serde(default)]
     pub accepted: Vec<Accepted>,
+}
+
+impl Serialize for Release {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// A release keeps the shapes that its query picked when it was made.
+impl<'de> Deserialize<'de> for Release {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let release = Self::deserialize(deserializer)?;
+        let part = release.part.map(|part| if release.is_exact { part } else { part.rounding_texts() });
+        Ok(Self { part, ..release })
+    }
 }
 
 impl Release {

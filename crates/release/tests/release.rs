@@ -262,3 +262,22 @@ fn a_parts_file_gives_its_drawings_though_only_pipes_outside_it_turn_its_fitting
         }
     }
 }
+
+#[test]
+fn an_older_release_keeps_the_shapes_that_its_query_picked_then() {
+    let layout = edited(sample(), r#"{"op":"set","values":{"V1.material":"1.4404","T1.material":"1.4401"}}"#);
+    let mut record = json!(Contents::of(&layout));
+    for (name, text) in
+        [("name", "A"), ("note", ""), ("user", "ann"), ("time", ""), ("where", "material = 1.4404")]
+    {
+        record[name] = text.into();
+    }
+    record["sites"] = json!(["a"]);
+    let shapes = |record: &Value| {
+        let read = |record| serde_json::from_value::<loft_release::Release>(record).unwrap();
+        read(json!(read(record.clone()))).part.unwrap().shapes(&layout).count()
+    };
+    assert_eq!(shapes(&record), 2);
+    record["exact"] = true.into();
+    assert_eq!(shapes(&record), 1);
+}

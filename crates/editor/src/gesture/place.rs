@@ -238,7 +238,9 @@ impl Editor {
         let mut values: Vec<_> =
             numbers.map(|(field, number)| (field.into(), Value::Number(number))).collect();
         values.extend((!system.is_empty()).then(|| (SYSTEM.into(), Value::Text(system.into()))));
-        values.extend((symbol == Symbol::Text).then(|| ("label".into(), Value::Text("Text".into()))));
+        values.extend(
+            (symbol == Symbol::Text).then(|| ("label".into(), Value::Text(crate::figure::NEW_TEXT.into()))),
+        );
 
         let ties = seat.map(|seat| seat.ties(layout, &name, &figure)).unwrap_or_default();
         let create = Request::Create { shape: name.clone(), kind: kind.into(), values };

@@ -106,3 +106,66 @@ fn search_ignores_case_in_any_script_and_line_breaks() {
     assert_eq!(desk.call("search", json!({"query": "ko"}))["total"], 0);
     assert_eq!(desk.call("complete", json!({"typed": "kø"}))[0]["text"], "'KØ'.");
 }
+
+fn set_all(desk: &mut Desk, field: &str, typed: &str) -> String {
+    desk.call("selectMatches", json!({"query": "has id"}));
+    assert_eq!(desk.call("setAll", json!({"field": field, "typed": typed})), true, "{}", desk.problem());
+    desk.run("takeRemark").as_str().unwrap().into()
+}
+
+#[test]
+fn a_name_in_another_case_is_the_attribute_that_exists_and_values_are_trimmed() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    assert!(add(&mut desk, "A", "material", "CuNi") && !add(&mut desk, "A", "Material", "steel"));
+    assert!(add(&mut desk, "B", "Material ", " steel") && add(&mut desk, "B", "System", "bilge "));
+    assert_eq!([desk.text("B.material"), desk.text("B.system")], ["steel", "bilge"]);
+    set_all(&mut desk, "MATERIAL", "bronze ");
+    desk.call("setSystem", json!({"system": "ballast "}));
+    assert_eq!([desk.text("A.material"), desk.text("A.system")], ["bronze", "ballast"]);
+    assert_eq!(desk.host.layout.further_names().count(), 2);
+}
+
+#[test]
+fn a_number_can_become_a_code_or_be_emptied_and_that_is_undone() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    assert!(add(&mut desk, "A", "material", "316"));
+    for typed in ["316L", "1.4404", "0316", ""] {
+        let value = (!typed.is_empty()).then(|| Value::Text(typed.into()));
+        assert!(desk.set("A", "material", typed), "{typed}");
+        assert_eq!(desk.host.layout.get("A.material"), value);
+        for (step, value) in [("undo", Some(Value::Number(316_000))), ("redo", value)] {
+            desk.run(step);
+            let values = ["A.material", "A.'material~text'"].map(|name| desk.host.layout.get(name));
+            assert_eq!(values, [value, None], "{step} of {typed}");
+        }
+        desk.run("undo");
+    }
+    assert!(desk.define("A.w := A.material") && !desk.set("A", "material", "316L"));
+    assert!(!desk.set("A", "material", "") && desk.set("A", "material", "0317"));
+    assert_eq!(desk.mm(["A.w"]), [317.0]);
+    let mut other = Desk::boxes(&[(0, 0)], &[]);
+    other.receive(&desk.host.edits);
+    assert_eq!(other.host.layout.digest(), desk.host.layout.digest());
+}
+
+#[test]
+fn setting_all_reads_as_the_inspector_does_and_counts_those_that_got_the_value() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+    assert!(add(&mut desk, "A", "material", "316"));
+    assert_eq!(set_all(&mut desk, "material", "1.4404"), "Set material on 2 shapes.");
+    assert_eq!([desk.text("A.material"), desk.text("B.material")], ["1.4404"; 2]);
+    set_all(&mut desk, "deck", "3");
+    assert_eq!(desk.mm(["A.deck", "B.deck"]), [3.0; 2]);
+    assert!(desk.define("B.x = A.x + 300"));
+    assert!(set_all(&mut desk, "x", "50").starts_with("Set x on 1 shape, and left out 1 shape"));
+}
+
+#[test]
+fn a_text_that_nobody_has_typed_into_is_no_part_number() {
+    let text = r#"{"shape":"L","kind":"text","w":100,"h":20,"label":"Text"}"#;
+    let mut desk = Desk::new(&[r#"{"shape":"A","kind":"tank","w":100,"h":100}"#, text]);
+    assert!(desk.constrain(&["L", "A"], "label-matches-part"));
+    assert_eq!(desk.text("A.part"), "");
+    assert!(desk.set("A", "part", "TK-1"));
+    assert_eq!(desk.text("L.label"), "TK-1");
+}

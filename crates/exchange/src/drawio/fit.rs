@@ -13,7 +13,7 @@ use loft_layout::{
 use loft_piping::MOUNTS;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::piece::Piece;
+use super::piece::{Piece, resolve_data, spread_data};
 use super::sketch::Sketch;
 use super::ties::{ENDS, OFFSETS, SIDES, Tie};
 use crate::export::drawio::holders;
@@ -59,8 +59,8 @@ pub fn fit(
     let shapes: Vec<Area> =
         prints(layout).filter(|it| !it.is_broken()).map(|it| Area::between(it.ends())).collect();
     let (mut extent, mut added) = (shapes.iter().copied().reduce(Area::union), Vec::new());
-    let (mut edits, mut names) = (Vec::new(), Default::default());
-    for page in pages {
+    let (mut edits, mut names, mut attributes) = (Vec::new(), Default::default(), FxHashMap::default());
+    for mut page in pages {
         let Some(bounds) = page.pieces.iter().map(Piece::area).reduce(Area::union) else { continue };
         // A page of Loft's own comes back exactly as it left, so it is known by its ids, and keeps its place.
         // A renamed piece that is not like the holder of its id could not be known so, and is given an origin.
@@ -98,6 +98,11 @@ pub fn fit(
         added.push(bounds);
         extent = Some(extent.map_or(bounds, |extent| extent.union(bounds)));
 
+        // This comes after the origin, which is the same in every layout and every version.
+        for piece in page.pieces.iter_mut().filter(|piece| !piece.is_own) {
+            resolve_data(piece, layout, &mut attributes);
+        }
+        page.ranges.iter().for_each(|run| spread_data(&mut page.pieces[run.clone()]));
         edits.append(&mut requests(page, &origin, shift, layout, &mut names, report));
     }
     Ok(edits)

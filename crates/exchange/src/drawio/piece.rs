@@ -1,9 +1,12 @@
 //! One shape of a sketch. It takes only values that a layout accepts.
 
+use loft_editor::length::read_length;
+use loft_editor::print::LABEL_SHIFTS;
+use loft_editor::typed::Typed;
 use loft_formats::{FormatError, Object};
-use loft_layout::{Field, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
-use loft_piping::MOUNTS;
-use rustc_hash::FxHashSet;
+use loft_layout::{Field, Layout, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
+use loft_piping::{DECLARATIONS, MOUNTS};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Area;
 use crate::text::cut;
@@ -127,5 +130,41 @@ pub fn share_along(run: &mut [Piece]) {
     }
     if let Some(last) = rest.last_mut() {
         last.values.extend(first.values.extract_if(.., |(name, _)| name == MOUNTS[1]));
+    }
+}
+
+/// Gives every pipe of a bent line the first one's data. Its label stays where it is, and its end is the last pipe's.
+pub fn spread_data(run: &mut [Piece]) {
+    let [first, .., last] = run else { return };
+    last.values
+        .extend(first.values.extract_if(.., |(name, _)| [MOUNTS[1], DECLARATIONS[1]].contains(&&**name)));
+    let own = [&["label"][..], &LABEL_SHIFTS, &MOUNTS, &DECLARATIONS].concat();
+    let data = Vec::from_iter(first.values.iter().filter(|(name, _)| !own.contains(&&**name)).cloned());
+    for piece in &mut run[1..] {
+        piece.values.retain(|(name, _)| own.contains(&&**name));
+        piece.values.extend_from_slice(&data);
+    }
+}
+
+/// Reads data that was typed in draw.io as the attributes that a layout has, or that came earlier in the file.
+/// `met` has those, by their names in lower case.
+pub fn resolve_data(piece: &mut Piece, layout: &Layout, met: &mut FxHashMap<String, Typed>) {
+    for at in (0..piece.values.len()).rev() {
+        let (name, Value::Text(text)) = &piece.values[at] else { continue };
+        let typed = met.entry(name.to_lowercase()).or_insert_with(|| Typed::named(layout, name));
+        let value = typed.value_in_file(None, text, read_length(text, '.').ok());
+        let fits = match Field::named(&typed.name, true) {
+            Field::Bore => piece.kind == "pipe" && matches!(value, Value::Number(1..)),
+            field => field.is_text() && field.can_be_added(),
+        };
+        match piece.values.iter().position(|(known, _)| *known == typed.name).filter(|&other| other != at) {
+            None if fits => piece.values[at] = (typed.name.clone(), value),
+            // Data says more than a line's width or its layer does.
+            Some(other) if fits && ["bore", "system"].contains(&&*typed.name) => {
+                piece.values[other].1 = value;
+                piece.values.remove(at);
+            }
+            _ => {}
+        }
     }
 }

@@ -29,6 +29,8 @@ use crate::text::cut;
 /// What the shapes of a file may come to. A layer's name, or an edge's part, is repeated on many of them.
 const MAX_SHAPES: usize = 500_000;
 const MAX_SHAPES_BYTES: usize = 128 << 20;
+/// What each value counts for, beside its text, when it is copied along a bent line.
+const COPY_BYTES: usize = 32;
 /// Of a cell's data attributes, since each is compared with all that its shape has.
 const MOST_DATA: usize = 300;
 const USUAL_FONT: f64 = 12.0;
@@ -38,6 +40,8 @@ const LEAST_BORE: f64 = 5.0;
 pub struct Sketch {
     pub name: String,
     pub pieces: Vec<Piece>,
+    /// The pieces of each element.
+    pub ranges: Vec<Range<usize>>,
     pub ties: Vec<Tie>,
     /// Each pipe that is connected to a shape, with that shape.
     pub connections: Vec<[usize; 2]>,
@@ -108,9 +112,15 @@ impl Sketcher<'_> {
                 {
                     orient(piece, body, &cell.style, |text| self.report.note(text, name(&page, cell)));
                 }
-                self.count(piece)?;
+                self.count(1, piece.id.len() + size_bytes(piece))?;
             }
             share_along(&mut pieces[first..]);
+            if let [first, rest @ ..] = &pieces[first..] {
+                self.count(
+                    0,
+                    rest.len().saturating_mul(size_bytes(first) + COPY_BYTES * first.values.len()),
+                )?;
+            }
             if cell.hidden || cell.collapsed {
                 self.report.note("hidden or folded elements, which now show", name(&page, cell));
             }
@@ -127,7 +137,7 @@ impl Sketcher<'_> {
         // A page of Loft's own has its constraints, and needs these ties only if it has been edited.
         let report = if is_export { &mut Report::default() } else { &mut *self.report };
         let ties = ties(&page, &placed, &ranges, &mut pieces, self.unit, report);
-        Ok(Sketch { name: page.name, pieces, ties, connections, is_export, constraints })
+        Ok(Sketch { name: page.name, pieces, ranges, ties, connections, is_export, constraints })
     }
 
     /// Reports what was changed in draw.io about a shape of Loft's own, where its data decides.
@@ -142,12 +152,9 @@ impl Sketcher<'_> {
         }
     }
 
-    fn count(&mut self, piece: &Piece) -> Result<(), FormatError> {
-        let size = |(name, value): &(String, Value)| {
-            name.len() + if let Value::Text(text) = value { text.len() } else { 8 }
-        };
-        self.bytes += piece.id.len() + piece.values.iter().map(size).sum::<usize>();
-        self.shapes += 1;
+    fn count(&mut self, shapes: usize, bytes: usize) -> Result<(), FormatError> {
+        self.bytes = self.bytes.saturating_add(bytes);
+        self.shapes += shapes;
         if self.shapes > MAX_SHAPES || self.bytes > MAX_SHAPES_BYTES {
             let limit = format!("{MAX_SHAPES} shapes or {} MiB of text", MAX_SHAPES_BYTES >> 20);
             return Err(FormatError::new(format!("it comes to more than the limit of {limit}")));
@@ -269,7 +276,7 @@ impl Sketcher<'_> {
             .for_each(|(_, text)| self.report.note(text, name(page, cell)));
     }
 
-    /// Data becomes attributes. Of a run's pipes, only the first gets more than a part and a system.
+    /// Data becomes attributes. Of a run's pipes, the first holds all but a part and a system until that is spread.
     fn carry_data(&mut self, cell: &Cell, piece: &mut Piece, is_first: bool) {
         // Loft's own goes first, so that data which says otherwise is reported.
         let (own, rest): (Vec<_>, Vec<_>) = cell.data.iter().partition(|(name, _)| name == DATA);
@@ -295,6 +302,11 @@ impl Sketcher<'_> {
             }
         }
     }
+}
+
+fn size_bytes(piece: &Piece) -> usize {
+    let size = |value: &Value| if let Value::Text(text) = value { text.len() } else { 8 };
+    piece.values.iter().map(|(name, value)| name.len() + size(value)).sum()
 }
 
 /// Whether an edge is of a sort for which Loft's routers are known to differ from draw.io's at times.

@@ -100,6 +100,13 @@ pub struct Exported {
     pub left_out: Vec<String>,
     /// What else it lacks.
     pub shortfall: Option<Shortfall>,
+    /// For a bill, a sentence about a name in its query that is perhaps misspelt.
+    pub note: Option<String>,
+}
+
+impl Exported {
+    /// The header of an HTTP answer that has the note, in UTF-8.
+    pub const NOTE_HEADER: &str = "loft-note";
 }
 
 /// Something that a file lacks. It prints as a sentence in ASCII, which a header can hold.
@@ -186,7 +193,7 @@ pub fn export_with(
     let left_out = if format == Format::Csv { Vec::new() } else { sheet.drop_broken() };
     let shortfall = write(&sheet, output)?;
     output.flush()?;
-    Ok(Exported { shapes: sheet.prints.len(), left_out, shortfall })
+    Ok(Exported { shapes: sheet.prints.len(), left_out, shortfall, note: None })
 }
 
 fn layout_file(

@@ -8,8 +8,8 @@ use crate::report::shown;
 const MARKS: [char; 2] = ['.', ','];
 
 /// What a list's bores, or another column's numbers, have shown of their decimal mark.
-pub struct Bores<'a> {
-    attribute: &'a str,
+pub struct Bores {
+    attribute: String,
     /// The mark that goes with the list's separator. Tabs and bars go with either.
     usual: Option<char>,
     /// For each mark, whether some bore has it where it can only be decimal.
@@ -18,10 +18,10 @@ pub struct Bores<'a> {
     doubtful: [Option<(String, usize)>; 2],
 }
 
-impl<'a> Bores<'a> {
-    pub fn new(attribute: &'a str, separator: u8) -> Self {
+impl Bores {
+    pub fn new(attribute: &str, separator: u8) -> Self {
         let usual = [(b',', '.'), (b';', ',')].into_iter().find(|it| it.0 == separator).map(|it| it.1);
-        Bores { attribute, usual, is_decimal: [false; 2], doubtful: [None, None] }
+        Bores { attribute: attribute.into(), usual, is_decimal: [false; 2], doubtful: [None, None] }
     }
 
     /// Takes a doubtful mark for a decimal one, until the list is [checked](Self::check).

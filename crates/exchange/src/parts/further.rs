@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use loft_editor::typed::Typed;
 use loft_formats::FormatError;
-use loft_layout::{Field, Layout, ShapeView, Value, format_mm};
+use loft_layout::{Layout, Value, format_mm};
 use rustc_hash::FxHashMap;
 
 use super::PartList;
@@ -11,6 +12,7 @@ use super::bores::{Bores, length};
 use super::stamp::Mark;
 use super::table::UNREAD;
 use crate::Report;
+use crate::report::shown;
 
 /// A column that is none of Loft's own.
 #[derive(Clone)]
@@ -19,46 +21,71 @@ pub struct Further {
     pub column: usize,
     /// Whether it is read even if no shape has such an attribute.
     pub is_meant: bool,
+    /// Whether its heading says to take the name letter for letter.
+    pub is_exact: bool,
 }
 
-pub fn holds_number(shape: ShapeView, name: &str) -> Option<bool> {
-    shape.attribute(name).map(|it| !it.field().is_text())
+/// One that names an attribute.
+struct Column {
+    name: Arc<str>,
+    typed: Typed,
+    numbers: Bores,
 }
+
+type Columns = FxHashMap<Arc<str>, Option<Column>>;
 
 impl PartList {
     /// Drops the cells of columns that name no attribute, and reads numbers where the attribute holds them.
     pub(super) fn read_further(&mut self, layout: &Layout, report: &mut Report) -> Result<(), FormatError> {
-        let mut columns = FxHashMap::default();
-        for Further { name, is_meant, .. } in &self.further {
-            let is_size = !Field::named(name, true).is_text();
-            let may_exist = !is_size && layout.further_names().any(|known| known == &**name);
-            let usual = layout.shapes().take_while(|_| may_exist).find_map(|shape| holds_number(shape, name));
-            let is_number = usual.or(is_meant.then_some(is_size));
-            if is_number.is_none() {
-                report.note(UNREAD, name);
-            }
-            columns.insert(name.clone(), is_number.map(|it| (it, Bores::new(name, self.separator))));
-        }
+        let mut columns = self.columns(layout, report)?;
         for row in self.rows.iter_mut().filter(|_| !self.further.is_empty()) {
             row.cells.retain(|cell| !matches!(columns.get(&cell.field), Some(None)));
-            let Ok(shape) = row.shape(layout) else { continue };
+            let Ok(shape) = row.shape(layout).map(Some) else { continue };
             for cell in &mut row.cells {
-                if let Some(Some((is_usually_number, numbers))) = columns.get_mut(&cell.field)
-                    && holds_number(shape, &cell.field).unwrap_or(*is_usually_number)
+                let Some(Some(Column { name, typed, numbers })) = columns.get_mut(&cell.field) else {
+                    continue;
+                };
+                cell.field = name.clone();
+                cell.needs_number = typed.fixed_as_text(shape) == Some(false);
+                if typed.holds_number(shape) == Some(true)
                     && let Value::Text(text) = &cell.value
                     && let Some(number) = length(text)
                 {
-                    cell.is_untouched |= cell.exported == Some(Mark::of(&row.id, &format_mm(number)));
+                    let value = typed.value_in_file(shape, text, Some(number));
+                    cell.is_code = value != Value::Number(number);
+                    cell.is_untouched |=
+                        !cell.is_code && cell.exported == Some(Mark::of(&row.id, &format_mm(number)));
                     if !cell.is_untouched {
                         numbers
                             .read(text, row.line)
                             .map_err(|cause| FormatError::new(cause).on_line(row.line))?;
                     }
-                    cell.value = Value::Number(number);
+                    cell.value = value;
                 }
             }
         }
         self.rows.retain(|row| !row.cells.is_empty());
-        columns.values().flatten().try_for_each(|(_, numbers)| numbers.check())
+        columns.values().flatten().try_for_each(|column| column.numbers.check())
+    }
+
+    /// What each heading names, if anything.
+    fn columns(&self, layout: &Layout, report: &mut Report) -> Result<Columns, FormatError> {
+        let mut columns = Columns::default();
+        for Further { name: heading, is_meant, is_exact, .. } in &self.further {
+            let mut typed = Typed::named(layout, heading);
+            if *is_exact && *typed.name != **heading {
+                typed = Typed { name: heading.to_string(), has_numbers: None };
+            }
+            let name = Arc::<str>::from(&*typed.name);
+            let is_read = *is_meant || typed.has_numbers.is_some();
+            if !is_read {
+                report.note(UNREAD, heading);
+            } else if columns.values().flatten().any(|other| other.name == name) {
+                return Err(FormatError::new(format!("two columns are headed {}", shown(&name))));
+            }
+            let numbers = Bores::new(&name, self.separator);
+            columns.insert(heading.clone(), is_read.then_some(Column { name, typed, numbers }));
+        }
+        Ok(columns)
     }
 }

@@ -11,8 +11,9 @@ use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
 use rustc_hash::FxHashMap;
 
-use super::further::holds_number;
-use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
+use super::mangled::{
+    is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, is_mangled_number, may_be_mangled,
+};
 use super::stamp::{MARKED, Mark, Stamp};
 use super::{Cell, PartList, Row, trial};
 use crate::export::parts::ERROR;
@@ -29,6 +30,7 @@ const MADE_NUMBER: &str = "left as they are, since the spreadsheet has turned th
 const GONE: &str = "rows left out, since the shape that was exported has been deleted (if you mean the one that has its id now, empty the as_exported cell)";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
 const UNSEEN: &str = "left as they are, since someone has changed them since the preview";
+const TEXTS: &str = "written as text, just as they are, though the attribute also holds numbers";
 const FOREIGN: &str =
     "rows left out, since their as_exported cell is another shape's (if you mean the id, empty that cell)";
 
@@ -57,6 +59,10 @@ impl<'a> Claim<'a> {
 
     pub fn holds(&self) -> bool {
         self.is_met_by(self.old.as_ref())
+    }
+
+    fn is_text_among_numbers(&self) -> bool {
+        self.cell.is_code || matches!((&self.old, &self.cell.value), (Some(Value::Number(_)), Value::Text(_)))
     }
 
     pub fn is_met_by(&self, value: Option<&Value>) -> bool {
@@ -102,7 +108,7 @@ impl<'a> Claim<'a> {
             (_, Value::Text(new)) if self.field() == "bore" || self.cell.is_untouched && new == ERROR => {
                 self.doubt().map_or(MADE_NUMBER, |(note, _)| note)
             }
-            (_, Value::Text(_)) if holds_number(self.shape, self.field()) == Some(true) => {
+            (_, Value::Text(_)) if self.cell.needs_number => {
                 "left as they are, since their attributes hold numbers"
             }
             _ if matches!(self.field(), "w" | "h") && self.shape.kind() != PIPE_KIND => {
@@ -131,6 +137,7 @@ impl<'a> Claim<'a> {
                 "left as they are, since the spreadsheet has lost their accents (save the list as CSV UTF-8)",
                 "the spreadsheet may have lost its accents",
             ),
+            (Some(Value::Number(_)), Value::Text(new)) if is_mangled_number(&old, new) => MANGLED,
             (Some(Value::Number(_)), new) if is_mangled_bore(&old, &as_text(Some(new))) => MANGLED,
             _ => return None,
         })
@@ -279,6 +286,10 @@ impl PartList {
         let following = trial::sift(layout, &mut claims, preview, report);
         kept.iter().filter(|it| !following.contains(&it.key())).for_each(|it| it.hold_back(KEPT, report));
         claims.retain(|claim| !claim.holds());
+        claims
+            .iter()
+            .filter(|claim| claim.is_text_among_numbers())
+            .for_each(|claim| claim.note(TEXTS, report));
         let (edits, lines): (Vec<_>, _) =
             claims.iter().map(|claim| (claim.request(), claim.row.line)).unzip();
         report.changes = claims.iter().map(Claim::change).collect();

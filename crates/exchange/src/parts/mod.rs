@@ -54,6 +54,10 @@ struct Cell {
     /// What it held when it was exported, if its row has a stamp.
     exported: Option<Mark>,
     is_untouched: bool,
+    /// Whether its attribute is a further one that cannot hold text.
+    needs_number: bool,
+    /// Whether it stays text among numbers, since a number would not read the same.
+    is_code: bool,
 }
 
 impl PartList {
@@ -148,7 +152,14 @@ fn read_row(
             }
             _ => (Value::Text(text.replace("\r\n", "\n")), false),
         };
-        cells.push(Cell { field: name.clone(), value, exported, is_untouched });
+        cells.push(Cell {
+            field: name.clone(),
+            value,
+            exported,
+            is_untouched,
+            needs_number: false,
+            is_code: false,
+        });
     }
     let mut exported_kind = None;
     if let Some((stamp, [kind, lengths @ ..])) =

@@ -116,6 +116,7 @@ fn further(heading: &str, column: usize, is_meant: bool) -> Option<Further> {
         name: name.into(),
         column,
         is_meant,
+        is_exact: heading_of(name) != name,
     })
 }
 

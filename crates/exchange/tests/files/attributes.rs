@@ -34,7 +34,8 @@ fn only_changed_cells_are_written_and_a_colleagues_value_stays() {
 
 #[test]
 fn a_column_keeps_its_type_and_another_firms_columns_make_no_attribute() {
-    let (mut layout, _) = open("plant.jsonl", PLANT);
+    let check = r#"{"check":"light","rule":"V1.weight <= 20"}"#;
+    let (mut layout, _) = open("plant.jsonl", format!("{PLANT}\n{check}"));
     let report = import(
         &mut layout,
         "parts.csv",
@@ -48,4 +49,51 @@ fn a_column_keeps_its_type_and_another_firms_columns_make_no_attribute() {
     assert!(
         import(&mut layout, "parts.csv", "id;weight\nV1;1.200\n").unwrap_err().contains("thousands point")
     );
+}
+
+#[test]
+fn codes_keep_every_digit_in_a_column_of_numbers() {
+    let plant = r#"{"shape":"V1","kind":"valve","material":316,"spool":7.1}
+        {"shape":"V2","kind":"valve","material":1.44}
+        {"shape":"V3","kind":"valve"}"#;
+    let (mut layout, _) = open("plant.jsonl", plant);
+    let mended = export(&layout, Format::Csv, None).replace("1.44", "1.4404");
+    import(&mut layout, "parts.csv", mended).unwrap();
+    let list = "id,Material ,spool\nV1,316L,7.10\nV2,,7.10\nV3,1.4401,0042\n";
+    let report = import(&mut layout, "parts.csv", list).unwrap();
+    let texts =
+        ["V1.material", "V2.material", "V3.material", "V2.spool", "V3.spool"].map(|it| text(&layout, it));
+    assert_eq!(texts, ["316L", "1.4404", "1.4401", "7.10", "0042"]);
+    assert!(note(&report, "written as text").contains("V1.material"), "{report:?}");
+    // A spreadsheet may have given the same number two decimals.
+    assert_eq!(report.offers[0].change.attribute, "V1.spool");
+    assert!(
+        import(&mut layout, "parts.csv", "id,material,MATERIAL\nV1,a,b\n")
+            .unwrap_err()
+            .contains("two columns")
+    );
+}
+
+fn bent_line(data: &str) -> String {
+    let line =
+        edge("m", r#"parent="1" source="a" target="b""#, &[[300, 50], [300, 350]]).replace(r#"id="m""#, "");
+    let ends = [vertex("a", [0, 0, 100, 100], ""), vertex("b", [500, 300, 100, 100], "")].concat();
+    model(&format!(r#"{ends}<object id="m" label="main" {data}>{line}</object>"#))
+}
+
+#[test]
+fn a_bent_line_gives_its_data_to_every_leg() {
+    let (mut layout, _) = open("plant.jsonl", PLANT);
+    let drawing =
+        bent_line(r#"block="12" Material="1.4404 " System="bilge" Bore="114.3" weight="3" end_open="vent""#);
+    import(&mut layout, "plant.drawio", &drawing).unwrap();
+    for leg in ["m", "m.2", "m.3"] {
+        let texts = ["block", "material", "system"].map(|name| text(&layout, &format!("'{leg}'.{name}")));
+        assert_eq!(texts, ["12", "1.4404", "bilge"], "{leg}");
+        assert_eq!(numbers(&layout, leg, ["bore", "weight"]), [114.3, 3.0]);
+        assert_eq!(layout.get(&format!("'{leg}'.end_open")).is_some(), leg == "m.3");
+        assert_eq!(text(&layout, &format!("'{leg}'.label")) == "main", leg == "m.2");
+    }
+    import(&mut layout, "plant.drawio", &drawing).unwrap();
+    assert_eq!(layout.shape_count(), 7);
 }

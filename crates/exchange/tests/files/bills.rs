@@ -127,3 +127,17 @@ fn a_sheet_has_the_fittings_of_its_pipes() {
     };
     assert_eq!(["id = P1", "touches(0, -9, 100, 9)", "id = X"].map(drawn), [3, 3, 1]);
 }
+
+#[test]
+fn a_text_and_a_number_that_read_the_same_share_a_row_and_a_misspelt_name_is_noted() {
+    let valves = r#"{"shape":"A","kind":"valve","deck":3}
+        {"shape":"B","kind":"valve","deck":"3"}
+        {"shape":"C","kind":"valve","deck":"03"}"#;
+    let (layout, _) = open("valves.jsonl", valves);
+    assert_eq!(
+        rows(&live(&layout), None, None, "deck", Listing::Totals)[1..],
+        ["3,valve,,,2,", "03,valve,,,1,"]
+    );
+    let bill = Bill::new("Deck != 3".parse().ok(), "", Listing::Totals, false).unwrap();
+    assert!(bill.write(&live(&layout), None, Vec::new()).unwrap().note.unwrap().contains("Deck"));
+}

@@ -26,6 +26,8 @@ fn parts() -> Input {
         time: time.clone(),
         sites: vec!["a".into()],
         part: None,
+        is_exact: false,
+        doubt: None,
         contents,
         accepted: Vec::new(),
     };

@@ -80,6 +80,14 @@ impl Layout {
     pub fn further_names(&self) -> impl Iterator<Item = &str> {
         self.shapes.fields.values().filter(|field| !field.is_hidden()).map(Field::name)
     }
+
+    /// Those further attributes with a wanted name that some shape shows now. It reads shapes until it has met each.
+    pub fn further_fields(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<&Field> {
+        let shows = |shape, field| self.attr(shape, field).is_some_and(|attr| !self.is_absent(attr));
+        let wanted =
+            self.shapes.fields.values().filter(|field| !field.is_hidden() && is_wanted(field.name()));
+        wanted.filter(|&field| self.shapes().any(|shape| shows(shape.slot(), field))).collect()
+    }
 }
 
 /// Only places that [`go_to`](Self::go_to) has returned may be read.

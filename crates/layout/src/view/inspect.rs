@@ -37,6 +37,13 @@ impl<'a> AttributeView<'a> {
         self.layout.field_name(shape, field)
     }
 
+    /// Whether a write of the other type can replace it: it is a further one, and no constraint or check names it.
+    pub fn can_change_type(&self) -> bool {
+        matches!(self.field(), Field::Number(_) | Field::Text(_))
+            && self.field_name() == self.field().name()
+            && !self.layout.is_named(self.attr)
+    }
+
     /// Whether it has not been written since its shape was made. What was written after the origin is no first value.
     pub fn has_first_value(&self) -> bool {
         let solver = &self.layout.solver;

@@ -67,15 +67,15 @@ pub(super) async fn make(
             found = find(node, roster) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
-        let (contents, problems) = match part.clone() {
-            None if contents.problems == 0 => (contents, Vec::new()),
+        let (contents, problems, doubt) = match part.clone() {
+            None if contents.problems == 0 => (contents, Vec::new(), None),
             part => {
                 with_stored(node, contents.state, move |layout| {
                     let problems = survey(layout, part.as_ref())?;
                     part.iter().for_each(|part| loft_exchange::state_facings(layout, part));
                     let contents =
                         part.iter().fold(contents, |all, part| all.of_part(layout, part, problems.len()));
-                    Ok::<_, Problem>((contents, problems))
+                    Ok::<_, Problem>((contents, problems, part.and_then(|part| part.doubt(layout))))
                 })
                 .await??
             }
@@ -93,6 +93,8 @@ pub(super) async fn make(
             time,
             sites,
             part: part.clone(),
+            is_exact: part.is_some(),
+            doubt,
             contents,
             accepted,
         };

@@ -1,0 +1,109 @@
+//! What a typed name and value mean. Every form, part list and drawing is read by this.
+//!
+//! A name is that of the attribute that exists, whatever its case. A value is a length where it has to be, and
+//! elsewhere only if that loses nothing: the codes `1.4404`, `7.10` and `0042` stay texts.
+
+use loft_layout::{Field, Layout, ShapeView, Value, format_mm};
+use loft_piping::{DECLARATIONS, FACING, MOUNTS, VALVE_TYPE};
+
+use crate::explain::noun;
+use crate::figure::SYSTEM;
+use crate::length::{Unread, parse_length, read_length};
+use crate::pose::MIRRORED;
+use crate::print::{ENCLOSES, FONT, LABEL_AT, LABEL_SHIFTS};
+
+/// The further attributes that Loft itself reads, by type.
+const OWN_TEXTS: [&[&str]; 3] =
+    [&[SYSTEM, FACING, VALVE_TYPE, MIRRORED, LABEL_AT, ENCLOSES], &DECLARATIONS, &MOUNTS];
+const OWN_LENGTHS: [&[&str]; 2] = [&[FONT], &LABEL_SHIFTS];
+
+/// An attribute that somebody has named.
+pub struct Typed {
+    /// Its name, as the layout spells it.
+    pub name: String,
+    /// Whether any shape has a number under that name, if some shape has the attribute.
+    pub has_numbers: Option<bool>,
+}
+
+impl Typed {
+    /// Looks a name up. One that the layout has in just this spelling is taken as it is.
+    pub fn named(layout: &Layout, typed: &str) -> Self {
+        let lower = typed.trim().to_lowercase();
+        let alike = layout.further_fields(|name| name.trim().to_lowercase() == lower);
+        let names = || alike.iter().map(|field| field.name());
+        let name = (names().find(|name| *name == typed))
+            .or(is_own_text(&lower).map(|_| &*lower))
+            .or(names().max())
+            .unwrap_or(typed.trim());
+        let has_numbers = alike.iter().filter(|it| it.name() == name).map(|it| !it.is_text()).max();
+        Self { name: name.into(), has_numbers }
+    }
+
+    /// The same in a form, which shows `x` as X and `system` as System.
+    pub(crate) fn in_form(layout: &Layout, typed: &str) -> Self {
+        let lower = typed.trim().to_lowercase();
+        Self::named(layout, if is_own_text(&lower).is_some() { &lower } else { typed })
+    }
+
+    /// Whether a shape's attribute holds text, if its type cannot change.
+    pub fn fixed_as_text(&self, shape: Option<ShapeView>) -> Option<bool> {
+        let attribute = shape.and_then(|shape| shape.attribute(&self.name));
+        let fixed = attribute.filter(|it| !it.can_change_type());
+        fixed.map(|it| it.field().is_text()).or(is_own_text(&self.name))
+    }
+
+    /// Whether a shape's attribute holds a number or, where it has none, whether others' do.
+    pub fn holds_number(&self, shape: Option<ShapeView>) -> Option<bool> {
+        let held = || Some(shape?.attribute(&self.name)?.field().is_text());
+        self.fixed_as_text(shape).or_else(held).map(|is_text| !is_text).or(self.has_numbers)
+    }
+
+    /// The value that a text gives a shape, or a new one. `length` is what it reads as, by its source's decimal mark.
+    pub fn value(&self, shape: Option<ShapeView>, text: &str, length: Option<i64>) -> Value {
+        let (text, holds_number) =
+            (if self.name == "label" { text } else { text.trim() }, self.holds_number(shape));
+        let is_new = shape.is_none_or(|shape| shape.attribute(&self.name).is_none());
+        let is_meant = |&length: &i64| match self.fixed_as_text(shape) {
+            Some(is_text) => !is_text,
+            None if text.ends_with("mm") => is_new || holds_number == Some(true),
+            None => {
+                holds_number != Some(false) && format_mm(length) == text.replace(',', ".").replace('−', "-")
+            }
+        };
+        length.filter(is_meant).map_or_else(|| Value::Text(text.into()), Value::Number)
+    }
+
+    /// The same in a file, where an attribute that no shape has yet is text.
+    pub fn value_in_file(&self, shape: Option<ShapeView>, text: &str, length: Option<i64>) -> Value {
+        self.value(shape, text, length.filter(|_| self.holds_number(shape) == Some(true)))
+    }
+
+    /// The same in a form, which says what is wrong. Emptying a further attribute takes it away.
+    pub(crate) fn value_in_form(&self, shape: Option<ShapeView>, text: &str) -> Result<Value, String> {
+        let (length, fixed) = (parse_length(text), self.fixed_as_text(shape));
+        let is_ambiguous = text.trim().ends_with("mm") && read_length(text, '.') == Err(Unread::Ambiguous);
+        let is_there = shape.is_some_and(|shape| shape.attribute(&self.name).is_some());
+        if fixed.is_none() && is_there && text.trim().is_empty() {
+            return Ok(Value::Absent);
+        }
+        let is_text = fixed == Some(true) || is_there && self.holds_number(shape) == Some(false);
+        let length =
+            if fixed == Some(false) || is_ambiguous && !is_text { Some(length?) } else { length.ok() };
+        match self.value(shape, text, length) {
+            Value::Number(..0) if ["w", "h", "bore"].contains(&&*self.name) => {
+                Err(format!("a {} cannot be less than zero", noun(&self.name)))
+            }
+            value => Ok(value),
+        }
+    }
+}
+
+/// Whether an attribute holds text, if it is one that Loft itself reads.
+fn is_own_text(name: &str) -> Option<bool> {
+    let is_among = |lists: &[&[&str]]| lists.iter().any(|names| names.contains(&name));
+    match Field::named(name, true) {
+        Field::Text(_) if is_among(&OWN_TEXTS) => Some(true),
+        Field::Text(_) => is_among(&OWN_LENGTHS).then_some(false),
+        standard => Some(standard.is_text()),
+    }
+}
