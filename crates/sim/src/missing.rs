@@ -99,12 +99,6 @@ impl World<'_> {
         edits
     }
 
-    /// Whether the others have some of their edits only from a patch, and say that they need those servers or a rebase.
-    fn has_lost_the_past(&self) -> bool {
-        let others = self.present().into_iter().filter(|it| !self.scenario.vanishing.servers.contains(it));
-        others.filter_map(|server| self.status(server)?.awaits).any(|it| it.contains("loft cluster rebase"))
-    }
-
     /// With every other fault mended, the site must be rebuilt without them. Voters that restart may have to wait for them, though.
     pub fn do_without_the_vanished(&mut self) -> Checked {
         if !self.scenario.vanishing.is_in_force {
@@ -117,13 +111,9 @@ impl World<'_> {
         if others.all(|server| self.status(server).is_some_and(|status| status.voting && status.witness)) {
             let is_rebuilt = |roster: &Roster| roster.version > 0 && !roster.is_changing();
             self.wait_until(Check::Liveness, |world| {
-                let is_over = is_rebuilt(world.administrator.roster()) || world.has_lost_the_past();
-                (!is_over).then(|| "the site has not been rebuilt".into())
+                (!is_rebuilt(world.administrator.roster())).then(|| "the site has not been rebuilt".into())
             })?;
-            self.tally.check(match is_rebuilt(self.administrator.roster()) {
-                true => "a site was rebuilt without most of its servers",
-                false => "a site was not rebuilt, since only missing servers had its past",
-            });
+            self.tally.check("a site was rebuilt without most of its servers");
         }
         for copy in self.running_copies() {
             self.edit_at_random(copy)?;

@@ -14,6 +14,7 @@
 //! once. They are retired only once the panel has handed over, since a retired voter never answers again.
 //!
 //! Where servers have been *given up*, the old set is those that are left, if any, and the change starts at step 2.
+//! If it retires nobody there, the new set needs only the edits: the missing may be alone in having their past.
 //! A site that is closed has no new set, so another site must hold its edits in step 3.
 
 use std::sync::Arc;
@@ -104,8 +105,8 @@ impl Steward {
             answers(cx, server) && whole >= Some(rulings)
         };
         let new_sets_are_whole = |()| {
-            let mut sets = roster.changing_sites().map(|site| roster.set(site, Stage::is_new));
-            sets.try_for_each(|set| majority(roster, set, &is_whole, COPY_ALL))
+            let mut sites = roster.changing_sites().filter(|&site| !only_rebuilds(roster, site));
+            sites.try_for_each(|site| majority(roster, roster.set(site, Stage::is_new), &is_whole, COPY_ALL))
         };
         let next = if !roster.is_overlapping {
             let ready = self.newcomers_keep_up(cx, &is_whole).and_then(|()| new_sets_answer(cx));
@@ -149,12 +150,26 @@ impl Steward {
             }
             (self.target, self.doubted) = (Some((target, cx.now_us())), doubted);
         }
-        let has_all = |server| self.target.as_ref().is_some_and(|(target, _)| holds(cx, server, target));
-        let heir =
-            |site| best_other_site(cx, site, &has_all).filter(|_| roster.is_closing(site)).unwrap_or(site);
-        let mut sets = roster.changing_sites().map(|site| roster.set(heir(site), Stage::is_new));
-        sets.try_for_each(|set| majority(roster, set, &has_all, "hold the edits from before the change"))
+        let (target, _) = self.target.as_ref().expect("it has been taken");
+        roster.changing_sites().try_for_each(|site| {
+            let has_all = |server| match only_rebuilds(roster, site) {
+                true => cx.held_by(server).is_some_and(|held| held.covers(target)),
+                false => holds(cx, server, target),
+            };
+            let heir =
+                best_other_site(cx, site, &has_all).filter(|_| roster.is_closing(site)).unwrap_or(site);
+            majority(
+                roster,
+                roster.set(heir, Stage::is_new),
+                &has_all,
+                "hold the edits from before the change",
+            )
+        })
     }
+}
+
+fn only_rebuilds(roster: &Roster, site: usize) -> bool {
+    roster.is_rebuilding(site) && roster.set(site, |stage| stage == Stage::Leaving).next().is_none()
 }
 
 /// Whether the old servers of a site that know of the overlap are sure to hold, between them, all that it saved before.

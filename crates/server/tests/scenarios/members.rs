@@ -386,6 +386,19 @@ fn a_cancelled_change_ends_after_a_power_cut_at_any_moment() {
     }
 }
 
+/// The dead ones and two that have since gone back could have ruled, for all that the rest can tell.
+#[test]
+#[should_panic(expected = "the old servers alone vote")]
+fn a_cancelled_change_ends_after_a_power_cut_without_its_dead_new_servers() {
+    let mut cluster = with_new_voters_out_of_reach();
+    (6..8).for_each(|server| cluster.wipe(server));
+    let at = ask_to_cancel(&mut cluster);
+    cluster.until("it is cancelled", |it| it.server(at).roster().has_withdrawn());
+    (0..6).for_each(|server| cluster.crash(server));
+    (0..6).for_each(|server| cluster.start(server));
+    assert_cancelled(&mut cluster);
+}
+
 #[test]
 fn once_the_new_servers_are_retired_a_power_cut_does_not_bring_back_the_need_for_them() {
     let mut cluster = with_new_voters_out_of_reach();

@@ -137,3 +137,22 @@ fn nothing_is_called_lost_until_they_are_back_or_written_off() {
         assert_eq!(cluster.copies[asker].has, Some(is_back));
     }
 }
+
+#[test]
+fn a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch() {
+    let (mut cluster, west, east) = crate::arbiter::linked(crate::waiting::by_patches);
+    crate::arbiter::race_a_removal(&mut cluster, west, east);
+    cluster.until("the west has the move", |it| it.copies[west].get("A.x") == Some(7));
+    cluster.crash(2);
+    cluster.run(5 * SECOND);
+    let add_servers = vec![Node { name: "s3".into(), site: "2".into(), address: "s3".into() }];
+    change(&mut cluster, &Request { give_up: vec!["s2".into()], add_servers, ..Request::default() });
+    cluster.until("it serves", |it| it.status(3).serving);
+    let newcomer = cluster.open(3);
+    cluster.save(newcomer, create("D", 1));
+
+    cluster.start(2);
+    cluster.until("it is retired", |it| it.server(0).roster().is_retired(2));
+    cluster.assert_agreed(&[west, newcomer]);
+    assert_eq!((cluster.copies[west].get("B.x"), cluster.status(0).rebases), (Some(7), 0));
+}

@@ -1,0 +1,22 @@
+# A rebuilding that waited for the past
+
+**Found by** the simulator, in 6 seeds of 1,000, which it then excused.
+
+**How it showed.** Most of a site died just after a heal, when the others had its edits only as a patch. Its new servers never took over until the dead returned or somebody rebased. No other change could be made meanwhile, not even a write-off.
+
+**Cause.** The last step waited for the new set to have the edits in the form that settlement needs, and the whole past. That guards servers which are about to be retired. A rebuilding retires none.
+
+**Fix.** Where nobody leaves, the new set needs only to hold the edits. Missing servers are still retired only once their heirs have all.
+
+**Test.** `a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch`. The simulator's excuse is gone.
+
+**Cost.** A rebuilt site may take copies while it is still copying releases and history. `loft status` says so.
+
+## Two waits that stay
+
+A layout that has lost five of its nine servers is not mended. The five may be alive together and giving verdicts, so the four cannot go on without them.
+
+A power cut just after a change is cancelled stops verdicts until its dead new servers are started, if need be on empty folders. They are still two of six voters.
+With two others they could have ruled, and those two could have gone back without a trace, which the four that start [cannot tell](a-sync-after-an-unseen-rollback.md).
+
+Each has a test that is expected to fail: `a_layout_that_loses_five_of_its_nine_servers_is_mended` and `a_cancelled_change_ends_after_a_power_cut_without_its_dead_new_servers`.
