@@ -17,3 +17,10 @@ The next server to start [resumed that lead](no-edit-from-the-future.md) on top 
 | Do not resume a lead | It is what keeps a laptop's evening from being handed back after an outage |
 
 **Test.** `one_slow_clock_beside_a_server_that_is_down_pushes_no_time`, which was out by 3,579.97 s of an hour. The 40 other scenarios of dates are unchanged. **Cost:** none.
+
+## That was half of it
+
+Seed 1700001027, on the fixed code, pushed the time by 33 minutes with one slow clock again. At a site of two, or of one survivor, a slow clock sets the date back with every clock heard. For dating that is right, since nobody can tell it from a fast majority elsewhere.
+The fault was to resume a lead over the *date* on top of the *median*. The arbiter now also notes how far the newest edit is ahead of the median, under `calendar/push`, and a starting server resumes that. A register without the key gives the lead, as before, and 0.4.0 ignores it.
+
+**Test.** `nor_does_one_that_sets_the_date_back`, which was out by 3,579.96 s.

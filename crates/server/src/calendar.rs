@@ -79,6 +79,25 @@ impl Calendar {
     }
 }
 
+/// How far the newest edit was ahead of the median clock. A starting server resumes that, and not the lead, which a date
+/// that is behind makes too.
+pub(crate) struct Push(pub u64);
+
+impl Push {
+    /// It is under the calendar's, so a backup has it.
+    const KEY: &str = "calendar/push";
+
+    /// Where none is recorded, it is the lead.
+    pub fn of(register: &Register, latest_us: u64) -> Self {
+        let stored = register.get(Self::KEY).and_then(|stored| postcard::from_bytes(&stored.value).ok());
+        Self(stored.unwrap_or_else(|| latest_us - Calendar::of(register).noted_date_us(latest_us)))
+    }
+
+    pub fn write(&self, register: &Register) -> Write {
+        register.replacing(Self::KEY, Some(postcard::to_stdvec(&self.0).expect("it is a number").into()))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

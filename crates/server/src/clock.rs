@@ -16,7 +16,7 @@
 
 use loft_wire::{LAST_TIME_US, MAX_AHEAD_US, MAX_TIME_US};
 
-use crate::calendar::TOLERANCE_US;
+use crate::calendar::{Push, TOLERANCE_US};
 use crate::context::Context;
 use crate::{Calendar, Now};
 
@@ -83,12 +83,13 @@ impl Clock {
         clock
     }
 
-    /// Call it when the server begins to serve. A time that leads the date has run on since the newest edit, and offline
+    /// Call it when the server begins to serve. A time that was pushed has run on since the newest edit, and offline
     /// copies have counted on from it. So it resumes a little short of that, and their edits are not from the future.
     pub fn resume(&mut self, cx: &Context) {
         self.adjust(cx);
         let (ledger, now_us) = (cx.replica.ledger(), i128::from(cx.now_us()));
-        let edited_us = Calendar::of(&ledger.rulings.register).noted_date_us(ledger.latest_us);
+        let edited_us =
+            ledger.latest_us.saturating_sub(Push::of(&ledger.rulings.register, ledger.latest_us).0);
         let rest_us = now_us + self.median_us - i128::from(edited_us + TOLERANCE_US + MAX_AHEAD_US);
         if (0..LONGEST_REST_US).contains(&rest_us) {
             self.least_us = self.least_us.max(i128::from(ledger.latest_us) + rest_us - now_us);
@@ -328,6 +329,12 @@ fn date_if_unheard_show(cx: &Context, unheard_us: u64) -> Option<u64> {
     let mut dates_us: Vec<u64> = cx.members.serving_sites.iter().map(at_site).collect();
     dates_us.sort_unstable();
     dates_us.get(dates_us.len().checked_sub(1)? / 2).copied().filter(|&date_us| date_us > 0)
+}
+
+/// What the median clock shows, once those that are not heard could not change that.
+pub(crate) fn sure_median_us(cx: &Context) -> Option<u64> {
+    let offsets = Some(offsets_us(cx)).filter(|offsets| are_enough(cx, offsets))?;
+    (i128::from(cx.now_us()) + median_of(&offsets)).try_into().ok()
 }
 
 fn cut_date_us(cx: &Context) -> Option<u64> {

@@ -1,7 +1,8 @@
 //! The arbiter's part in keeping dates: it notes the lead of the cluster's time, and says what has grown old.
 
 use crate::Calendar;
-use crate::clock::{agreed_date_us, nearest_date_us};
+use crate::calendar::{Push, TOLERANCE_US};
+use crate::clock::{agreed_date_us, nearest_date_us, sure_median_us};
 use crate::context::Context;
 use crate::ledger::Rulings;
 use crate::register::Change;
@@ -34,9 +35,11 @@ impl Ageing {
         let mut calendar = Calendar::of(&rulings.register);
         let now_us = nearest_date_us(cx, calendar.noted_date_us(latest_us))?;
         let is_new = calendar.note(std::mem::replace(&mut self.seen_us, latest_us), latest_us, now_us);
-        is_new.then(|| Change {
+        let Push(noted_us) = Push::of(&rulings.register, latest_us);
+        let push = Push(sure_median_us(cx).map_or(noted_us, |median_us| latest_us.saturating_sub(median_us)));
+        (is_new || push.0.abs_diff(noted_us) > TOLERANCE_US).then(|| Change {
             id: cx.stream.run ^ latest_us,
-            writes: vec![calendar.write(&rulings.register)],
+            writes: vec![calendar.write(&rulings.register), push.write(&rulings.register)],
         })
     }
 

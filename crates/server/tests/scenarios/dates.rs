@@ -7,7 +7,8 @@ use crate::arbiter::linked;
 use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define, set};
 
-const YEAR: u64 = 365 * 24 * 3600 * SECOND;
+const HOUR: u64 = 3600 * SECOND;
+const YEAR: u64 = 365 * 24 * HOUR;
 
 fn assert_dates_are_right(cluster: &Cluster, within_us: u64) {
     for server in cluster.servers() {
@@ -670,7 +671,6 @@ fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
 /// From seed 207328267.
 #[test]
 fn one_slow_clock_beside_a_server_that_is_down_pushes_no_time() {
-    const HOUR: u64 = 3600 * SECOND;
     let mut cluster = Cluster::new(2, 3);
     cluster.nodes.iter_mut().for_each(|node| node.clock_error_us = HOUR);
     cluster.nodes[2].clock_error_us = 0;
@@ -696,4 +696,24 @@ fn one_slow_clock_beside_a_server_that_is_down_pushes_no_time() {
     }
     let calendar = Calendar::of(cluster.server(3).register().unwrap());
     assert_eq!(calendar.date_us(told_us, cluster.status(3).date_us), told_us);
+}
+
+/// At a site of two, or of one survivor, that clock does set the date back.
+#[test]
+fn nor_does_one_that_sets_the_date_back() {
+    let mut cluster = Cluster::new(2, 2);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.clock_error_us = HOUR);
+    cluster.run(2 * SECOND);
+    let copy = cluster.open(3);
+    let told_us = cluster.copies[copy].time_us;
+    cluster.copies[copy].author(told_us, &create("A", 0));
+    cluster.run(10 * SECOND);
+    cluster.nodes[0].clock_error_us = HOUR;
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.servers().for_each(|server| cluster.start(server));
+    cluster.run(5 * SECOND);
+    for server in cluster.servers() {
+        let error_us = cluster.status(server).time_us.abs_diff(cluster.time_us() + HOUR);
+        assert!(error_us < SECOND, "the time at {server} is out by {error_us} µs");
+    }
 }
