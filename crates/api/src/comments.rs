@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::State;
 use loft_comments::{Act, Sought, Subject, Threads, User};
 use loft_formats::ObjectWriter;
-use loft_layout::Layout;
+use loft_layout::{Edit, Layout, Op};
 use serde_json::json;
 
 use crate::call::{Answer, Call};
@@ -30,6 +30,25 @@ pub(crate) async fn read<T: Send + 'static>(
         read(layout, &threads, &User { name: permit.name, is_administrator: permit.is_administrator })
     });
     call.in_time(BUSY, reading).await?
+}
+
+/// Refuses a draft whose posts have ceased to fit since it was made, unless it is saved already. One that also removes a
+/// post is let through, so that room can always be freed.
+pub(crate) async fn check_room(live: &Live, call: &Call, edit: Edit) -> Result<(), Problem> {
+    if !edit.ops.iter().any(|op| matches!(op, Op::Post(_))) {
+        return Ok(());
+    }
+    read(live, call, move |layout, threads, _| {
+        let frees_room = |op: &Op| {
+            matches!(op, Op::Unpost { name, post } if layout.posts_named(name).any(|it| it.id == post.resolve(edit.priority())))
+        };
+        if layout.last_seq(edit.writer) >= edit.seq || edit.ops.iter().any(frees_room) {
+            return Ok(());
+        }
+        let mut posts = edit.ops.iter().filter_map(|op| if let Op::Post(post) = op { Some(post) } else { None });
+        Ok(posts.try_for_each(|post| layout.check_room_for(post).and(threads.check_room_for(&post.name)))?)
+    })
+    .await
 }
 
 pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {

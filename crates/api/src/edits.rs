@@ -89,7 +89,9 @@ pub async fn save(
         Op::Unpost { .. } => permit.check_unpost(op.commenter()),
         _ => Ok(()),
     };
-    draft.decode().ops.iter().try_for_each(check).map_err(loft_access::Denied::Forbidden)?;
+    let edit = draft.decode();
+    edit.ops.iter().try_for_each(check).map_err(loft_access::Denied::Forbidden)?;
+    crate::comments::check_room(&live, &call, edit).await?;
     call.in_time("the edit to be saved. It may yet be: send the same draft again", live.save(&draft)).await?;
     let saved = event::plain("saved", None).field("edit", &draft.id.text());
     if !wants_verdicts {

@@ -13,7 +13,6 @@ use loft_layout::{Id, Layout, Reason, Request};
 use loft_record::{OpenEntry, Report, Side};
 use loft_settlement::lost::Key;
 use loft_wire::Author;
-use serde_json::json;
 
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
@@ -25,8 +24,6 @@ use crate::{Live, Problem, comments};
 
 /// More entries than this could hold up other requests for longer than cloning the layout does.
 const FEW_ENTRIES: usize = 64;
-/// With a thread's id after it, this is the key of a mention.
-const MENTION: &str = "mention-";
 const BUSY: &str = "the layout, which is busy";
 
 /// Reads the caller's open entries. It takes the last of the query.
@@ -86,13 +83,7 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
 async fn mentions(live: &Live, call: &Call) -> Result<Vec<String>, Problem> {
     let all =
         comments::read(live, call, |layout, threads, user| Ok(threads.mentions(layout, &user.name))).await?;
-    let entry = |mention: &Mention| {
-        let mut entry = json!(mention);
-        (entry["kind"], entry["entries"]) =
-            (json!("mention"), json!([format!("{MENTION}{}", mention.thread)]));
-        entry.to_string()
-    };
-    Ok(all.iter().take(DEFAULT_PAGE_ITEMS as usize).map(entry).collect())
+    Ok(all.iter().take(DEFAULT_PAGE_ITEMS as usize).map(Mention::entry).collect())
 }
 
 /// The keys in a request's body.
@@ -127,10 +118,11 @@ pub async fn dismiss(
     body: Body,
 ) -> Answer {
     let (mentions, others): (Vec<_>, Vec<_>) =
-        named(&call, body).await?.into_iter().partition(|it| it.starts_with(MENTION));
+        named(&call, body).await?.into_iter().partition(|it| Mention::thread_in(it).is_some());
     let entries = chosen(&live, &mut call, &others).await?;
     let dismissals = comments::read(&live, &call, move |layout, threads, user| {
-        let acts = mentions.iter().map(|key| Act::Dismiss { thread: key[MENTION.len()..].into() });
+        let acts =
+            mentions.iter().filter_map(|key| Mention::thread_in(key)).map(|thread| Act::Dismiss { thread });
         acts.map(|act| Ok(threads.request(layout, user, &act, rand::random())?.0)).collect()
     });
     let dismissals: Vec<Request> = dismissals.await?;

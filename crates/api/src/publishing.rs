@@ -141,7 +141,7 @@ impl Publishing {
 
     /// All tries that start from one publication are the next, whoever makes them and whichever steps they see.
     fn key(&self, branch: Branch) -> String {
-        match self.level >= Level::BRANCH_MARKS {
+        match self.level >= Level::BRANCH_MARKS || branch.name() != self.branch.name {
             true => format!("publish {} after {:?}", self.branch, branch.publication().map(|it| it.0)),
             false => format!("publish {} after {:?}", self.branch.name, branch.last_ending_of_name()),
         }

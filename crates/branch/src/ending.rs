@@ -13,7 +13,7 @@ use crate::{Branch, Mark};
 
 const PUBLISHED: &str = "published";
 const DISCARDED: &str = "discarded";
-/// It has one of those words, for the last branch of its name to end. Release 0.4.0 knows no other.
+/// It has one of those words, for the last branch to end that held the name. Release 0.4.0 knows no other.
 const ENDED: &str = "ended";
 
 /// What has become of a branch.
@@ -37,7 +37,7 @@ impl fmt::Display for Ending {
     }
 }
 
-/// The steps that an ending took away.
+/// The steps that an ending took away. They include those of earlier endings of its kind.
 #[derive(Serialize, Deserialize)]
 struct Ended {
     version: String,
@@ -87,7 +87,7 @@ impl Branch<'_> {
         self.end(PUBLISHED).into_iter().chain([earlier]).collect()
     }
 
-    /// Whether its last publication may have had a step.
+    /// Whether its publications may have had a step.
     pub(crate) fn has_published(&self, step: Stamp) -> bool {
         self.ended(PUBLISHED).is_some_and(|(_, it)| it.steps.has(step) != Some(false))
     }
@@ -96,7 +96,7 @@ impl Branch<'_> {
         [PUBLISHED, DISCARDED].iter().any(|how| self.ended(how).is_some())
     }
 
-    /// Of the branches with its name.
+    /// Of the branches that have held its name.
     pub(crate) fn last_to_end(&self) -> Option<Mark> {
         let last = self.last_ending_of_name()?.with_part(0);
         self.posts(PUBLISHED)
@@ -106,14 +106,14 @@ impl Branch<'_> {
     }
 
     fn end(&self, how: &str) -> Vec<Request> {
-        let steps = Seen::of(&Vec::from_iter(self.steps().map(|it| stamp_in(it.name))));
+        let mut steps = Seen::of(&Vec::from_iter(self.steps().map(|it| stamp_in(it.name))));
+        self.ended(how).into_iter().for_each(|(_, earlier)| steps.widen(&earlier.steps));
         let ended =
             serde_json::to_string(&Ended { version: self.version(), steps }).expect("it is plain data");
-        let posts = [(self.name_of_ending(how), &*ended), (self.path(ENDED), how)];
-        self.removal()
-            .into_iter()
-            .chain(posts.map(|(name, body)| Request::Post { name, body: body.into() }))
-            .collect()
+        let mut requests = self.removal();
+        requests.push(Request::Post { name: self.name_of_ending(how), body: ended.into() });
+        requests.extend(self.holds_name.then(|| Request::Post { name: self.path(ENDED), body: how.into() }));
+        requests
     }
 
     fn ended(&self, how: &str) -> Option<(Id, Ended)> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loft_authoring::{Fit, Refitter};
-use loft_difference::{Doubt, Question, Trial, attribute_of, in_words, removal_of};
+use loft_difference::{Doubt, Question, Trial, attribute_of, frozen_with, in_words, removal_of};
 use loft_layout::{Hold, Id, Layout, Piece, Request, Writer, attribute_name};
 
 use crate::seen::Stamp;
@@ -33,7 +33,7 @@ pub(crate) fn lay(trial: &mut Trial, Stamp { time_us, writer }: Stamp, part: &Pa
     let requests = match part {
         Part::Create(pieces) => creations(layout, pieces, questions, &mut notes.renamed),
         Part::Tie(pieces) => ties(layout, pieces, questions, &mut notes.renamed),
-        Part::Untie(pieces) => removals(layout, pieces, &mut notes.gone),
+        Part::Untie(pieces) => removals(layout, pieces, questions, &mut notes.gone),
         Part::Delete(shapes) => {
             let found = shapes.iter().filter_map(|(shape, _)| find(layout, shape.1));
             found.map(|it| Request::Delete { shape: it.name().into() }).collect()
@@ -96,18 +96,23 @@ fn ties(
     requests
 }
 
-fn removals(layout: &Layout, pieces: &[Piece], gone: &mut Vec<Piece>) -> Vec<Request> {
-    let (mut fitter, mut ties) = (Refitter::new(layout), Vec::new());
-    let changed = pieces
-        .iter()
-        .filter(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id)).map(|id| ties.push(id)).is_none());
-    for piece in Vec::from_iter(changed) {
-        match successor(layout, piece).filter(|id| !ties.contains(id)) {
-            Some(id) => ties.push(id),
-            None => gone.push(piece.clone()),
+fn removals(
+    layout: &Layout,
+    pieces: &[Piece],
+    questions: &mut Vec<Question>,
+    gone: &mut Vec<Piece>,
+) -> Vec<Request> {
+    let (mut fitter, mut requests) = (Refitter::new(layout), Vec::new());
+    let found = Vec::from_iter(pieces.iter().map(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id))));
+    for (piece, &id) in pieces.iter().zip(&found) {
+        let id = id.or_else(|| successor(layout, piece).filter(|&id| !found.contains(&Some(id))));
+        match (id, frozen_with(layout, piece, |_| false)) {
+            (None, _) => gone.push(piece.clone()),
+            (Some(_), Some(question)) => questions.push(question),
+            (Some(id), None) => requests.extend(removal_of(layout, id)),
         }
     }
-    ties.into_iter().filter_map(|id| removal_of(layout, id)).collect()
+    requests
 }
 
 /// The tie that has another's id and shapes, and says something else by now, as when its gap has been changed.

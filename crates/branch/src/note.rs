@@ -1,10 +1,13 @@
 //! Turning requests, which name things by their ids, into the parts of a step.
 
 use loft_authoring::Authoring;
-use loft_difference::{Trial, value_of};
-use loft_layout::{Handle, Hold, Id, Layout, Op, Piece, Reason, Refusal, Request, attributes_in};
+use loft_difference::{Trial, attribute_of, frozen_with, value_of};
+use loft_layout::{
+    Field, Handle, Hold, Id, Layout, Op, Piece, Reason, Refusal, Request, ShapeView, Value, attributes_in,
+};
 use rustc_hash::FxHashSet;
 
+use crate::lay::AHEAD_US;
 use crate::step::{Part, Shape, Write, find, line_of, print_of};
 
 /// The kind of part that a request becomes.
@@ -62,7 +65,6 @@ pub(crate) fn part_for(
     (kind, run): (Kind, &[&Request]),
     mut origin: impl FnMut(&str) -> Id,
 ) -> Part {
-    let piece = |request| Piece::new(request, |name| Some(Handle::first(line_of(shown.shape(name)?))));
     let run = run.iter().copied();
     match kind {
         Kind::Create => Part::Create(Vec::from_iter(run.filter_map(|request| {
@@ -70,12 +72,8 @@ pub(crate) fn part_for(
             let handle = Handle::first(origin(shape));
             Piece::new(request.clone(), |_| Some(handle))
         }))),
-        Kind::Tie => Part::Tie(run.cloned().filter_map(piece).collect()),
-        Kind::Untie => Part::Untie(Vec::from_iter(run.filter_map(|request| match request {
-            Request::Remove { constraint } => piece(shown.constraint(constraint)?.request_for(None)),
-            Request::Uncheck { check } => piece(shown.check(check)?.request()),
-            _ => None,
-        }))),
+        Kind::Tie => Part::Tie(run.filter_map(|it| piece_of(shown, it.clone())).collect()),
+        Kind::Untie => Part::Untie(run.filter_map(|it| removed_by(shown, it)).collect()),
         Kind::Delete => Part::Delete(Vec::from_iter(run.filter_map(|request| {
             let Request::Delete { shape } = request else { return None };
             let shape = Shape::of(shown.shape(shape)?);
@@ -97,11 +95,33 @@ fn writes_of(shown: &mut Layout, live: &Layout, request: &Request) -> Vec<Write>
         let is_free = attr.map_or_else(|| !found.is_frozen(), |attr| holds.on(attr) == Hold::Free);
         (is_free && seen.insert((found.slot(), field.clone()))).then(|| {
             let shape = Shape::of(found);
-            let replaced = Some(value_of(find(live, shape.1).unwrap_or(found), &field));
-            Write { replaced, shape, field, value }
+            Write { replaced: replaced(found, find(live, shape.1), &field), shape, field, value }
         })
     };
     authored.edit.ops.into_iter().rev().filter_map(write).collect()
+}
+
+/// What the author sees there, unless the branch hides another value that the shape's live twin has.
+fn replaced(shown: ShapeView, twin: Option<ShapeView>, field: &Field) -> Option<Value> {
+    Some(value_of(shown, field)).filter(|seen| twin.is_none_or(|it| value_of(it, field) == *seen))
+}
+
+/// Live, a frozen block's ties can be removed. A branch leaves them, since it cannot tell whether it had seen the freeze.
+pub(crate) fn check_unfrozen(shown: &Layout, request: &Request) -> Result<(), Refusal> {
+    let question = removed_by(shown, request).and_then(|tie| frozen_with(shown, &tie, |_| false));
+    question.map_or(Ok(()), |it| Err(Refusal::new(Reason::Frozen, it.message)))
+}
+
+fn piece_of(shown: &Layout, request: Request) -> Option<Piece> {
+    Piece::new(request, |name| Some(Handle::first(line_of(shown.shape(name)?))))
+}
+
+fn removed_by(shown: &Layout, request: &Request) -> Option<Piece> {
+    match request {
+        Request::Remove { constraint } => piece_of(shown, shown.constraint(constraint)?.request_for(None)),
+        Request::Uncheck { check } => piece_of(shown, shown.check(check)?.request()),
+        _ => None,
+    }
 }
 
 /// The attributes of the live shapes that some definitions name, each with the value that it shows.
@@ -114,15 +134,18 @@ pub(crate) fn terms_of(shown: &Layout, live: &Layout, run: &[&Request]) -> Vec<W
     let pairs = shapes.filter_map(|shape| Some((shape, find(live, line_of(shape))?)));
     let terms = pairs.flat_map(|(shape, twin)| {
         shape.attributes().map(move |it| {
-            let (field, replaced) = (it.field().clone(), Some(value_of(twin, it.field())));
+            let (field, replaced) = (it.field().clone(), replaced(shape, Some(twin), it.field()));
             Write { shape: Shape::of(shape), field, value: it.value(), replaced }
         })
     });
     terms.collect()
 }
 
-/// The part for those of the terms that have changed since, if any have.
+/// The part for those of the terms that have changed since, or that a constraint of the branch may change.
 pub(crate) fn pulled(shown: &Layout, mut terms: Vec<Write>) -> Option<Part> {
-    terms.retain(|term| find(shown, term.shape.1).is_some_and(|it| value_of(it, &term.field) != term.value));
+    terms.retain(|term| {
+        let attribute = find(shown, term.shape.1).and_then(|it| attribute_of(it, &term.field));
+        attribute.is_some_and(|it| it.value() != term.value || it.ties().any(|tie| tie.time() >= AHEAD_US))
+    });
     (!terms.is_empty()).then_some(Part::Pulled(terms))
 }

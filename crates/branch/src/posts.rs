@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `head` | its note. The post's identity gives the branch its [`Mark`] |
 //! | `head-MARK` | the same, once it has had to be posted again |
+//! | `head-second-MARK` | the same, of a branch that does not hold the name |
 //! | `steps/TIME-WRITER-MARK` | a step. They are laid in order of name |
 //! | `undos/TIME-WRITER-TIME-MARK` | an undo that has removed the step with the second time. It is a step if that was published meanwhile |
 //! | `published-MARK`, `discarded-MARK`, `ended` | its [endings](crate::Ending) |
@@ -11,7 +12,8 @@
 //! A branch is open while it has a head or a step. Ending it removes those that its author has seen. So a step that comes
 //! later, as from a laptop that was offline, opens the branch again, and is neither lost nor published unseen.
 //!
-//! Of the open branches with one name, that with the earliest head **holds** the name, and any step without a mark.
+//! Of the branches with one name, that with the earliest head **holds** the name, and any step without a mark. It keeps the
+//! name when it ends, until another is started, so a request that is repeated never reaches a namesake.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +25,7 @@ use crate::{Identity, Mark, check_name};
 /// How the name of a branch begins that only shows edits which are set aside.
 pub const SET_ASIDE_PREFIX: &str = "set-aside-";
 const FOLDER: &str = "branches/";
+const SECOND_HEAD: &str = "head-second";
 const MAX_NOTE_BYTES: usize = 2_000;
 
 /// A branch of a layout, open or not.
@@ -31,7 +34,7 @@ pub struct Branch<'a> {
     pub(crate) layout: &'a Layout,
     given: &'a str,
     pub(crate) mark: Mark,
-    holds_name: bool,
+    pub(crate) holds_name: bool,
 }
 
 /// The name under which to make a post again that could not be saved. A head keeps its branch's mark.
@@ -59,14 +62,11 @@ pub(crate) fn mark_of_head(head: PostView) -> Mark {
 }
 
 impl<'a> Branch<'a> {
-    /// The branch that a name means: the one that holds it, or else the last to have ended.
+    /// The branch that a name means.
     pub fn of(layout: &'a Layout, name: &'a str) -> Self {
         let marked = Mark::split(name).map(|(given, mark)| Self::marked(layout, given, mark));
-        marked.filter(|it| it.is_open() || it.has_ending()).unwrap_or_else(|| {
-            let any = Self::any(layout, name);
-            let mark = any.holder().or_else(|| any.last_to_end()).unwrap_or_default();
-            Self::marked(layout, name, mark)
-        })
+        let holder = || Self::marked(layout, name, Self::any(layout, name).holder().unwrap_or_default());
+        marked.filter(|it| it.is_open() || it.has_ending()).unwrap_or_else(holder)
     }
 
     /// The branch with an identity.
@@ -115,13 +115,17 @@ impl<'a> Branch<'a> {
             let (holder, steps) = (any.holder(), any.marks_of_steps().flatten());
             let marks = BTreeSet::from_iter(any.posts("head").map(mark_of_head).chain(steps));
             let others = marks.into_iter().filter(move |&it| Some(it) != holder);
-            holder.into_iter().chain(others).map(|mark| Self::marked(layout, given, mark))
+            holder
+                .into_iter()
+                .chain(others)
+                .map(|mark| Self::marked(layout, given, mark))
+                .filter(Self::is_open)
         })
     }
 
     /// The name that means it now. That has its mark, if the given one means another.
     pub fn name(&self) -> String {
-        let is_meant = Self::of(self.layout, self.given).mark == self.mark;
+        let is_meant = self.holder().is_none_or(|it| it == self.mark);
         if is_meant { self.given.into() } else { self.identity().to_string() }
     }
 
@@ -186,7 +190,7 @@ impl<'a> Branch<'a> {
 
     pub(crate) fn begin(&self, note: &str) -> Result<Request, Refusal> {
         check_name(self.given)?;
-        if self.holder().is_some() {
+        if Self::of(self.layout, self.given).is_open() {
             return Err(Refusal::new(Reason::Duplicate, format!("there is a branch {} already", self.given)));
         }
         if note.len() > MAX_NOTE_BYTES {
@@ -202,9 +206,13 @@ impl<'a> Branch<'a> {
     pub(crate) fn removal(&self) -> Vec<Request> {
         let (own, others): (Vec<_>, Vec<_>) =
             self.posts("head").partition(|&it| mark_of_head(it) == self.mark);
-        let others = others.into_iter().filter(|other| own.iter().any(|it| it.name == other.name));
-        let kept =
-            others.map(|it| Request::Post { name: name_to_repost(it.id, it.name), body: it.body.into() });
+        let others =
+            others.into_iter().filter(|other| self.holds_name || own.iter().any(|it| it.name == other.name));
+        let kept = others.flat_map(|it| {
+            let name = self.path(&format!("{SECOND_HEAD}-{}", mark_of_head(it)));
+            let name = if self.holds_name { name } else { name_to_repost(it.id, it.name) };
+            [Request::Unpost { name: it.name.into() }, Request::Post { name, body: it.body.into() }]
+        });
         let posts = own.iter().copied().chain(self.own_posts("steps/")).chain(self.own_posts("undos/"));
         posts.map(|it| Request::Unpost { name: it.name.into() }).chain(kept).collect()
     }
@@ -251,8 +259,11 @@ impl<'a> Branch<'a> {
     }
 
     fn holder(&self) -> Option<Mark> {
-        let headless = || self.marks_of_steps().map(Option::unwrap_or_default).min();
-        self.posts("head").min_by_key(|it| it.id).map(mark_of_head).or_else(headless)
+        let second = self.path(SECOND_HEAD);
+        let head = self.posts("head").filter(|it| !it.name.starts_with(&second)).min_by_key(|it| it.id);
+        // Release 0.4.0 does not say which branch it has ended.
+        let reopened = || self.marks_of_steps().max().map(Option::unwrap_or_default);
+        head.map(mark_of_head).or_else(|| self.last_to_end()).or_else(reopened)
     }
 
     /// Some of its posts, with those of its namesakes.

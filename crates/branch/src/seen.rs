@@ -1,5 +1,7 @@
 //! Which of a branch's steps somebody had, in a form whose size does not grow with the branch.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// Each step that is made through the API has a writer of its own, so they cannot all be listed.
@@ -46,10 +48,37 @@ impl Seen {
         }
     }
 
-    /// The places of those among some steps that it may lack. Old ones count as had only if the sum bears that out.
+    /// Has it [list](Self::has) another's steps too.
+    pub fn widen(&mut self, other: &Self) {
+        self.lasts.extend(&other.lasts);
+        self.lasts.sort_by_key(|it| it.time_us);
+        self.lasts = Self::of(&self.lasts).lasts;
+    }
+
+    /// The places of those among some steps that it may lack.
     pub fn lacking(&self, stamps: &[Stamp]) -> Vec<usize> {
-        let has_old = sum_of(stamps.iter().copied().filter(|&it| self.has(it) != Some(false))) == self.sum;
-        (0..stamps.len()).filter(|&at| !self.has(stamps[at]).unwrap_or(has_old)).collect()
+        let firsts = self.first_old_ones_lacking(stamps);
+        let lacks_old = |stamp: Stamp| {
+            firsts.is_none_or(|all| {
+                all.iter().any(|it| it.writer == stamp.writer && it.time_us <= stamp.time_us)
+            })
+        };
+        (0..stamps.len())
+            .filter(|&at| self.has(stamps[at]).map_or_else(|| lacks_old(stamps[at]), |has| !has))
+            .collect()
+    }
+
+    /// A writer's steps arrive in order. So this looks for the tails of up to two writers that the sum falls short by.
+    fn first_old_ones_lacking(&self, stamps: &[Stamp]) -> Option<[Stamp; 2]> {
+        let excess =
+            sum_of(stamps.iter().copied().filter(|&it| self.has(it) != Some(false))).wrapping_sub(self.sum);
+        let (mut sums, mut tails) = (BTreeMap::<u64, u64>::new(), BTreeMap::from([(0, Stamp::default())]));
+        for &stamp in stamps.iter().rev().filter(|&&it| excess != 0 && self.has(it).is_none()) {
+            let sum = sums.entry(stamp.writer).or_default();
+            *sum = sum.wrapping_add(sum_of([stamp]));
+            tails.insert(*sum, stamp);
+        }
+        tails.iter().find_map(|(&sum, &one)| Some([one, *tails.get(&excess.wrapping_sub(sum))?]))
     }
 
     /// Whether it has all that another has.

@@ -45,7 +45,7 @@ pub(crate) enum Part {
     Delete(Vec<(Shape, Option<u64>)>),
     /// As in one `set`.
     Write(Vec<Write>),
-    /// The terms that gave way to the constraints before it. They are only compared.
+    /// The terms that may give way to the constraints before it. They are only compared.
     Pulled(Vec<Write>),
     /// Something that a person must read before publishing.
     Caution(String),
@@ -60,7 +60,7 @@ pub(crate) struct Write {
     pub shape: Shape,
     pub field: Field,
     pub value: Value,
-    /// What the live layout showed, or the branch if only that had the shape.
+    /// What its author saw there, unless that hid a live value.
     pub replaced: Option<Value>,
 }
 

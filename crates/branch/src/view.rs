@@ -5,7 +5,7 @@ use loft_layout::{Board, Edit, Gesture, Id, Layout, Op, Priority, Refusal, Reque
 use rustc_hash::FxHashMap;
 
 use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
-use crate::note::{Asked, part_for, pulled, terms_of};
+use crate::note::{Asked, check_unfrozen, part_for, pulled, terms_of};
 use crate::outset::Outset;
 use crate::posts::stamp_in;
 use crate::seen::{Seen, Stamp};
@@ -45,6 +45,11 @@ impl View {
     /// The writer that its steps have in any view.
     pub fn writer(&self) -> Writer {
         writer_in_views(self.writer.get())
+    }
+
+    /// The same for the step with a name.
+    pub fn writer_of(step: &str) -> Writer {
+        writer_in_views(stamp_in(step).writer)
     }
 
     /// Its branch, which may have ended.
@@ -133,6 +138,7 @@ impl View {
         let (mut asked, writer) = (Asked::default(), self.writer());
         asked.add(request)?;
         self.stack.trial.layout.rehearse(writer, 0, request)?;
+        asked.runs.iter().flat_map(|it| &it.1).try_for_each(|it| check_unfrozen(self.layout(), it))?;
         let mut step = self.take_open_step(live, now_us);
         for (kind, run) in &asked.runs {
             let Self { stack, writer, shapes_made, .. } = self;

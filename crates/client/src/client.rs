@@ -210,6 +210,11 @@ impl Client {
         self.copy.inbox()
     }
 
+    /// The comments that mention this client's user, newest first.
+    pub fn mentions(&self) -> Vec<loft_comments::Mention> {
+        crate::mentions::all(&self.copy)
+    }
+
     /// The freezes of this client's user.
     pub fn own_freezes(&self) -> impl Iterator<Item = loft_layout::FreezeView<'_>> {
         self.copy.own_freezes()
@@ -220,10 +225,13 @@ impl Client {
         self.copy.restore(&report.pieces)
     }
 
-    /// Makes the edit that takes some entries out of the inbox. Those that are not open are passed over.
-    pub fn dismiss(&mut self, entries: &[Key]) -> Result<Applied, Refusal> {
+    /// Makes the edit that takes some entries, and some threads' mentions, out of the inbox. Entries that are not open are passed over.
+    pub fn dismiss(&mut self, entries: &[Key], threads: &[String]) -> Result<Applied, Refusal> {
         let reports = self.copy.reports(entries);
-        self.edit_as_shown(&Request::Batch(reports.iter().flat_map(LocalCopy::dismissal).collect()))
+        let mentions = crate::mentions::dismissals(&self.copy, threads)?;
+        self.edit_as_shown(&Request::Batch(
+            reports.iter().flat_map(LocalCopy::dismissal).chain(mentions).collect(),
+        ))
     }
 
     /// Makes the edit that brings back what it can of some entries' work, and says why each other part is left out. An entry

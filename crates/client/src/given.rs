@@ -8,10 +8,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
-use loft_layout::{
-    Handle, Id, Layout, Request, Subject, WrittenBy, attributes_in, identity_in, split_attribute,
-};
-use loft_settlement::lost::{Key, Thing, namesakes};
+use loft_layout::{Handle, Id, Request, Subject, WrittenBy, attributes_in, identity_in, split_attribute};
+use loft_settlement::lost::{Key, Thing, holder, namesakes};
 
 #[derive(Default)]
 pub(crate) struct Given {
@@ -62,14 +60,6 @@ fn with_ids(request: &Request, rename: &impl Fn(Thing, &str) -> String) -> Reque
         }
         Request::Uncheck { check } => Request::Uncheck { check: rename(Thing::Check, check) },
         _ => request.clone(),
-    }
-}
-
-fn holder(layout: &Layout, thing: Thing, name: &str) -> Option<Id> {
-    match thing {
-        Thing::Shape => layout.shape(name).map(|it| it.id()),
-        Thing::Constraint => layout.constraint(name).map(|it| it.id()),
-        Thing::Check => layout.check(name).map(|it| it.id()),
     }
 }
 

@@ -23,6 +23,7 @@ mod image;
 mod import;
 mod journal;
 mod memos;
+mod mentions;
 mod nodes;
 mod presence;
 mod socket;

@@ -57,12 +57,28 @@ fn said(on: Anchor, text: &str) -> Result<Said, Refusal> {
 }
 
 impl Held {
+    fn check_room(&self) -> Result<(), Refusal> {
+        if self.comments.len() < MAX_COMMENTS {
+            return Ok(());
+        }
+        Err(Refusal::new(
+            Reason::Limit,
+            format!("a thread has at most {MAX_COMMENTS} comments: start another"),
+        ))
+    }
+
     fn ids(&self) -> Vec<&str> {
         self.comments.iter().map(|it| it.0.comment.as_str()).collect()
     }
 }
 
 impl Threads {
+    /// Refuses a post with a name if it is a comment, and its thread is full.
+    pub fn check_room_for(&self, post: &str) -> Result<(), Refusal> {
+        let held = Name::parse(post).filter(|it| it.is_comment()).and_then(|it| self.all.get(it.thread));
+        held.map_or(Ok(()), Held::check_room)
+    }
+
     /// The request for an act, and the id of the thread that it is about. A new comment takes its id from `random`.
     pub fn request(
         &self,
@@ -79,10 +95,7 @@ impl Threads {
             }
             Act::Reply { thread, text } => {
                 let held = held(thread)?;
-                if held.comments.len() >= MAX_COMMENTS {
-                    let message = format!("a thread has at most {MAX_COMMENTS} comments: start another");
-                    return Err(Refusal::new(Reason::Limit, message));
-                }
+                held.check_room()?;
                 let reply = Name { thread, key, user }.post(&said(held.anchor.clone(), text)?);
                 let read = held
                     .mention(layout, thread, user)

@@ -3,7 +3,7 @@
 //! | key | body |
 //! |---|---|
 //! | a comment's id | its text and its thread's anchor, so that a thread outlasts any one comment |
-//! | `resolved` | the ids of the comments that the user saw on resolving it, or none on reopening it. The newest counts |
+//! | `resolved` | the ids of the comments that the user saw on resolving it, or none on reopening it. All since the last reopening count |
 //! | `read` | the ids of the comments whose mentions the user is done with |
 //!
 //! Any user can post anything here, so a post that cannot be read is passed over.
@@ -33,7 +33,11 @@ pub(crate) struct Name<'a> {
 
 impl<'a> Name<'a> {
     pub fn of(post: PostView<'a>) -> Option<Self> {
-        let (thread, rest) = post.name.strip_prefix(COMMENTS)?.split_once('/')?;
+        Self::parse(post.name)
+    }
+
+    pub fn parse(name: &'a str) -> Option<Self> {
+        let (thread, rest) = name.strip_prefix(COMMENTS)?.split_once('/')?;
         let (key, user) = rest.rsplit_once('/')?;
         Some(Self { thread, key, user })
     }
@@ -55,6 +59,6 @@ impl<'a> Name<'a> {
 }
 
 /// The comments that a mark lists.
-pub(crate) fn listed_in(mark: Option<PostView>) -> BTreeSet<String> {
-    mark.and_then(|it| serde_json::from_str(it.body).ok()).unwrap_or_default()
+pub(crate) fn listed_in(mark: PostView) -> BTreeSet<String> {
+    serde_json::from_str(mark.body).unwrap_or_default()
 }

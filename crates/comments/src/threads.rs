@@ -1,10 +1,11 @@
 //! Reading and finding threads.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{Board, COMMENTS, Id, Layout, PostView};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::anchor::{Anchor, Subject};
 use crate::mention::mentions;
@@ -66,6 +67,24 @@ pub struct Mention {
     pub comment: Comment,
 }
 
+impl Mention {
+    /// With a thread's id after it, this is the key of its entry.
+    const KEY: &str = "mention-";
+
+    /// As an entry of the inbox, in JSON.
+    pub fn entry(&self) -> String {
+        let mut entry = json!(self);
+        (entry["kind"], entry["entries"]) =
+            (json!("mention"), json!([format!("{}{}", Self::KEY, self.thread)]));
+        entry.to_string()
+    }
+
+    /// The thread that an entry's key names, if that is a mention's.
+    pub fn thread_in(key: &str) -> Option<String> {
+        key.strip_prefix(Self::KEY).map(String::from)
+    }
+}
+
 /// Which threads to list. Each part that is given must hold.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
@@ -102,8 +121,9 @@ impl Held {
         });
         let said = BTreeMap::from_iter(said);
         let anchor = said.first_key_value().map(|(&id, (_, said))| said.on.clone().started_by(id))?;
-        let marks = posts.iter().filter(|it| it.0.key == RESOLVED).map(|it| it.1);
-        let resolved = listed_in(marks.max_by_key(|it| it.id));
+        let marks = posts.iter().filter(|it| it.0.key == RESOLVED).map(|it| (it.1.id, listed_in(it.1)));
+        let since_reopening = BTreeMap::from_iter(marks).into_values().rev().take_while(|it| !it.is_empty());
+        let resolved = BTreeSet::from_iter(since_reopening.flatten());
         let is_resolved = said.values().all(|(name, _)| resolved.contains(name.key));
         let comment = |(id, (name, Said { text, .. })): (Id, (&Name, Said))| {
             let words = [folded(name.user), folded(&text)];
@@ -142,7 +162,9 @@ impl Held {
         let name = folded(user);
         let mut all = self.comments.iter().rev().filter(|(_, [_, text])| mentions(text, &name)).peekable();
         all.peek().filter(|_| self.state == State::Open)?;
-        let read = listed_in(layout.post(&Name { thread, key: READ, user }.text()));
+        let read = BTreeSet::from_iter(
+            layout.posts_named(&Name { thread, key: READ, user }.text()).flat_map(listed_in),
+        );
         all.map(|it| &it.0).find(|it| !read.contains(&it.comment))
     }
 }

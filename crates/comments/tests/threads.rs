@@ -200,3 +200,32 @@ fn a_new_branch_has_none_of_the_threads_of_an_older_one_with_its_name() {
         assert!(count(&ann) >= 2);
     }
 }
+
+#[test]
+fn a_thread_that_is_resolved_on_both_sides_of_a_cut_stays_so() {
+    let [mut ann, mut bob] = desks();
+    let thread = ann.start("Too low");
+    ann.meet(&mut bob);
+    for desk in [&mut ann, &mut bob] {
+        desk.reply(&thread, "Raised").unwrap();
+        desk.act(Act::Resolve { thread: thread.clone() }).unwrap();
+    }
+    ann.meet(&mut bob);
+    assert_eq!(ann.thread(&thread).state, State::Resolved);
+    ann.act(Act::Reopen { thread: thread.clone() }).unwrap();
+    assert_eq!(ann.thread(&thread).state, State::Open);
+}
+
+#[test]
+fn mentions_that_are_dismissed_on_both_sides_of_a_cut_stay_so() {
+    let [mut tab, mut laptop] = desks();
+    let thread = tab.start("Too low");
+    tab.meet(&mut laptop);
+    for desk in [&mut tab, &mut laptop] {
+        desk.reply(&thread, "@Cat is it?").unwrap();
+        desk.user.name = "Cat".into();
+        desk.act(Act::Dismiss { thread: thread.clone() }).unwrap();
+    }
+    tab.meet(&mut laptop);
+    assert_eq!(tab.inbox(), [""; 0]);
+}

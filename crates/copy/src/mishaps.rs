@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_branch::{Mishap, What, Work};
+use loft_branch::{Mishap, View, What, Work};
 use loft_layout::{Handle, Id, Layout, Piece, Request, WrittenBy};
 use loft_record::{Matter, Report, Side};
-use loft_settlement::lost::{Key, Thing};
+use loft_settlement::lost::{Key, Thing, holder};
 
 use crate::{Event, LocalCopy, Memo};
 
@@ -16,9 +16,12 @@ pub(crate) struct Told {
     /// What has been told, by this copy or one that it recalls, and which of that still holds.
     keys: BTreeSet<Key>,
     pub standing: Vec<Key>,
-    /// The renamings of each own thing, oldest first, by its step and the id that it was given.
-    renamings: BTreeMap<(Id, Thing, String), Vec<Renaming>>,
+    /// The renamings of each own thing, oldest first.
+    renamings: BTreeMap<Given, Vec<Renaming>>,
 }
+
+/// The name of a step's post, and the kind and id of something that it made.
+type Given = (String, Thing, String);
 
 /// A change of id that something own has had on the branch.
 #[derive(Clone, Debug)]
@@ -41,7 +44,7 @@ fn given_by(piece: &Piece) -> Option<(Thing, &String)> {
 }
 
 /// An identity for a mishap: that of its step's post, with a hash for a time. Only memos keep it.
-fn identity_of(post: Id, what: &What) -> Id {
+fn identity_of(post: Id, what: &impl std::fmt::Debug) -> Id {
     let mut hasher = std::hash::DefaultHasher::new();
     std::hash::Hash::hash(&format!("{post:?} {what:?}"), &mut hasher);
     Id::new(std::hash::Hasher::finish(&hasher) & Id::MAX_TIME, post.writer_number(), 0)
@@ -90,6 +93,12 @@ impl Told {
     pub fn recalling(keys: impl Iterator<Item = Key>) -> Self {
         Self { keys: keys.collect(), ..Self::default() }
     }
+
+    /// Notes that a mishap holds, and says whether it is news.
+    fn note(&mut self, id: Id) -> bool {
+        self.standing.push(Key::Name(id));
+        !self.keys.contains(&Key::Name(id))
+    }
 }
 
 impl LocalCopy {
@@ -104,7 +113,7 @@ impl LocalCopy {
         let (view, told) = (&on_branch.view, &mut on_branch.told);
         let state = (view.generation(), view.step_count());
         if std::mem::replace(&mut told.looked, state) != state {
-            let news = self.news_of(view.mishaps(), view.layout(), told);
+            let news = self.news_of(view, told);
             // A sync ends after its notices.
             let synced = self.events.iter().position(|it| matches!(it, Event::Synced { .. }));
             let later = self.events.split_off(synced.unwrap_or(self.events.len()));
@@ -113,43 +122,71 @@ impl LocalCopy {
         self.on_branch = Some(on_branch);
     }
 
-    fn news_of<'a>(
-        &self,
-        mishaps: impl Iterator<Item = &'a Mishap>,
-        shown: &Layout,
-        told: &mut Told,
-    ) -> Vec<Event> {
-        let post = |name: &str| self.layout.post(name).map(|it| it.id);
-        let (mut reports, mut losses, mut memos) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let mut earlier = std::mem::take(&mut told.renamings);
+    fn news_of(&self, view: &View, told: &mut Told) -> Vec<Event> {
         told.standing.clear();
-        for Mishap { step, what } in mishaps {
-            let Some(own) = post(step).filter(|it| self.is_own(it.writer())) else { continue };
-            let id = identity_of(own, what);
-            let is_new = told.keys.insert(Key::Name(id));
-            told.standing.push(Key::Name(id));
-            memos.extend((is_new && self.config.journal).then_some(Memo::Notice(Key::Name(id), Side::Loser)));
-            match what {
-                What::Lost { work, to } if is_new => {
-                    add_loss(&mut losses, shown, [own, post(to).unwrap_or(own)], work)
-                }
-                What::Lost { .. } => {}
-                What::Renamed { piece, to } => {
-                    let Some((thing, given)) = given_by(piece) else { continue };
-                    let key = (own, thing, given.clone());
-                    let mut renamings = earlier.remove(&key).unwrap_or_default();
-                    let from = renamings.last().map_or(given, |it| &it.to).clone();
-                    if from != *to {
-                        renamings.push(Renaming { id, from: from.clone(), to: to.clone() });
-                        let matter = Matter::Renamed { thing, from, to: to.clone() };
-                        reports.extend(is_new.then(|| (own, report_of(id, own.time(), matter))));
-                    }
-                    told.renamings.insert(key, renamings);
-                }
+        let reports = [self.new_ids(view, told), self.new_losses(view, told)].concat();
+        let notice = |(own, report)| Event::Notice { report: Box::new(report), ticket: self.ticket_of(own) };
+        let keys = told.standing.iter().filter(|&&key| told.keys.insert(key) && self.config.journal);
+        reports
+            .into_iter()
+            .map(notice)
+            .chain(keys.map(|&key| Event::Memo(Memo::Notice(key, Side::Loser))))
+            .collect()
+    }
+
+    /// Each report comes with the identity of its step's post. An id that is free again goes back to its first holder.
+    fn new_ids(&self, view: &View, told: &mut Told) -> Vec<(Id, Report)> {
+        let is_back = |(step, thing, id): &&Given| {
+            holder(view.layout(), *thing, id).is_some_and(|it| it.writer() == View::writer_of(step))
+        };
+        let mut ids =
+            BTreeMap::from_iter(told.renamings.keys().filter(is_back).map(|it| (it.clone(), it.2.clone())));
+        for Mishap { step, what } in view.mishaps() {
+            if let What::Renamed { piece, to } = what {
+                ids.extend(
+                    given_by(piece).map(|(thing, id)| ((step.clone(), thing, id.clone()), to.clone())),
+                );
             }
         }
-        let losses = losses.into_values().map(|it| (it.own_op.unwrap_or_default(), it));
-        let notice = |(own, report)| Event::Notice { report: Box::new(report), ticket: self.ticket_of(own) };
-        reports.into_iter().chain(losses).map(notice).chain(memos.into_iter().map(Event::Memo)).collect()
+        told.renamings.retain(|given, _| ids.contains_key(given));
+        let mut reports = Vec::new();
+        for (given, to) in ids {
+            let Some(own) = self.own_post(&given.0) else { continue };
+            let is_untold = told.note(identity_of(own, &(&given, &to)));
+            let renamings = told.renamings.entry(given.clone()).or_default();
+            let (from, count) = (renamings.last().map_or(&given.2, |it| &it.to).clone(), renamings.len());
+            if from != to {
+                let id = if count == 0 {
+                    identity_of(own, &(&given, &to))
+                } else {
+                    identity_of(own, &(&given, count))
+                };
+                renamings.push(Renaming { id, from: from.clone(), to: to.clone() });
+                let report = report_of(id, own.time(), Matter::Renamed { thing: given.1, from, to });
+                reports.extend((is_untold || count > 0).then_some((own, report)));
+            }
+        }
+        reports
+    }
+
+    fn new_losses(&self, view: &View, told: &mut Told) -> Vec<(Id, Report)> {
+        let mut reports = BTreeMap::new();
+        for Mishap { step, what } in view.mishaps() {
+            if let (What::Lost { work, to }, Some(own)) = (what, self.own_post(step))
+                && told.note(identity_of(own, what))
+            {
+                add_loss(
+                    &mut reports,
+                    view.layout(),
+                    [own, self.layout.post(to).map_or(own, |it| it.id)],
+                    work,
+                );
+            }
+        }
+        reports.into_values().map(|it| (it.own_op.unwrap_or_default(), it)).collect()
+    }
+
+    fn own_post(&self, name: &str) -> Option<Id> {
+        self.layout.post(name).map(|it| it.id).filter(|it| self.is_own(it.writer()))
     }
 }

@@ -22,6 +22,11 @@ fn check_posts(permit: &Permit, request: &Request) -> Result<(), String> {
 }
 
 impl LocalCopy {
+    /// The last that a node has given it.
+    pub fn permit(&self) -> Option<&Permit> {
+        self.permit.as_ref()
+    }
+
     pub(crate) fn hear_permit(&mut self, permit: Permit) {
         self.hear_level(permit.level);
         self.permit = Some(permit);

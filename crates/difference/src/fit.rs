@@ -163,7 +163,7 @@ fn spoilers(now: &Layout, after: &Layout, kept: &[Kept]) -> BTreeMap<String, Str
 }
 
 /// A tie stays if all its shapes are frozen, or if it was to go with a shape that a freeze has spared.
-fn frozen_with(layout: &Layout, tie: &Piece, is_doomed: impl Fn(Id) -> bool) -> Option<Question> {
+pub fn frozen_with(layout: &Layout, tie: &Piece, is_doomed: impl Fn(Id) -> bool) -> Option<Question> {
     let shapes = Vec::from_iter(tie.shapes().iter().filter_map(|it| layout.shape_by(it.1)));
     let are_all_frozen = shapes.iter().all(|it| it.freeze().is_some());
     let freeze =

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use between::{gist_of, pieces_of, removal_of, ties_on};
 pub use change::Change;
 pub use fit::Setting;
+pub use fit::frozen_with;
 pub use judge::{Base, Kept, judge};
 pub use plan::{Deed, Did, Doubt, Plan, Question, in_words, tie_in_words};
 pub use restore::Choice;

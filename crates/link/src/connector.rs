@@ -124,7 +124,8 @@ impl Connector {
     }
 
     /// Asks the servers of a site, or of all sites, in turn until one can answer. A `POST` goes to the next only
-    /// if it had no effect. An answer that is not a success becomes an error, in the server's words. A server may take as long
+    /// if it had no effect. If another request is refused for what its first try may have done, the error says so.
+    /// An answer that is not a success becomes an error, in the server's words. A server may take as long
     /// as it needs, unless it falls silent.
     pub async fn call(
         &self,
@@ -134,9 +135,10 @@ impl Connector {
         let nodes =
             site.map_or_else(|| Ok(self.cluster.nodes.iter().collect()), |it| self.cluster.nodes_at(it));
         let mut problem = anyhow!("the cluster file lists none");
+        let mut may_have_acted = None;
         for node in nodes?.into_iter().filter(|node| node.role == Role::Server) {
             let request = request(self.at(&node.address)).build()?;
-            let may_repeat = request.method().is_idempotent();
+            let (may_repeat, acts) = (request.method().is_idempotent(), !request.method().is_safe());
             let answer = tokio::select! {
                 answer = self.http.execute(request) => answer.map_err(|error| (error.is_connect(), error)),
                 error = self.silence(&node.address, CALL_PATIENCE) => Err((false, error)),
@@ -147,12 +149,24 @@ impl Connector {
                     let status = answer.status();
                     let text = answer.text().await.ok().filter(|text| !text.is_empty());
                     let text = text.map_or_else(|| status.to_string(), message_in);
+                    if let (Some(first), StatusCode::CONFLICT | StatusCode::NOT_FOUND) =
+                        (may_have_acted, status)
+                    {
+                        bail!(
+                            "{} refused a repeat: {}\n{first} did not answer, and may have acted on the request: look before you try again",
+                            node.name,
+                            text.trim_end()
+                        );
+                    }
                     if status != StatusCode::SERVICE_UNAVAILABLE {
                         bail!("{}", text.trim_end());
                     }
                     text
                 }
-                Err((is_unsent, error)) if may_repeat || is_unsent => anyhow!(error).root_cause().to_string(),
+                Err((is_unsent, error)) if may_repeat || is_unsent => {
+                    may_have_acted = may_have_acted.or((acts && !is_unsent).then_some(&node.name));
+                    anyhow!(error).root_cause().to_string()
+                }
                 Err((_, error)) => bail!(
                     "{} did not answer, and may have acted on the request: {}",
                     node.name,
@@ -330,6 +344,17 @@ mod tests {
         let file =
             serde_json::json!({"cluster": "test", "layout": "main", "secret": "secret", "nodes": nodes});
         Connector::new(&serde_json::from_value(file).unwrap()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_repeat_that_is_refused_says_that_its_first_try_may_have_acted() {
+        let router = Router::new().fallback(async || (StatusCode::CONFLICT, "it is there"));
+        let connector = connector(&[frozen().await, server(router).await]);
+        let doubts = async |method: Method| {
+            let error = connector.call(None, |node| node.request(method.clone(), "any")).await.unwrap_err();
+            error.to_string().contains("may have acted")
+        };
+        assert_eq!(tokio::join!(doubts(Method::PUT), doubts(Method::GET)), (true, false));
     }
 
     #[tokio::test]

@@ -88,6 +88,11 @@ fn an_undo_of_a_step_that_is_published_meanwhile_opens_the_branch_again() {
     office.live.apply(&laptop.step(r#"{"op":"set","values":{"C.x":5}}"#));
     office.live.apply(&undo(&mut laptop, r#"{"op":"set","values":{"C.x":0}}"#));
     assert_eq!(Branch::all(&office.live).count(), 0);
+    office.view = View::new(&office.live, "b", 5);
+    office.view.edit(&office.live, 0, &parse(r#"{"op":"set","values":{"C.y":5}}"#)).unwrap();
+    let post = office.view.post(&office.live).unwrap().unwrap();
+    make(&mut office.live, 7, &post);
+    office.publish();
     office.live.apply(&undo(&mut laptop, r#"{"op":"set","values":{"A.x":0}}"#));
     assert_eq!(
         Vec::from_iter(Branch::all(&office.live).map(|it| (it.name(), it.step_count()))),
@@ -111,4 +116,67 @@ fn a_view_shows_a_clash_of_constraints_before_it_is_renewed() {
     }
     desk.view.solve();
     assert_same(desk.view.layout(), &desk.compare().after, "the view is late");
+}
+
+#[test]
+fn a_write_over_a_live_value_that_the_branch_hides_does_not_count_as_having_seen_it() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"set","values":{"A.x":500}}"#);
+    desk.colleague(r#"{"op":"set","values":{"C.x":300}}"#);
+    desk.colleague(r#"{"op":"define","constraint":"ca","eq":"C.x = A.x + 300"}"#);
+    desk.step(r#"{"op":"move","shapes":["A","C"],"dx":5}"#);
+    assert_eq!(desk.questions(), ["C.x has since been set or tied, and would become 805"]);
+}
+
+#[test]
+fn a_late_step_does_not_clash_with_the_branchs_own_publication() {
+    let mut laptop = Desk::new();
+    laptop.step(r#"{"op":"set","values":{"A.x":1}}"#);
+    let mut office = published_apart_from(&laptop);
+    office.live.apply(&laptop.step(r#"{"op":"set","values":{"A.x":2}}"#));
+    assert_eq!(office.questions(), [""; 0]);
+}
+
+#[test]
+fn a_block_that_is_frozen_meanwhile_keeps_its_ties() {
+    let mut desk = Desk::new();
+    desk.step(&retie("B.x = A.x + 150"));
+    desk.step(r#"{"op":"set","values":{"C.x":1}}"#);
+    desk.colleague(r#"{"op":"freeze","freeze":"f","shapes":["A","B"]}"#);
+    assert_eq!(desk.compare().plan.questions[0].doubt.as_str(), "frozen");
+    assert_eq!(desk.view.edit(&desk.live, 0, &parse(UNTIE)).unwrap_err().reason, Reason::Frozen);
+    desk.publish();
+    assert_eq!((xs(&desk.live, ["C"]), desk.live.constraint_count()), ([1], 1));
+}
+
+/// A laptop that has never been heard of makes some edits, and delivers them after a step that is two hours later.
+fn assert_old_edits_clash(theirs: &str, step: &str) {
+    let mut desk = Desk::new();
+    let offline = make(&mut desk.live.clone(), 5, &parse(theirs));
+    desk.live
+        .author(Writer::from_random(2), 7_200_000_000, &parse(r#"{"op":"set","values":{"A.w":1}}"#))
+        .unwrap();
+    desk.view.renew(&desk.live);
+    desk.step(step);
+    desk.live.apply(&offline);
+    desk.live.solve();
+    assert!(!desk.questions().is_empty(), "nothing is asked");
+}
+
+#[test]
+fn a_tie_clashes_with_an_old_edit_that_comes_late() {
+    assert_old_edits_clash(
+        r#"{"op":"set","values":{"C.x":900}}"#,
+        r#"{"op":"define","constraint":"g","eq":"C.x = A.x"}"#,
+    );
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "nothing is asked")]
+fn a_ripple_clashes_with_an_old_edit_that_comes_late() {
+    assert_old_edits_clash(
+        r#"{"op":"define","constraint":"g","eq":"C.x = A.x + 9"}"#,
+        r#"{"op":"set","values":{"A.x":5}}"#,
+    );
 }

@@ -126,6 +126,8 @@ fn a_late_step_stays_out_of_a_new_branch_with_its_name() {
     assert_eq!(Branch::open(&ben.live, &names[1]).unwrap().step_count(), 1);
     ben.publish();
     assert_eq!(xs(&ben.live, ["A", "C"]), [7, 0]);
+    assert_eq!(Branch::open(&ben.live, "b").err().unwrap().message, "the branch b has been published");
+    assert_eq!(Vec::from_iter(Branch::all(&ben.live).map(|it| it.name())), names[1..]);
 
     ann.discard();
     assert_eq!(ann.branch().if_open().err().unwrap().message, "the branch b has been discarded");
@@ -145,7 +147,8 @@ fn branches_that_are_started_apart_under_one_name_stay_apart() {
     ann.publish();
     ann.meet(&mut ben);
     assert_eq!(xs(&ben.live, ["A", "C"]), [5, 0]);
-    assert_eq!((&*ben.branch().name(), ben.branch().note(), ben.branch().step_count()), ("b", "C", 1));
+    assert_eq!((ben.branch().note(), ben.branch().step_count()), ("C", 1));
+    assert!(Branch::open(&ben.live, "b").is_err() && Branch::open(&ben.live, &ben.branch().name()).is_ok());
 }
 
 #[test]
@@ -212,4 +215,46 @@ fn whatever_two_people_do_apart_both_see_what_is_published_and_hear_of_the_same_
             assert_same(person.view.layout(), &ann.live, &format!("seed {seed}"));
         }
     }
+}
+
+/// The last of 40 writers knowingly replaces the first one's value, and then some laptops deliver old steps on other attributes.
+fn assert_no_loss_beside(laptops: usize) {
+    let [_, mut scripts] = two_people();
+    let mut laptops = Vec::from_iter((20..).take(laptops).map(|writer| Person::with(&scripts.live, writer)));
+    for count in 0..40 {
+        scripts.view = View::new(&scripts.live, "b", 100 + count);
+        scripts.set_x(20 + count, if count % 39 == 0 { "C" } else { "B" }, count + 1);
+    }
+    for laptop in &mut laptops {
+        for second in [10, 11] {
+            laptop.step(second, &format!(r#"{{"op":"set","values":{{"A.n{}":{second}}}}}"#, laptop.writer));
+        }
+        scripts.hear(laptop);
+    }
+    assert!(scripts.questions().is_empty(), "a loss that never was");
+}
+
+#[test]
+fn late_steps_make_no_other_old_step_count_as_unseen() {
+    (1..=2).for_each(assert_no_loss_beside);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a loss that never was")]
+fn late_steps_of_three_laptops_make_no_other_old_step_count_as_unseen() {
+    assert_no_loss_beside(3);
+}
+
+#[test]
+fn a_late_step_without_a_mark_joins_the_branch_that_last_ended() {
+    let [mut ann, mut ben] = two_people();
+    ben.discard();
+    ann.make(&Request::Post {
+        name: "branches/b/steps/00000000000001-000000000002".into(),
+        body: "?".into(),
+    });
+    ann.set_x(10, "A", 1);
+    ann.meet(&mut ben);
+    assert_eq!(Vec::from_iter(Branch::all(&ben.live).map(|it| it.step_count())), [2]);
 }

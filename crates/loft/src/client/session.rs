@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use loft_client::{Applied, Client, Event, Report};
+use loft_comments::Mention;
 use loft_exchange::{Format, export};
 use loft_formats::{FormatError, Object, ObjectWriter, event};
 use loft_layout::{Belated, Refusal, Request};
@@ -31,16 +32,24 @@ enum Command {
     Problems(Option<Query>),
     Export(String, Option<Query>),
     BadQuery(QueryError),
-    Sync { timeout_us: Option<i64> },
+    Sync {
+        timeout_us: Option<i64>,
+    },
     SetOnline(bool),
     Inbox,
-    Dismiss(Vec<Key>),
+    /// With the threads of mentions.
+    Dismiss(Vec<Key>, Vec<String>),
     Restore(Vec<Key>),
 }
 
-fn read_entries(object: &mut Object) -> Result<Vec<Key>, FormatError> {
+fn read_keys<'a>(entries: impl IntoIterator<Item = &'a String>) -> Result<Vec<Key>, FormatError> {
     let read = |text: &String| text.parse().map_err(|error| FormatError::new(format!("entries: {error}")));
-    object.require("entries", Object::take_strs)?.iter().map(read).collect()
+    entries.into_iter().map(read).collect()
+}
+
+fn read_dismissal(entries: &[String]) -> Result<Command, FormatError> {
+    let keys = read_keys(entries.iter().filter(|it| Mention::thread_in(it).is_none()))?;
+    Ok(Command::Dismiss(keys, entries.iter().filter_map(|it| Mention::thread_in(it)).collect()))
 }
 
 fn take_query(object: &mut Object) -> Result<Result<Option<Query>, QueryError>, FormatError> {
@@ -70,8 +79,8 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
         Some("sync") => Command::Sync { timeout_us: object.take_thousandths("timeout_ms")? },
         Some(op @ ("online" | "offline")) => Command::SetOnline(op == "online"),
         Some("inbox") => Command::Inbox,
-        Some("dismiss") => Command::Dismiss(read_entries(&mut object)?),
-        Some("restore") => Command::Restore(read_entries(&mut object)?),
+        Some("dismiss") => read_dismissal(&object.require("entries", Object::take_strs)?)?,
+        Some("restore") => Command::Restore(read_keys(&object.require("entries", Object::take_strs)?)?),
         _ => return loft_formats::read_edit(object).map(Command::Edit),
     };
     object.take_raw("op");
@@ -210,8 +219,8 @@ impl Session {
             Ok(Command::Freezes) => {
                 loft_formats::with_freezes(event::plain("freezes", id), self.client.layout())
             }
-            Ok(Command::Dismiss(entries)) => {
-                let made = self.client.dismiss(&entries);
+            Ok(Command::Dismiss(entries, threads)) => {
+                let made = self.client.dismiss(&entries, &threads);
                 return self.answer_edit(made.map(|it| (it, Vec::new())), id);
             }
             Ok(Command::Restore(entries)) => {
@@ -222,6 +231,7 @@ impl Session {
                 let entries = Vec::from_iter(self.client.inbox().iter().map(|report| {
                     self.describe(report, ObjectWriter::default().field("kind", report.kind())).finish()
                 }));
+                let entries = [self.client.mentions().iter().map(Mention::entry).collect(), entries].concat();
                 let breach =
                     |it| loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), it);
                 let entries = Vec::from_iter(

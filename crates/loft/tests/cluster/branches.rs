@@ -213,3 +213,17 @@ fn consent_outlasts_unrelated_work_and_no_change_of_the_result() {
     live.save_box("W", 1);
     assert_eq!(branch(&file, &["publish", "aft", &seen])["published"], true);
 }
+
+#[test]
+fn a_script_hears_that_its_shape_has_its_id_back() {
+    let (cluster, mut ann) = with_branch();
+    let mut ben = on_aft(&cluster);
+    ben.save_box("N", 1);
+    ann.save_box("N", 2);
+    assert_eq!(ben.sync().hear("renamed")["to"], "N_2");
+    ann.save(json!({"op": "delete", "shape": "N"}));
+    ann.save_box("N_2", 3);
+    assert_eq!(ben.hear("renamed")["to"], "N");
+    ben.save(json!({"op": "set", "values": {"N_2.x": 4}}));
+    assert_eq!([ben.sync().get("N.x"), ben.get("N_2.x")], [4, 3]);
+}

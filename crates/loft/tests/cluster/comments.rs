@@ -113,3 +113,50 @@ fn each_side_of_a_cut_goes_on_with_a_thread() {
     let [one, other] = sides.map(|api| state(&api, "?sync=true"));
     assert_eq!((&one["state"], &one), (&json!("open"), &other));
 }
+
+#[test]
+fn a_clients_inbox_has_its_users_mentions() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let mut vic = Copy::open(&add(&cluster, "vic", "viewer").0, "a");
+    start(&cluster.path(), &["--at", "0,0", "@vic too low?"]);
+    let inbox = |copy: &mut Copy| copy.sync().ask(json!({"op": "inbox"}), "inbox")["entries"].take();
+    let entry = inbox(&mut vic)[0].take();
+    assert_eq!(entry["kind"], "mention");
+    vic.save(json!({"op": "dismiss", "entries": entry["entries"]}));
+    assert_eq!(inbox(&mut vic), json!([]));
+}
+
+#[test]
+fn a_draft_is_refused_if_its_thread_has_filled_since() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (api, thread) = (Api::at(&cluster, "a-1"), start(&cluster.path(), &["--at", "0,0", "Remarks"]));
+    let [first, second] =
+        [(); 2].map(|()| api.post("comments", &json!({"op": "reply", "thread": thread, "text": "More"})));
+    api.post("edits", &first);
+    let body = json!({"on": {"place": {"at_um": [0, 0]}}, "text": "More"}).to_string();
+    let post = |key| json!({"op": "post", "name": format!("comments/{thread}/{key}/admin"), "body": body});
+    cluster.copy("a").save(json!({"op": "batch", "edits": Vec::from_iter((2..500).map(post))}));
+    api.get("comments?sync=true");
+    assert!(api.text("edits", Some(second.to_string())).1.contains("at most 500"));
+    api.post("edits", &first);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the layout is over its limit")]
+fn a_modified_client_cannot_pass_the_total_for_comments() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (token, mut copy) = (add(&cluster, "vic", "viewer").1, cluster.copy("a"));
+    let body = json!({"on": {"place": {"at_um": [0, 0]}}, "text": "x".repeat(32_000)}).to_string();
+    let post = |key| json!({"op": "post", "name": format!("comments/a/{key}/admin"), "body": body});
+    (0..521).for_each(|key| _ = copy.edit(post(key)));
+    assert_eq!(copy.sync().ask(post(521), "refused")["reason"], "limit");
+    let (address, request) = (
+        cluster.node("a-1").address.clone(),
+        Request::Post { name: "comments/b/b/vic".into(), body: body.into() },
+    );
+    let forging = std::thread::spawn(move || forge(&address, &token, &Layout::new(), &request));
+    let is_saved = || threads(&cluster.path(), &["vic"]) != json!([]);
+    eventually("the comment is refused or saved", || forging.is_finished() || is_saved());
+    assert!(!is_saved(), "the layout is over its limit");
+}

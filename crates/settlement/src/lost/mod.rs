@@ -22,7 +22,7 @@ pub use loft_layout::{Closing, Key, NotAKey};
 
 pub use self::grave::{Grave, Shape};
 pub use self::provisional::{Change, Provisional};
-pub use self::reading::namesakes;
+pub use self::reading::{holder, namesakes};
 pub(crate) use self::recorder::Recorder;
 pub use self::replaced::{Import, Replaced};
 pub use self::row::{Entry, Row, Thing, Work};

@@ -33,6 +33,15 @@ pub(super) fn ids_of(layout: &Layout, thing: Thing, id: Id) -> Option<(&str, Cow
     }
 }
 
+/// The one that shows an id.
+pub fn holder(layout: &Layout, thing: Thing, name: &str) -> Option<Id> {
+    match thing {
+        Thing::Shape => layout.shape(name).map(|it| it.id()),
+        Thing::Constraint => layout.constraint(name).map(|it| it.id()),
+        Thing::Check => layout.check(name).map(|it| it.id()),
+    }
+}
+
 /// Those that were given an id and show another, since an earlier one has it too. Each comes with the one that it shows.
 pub fn namesakes(layout: &Layout, thing: Thing, name: &str) -> Vec<(Id, String)> {
     let all = Some(given(layout, thing, name)).filter(|all| all.len() > 1).into_iter().flatten();
