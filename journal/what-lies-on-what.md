@@ -28,6 +28,7 @@ Both scripts ran on the first version of this change, and their cases are now in
 ## Costs
 
 - The whole list builds an R-tree of the piping. The editor uses the index that it has already, and reads 128 shapes at a time where it read 512.
+  On 250,000 shapes, in the dev profile at a load average of 60, one run took 0.65 s for the whole list, and 1.3 ms for the median slice. A slice of 512 took 5.7 ms under a far heavier load. The code used to give 0.2 ms for one.
 - On the generated ship of 250,000 shapes, all 148,973 pieces have the lengths that they had.
 - Layouts gain problems. Pipes that lie above one another need a `deck`.
 - `overlap` and `through` are named by their two shapes, since an attribute no longer tells them apart.

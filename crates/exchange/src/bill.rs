@@ -16,7 +16,11 @@ const TOTALS: [&str; 2] = ["quantity", "length_mm"];
 const SIDES: [&str; 4] = ["quantity_before", "length_mm_before", "quantity_after", "length_mm_after"];
 const CUTS: [&str; 5] = ["id", "piece", "length_mm", "from_fitting", "to_fitting"];
 const IMPRINTS: [[&str; 2]; 2] = [["release_name", "release_digest"], ["since_name", "since_digest"]];
+/// The column that says which shapes a list is of, if not of all.
+const COVERS: &str = "only_where";
 const MOST_GROUPINGS: usize = 16;
+/// Every row has the query, so a longer one is cut short.
+const MOST_QUOTED: usize = 200;
 
 /// What is asked for.
 #[derive(Clone)]
@@ -46,6 +50,30 @@ pub struct Stock<'a> {
     pub release: Option<Imprint>,
     /// The part that was released.
     pub part: Option<&'a Query>,
+}
+
+impl Stock<'_> {
+    /// Why its part is not the same part of a whole layout, as when the query names a freeze that has been thawed there.
+    fn lapse_in(&self, whole: &Stock) -> Option<String> {
+        let part = self.part.filter(|_| whole.part.is_none())?;
+        let mut matcher = Matcher::new(part, whole.layout);
+        let values =
+            |shape: ShapeView| BTreeMap::from_iter(shape.attributes().map(|it| (it.name(), it.value())));
+        let has_dropped_out = |own: &ShapeView| {
+            let other = whole.layout.shape(&own.name()).filter(|it| !matcher.matches(it.slot()));
+            other.is_some_and(|other| other.kind() == own.kind() && values(other) == values(*own))
+        };
+        let dropped = || {
+            part.shapes(self.layout)
+                .find(has_dropped_out)
+                .map(|it| format!("{} is the same, and does not match", it.name()))
+        };
+        let cause =
+            part.doubt(whole.layout).filter(|_| part.doubt(self.layout).is_none()).or_else(dropped)?;
+        Some(format!(
+            "`{part:.MOST_QUOTED$}` means another part on the other side, where {cause}: compare two releases of that part"
+        ))
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +107,7 @@ impl Bill {
         };
         let mut keys = Vec::<String>::new();
         for &name in by.iter().chain(own) {
-            if taken.contains(&name) {
+            if taken.contains(&name) || name == COVERS {
                 return Err(format!("cannot group by {name}, which is one of the list's own columns"));
             }
             keys.extend(keys.iter().all(|key| key != name).then(|| name.into()));
@@ -103,7 +131,11 @@ impl Bill {
             return refuse(format!("cannot group by {name:.80}, which no shape has"));
         }
         // A whole layout is compared with a released part in that part alone.
-        let shapes = self.shapes(stock.layout, stock.part.or(since.and_then(|it| it.part)));
+        if let Some(cause) = since.and_then(|since| since.lapse_in(stock).or_else(|| stock.lapse_in(since))) {
+            return refuse(cause);
+        }
+        let part = stock.part.or(since.and_then(|it| it.part));
+        let shapes = self.shapes(stock.layout, part);
         let mut counted = shapes.len();
         let (own, mut rows) = match (self.listing, since) {
             (Listing::Cuts, Some(_)) => return refuse("a cut list cannot be a difference".into()),
@@ -128,6 +160,10 @@ impl Bill {
                 rows.iter_mut().for_each(|row| row.extend([name, digest].map(|it| Cell::Text(it.clone()))));
             }
         }
+        if let Some(covers) = Query::of_part(part.cloned(), self.query.clone()) {
+            columns.push(COVERS);
+            rows.iter_mut().for_each(|row| row.push(Cell::Text(format!("{covers:.MOST_QUOTED$}"))));
+        }
         let output = &mut BufWriter::new(output);
         if self.is_json { write_json(&columns, &rows, output) } else { write_csv(&columns, &rows, output) }?;
         output.flush()?;
@@ -138,7 +174,7 @@ impl Bill {
 
     fn shapes<'a>(&self, layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {
         let by_middles = part.into_iter().chain(&self.query).map(|query| Matcher::by_middles(query, layout));
-        let mut matchers = Vec::from_iter(by_middles.chain(part.map(|part| Matcher::new(part, layout))));
+        let mut matchers = Vec::from_iter(by_middles);
         let is_material = |shape: &ShapeView| {
             !matches!(shape.kind(), "text" | "frame") || Cell::from(shape.value("part")) != Cell::Empty
         };

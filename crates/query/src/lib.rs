@@ -173,10 +173,10 @@ impl Query {
         layout.shapes().filter(move |shape| matches(shape.slot()))
     }
 
-    /// Keeps the problems that concern a shape which matches.
+    /// Keeps the problems that concern a shape which matches, or which a bill of it counts.
     pub fn narrow(&self, layout: &Layout, problems: &mut Vec<Problem>) {
-        let mut matcher = Matcher::new(self, layout);
-        problems.retain(|problem| matcher.concerns(problem));
+        let mut matchers = [Matcher::new(self, layout), Matcher::by_middles(self, layout)];
+        problems.retain(|problem| matchers.iter_mut().any(|it| it.concerns(problem)));
     }
 
     /// A sentence about the first name in it that a layout lacks, and which is perhaps misspelt.

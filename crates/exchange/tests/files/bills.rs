@@ -79,6 +79,7 @@ fn two_regions_or_released_parts_count_everything_once_wherever_they_meet() {
         };
         for bills in [halves.each_ref().map(asked), halves.each_ref().map(released)] {
             let mut both = bills.map(|mut rows| rows.split_off(1)).concat();
+            both.iter_mut().for_each(|row| row.truncate(row.find(",\"touches(").unwrap()));
             both.sort();
             assert_eq!(both, whole, "{border}");
         }
@@ -140,4 +141,36 @@ fn a_text_and_a_number_that_read_the_same_share_a_row_and_a_misspelt_name_is_not
     );
     let bill = Bill::new("Deck != 3".parse().ok(), "", Listing::Totals, false).unwrap();
     assert!(bill.write(&live(&layout), None, Vec::new()).unwrap().note.unwrap().contains("Deck"));
+}
+
+#[test]
+fn a_released_region_and_the_rest_count_everything_once_and_say_what_they_cover() {
+    let (layout, _) = open("spool.jsonl", SPOOL);
+    let pieces = |part: &str| {
+        let stock = Stock { part: Some(&part.parse().unwrap()), ..live(&layout) };
+        let rows = rows(&stock, None, None, "", Listing::Cuts);
+        assert!(rows[0].ends_with(",only_where") && rows[1].ends_with(&format!(",\"{part}\"")));
+        rows.len() - 1
+    };
+    assert_eq!(["touches(0, -9, 900, 9)", "not touches(0, -9, 900, 9)"].map(pieces), [3, 4]);
+}
+
+#[test]
+fn a_difference_is_refused_once_the_released_query_means_another_part() {
+    let outlined = |width: i64| {
+        open(
+            "spool.jsonl",
+            format!(r#"{SPOOL}{{"shape":"O","kind":"box","x":-9,"y":-900,"w":{width},"h":1800}}"#),
+        )
+        .0
+    };
+    let (old, part) = (outlined(900), r#"inside("O")"#.parse().unwrap());
+    let since = |new: &Layout| {
+        let (bill, old) =
+            (Bill::new(None, "", Listing::Totals, false).unwrap(), Stock { part: Some(&part), ..live(&old) });
+        bill.write(&live(new), Some(&old), std::io::sink()).err().map(|it| it.to_string())
+    };
+    assert_eq!(since(&old), None);
+    assert!(since(&open("spool.jsonl", SPOOL).0).unwrap().contains("there is no shape"));
+    assert!(since(&outlined(700)).unwrap().contains("P1 is the same"));
 }

@@ -33,7 +33,8 @@ fn the_command_and_the_api_give_the_same_papers_and_each_names_its_release() {
     cluster.copy("a").sync().save(json!({"op": "set", "values": {"X.y2": 600}}));
     let second = release("r2");
     assert!(
-        run("bom --release r1 --where id=X").ends_with(&format!("\r\npipe,ST-50,50,1,1000,r1,{first}\r\n"))
+        run("bom --release r1 --where id=X")
+            .ends_with(&format!("\r\npipe,ST-50,50,1,1000,r1,{first},id=X\r\n"))
     );
     let change = format!("since_digest\r\npipe,ST-50,50,0,100,3,3515,3,3615,r2,{second},r1,{first}\r\n");
     assert!(run("bom --release r2 --since r1").ends_with(&change));
