@@ -214,9 +214,10 @@ impl Session {
 
     async fn sum_up(&self, begun: &Roster, removed: &[usize]) {
         for site in begun.changing_sites().map(|site| &begun.sites[site]) {
-            let servers = self.file.servers().filter(|node| node.site == *site);
+            let servers =
+                self.file.servers().filter(|node| node.site == *site && !self.roster.is_missing(&node.name));
             let names: Vec<&str> = servers.map(|node| node.name.as_str()).collect();
-            let spare = (names.len() - 1) / 2;
+            let spare = names.len().saturating_sub(1) / 2;
             println!("Site {site} has {}, and goes on saving with {spare} down.", names.join(", "));
         }
         for server in self.roster.missing() {
