@@ -21,7 +21,7 @@ use crate::{ChangeId, Error, Past, Summary};
 pub struct Cursor {
     /// The last step before it.
     number: u64,
-    /// The bound of that step's cut. A cluster that is restored from an older backup gives its number again, but later.
+    /// The bound of that step's cut. A cluster that is restored from an older backup gives its number again, in another cut.
     settled_us: u64,
 }
 
@@ -34,6 +34,12 @@ impl Cursor {
     /// Whether a record that ends there has something to say to this cursor. If not, it has come no further.
     pub fn is_followed_by(self, end: Self) -> bool {
         self.number < end.number || self.settled_us < end.settled_us
+    }
+
+    /// Whether a record that ends there lacks this cursor's step. It is behind, or else the step is of a past that it never had.
+    pub fn is_beyond(self, end: Self) -> bool {
+        self.number > end.number
+            || self.number == end.number && (1..self.settled_us).contains(&end.settled_us)
     }
 }
 
@@ -87,7 +93,7 @@ impl Past<'_> {
         let (mut reached, mut end) = (count, None);
         while let Some(step) = rewind.next_step()? {
             if step.number <= after.number {
-                if step.cut_us > after.settled_us {
+                if step.cut_us != after.settled_us {
                     return Err(Error::Gap);
                 }
                 break;

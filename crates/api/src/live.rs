@@ -366,7 +366,7 @@ impl Live {
     }
 
     /// Waits until the record is as far as this server's rulings, or with `sync` has all that any site has saved by now.
-    pub(crate) async fn await_record(&self, sync: bool) -> Result<(), Problem> {
+    pub async fn await_record(&self, sync: bool) -> Result<(), Problem> {
         self.follow(Whose::Writers(Vec::new()), None, sync).await.map(drop)
     }
 

@@ -44,10 +44,10 @@ pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: boo
     Ok(sync)
 }
 
-/// The same as [`catch_up`], for a route that reads the record.
-pub async fn settle(live: &Live, call: &mut Call) -> Result<(), Problem> {
+/// The same as [`catch_up`], for a route that reads the record. Says whether it has synced.
+pub async fn settle(live: &Live, call: &mut Call) -> Result<bool, Problem> {
     let (sync, awaited) = take_settling(call)?;
-    call.in_time(awaited, live.await_record(sync)).await
+    call.in_time(awaited, live.await_record(sync)).await.map(|()| sync)
 }
 
 /// Whether such a route must sync, and what it then waits for.

@@ -219,6 +219,11 @@ fn warnings(manifest: &Manifest) -> Vec<String> {
                 .into(),
         );
     }
+    if manifest.has_lost_record() {
+        lines.push(
+            "WARNING   the server's disk is damaged, so the inboxes and the activity are missing".into(),
+        );
+    }
     let lost = manifest.lost_releases();
     lines.extend(
         lost.map(|it| format!("WARNING   no server in reach had the snapshot of release {}", it.name)),

@@ -8,12 +8,12 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Edit, Layout, Ruling};
+use loft_layout::{Edit, Layout, Ruling, Writer};
 use loft_settlement::lost::Row;
 use loft_settlement::{Forerunner, Library, Retention, Trailing};
 
 use crate::record::key_of;
-use crate::{Changes, Error, Record, encode};
+use crate::{Changes, Error, Record, Terms, encode};
 
 /// It stays this far behind its newest edit until it is read, so that few edits or verdicts come too late for their cut.
 const LAG_US: u64 = 5_000_000;
@@ -31,18 +31,47 @@ pub struct Forecast {
     /// The bound of the trailing copy that it began from.
     settled_us: u64,
     latest_us: u64,
+    /// If it keeps the whole record, and not only the steps.
+    record: Option<Record>,
+    /// If it takes only some edits, the number of each writer's last.
+    limits: Option<BTreeMap<Writer, u64>>,
+}
+
+/// A record that has been carried past its last cut.
+#[derive(Default)]
+pub struct Continued {
+    /// All of it.
+    pub record: Record,
+    /// Those of its volumes that no library has.
+    pub unshelved: BTreeMap<String, Bytes>,
 }
 
 impl Forecast {
     /// Begins from a trailing copy and its record, between two cuts. That costs a clone of the layout.
     pub fn new(trailing: &Trailing, record: &Record) -> Self {
-        let forerunner = trailing.forerunner();
-        let latest_us = forerunner.waiting_us().max().unwrap_or(0);
-        Self { forerunner, changes: record.changes(), settled_us: trailing.bound(), latest_us }
+        Self::with(trailing.forerunner(), record)
+    }
+
+    /// One that can [continue the record](Self::continue_record).
+    pub fn of_whole_record(trailing: &Trailing, record: &Record) -> Self {
+        Self { record: Some(record.clone()), ..Self::with(trailing.watchful_forerunner(), record) }
+    }
+
+    fn with(forerunner: Forerunner, record: &Record) -> Self {
+        let (settled_us, latest_us) = (forerunner.bound(), forerunner.waiting_us().max().unwrap_or(0));
+        Self { forerunner, changes: record.changes(), settled_us, latest_us, record: None, limits: None }
+    }
+
+    /// From now on it passes over the edits that a layout lacks.
+    pub fn limit_to(&mut self, layout: &Layout) {
+        self.limits = Some(layout.last_edits().map(|(writer, seq, _)| (writer, seq)).collect());
     }
 
     /// Takes an edit. `is_judged` says whether the trailing copy had noted its verdicts.
     pub fn add(&mut self, edit: Edit, is_judged: bool) {
+        if self.limits.as_ref().is_some_and(|last| last.get(&edit.writer) < Some(&edit.seq)) {
+            return;
+        }
         self.latest_us = self.latest_us.max(edit.time);
         self.forerunner.add(edit, is_judged);
     }
@@ -85,14 +114,44 @@ impl Forecast {
         (self.forerunner.into_layout(), self.changes)
     }
 
+    /// The record that goes with a layout, whose edits it has taken. If they came to another, as when settlement would correct
+    /// that one, the record says that it has a gap.
+    pub fn continue_record(mut self, layout: &Layout, library: &mut dyn Library) -> Result<Continued, Error> {
+        if self.forerunner.waiting_us().next().is_some() {
+            self.cut(self.latest_us.max(self.forerunner.bound()), library)?;
+        }
+        let mut record = self.record.expect("it was begun for the whole record");
+        let mut reached = self.forerunner.into_layout();
+        reached.solve();
+        if reached.digest() != layout.digest() {
+            record.skip_to(layout.latest_time());
+        }
+        Ok(Continued { record, unshelved: self.changes.unshelved })
+    }
+
     fn cut(&mut self, bound_us: u64, library: &mut dyn Library) -> Result<(), Error> {
         let Changes { series, unshelved, .. } = &mut self.changes;
         let (series, mut library) = (Arc::make_mut(series), Unshelved { own: unshelved, library });
         let is_full = library.own_bytes(self.forerunner.volumes().map(|it| &it.name)) > MOST_BYTES;
         let total_bytes = if is_full { MOST_BYTES } else { Retention::ALL.total_bytes };
         let retention = Retention { total_bytes, volume_bytes: VOLUME_BYTES };
-        let mut steps = Vec::new();
-        for row in self.forerunner.cut(bound_us, retention, &mut library)? {
+        let (from_us, mut steps) = (self.forerunner.bound(), Vec::new());
+        let rows = self.forerunner.cut(bound_us, retention, &mut library)?;
+        if let Some(record) = &mut self.record {
+            let changes_bytes = series.bound_bytes() + MOST_BYTES;
+            let terms =
+                Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes, run_bytes: VOLUME_BYTES };
+            record.write(
+                rows,
+                self.forerunner.layout(),
+                from_us..self.forerunner.bound(),
+                terms,
+                &mut library,
+            )?;
+            library.keep(record.volumes(), &self.forerunner);
+            return Ok(());
+        }
+        for row in rows {
             match row {
                 Row::Replaced(row) => steps.push((key_of(row.change), encode(&row))),
                 Row::ReplacedTooMuch => series.break_off(),
@@ -103,8 +162,7 @@ impl Forecast {
         while library.own_bytes(series.volumes()) > MOST_BYTES {
             series.drop_oldest_run();
         }
-        let kept = BTreeSet::from_iter(series.volumes().chain(self.forerunner.volumes().map(|it| &it.name)));
-        unshelved.retain(|name, _| kept.contains(name));
+        library.keep(series.volumes(), &self.forerunner);
         Ok(())
     }
 }
@@ -116,6 +174,11 @@ struct Unshelved<'a> {
 }
 
 impl Unshelved<'_> {
+    fn keep<'n>(&mut self, names: impl Iterator<Item = &'n String>, forerunner: &'n Forerunner) {
+        let kept = BTreeSet::from_iter(names.chain(forerunner.volumes().map(|it| &it.name)));
+        self.own.retain(|name, _| kept.contains(name));
+    }
+
     fn own_bytes<'n>(&self, names: impl Iterator<Item = &'n String>) -> u64 {
         names.filter_map(|name| self.own.get(name)).map(|contents| contents.len() as u64).sum()
     }

@@ -21,7 +21,7 @@ mod staged;
 
 pub use changes::{Changes, Sheaf, Step};
 pub use entries::{OpenEntry, Side};
-pub use forecast::Forecast;
+pub use forecast::{Continued, Forecast};
 pub use inbox::{Change, Finding, Inbox};
 pub use open::MAX_OPEN_ENTRIES;
 pub use pages::Inboxes;

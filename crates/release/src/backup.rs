@@ -61,9 +61,25 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// An entry of its register with this key says that the record goes with the layout, unless it had to be left out.
+    pub const RECORD_KEY: &str = "backup/record";
+
+    /// Whether it has that entry. One from before 0.5.0 has not.
+    pub fn vouches_for_record(&self) -> bool {
+        self.register.iter().any(|(key, _)| key == Self::RECORD_KEY)
+    }
+
+    /// Whether the record was left out, because the server could not read it.
+    pub fn has_lost_record(&self) -> bool {
+        self.vouches_for_record() && self.record.is_empty()
+    }
+
     /// Whether nothing was left out.
     pub fn is_whole(&self) -> bool {
-        self.has_every_site && self.history_missing == 0 && self.lost_releases().next().is_none()
+        self.has_every_site
+            && self.history_missing == 0
+            && !self.has_lost_record()
+            && self.lost_releases().next().is_none()
     }
 
     /// The releases whose snapshots no server could give.

@@ -40,6 +40,11 @@ impl Forecaster {
         Self { forecast, merge: place.into(), aim }
     }
 
+    /// From now on it passes over the edits that a layout lacks.
+    pub fn limit_to(&mut self, layout: &loft_layout::Layout) {
+        self.forecast.limit_to(layout);
+    }
+
     /// Takes in the items up to a vector. If `read` gives nothing, it stops short, and can go on another time.
     pub fn catch_up(
         &mut self,

@@ -33,6 +33,15 @@ impl Trailing {
         };
         Forerunner { trailing, withheld: BTreeSet::new(), is_overruled: false }
     }
+
+    /// One that also goes on watching for lost work, so that all its rows count.
+    pub fn watchful_forerunner(&self) -> Forerunner {
+        let mut forerunner = self.forerunner();
+        if let Watch::On(_) = self.watch {
+            forerunner.trailing.watch = self.watch.clone();
+        }
+        forerunner
+    }
 }
 
 fn awaits_verdict(op: &Op) -> bool {
@@ -77,7 +86,7 @@ impl Forerunner {
         self.trailing.bound()
     }
 
-    /// [Cuts](Trailing::cut), and gives the rows. Only those for what was replaced mean anything.
+    /// [Cuts](Trailing::cut), and gives the rows. Unless it is watchful, only those for what was replaced mean anything.
     pub fn cut(
         &mut self,
         bound_us: u64,
@@ -93,6 +102,11 @@ impl Forerunner {
     }
 
     /// The layout as of its last cut.
+    pub fn layout(&self) -> &Layout {
+        &self.trailing.layout
+    }
+
+    /// The same, if it is to go no further.
     pub fn into_layout(self) -> Layout {
         self.trailing.layout
     }

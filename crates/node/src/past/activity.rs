@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::POLL_INTERVAL;
 use super::history::Stamper;
-use super::rewinding::{Scope, between_cuts, with_past};
+use super::rewinding::{Scope, between_cuts, problem, with_past};
 use crate::process::Node;
 
 const DEFAULT_CHANGES: u64 = 50;
@@ -24,6 +24,8 @@ const MAX_CHANGES: u64 = 10_000;
 const DEFAULT_STEPS: u64 = 1_000;
 const MAX_STEPS: u64 = 100_000;
 const MAX_WAIT_MS: u64 = 30_000;
+/// Only a sync tells a cursor of a server that is ahead from one of a past that a restore has lost.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 /// Listing more than this would hold up the live layout for longer than cloning it does.
 const FEW_SHAPES: usize = 20_000;
 const AWAITED: &str = "the changes to be worked out. Ask for fewer, or give a longer `timeout_ms`";
@@ -176,7 +178,8 @@ async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let limit = call.take_number("limit", 1..=MAX_STEPS)?.unwrap_or(DEFAULT_STEPS);
     let wait = Duration::from_millis(call.take_number("wait_ms", 0..=MAX_WAIT_MS)?.unwrap_or(0));
     let waited = Instant::now() + call.allow_to_wait(wait);
-    settle(&crate::live::of(&node), &mut call).await?;
+    let live = crate::live::of(&node);
+    let mut is_synced = settle(&live, &mut call).await?.then_some(true);
     let page = async {
         loop {
             let end = between_cuts(&node, |_, record| Cursor::at_end(&record.changes())).await;
@@ -186,6 +189,13 @@ async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
                     return Ok(with_past(&node, Scope::Settled, move |past| past.feed(after, limit))
                         .await?
                         .0);
+                }
+                Some(after) if after.is_beyond(end) && is_synced.is_none() => {
+                    let sync = tokio::time::timeout(SYNC_PATIENCE, live.await_record(true));
+                    is_synced = Some(sync.await.ok().transpose()?.is_some());
+                }
+                Some(after) if after.is_beyond(end) && is_synced == Some(true) => {
+                    return Err(problem(loft_activity::Error::Gap));
                 }
                 Some(_) if Instant::now() < waited => tokio::time::sleep(POLL_INTERVAL).await,
                 _ => return Ok(Page { cursor: after.unwrap_or(end), ..Page::default() }),

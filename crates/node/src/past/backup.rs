@@ -2,7 +2,7 @@
 //!
 //! A backup holds the settled layout, so on a quiet cluster it has the digest that every copy has. While settlement
 //! waits, it holds one server's live layout and says so. Definitions that have no verdict yet are then given the one that
-//! an arbiter would give there.
+//! an arbiter would give there, and the record is carried on to that layout by a forecast.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,16 +21,17 @@ use loft_cluster::ClusterFile;
 use loft_directory::Directory;
 use loft_history::{History, Limits};
 use loft_layout::{Layout, Ruling};
-use loft_record::Record;
+use loft_record::{Continued, Record};
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::{Calendar, Lane, Seed, Server, Stacks, Worker};
+use loft_server::{Calendar, Forecaster, Lane, Seed, Server, Stacks, Worker};
 use loft_settlement::Library;
 use loft_store::{Folder, Store};
 use loft_wire::Vector;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::rewinding::read_log;
 use super::{aside, cabinet, catch_up, disk_problem, inspect, inspect_until, releases, upgrade};
 use crate::inbox::Input;
 use crate::members::identity;
@@ -68,13 +69,21 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
     let (last_record, mut stacks) = last_record(&node).await?;
-    let (mut layout, reached, record) = match settled {
+    let (mut layout, reached, past) = match settled {
         Some((mut layout, reached, record)) => {
             // The trailing copy keeps none, and a repeated import lists them.
             layout.take_rejections(live.read(Layout::all_rejections).await?);
-            (layout, reached, record)
+            (layout, reached, Recorded::Settled(record))
         }
-        None => (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0, last_record),
+        None => {
+            // Begun first, it has no edit that the layout lacks.
+            let past = Recorded::Behind(begin_forecast(&node).await?.into());
+            (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0, past)
+        }
+    };
+    let past = match reads_back(&node, last_record, stacks.clone(), is_synced).await? {
+        true => past,
+        false => Recorded::Damaged,
     };
     let (register, is_current) = releases::freshest(&node).await?;
     let time = utc(inspect(&node, Server::date_us).await?);
@@ -102,6 +111,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         .into_backup(&node.gate.guarded().scope)
         .map(|(key, value)| (key, value.into()))
         .chain(records)
+        .chain([(Manifest::RECORD_KEY.into(), Default::default())])
         .collect();
     let (cluster, name, server) =
         (node.cluster.cluster.clone(), node.cluster.layout.clone(), node.name().into());
@@ -111,10 +121,25 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
         let history = stores.history.archive(&layout, &visible, &reached, &verdicts)?;
-        layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+        let ruling = Ruling { verdicts, ..Ruling::default() };
+        layout.apply_ruling(&ruling);
         layout.solve();
         let checkpoint = layout.checkpoint();
-        let encoded = record.encode();
+        let past = match past {
+            Recorded::Settled(record) => Some(Continued { record, ..Continued::default() }),
+            Recorded::Behind(mut forecaster) => {
+                forecaster.limit_to(&layout);
+                forecaster
+                    .catch_up(&reached, &mut stacks, |lack| read_log(&node, lack))
+                    .map_err(io::Error::other)?;
+                let mut forecast = forecaster.into_forecast();
+                forecast.note(&ruling);
+                Some(forecast.continue_record(&layout, &mut stacks).map_err(io::Error::other)?)
+            }
+            Recorded::Damaged => None,
+        };
+        let encoded = past.as_ref().map(|it| it.record.encode());
+        let Continued { record, unshelved } = past.unwrap_or_default();
         let manifest = Manifest {
             cluster,
             layout: name,
@@ -129,17 +154,59 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             files,
             history: history.sizes(),
             history_missing: history.missing,
-            record: [encoded.len() as u64].into_iter().chain(record.volume_sizes()).collect(),
+            record: encoded.iter().map(|it| it.len() as u64).chain(record.volume_sizes()).collect(),
         };
         drop(layout);
         let mut writer = Writer::begin(output, &manifest)?;
         writer.put(&checkpoint)?;
         manifest.files.iter().try_for_each(|&(state, _)| writer.put(&stores.vault.read(state)?))?;
         history.files().try_for_each(|file| writer.put(&file?))?;
-        writer.put(&encoded)?;
-        record.volumes().try_for_each(|name| writer.put(&stacks.read(name)?))?;
+        encoded.iter().try_for_each(|it| writer.put(it))?;
+        record.volumes().try_for_each(|name| match unshelved.get(name) {
+            Some(volume) => writer.put(volume),
+            None => writer.put(&stacks.read(name)?),
+        })?;
         writer.finish()
     }))
+}
+
+/// What a backup's record is made from.
+enum Recorded {
+    Settled(Record),
+    Behind(Box<Forecaster>),
+    Damaged,
+}
+
+async fn begin_forecast(node: &Node) -> Result<Forecaster, Problem> {
+    let (reply, answer) = oneshot::channel();
+    let begin = |worker: &mut Worker, _| worker.forecast_record(move |it| _ = reply.send(it));
+    node.send(Input::Visit(Lane::Trailing, Box::new(begin)));
+    answer.await.map_err(|_| Problem::unavailable("the server is busy"))
+}
+
+/// Whether a record's volumes are sound. If not, a server that has just heard from peers refuses, and starts again to mend its
+/// folder from theirs. Any other goes on, since its layout may be the last.
+async fn reads_back(
+    node: &Node,
+    record: Record,
+    mut stacks: Stacks,
+    is_synced: bool,
+) -> Result<bool, Problem> {
+    // One that is gone has been merged into others meanwhile.
+    let mut fault =
+        move |name: &String| stacks.read(name).err().filter(|it| it.kind() != io::ErrorKind::NotFound);
+    let Some(error) = aside::light(move || record.volumes().find_map(&mut fault)).await else {
+        return Ok(true);
+    };
+    let cause = format!("cannot read the record: {error}");
+    if !is_synced || node.listing().file.without_missing().servers().count() == 1 {
+        tracing::warn!("a backup goes without the inboxes and the activity: {cause}");
+        return Ok(false);
+    }
+    let inbox = node.inbox.clone();
+    let fail = move |worker: &mut Worker, _| _ = inbox.send(Input::Done(worker.fail(cause)));
+    node.send(Input::Visit(Lane::Trailing, Box::new(fail)));
+    Err(disk_problem(error))
 }
 
 /// The record as of the last cut that the server has worked through, and its volumes.
@@ -195,10 +262,17 @@ impl Restore {
         let Manifest { history, history_missing, register, .. } = &backup.manifest;
         let batches = (history.len() as u64).saturating_add(*history_missing).clamp(1, u32::MAX.into());
         let record = backup.record().next().map(|it| anyhow::Ok(Record::decode(&it?)?)).transpose()?;
+        let mut record = record.unwrap_or_default();
+        let may_be_behind = !backup.manifest.has_every_site && !backup.manifest.vouches_for_record();
+        if backup.manifest.has_lost_record()
+            || may_be_behind && record.changes().last_cut_us() < layout.latest_time()
+        {
+            record.skip_to(layout.latest_time());
+        }
         let records =
             register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Users::PREFIX));
-        let seed = Seed::new(backup.id(), batches, &layout, record.unwrap_or_default(), records.cloned())
-            .map_err(anyhow::Error::msg)?;
+        let seed =
+            Seed::new(backup.id(), batches, &layout, record, records.cloned()).map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed, is_first })
     }
 

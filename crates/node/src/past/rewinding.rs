@@ -76,11 +76,15 @@ pub(super) async fn with_past<T: Send + 'static>(
             work(&mut Past { settled, library: &mut library, catalogue: &node.past.rewinding.catalogue });
         answer.map(|answer| (answer, extent))
     });
-    answer.await.map_err(|error| match error {
+    answer.await.map_err(problem)
+}
+
+pub(super) fn problem(error: Error) -> Problem {
+    match error {
         Error::UnknownShape(_) | Error::UnknownChange(_) => unknown(error.to_string()),
         Error::Gap => Problem::new(StatusCode::GONE, "gap", error.to_string()),
         Error::Record(_) | Error::Unavailable => Problem::unavailable(error.to_string()),
-    })
+    }
 }
 
 /// Blocks.
@@ -109,7 +113,7 @@ fn is_ahead(node: &Node, forecaster: &Forecaster) -> bool {
 }
 
 /// Blocks.
-fn read_log(node: &Node, lack: Lack) -> Option<Portion> {
+pub(super) fn read_log(node: &Node, lack: Lack) -> Option<Portion> {
     let (reply, answer) = mpsc::channel();
     node.send(Input::Inspect(Box::new(|server| {
         server.read_for_forecast(lack, move |it| _ = reply.send(it))

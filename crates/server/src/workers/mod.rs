@@ -347,6 +347,13 @@ impl Worker {
         });
     }
 
+    /// Likewise gives `watcher` a forecast of the whole record.
+    pub fn forecast_record(&mut self, watcher: impl FnOnce(Forecaster) + Send + 'static) {
+        self.between_cuts(0, |trailing, place, record| {
+            watcher(Forecaster::new(Forecast::of_whole_record(trailing, record), place))
+        });
+    }
+
     fn between_cuts(
         &mut self,
         time_us: u64,

@@ -9,6 +9,7 @@ mod plans;
 mod problems;
 mod real_ship;
 mod releases;
+mod restored_past;
 mod stored;
 
 use std::path::PathBuf;
