@@ -31,6 +31,16 @@ impl ClusterFile {
         self.roster.clone().unwrap_or_else(founding)
     }
 
+    /// A roster with its servers at the addresses that this file has for them. A server is moved by changing only files.
+    pub fn readdressed(&self, mut roster: Roster) -> Roster {
+        for seat in &mut roster.seats {
+            if let Some(known) = self.servers().find(|known| known.name == seat.name) {
+                seat.address.clone_from(&known.address);
+            }
+        }
+        roster
+    }
+
     /// The file without the servers that have been [given up](loft_roster::Stage::Missing), whom nobody should wait for.
     pub fn without_missing(&self) -> ClusterFile {
         let (mut file, roster) = (self.clone(), self.roster());

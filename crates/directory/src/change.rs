@@ -97,7 +97,11 @@ impl Directory {
                 );
                 let roster = &self.placement(name)?.roster;
                 let usual = roster.serving_sites().next().map(|site| roster.set(site, Stage::is_old).count());
-                self.placement(name)?.sites = Some(self.sites_for(Some(sites), servers.or(usual))?);
+                let sites = self.sites_for(Some(sites), servers.or(usual))?;
+                let placement = self.placement(name)?;
+                if placement.sites.replace(sites.clone()).is_some() || placement.correction.is_some() {
+                    placement.correction = Some((placement.roster.version, sites));
+                }
             }
             Change::ArchiveLayout { layout } => self.placement(layout)?.is_archived = true,
             Change::UnarchiveLayout { layout } => self.placement(layout)?.is_archived = false,

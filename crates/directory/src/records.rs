@@ -93,13 +93,17 @@ pub struct Placement {
     /// The sites that an administrator has asked for, with the number of servers at a new one, until it has just those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sites: Option<Vec<(String, usize)>>,
+    /// Sites that were asked for in place of others, with the roster's version then. A step towards those others may still be
+    /// taken on that version, so these are asked for again once it has passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub correction: Option<(u64, Vec<(String, usize)>)>,
     /// Whether it can only be read.
     pub is_archived: bool,
 }
 
 impl Placement {
     pub(crate) fn new(roster: Roster) -> Self {
-        Self { roster, sites: None, is_archived: false }
+        Self { roster, sites: None, correction: None, is_archived: false }
     }
 
     /// The sites that it has yet to get.
@@ -122,9 +126,14 @@ impl Placement {
         let is_met = || {
             self.sites.is_some() && self.lacking_sites().next().is_none() && self.unwanted_site().is_none()
         };
-        match newer {
-            Some(roster) => Some(Self { roster: roster.clone(), ..self.clone() }),
-            None => (is_met() && !self.roster.is_changing()).then(|| Self { sites: None, ..self.clone() }),
+        match (newer, &self.correction) {
+            (Some(roster), _) => Some(Self { roster: roster.clone(), ..self.clone() }),
+            (None, Some((version, sites))) if *version < self.roster.version => {
+                Some(Self { sites: Some(sites.clone()), correction: None, ..self.clone() })
+            }
+            (None, _) => {
+                (is_met() && !self.roster.is_changing()).then(|| Self { sites: None, ..self.clone() })
+            }
         }
     }
 }

@@ -38,7 +38,9 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 
 async fn may_restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
     user.require(Role::Administrator).map_err(IntoResponse::into_response)?;
-    try_program(&node).await.map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")).into_response())
+    try_program(node.register.level())
+        .await
+        .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")).into_response())
 }
 
 async fn restart(State(node): State<Arc<Node>>, user: User) -> Result<(), Response> {
@@ -142,8 +144,9 @@ pub async fn installed_level() -> Result<Level> {
     level.await.with_context(|| format!("the program {} does not start", program.display()))
 }
 
-async fn try_program(node: &Node) -> Result<()> {
-    let (new, cluster) = (installed_level().await?, node.register.level().unwrap_or(Level::own()));
+/// Checks that the installed program starts, and speaks the cluster's level if that is known, or else this program's.
+pub(crate) async fn try_program(cluster: Option<Level>) -> Result<()> {
+    let (new, cluster) = (installed_level().await?, cluster.unwrap_or(Level::own()));
     let advice = match new < cluster {
         true => "only a backup leads back from a level that has been raised",
         false => "upgrade through the releases between, or stop every node and then start them all again",

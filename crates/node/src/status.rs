@@ -156,6 +156,7 @@ impl NodeStatus {
             pid: std::process::id(),
             roster,
             is_resting: true,
+            is_restarting: false,
             uptime_s: 0,
             memory_bytes: 0,
             certificate_days: None,
@@ -207,5 +208,16 @@ pub(crate) async fn of(node: &Node) -> NodeStatus {
         relay,
         settled_digest: None,
         live_layout: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_came_to_rest_while_its_machine_was_leaving_is_back() {
+        let last = NodeStatus { is_restarting: true, ..NodeStatus::default() };
+        assert!(NodeStatus::at_rest("a-1", 0, Some(&last)).is_back());
     }
 }

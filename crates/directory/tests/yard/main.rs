@@ -470,3 +470,19 @@ fn a_new_layout_does_not_open_with_too_few_founders_to_choose_an_arbiter() {
     world.run(9 * MINUTE_MS);
     assert!(world.directory.layouts["late"].placement().is_none());
 }
+
+#[test]
+fn sites_that_correct_others_hold_though_a_step_towards_those_shows_late() {
+    let mut world = yard(1, 3, 12, 0);
+    let (mut planner, roster) =
+        (loft_directory::Planner::new(0), world.directory.roster("main").unwrap().clone());
+    for count in [2, 3] {
+        let sites = (0..count).map(|it| format!("s{it}")).collect();
+        world.directory.apply(&Change::SetSites { layout: "main".into(), sites, servers: None }).unwrap();
+        world.directory = planner.poll(0, &world.directory);
+    }
+    let close = loft_roster::Request { close: Some("s2".into()), ..Default::default() };
+    planner.handle_roster("main", roster.begin(&close).unwrap());
+    (0..3).for_each(|_| world.directory = planner.poll(0, &world.directory));
+    assert_eq!(world.directory.layouts["main"].placement().unwrap().sites.as_ref().map(Vec::len), Some(3));
+}

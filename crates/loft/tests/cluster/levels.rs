@@ -20,7 +20,7 @@ struct Programs(TempDir);
 impl Programs {
     fn new() -> Self {
         let programs = Self(tempfile::tempdir().unwrap());
-        for level in [OLD, NEW] {
+        for level in [OLD, NEW, NEW + 1] {
             let (path, real) = (programs.on(&level.to_string()), env!("CARGO_BIN_EXE_loft"));
             let script = format!("#!/bin/bash\nLOFT_LEVEL={level} exec -a \"$0\" '{real}' \"$@\"\n");
             std::fs::write(programs.on("script"), script).unwrap();
@@ -224,4 +224,15 @@ fn a_layout_that_rests_through_an_upgrade_is_raised_when_it_wakes() {
     assert!(is_at(OLD));
     let _copy = Copy::open_with(file, "a", &["--layout", "hull"]);
     eventually("it is raised", || is_at(NEW));
+}
+
+#[test]
+fn a_machine_with_no_server_awake_does_not_restart_into_a_program_that_is_too_new() {
+    let programs = Programs::new();
+    let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1", "--machines", "2"]);
+    programs.install("a-2", NEW + 1);
+    eventually("a-2 has refused for its level", || {
+        let said = failure_of(loft().args(["cluster", "restart", "a-2", "--cluster"]).arg(cluster.path()));
+        said.contains("nothing was restarted") && said.contains("upgrade through the releases between")
+    });
 }

@@ -62,7 +62,7 @@ impl Node {
             return Ok(directory.clone());
         }
         let entries = Directory::AREAS.into_iter().flat_map(|area| register.under(area));
-        let roster = register.roster().unwrap_or_else(|| self.cluster.roster());
+        let roster = self.cluster.readdressed(register.roster().unwrap_or_else(|| self.cluster.roster()));
         let directory =
             Directory::read(&self.cluster.layout, roster, entries.map(|(key, it)| (key, &it.value[..])))
                 .map_err(|error| Problem::unavailable(format!("the directory is unreadable: {error}")))?;

@@ -1,9 +1,11 @@
 //! One server, as a child process.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use loft_cluster::{ClusterFile, Shortcut};
@@ -11,13 +13,15 @@ use loft_directory::Crowd;
 use loft_roster::{Roster, Stage};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use super::keeper::{make_folder, on_disk};
 use super::view::View;
 use super::{Machine, brief};
 use crate::REMOVED;
 use crate::directory::file_of;
+
+const ENDING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A child.
 #[derive(Clone)]
@@ -135,6 +139,14 @@ pub async fn run(machine: &Machine, id: &str, server: &str, habit: Habit) -> Res
     outcome
 }
 
+/// Waits for killed children, by layout. One that hangs in its disk may never end, and must not keep the other layouts stopped.
+pub async fn until_ended<T>(mut children: watch::Receiver<BTreeMap<String, T>>) {
+    _ = tokio::time::timeout(ENDING_PATIENCE, children.wait_for(BTreeMap::is_empty)).await;
+    for id in children.borrow().keys() {
+        tracing::warn!("the server of layout {id} has been killed, and has not ended; its disk may hang");
+    }
+}
+
 async fn keep_briefed(machine: &Machine, id: &str, mut input: ChildStdin) -> Infallible {
     let mut views = machine.view.subscribe();
     loop {
@@ -185,5 +197,16 @@ async fn pass_on_log(id: String, log: ChildStderr) {
             None => format!("[{id}] {line}\n"),
         };
         _ = std::io::stderr().write_all(line.as_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_child_that_never_ends_does_not_keep_its_machine_from_stopping() {
+        let children = watch::Sender::new(BTreeMap::from([("hull".to_owned(), ())]));
+        tokio::time::timeout(Duration::from_secs(3600), until_ended(children.subscribe())).await.unwrap();
     }
 }

@@ -171,7 +171,7 @@ impl Machine {
     /// Ends its children, and waits for them.
     pub async fn stop(&self, ending: crate::Ending) {
         self.is_stopping.send_replace(true);
-        _ = self.children.subscribe().wait_for(BTreeMap::is_empty).await;
+        child::until_ended(self.children.subscribe()).await;
         if ending == crate::Ending::Restart {
             self.hand_on();
         }

@@ -19,7 +19,7 @@ use crate::Ending;
 
 const MAX_REFUSAL_BYTES: usize = 16 << 10;
 
-/// What `GET /machine/restart` answers, if the installed program runs.
+/// What `GET /machine/restart` answers, if the installed program runs at the cluster's level.
 #[derive(Serialize, Deserialize)]
 pub struct MachineRun {
     /// Drawn at random at each start.
@@ -34,7 +34,7 @@ async fn check(machine: &Machine, head: &Parts) -> Result<User, Problem> {
     let user = machine.identify(head).await?;
     user.require(Role::Administrator)?;
     let unfit = |error| Problem::new(StatusCode::CONFLICT, "conflict", format!("{error:#}"));
-    crate::restart::installed_level().await.map(|_| user).map_err(unfit)
+    crate::restart::try_program(machine.view().terms.level).await.map(|_| user).map_err(unfit)
 }
 
 pub async fn show(State(machine): State<Arc<Machine>>, head: Parts) -> Result<Json<MachineRun>, Problem> {

@@ -35,7 +35,7 @@ impl View {
     pub fn new(cluster: &ClusterFile, mirror: &Mirror, before: Option<&View>, gate: &Gate) -> Result<Self> {
         let roster = mirror.entries.get(FIRST_ROSTER).map(|it| serde_json::from_str(it)).transpose()?;
         let roster = roster.map_or_else(|| cluster.roster(), |it| cluster.following(&it).roster());
-        let directory = Directory::read(&cluster.layout, roster, mirror.iter())?;
+        let directory = Directory::read(&cluster.layout, cluster.readdressed(roster), mirror.iter())?;
         let users = mirror.entries.iter().filter(|(key, _)| key.starts_with(loft_access::Users::PREFIX));
         let terms = Terms {
             level: mirror.entries.get(FIRST_LEVEL).and_then(|it| it.parse().ok()).map(loft_wire::Level),

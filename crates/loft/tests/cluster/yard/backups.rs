@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::json;
 
 use super::{assert_refused, command, copy, listed, run};
-use crate::harness::{Cluster, eventually, loft};
+use crate::harness::{Cluster, eventually, free_address, loft};
 
 const SMALL: [&str; 4] = ["--sites", "2", "--servers", "2"];
 const ONE: [&str; 6] = ["--sites", "1", "--servers", "1", "--machines", "1"];
@@ -249,4 +249,22 @@ fn a_folder_from_0_4_0_restores_its_last_run() {
         assert_eq!(["Early.x", "Late.x"].map(|it| copy(file, layout, "a").get(it)), [1, 1]);
     }
     assert!(run(file, "user list --layout aurora").contains("editor"));
+}
+
+#[test]
+fn a_server_that_has_moved_since_a_change_of_nodes_takes_a_restore_and_a_restart() {
+    let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (file, [(relay, _relay), (new, _new)]) = (&cluster.path(), [(); 2].map(|()| free_address()));
+    run(file, "backup create ship");
+    run(file, &format!("cluster add-relay a={relay}"));
+    run(file, "cluster remove-relay a-r1");
+    cluster.kill("a-1");
+    for path in [file, &file.with_file_name("nodes.json")] {
+        let text = std::fs::read_to_string(path).unwrap();
+        std::fs::write(path, text.replace(&cluster.node("a-1").address, &new)).unwrap();
+    }
+    cluster.restart("a-1");
+    cluster.wait_until_healthy();
+    run(file, "backup restore ship --as again");
+    run(file, "cluster restart");
 }
