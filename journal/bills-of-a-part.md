@@ -12,4 +12,4 @@ For the first, we did not follow the released shapes by id. A valve that was add
 
 A lead remains: `--from` on a block's export can give more pipe than its release, since the file lacks fittings outside the block. Adding them would change the file, whose hash is the digest.
 
-The tests are the last two in `crates/exchange/tests/files/bills.rs`.
+The tests are in `crates/exchange/tests/files/bills.rs`, from `a_released_region_and_the_rest_count_everything_once_and_say_what_they_cover` on. That of the lead is expected to fail.

@@ -219,3 +219,17 @@ fn a_colleagues_unseen_drag_leaves_the_turned_run_whole() {
     let [x1, y1, x2, middle, bottom] = ben.mm(["P.x1", "P.y1", "P.x2", "T.cx", "T.bottom"]);
     assert_eq!(([x1, x2, y1], ben.equations().len()), ([middle, middle, bottom], 7));
 }
+
+#[test]
+#[should_panic(expected = "off its mirror image")]
+fn a_valve_on_a_slope_lands_on_its_mirror_image() {
+    let (mut desk, main) = Desk::with_main();
+    let valve = desk.put("valve", [1000, 0]);
+    desk.slope(&main, 1000);
+    assert!(desk.set(&valve, "dx", "-999.5"));
+    let fall = |desk: &Desk| ((desk.of(&valve, ["cy"])[0] - desk.of(&main, ["y1"])[0]).abs() * 1e3).round();
+    let before = fall(&desk);
+    desk.call("selectMatches", json!({"query": "has kind"}));
+    assert!(desk.turn("mirror-down"));
+    assert_eq!(fall(&desk), before, "off its mirror image");
+}

@@ -174,3 +174,12 @@ fn a_difference_is_refused_once_the_released_query_means_another_part() {
     assert!(since(&open("spool.jsonl", SPOOL).0).unwrap().contains("there is no shape"));
     assert!(since(&outlined(700)).unwrap().contains("P1 is the same"));
 }
+
+#[test]
+#[should_panic(expected = "the file lacks its fittings")]
+fn the_export_of_a_part_has_the_cut_list_of_that_part() {
+    let ((layout, _), mut file) = (open("spool.jsonl", SPOOL), Vec::new());
+    loft_exchange::export(&layout, Format::Jsonl, Some(&"id = P1".parse().unwrap()), &mut file).unwrap();
+    let cuts = |layout: &Layout| rows(&live(layout), None, Some("id = P1"), "", Listing::Cuts);
+    assert_eq!(cuts(&open("part.jsonl", file).0), cuts(&layout), "the file lacks its fittings");
+}
