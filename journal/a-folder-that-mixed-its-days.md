@@ -13,3 +13,5 @@
 **Cost.** 0.4.0 cannot read the new list. `loft restore FOLDER` reads every file of the run, to say what it lacks.
 
 **Rejected.** A folder for each run: scripts that name `FOLDER/hull.loftbackup` would break.
+
+**What the first fix broke.** For a list from 0.4.0 it took the latest file that opened, so a damaged one gave way to the day before's. A tester showed that with `yard-old-folder-falls-back-to-an-earlier-day`. The layout now counts as lacking: `a_damaged_file_in_a_folder_from_0_4_0_is_not_replaced_by_an_earlier_one`.

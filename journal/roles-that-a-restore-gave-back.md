@@ -13,3 +13,5 @@
 **Cost.** Whoever restores a folder's files one by one must give roles again to those who have none on `main`.
 
 **Rejected.** Only naming who is let in: the layout is open to them before anybody has read that.
+
+**What the first fix missed.** It went by a deleted layout's roles, which no command can withdraw. A tester showed that with `yard-restore-takes-roles-from-a-deleted-layout`. Such a restore now gives no roles, and names who had one.

@@ -101,6 +101,8 @@ pub enum Ceiling<'a> {
     RolesOn(Scope),
     /// Only those get a role who still have the [generations](Users::generations) that they had in the backup.
     Unrevoked(&'a [u32]),
+    /// Nobody gets one.
+    Nobody,
 }
 
 /// One row of `loft token list`. It holds nothing secret.
@@ -207,6 +209,7 @@ impl Users {
                 );
             };
             let role = match &ceiling {
+                Ceiling::Nobody => None,
                 Ceiling::RolesOn(layout) => account.role_on(layout).min(*role),
                 Ceiling::Unrevoked(then) => role.filter(|_| then.get(place) == Some(&account.generation)),
             };

@@ -55,6 +55,18 @@ fn files_of(folder: &Path, id: &str) -> Result<Vec<PathBuf>> {
     Ok([usual].into_iter().chain(files.into_iter().rev()).collect())
 }
 
+/// The checksum of the latest of [those files](files_of), unless one that may be the latest is missing or damaged.
+fn latest_of(files: &[PathBuf]) -> Option<Digest> {
+    let usual = Backup::open(&files[0]).ok()?;
+    let Some(dated) = files.get(1) else { return Some(usual.checksum) };
+    let time = usual.manifest.time.replace(['-', ':'], "");
+    match Backup::open(dated) {
+        Ok(dated) if dated.manifest.time > usual.manifest.time => Some(dated.checksum),
+        Err(_) if dated.extension() > Some(time.as_ref()) => None,
+        _ => Some(usual.checksum),
+    }
+}
+
 impl List {
     pub fn read(path: &Path) -> Result<Self> {
         let file = if path.is_dir() { path.join(FILE) } else { path.into() };
@@ -77,9 +89,7 @@ impl List {
         let share = |it: &ListedLayout| it.machines.len().div_ceil(it.sites.len().max(1));
         let usual = layouts.first().map(share);
         let entry = |layout: ListedLayout| {
-            let (files, count) = (files_of(&folder, &layout.id)?, share(&layout));
-            let sound = files.iter().take(2).rev().filter_map(|file| Backup::open(file).ok());
-            let checksum = sound.max_by_key(|it| it.manifest.time.clone()).map(|it| it.checksum);
+            let (checksum, count) = (latest_of(&files_of(&folder, &layout.id)?), share(&layout));
             let sites = layout.sites.iter().map(|site| (site.clone(), count)).collect();
             let servers = Staffing { sites, is_usual: usual == Some(count) };
             Ok(Entry { layout, servers, checksum })
@@ -117,7 +127,7 @@ impl Entry {
     pub fn file_in(&self, folder: &Path) -> Result<PathBuf> {
         let id = &self.layout.id;
         let checksum = self.checksum.with_context(|| {
-            format!("that run made no backup of {id}; for an earlier run, give its {FILE}.TIME")
+            format!("it has no sound backup of {id} from that run; for an earlier run, give its {FILE}.TIME")
         })?;
         let is_it = |file: &PathBuf| Backup::stated_checksum(file).is_ok_and(|it| it == checksum);
         let found = files_of(folder, id)?.into_iter().find(is_it);

@@ -38,14 +38,14 @@ pub struct Restoring {
 }
 
 impl Restoring {
-    /// The first layout stands in for an original that this cluster never had.
+    /// The first layout stands in for an original that this cluster never had. A deleted one's roles say nothing, since
+    /// nobody could withdraw them.
     fn ceiling(&self, directory: &Directory) -> Ceiling<'_> {
-        match &self.original {
-            Some(id) if *id != self.name && directory.layouts.contains_key(id) => {
-                Ceiling::RolesOn(guarded(directory, id).scope)
-            }
-            Some(_) => Ceiling::RolesOn(Scope::First),
-            None => Ceiling::Unrevoked(&self.generations),
+        let Some(id) = &self.original else { return Ceiling::Unrevoked(&self.generations) };
+        match directory.layouts.get(id).filter(|_| *id != self.name).map(|it| &it.life) {
+            Some(Life::Deleted) => Ceiling::Nobody,
+            Some(_) => Ceiling::RolesOn(guarded(directory, id).scope),
+            None => Ceiling::RolesOn(Scope::First),
         }
     }
 }

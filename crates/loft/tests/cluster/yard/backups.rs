@@ -220,6 +220,10 @@ fn a_restore_gives_back_no_role_that_has_been_withdrawn() {
     run(file, "user remove ben --layout hull");
     assert_ends(command(file, "backup restore F/hull.loftbackup --as monday"), 0, "ben had the editor role");
     assert_eq!(roles(file, "monday"), ["viewer", "", "", "editor"]);
+    run(file, "layout archive hull");
+    run(file, "layout delete hull --yes");
+    assert_ends(command(file, "backup restore F/hull.loftbackup --as back"), 0, "kari had the editor role");
+    assert_eq!(roles(file, "back"), [""; 4]);
     let words = format!("backup restore {}", cluster.dir().join("F").display());
     assert_ends(command(&new.path(), &words), 0, "ola had the editor role");
     assert_eq!(roles(&new.path(), "hull"), ["editor", "editor", "", "editor"]);
@@ -267,4 +271,20 @@ fn a_server_that_has_moved_since_a_change_of_nodes_takes_a_restore_and_a_restart
     cluster.wait_until_healthy();
     run(file, "backup restore ship --as again");
     run(file, "cluster restart");
+}
+
+#[test]
+fn a_damaged_file_in_a_folder_from_0_4_0_is_not_replaced_by_an_earlier_one() {
+    let sample = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.4.0/nightly"));
+    for (damaged, status, words) in [
+        ("hull.loftbackup", 3, "lacks the layout hull"),
+        ("main.loftbackup.20270109T090437Z", 1, "lacks the layout main"),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        for file in sample.read_dir().unwrap().map(Result::unwrap) {
+            std::fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+        }
+        std::fs::write(folder.path().join(damaged), "LOFT").unwrap();
+        assert_ends(verify(folder.path()), status, words);
+    }
 }
