@@ -24,6 +24,7 @@ Both scripts ran on the first version of this change, and their cases are now in
 - `shop-crossing-pipe-is-cut-at-anothers-fitting`: a pipe that crossed a main's valve at 27 degrees, or passed over another system's pump, was cut there with no problem. Any untied pipe that ran with the flow and had
   the middle within its bore was a joint. Where the fitting has other pipes, it must now hit the middle and have no rival. The seeded test had missed this, since it has no pumps, and no slope steeper than 1 in 20.
 - `shop-pipe-inside-a-pipe-or-tank-is-unlisted`: different decks hid a fold between two joined pipes, and any check on a pipe was taken to say that it is meant to be in its tank. Only one on its direction is now.
+- A lead: a valve that a script had put on a shorter pipe was not listed, and the pipe left the cut list. Only the editor's check watched for that. It is now an `overlap`.
 
 ## Costs
 

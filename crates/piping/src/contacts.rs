@@ -35,6 +35,8 @@ pub(crate) enum Doubt {
     Aside,
     /// The pipe meets one of the fitting's own inside it, where it has no port.
     Junction,
+    /// It sits on a pipe that is shorter than itself.
+    Overhang,
     /// The fitting is in other pipes, and may be in this one too.
     Untied,
 }
@@ -100,11 +102,15 @@ impl Fitting {
 
     /// What a pipe is to it, given the pipes that would each be its `own`.
     fn among(&self, own: &[&Pipe], pipe: &Pipe, alone: Contact) -> Contact {
+        let sits_on_it = self.flow.is_some() && pipe.is_tied && pipe.held == [false; 2];
         let ends_inside = || pipe.line.0.iter().any(|&end| self.body.holds(end));
         match alone {
             // A drain may leave from inside a valve, but not the only pipe that the valve has.
             Contact::Joint(_) if !pipe.is_along && ends_inside() && self.legs(own.iter()) == 0 => {
                 Contact::Doubt(Doubt::Across)
+            }
+            Contact::Joint([start, end]) if sits_on_it && end - start > pipe.line.length() + ROUNDING => {
+                Contact::Doubt(Doubt::Overhang)
             }
             _ if pipe.is_tied => alone,
             Contact::Joint(_) if self.body.is_cut_by(pipe.line) => self.in_line_untied(own, pipe, alone),

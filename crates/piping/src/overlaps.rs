@@ -76,6 +76,7 @@ impl Plant<'_> {
             Doubt::Across => format!("{own} lies across {under}"),
             Doubt::Aside => format!("{own} lies over {under}, off its centre line"),
             Doubt::Junction => format!("{own} lies over a joint of {under}"),
+            Doubt::Overhang => format!("{own} is longer than {under}"),
             Doubt::Untied => format!("{own} lies over {under}, and no tie says whether it is in it"),
         };
         let at = self.spot(Part::fitting(fitting));

@@ -150,6 +150,11 @@ fn what_cannot_be_told_is_a_problem_and_has_no_length() {
     let seated = valve.clone().tie("V.cy := M.y1");
     let tee = Yard::with_main().put("T", "tee", [2400, 0], TEE).tie("T.cy := M.y1");
     for (yard, pipe, wrong) in [
+        (
+            seated.clone().tie("M.x1 := 2300").tie("M.x2 := 2500").tie("V.cx := (M.x1 + M.x2) / 2"),
+            "M",
+            "V is longer than M",
+        ),
         (seated.clone().say("V.facing", "down"), "M", "V lies across M"),
         (seated.clone().tie("M.y2 := M.y1 + 120"), "M", "V lies over M, off its centre line"),
         (valve.tie("V.cy := 60"), "M", "V lies over M, off its centre line"),

@@ -93,3 +93,21 @@ fn a_valve_that_a_colleague_puts_on_while_the_pipe_is_sloped_is_listed() {
     ana.exchange(&mut ben);
     assert_eq!(ben.wrongs(), [format!("{valve} lies over {main}, off its centre line")]);
 }
+
+#[test]
+#[should_panic(expected = "a sliver")]
+fn fittings_that_touch_on_a_steep_slope_have_no_piece_between_them() {
+    let (mut desk, main) = Desk::with_main();
+    _ = [desk.put("valve", [1000, 0]), desk.put("flange", [1160, 0])];
+    desk.slope(&main, 5);
+    assert_eq!(desk.cuts(&main).len(), 2, "a sliver");
+}
+
+#[test]
+#[should_panic(expected = "That would close a loop")]
+fn a_branch_of_a_slope_can_have_a_slope() {
+    let (mut desk, main) = Desk::with_main();
+    let branch = desk.pipe(&[[2000, 3000], [2000, 0]]).remove(0);
+    [main, branch].iter().for_each(|pipe| desk.slope(pipe, 50));
+    assert!(desk.problem().is_null(), "{}", desk.problem());
+}
