@@ -479,14 +479,16 @@ paths:
             schema: { $ref: "#/components/schemas/Draft" }
       responses:
         "200":
-          description: The edit is saved, and later reads from this server show it.
+          description: >-
+            The edit is `saved`, and later reads at this address show it. Or it is `deposited`, since it rests on an edit that
+            only a site out of reach has. It is then on disk, and shows nowhere until that site is back.
           content:
             application/json:
               schema:
                 type: object
                 required: [event, edit]
                 properties:
-                  event: { const: saved }
+                  event: { enum: [saved, deposited] }
                   edit: { $ref: "#/components/schemas/EditId" }
                   verdicts: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
         default: { $ref: "#/components/responses/Refused" }

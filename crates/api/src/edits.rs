@@ -1,6 +1,8 @@
 //! Routes that edit, in two steps. Neither can apply an edit twice, however often and wherever it is repeated: the
 //! first changes nothing, and the second sends the same bytes every time.
 
+use std::time::Duration;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -8,6 +10,7 @@ use axum::http::StatusCode;
 use loft_access::{Author, Role};
 use loft_formats::{Object, ObjectWriter, event};
 use loft_layout::{Op, Request};
+use tokio::time::timeout;
 
 use crate::call::{Answer, Call};
 use crate::draft::Seal;
@@ -21,6 +24,8 @@ pub(crate) const MAX_EDIT_BYTES: usize = 256 << 10;
 const MAX_DRAFT_BYTES: usize = 4 << 20;
 /// Room for the rest of the answer that a draft came in.
 const ENVELOPE_BYTES: usize = 1 << 10;
+/// A relay waits only a little longer than the time limit of a request.
+const DEPOSIT_PATIENCE: Duration = Duration::from_millis(400);
 
 pub async fn draft(
     State(live): State<Live>,
@@ -92,7 +97,17 @@ pub async fn save(
     let edit = draft.decode();
     edit.ops.iter().try_for_each(check).map_err(loft_access::Denied::Forbidden)?;
     crate::comments::check_room(&live, &call, edit).await?;
-    call.in_time("the edit to be saved. It may yet be: send the same draft again", live.save(&draft)).await?;
+    let saving =
+        call.in_time("the edit to be saved. It may yet be: send the same draft again", live.save(&draft));
+    if let Err(problem) = saving.await {
+        // Reads here will not show it, so it is not called `saved`.
+        let is_deposited = problem.is_late()
+            && !wants_verdicts
+            && matches!(timeout(DEPOSIT_PATIENCE, live.deposit(&draft)).await, Ok(Ok(true)));
+        return is_deposited
+            .then(|| Json(event::plain("deposited", None).field("edit", &draft.id.text())))
+            .ok_or(problem);
+    }
     let saved = event::plain("saved", None).field("edit", &draft.id.text());
     if !wants_verdicts {
         return Ok(Json(saved));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use loft_access::User;
 use loft_layout::{Layout, Writer};
-use loft_wire::{ToCopy, ToServer, Vector};
+use loft_wire::{Dialled, ToCopy, ToServer, Vector};
 
 use crate::Problem;
 
@@ -29,8 +29,12 @@ pub trait Host: Send + Sync {
 
     /// Connects as a copy that has all that is visible, to send the edits of `writer`, if any.
     /// The server welcomes it once it has `needs`.
-    fn connect(&self, writer: Option<Writer>, needs: Vector)
-    -> BoxFuture<'_, Result<Box<dyn Link>, Problem>>;
+    fn connect(
+        &self,
+        writer: Option<Writer>,
+        needs: Vector,
+        purpose: Dialled,
+    ) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>>;
 
     /// Whether every server of the cluster answers that it [is not sending](crate::Live::is_sending) an edit of this
     /// writer, and then that it has none, saved or not.

@@ -17,7 +17,8 @@ use loft_exchange::{Incoming, Report};
 use loft_layout::{Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
-    Author, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
+    Author, Dialled, ErrorKind, Evidence, FeedItem, Level, Proof, Sent, ToCopy, ToServer, Unpacker, Vector,
+    Whose,
 };
 use tokio::sync::{Mutex, oneshot};
 
@@ -234,7 +235,8 @@ impl Live {
 
     /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
     pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
-        let mut link = self.host.connect(Some(draft.id.writer), draft.needs.clone()).await?;
+        let mut link =
+            self.host.connect(Some(draft.id.writer), draft.needs.clone(), Dialled::Opening).await?;
         let (mut unpacker, sent) = (Unpacker::default(), draft.sent());
         loop {
             let proof = match next(&mut *link).await? {
@@ -269,6 +271,22 @@ impl Live {
                                    may never be saved: look at the layout, and draft again what it lacks";
                     return Err(Problem::new(StatusCode::CONFLICT, "displaced", message));
                 }
+            }
+        }
+    }
+
+    /// Has an edit saved unseen, if this server lacks what it rests on. Says whether it is.
+    pub(crate) async fn deposit(&self, draft: &Draft) -> Result<bool, Problem> {
+        if self.host.level() < Level::DEPOSITS {
+            return Ok(false);
+        }
+        let mut link =
+            self.host.connect(Some(draft.id.writer), draft.needs.clone(), Dialled::Depositing).await?;
+        loop {
+            let ToCopy::Deposited { lasts, .. } = next(&mut *link).await? else { continue };
+            match lasts.first().map(|&(_, last)| draft.sent().weigh(Evidence::Reached(last))) {
+                Some(Proof::Nothing) => link.send(ToServer::Edits(vec![draft.edit.clone()])),
+                proof => return Ok(proof == Some(Proof::Saved)),
             }
         }
     }
@@ -345,7 +363,7 @@ impl Live {
 
     /// Waits until this server has all that any site has saved by now, with its verdicts and corrections.
     pub async fn sync(&self) -> Result<(), Problem> {
-        let mut link = self.host.connect(None, Vector::default()).await?;
+        let mut link = self.host.connect(None, Vector::default(), Dialled::Opening).await?;
         loop {
             match next(&mut *link).await? {
                 ToCopy::CaughtUp => link.send(ToServer::Sync { id: 1 }),
@@ -371,7 +389,7 @@ impl Live {
     }
 
     async fn follow(&self, whose: Whose, writer: Option<Writer>, sync: bool) -> Result<Inbox, Problem> {
-        let mut link = self.host.connect(writer, Vector::default()).await?;
+        let mut link = self.host.connect(writer, Vector::default(), Dialled::Opening).await?;
         let (mut inbox, mut is_synced) = (Inbox::new(whose), !sync);
         while !(is_synced && inbox.is_read()) {
             match next(&mut *link).await? {

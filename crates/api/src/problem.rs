@@ -16,6 +16,10 @@ pub struct Problem {
 }
 
 impl Problem {
+    pub(crate) fn is_late(&self) -> bool {
+        self.status == StatusCode::GATEWAY_TIMEOUT
+    }
+
     /// A problem with one word for programs and a message for people.
     pub fn new(status: StatusCode, reason: &str, message: impl AsRef<str>) -> Self {
         let event = event::plain("refused", None).field("reason", reason).field("message", message.as_ref());

@@ -398,11 +398,6 @@ impl Client {
         self.copy.edits_aside()
     }
 
-    /// Whether an edit that has just been saved may be on another site's disks, and not yet on this one's.
-    pub fn went_elsewhere(&self, ticket: u64) -> bool {
-        self.copy.went_elsewhere(ticket)
-    }
-
     /// The writer of the latest own edit.
     pub fn writer(&self) -> Writer {
         self.copy.writer()

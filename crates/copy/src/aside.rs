@@ -51,6 +51,10 @@ impl LocalCopy {
         }
         self.dialer.widen(&mut self.random);
         let rounds = self.dialer.rounds();
+        if self.is_depositing() {
+            self.stranding = None;
+            self.dialer.forgive();
+        }
         let (at_us, round) = *self.stranding.get_or_insert((now_us + STRANDED_AFTER_US, rounds));
         if now_us < at_us || rounds == round {
             return;

@@ -67,8 +67,10 @@ pub struct LocalCopy {
     pub(crate) relocation: crate::relocation::Relocation,
     /// The layout may have retired writers to forget.
     pub(crate) has_retired: bool,
-    /// The last edit that may have been sent to another site.
-    pub(crate) elsewhere_ticket: u64,
+    /// The messages in hand tell of what another site has saved.
+    pub(crate) hears_elsewhere: bool,
+    pub(crate) depot: Option<crate::depot::Depot>,
+    pub(crate) receipts: crate::depot::Receipts,
     pub(crate) holdup: Holdup,
     pub(crate) cut_off: bool,
     /// The highest that a node has said the cluster is at.
@@ -138,7 +140,9 @@ impl LocalCopy {
             wants_to_move: false,
             relocation: Default::default(),
             has_retired: false,
-            elsewhere_ticket: 0,
+            hears_elsewhere: false,
+            depot: None,
+            receipts: Default::default(),
             holdup: Holdup::default(),
             cut_off: false,
             level: loft_wire::Level::own().lowest_spoken(),
@@ -227,6 +231,7 @@ impl LocalCopy {
             return;
         }
         self.relocation.draw(now_us, relays, |relay| !self.dialer.has(relay), &mut self.random);
+        self.depot.iter_mut().for_each(|it| it.dialer.set_nodes(&[], servers, far, &mut self.random));
         self.dialer.set_nodes(relays, servers, far, &mut self.random);
         if self.second.as_ref().is_some_and(|it| !self.dialer.has(it.node)) {
             self.close_second();
@@ -302,6 +307,7 @@ impl LocalCopy {
         }
         self.shelve(now_us);
         self.tend_second(now_us);
+        self.tend_depot(now_us);
         self.watch_holdup(now_us);
         self.watch_breaches();
         self.tend_inbox(now_us);
@@ -332,7 +338,7 @@ impl LocalCopy {
         };
         let clock_us = self.state.is_open().then(|| self.clock.timer_us());
         let third_us = self.third_due().map(|(due_us, _)| due_us);
-        [network_us, third_us, clock_us, self.opening_timer(), self.keeping_timer()]
+        [network_us, third_us, clock_us, self.opening_timer(), self.keeping_timer(), self.depot_timer()]
             .into_iter()
             .flatten()
             .min()
@@ -341,6 +347,7 @@ impl LocalCopy {
     /// Advances, and gives up on a server that is overdue. Hand over any waiting frames first.
     pub fn handle_timer(&mut self, now_us: u64) {
         self.advance(now_us);
+        self.expire_depot(now_us);
         if let Some((deadline_us, cause)) = self.deadline()
             && self.dialer.expire(now_us, deadline_us)
         {
@@ -383,6 +390,11 @@ impl LocalCopy {
 
     /// How many own edits are not yet saved, with any that are set aside.
     pub fn unsaved(&self) -> usize {
+        self.outbox.unreported().len() + self.edits_aside()
+    }
+
+    /// The same, with the saved ones that no node has shown it yet.
+    pub fn undelivered(&self) -> usize {
         self.outbox.edits().len() + self.edits_aside()
     }
 
@@ -399,11 +411,6 @@ impl LocalCopy {
     /// How many edits are [set aside](Event::SetAside).
     pub fn edits_aside(&self) -> usize {
         self.outbox.aside().len()
-    }
-
-    /// Whether an edit that has just been saved may be on another site's disks, and not yet on this one's.
-    pub fn went_elsewhere(&self, ticket: u64) -> bool {
-        ticket <= self.elsewhere_ticket
     }
 
     /// The writer of the latest own edit.
@@ -450,6 +457,7 @@ impl LocalCopy {
         self.connection
             .iter_mut()
             .chain(&mut self.second)
+            .chain(self.depot.iter_mut().flat_map(|it| &mut it.connection))
             .find(|it| it.link == link && it.own.failure.is_none())
     }
 }

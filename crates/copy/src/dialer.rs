@@ -131,7 +131,28 @@ impl Dialer {
 
     /// Whether the node in use is at another site.
     pub fn is_far(&self) -> bool {
-        self.far.contains(&self.server())
+        self.is_at_another_site(self.server())
+    }
+
+    pub(crate) fn is_at_another_site(&self, node: usize) -> bool {
+        self.far.contains(&node)
+    }
+
+    /// Whether a connection has failed since one last worked.
+    pub(crate) fn is_failing(&self) -> bool {
+        self.attempts > 0
+    }
+
+    pub(crate) fn has_servers(&self) -> bool {
+        !self.servers.is_empty()
+    }
+
+    /// A fresh choice among the same servers. It begins at the copy's own site, with the one in use if that is there.
+    pub(crate) fn without_relays(&self, random: &mut impl Rng) -> Self {
+        let mut dialer = Self { order: vec![self.server()], ..Self::new(1, 0, 0, random) };
+        dialer.set_nodes(&[], &self.servers, &[], random);
+        dialer.set_nodes(&[], &self.servers, &self.far, random);
+        dialer
     }
 
     fn preferred(&self) -> &[usize] {

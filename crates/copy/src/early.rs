@@ -17,6 +17,7 @@ impl LocalCopy {
         if waited_us < self.config.early_wait_us {
             return Ok(());
         }
+        self.check_not_deposited(time_us, CAUSE)?;
         Err(self.state.become_stale(Staleness::Early { time_us }))
     }
 
@@ -24,7 +25,7 @@ impl LocalCopy {
     pub(crate) fn give_up_early(&mut self, now_us: u64, time_us: u64) {
         let due_us = self.server_time(now_us).saturating_add(loft_wire::MAX_AHEAD_US);
         if time_us > due_us.max(self.layout.latest_time() + 1) {
-            self.give_up(now_us, |_, edit, _| edit.time >= time_us);
+            self.give_up(now_us, |copy, edit, _| edit.time >= time_us && !copy.is_deposited(edit.time));
         }
     }
 }

@@ -13,7 +13,7 @@ const NO_ANSWER: &str = "the server has not answered yet";
 pub(crate) struct Holdup {
     /// The last edit that was saved, and since when the next has waited.
     saved_ticket: u64,
-    since_us: Option<u64>,
+    pub(crate) since_us: Option<u64>,
     /// Why a connection last ended since then. What a node has said counts for more than the failure to reach one.
     cause: Option<(bool, String)>,
     /// The causes that have been told since then.
@@ -37,8 +37,8 @@ impl Holdup {
 
 impl LocalCopy {
     pub(crate) fn watch_holdup(&mut self, now_us: u64) {
-        let saved_ticket = self.outbox.saved_ticket();
-        if self.outbox.edits().is_empty()
+        let saved_ticket = self.outbox.reported_ticket();
+        if saved_ticket == self.outbox.last_ticket()
             || !self.is_online()
             || !self.state.is_open()
             || saved_ticket != self.holdup.saved_ticket

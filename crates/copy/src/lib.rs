@@ -28,6 +28,7 @@ mod config;
 mod connection;
 mod copy;
 mod courtesy;
+mod depot;
 mod dialer;
 mod early;
 mod holdup;

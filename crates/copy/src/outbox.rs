@@ -115,6 +115,8 @@ pub(crate) struct Outbox {
     bytes: usize,
     last_ticket: u64,
     sent_ticket: u64,
+    /// The last edit that was reported as saved since it is [deposited](crate::depot).
+    pub(crate) deposited_ticket: u64,
     /// The last edit that the second connection has been sent.
     spare_ticket: u64,
     in_flight_bytes: usize,
@@ -222,6 +224,24 @@ impl Outbox {
         self.last_ticket - self.queue.len() as u64
     }
 
+    /// The last edit that has been reported.
+    pub(crate) fn reported_ticket(&self) -> u64 {
+        self.saved_ticket().max(self.deposited_ticket)
+    }
+
+    pub(crate) fn unreported(&self) -> impl ExactSizeIterator<Item = &Unsaved> {
+        self.after(self.deposited_ticket)
+    }
+
+    pub(crate) fn after(&self, ticket: u64) -> impl ExactSizeIterator<Item = &Unsaved> {
+        self.queue.range(self.index_after(ticket)..)
+    }
+
+    /// The last edit that does not wait for the journal.
+    pub(crate) fn stored_ticket(&self) -> u64 {
+        self.journal.as_ref().map_or(self.last_ticket, |journal| journal.stored_ticket)
+    }
+
     /// The writers of the unsaved edits, oldest first.
     pub(crate) fn writers(&self) -> Vec<Writer> {
         let (mut writers, mut seen): (Vec<Writer>, _) =
@@ -281,10 +301,7 @@ impl Outbox {
 
     /// The edits to send now.
     pub(crate) fn take_sendable(&mut self, now_us: u64, send_unstored: bool) -> Vec<Bytes> {
-        let last_ticket = match &self.journal {
-            Some(journal) if !send_unstored => journal.stored_ticket,
-            _ => self.last_ticket,
-        };
+        let last_ticket = if send_unstored { self.last_ticket } else { self.stored_ticket() };
         let unsent = self.queue.range(self.index_after(self.sent_ticket)..);
         let mut edits = Vec::new();
         for edit in unsent.take_while(|edit| edit.ticket <= last_ticket).take(MAX_LIST_ITEMS) {

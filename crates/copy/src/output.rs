@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Keep, Memo};
 
-/// Names one connection. A copy has up to two at a time, and ignores input from those that it has closed.
+/// Names one connection. A copy has up to three at a time, and ignores input from those that it has closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link(pub u64);
 
@@ -109,6 +109,10 @@ pub enum Event {
         writer: Writer,
         /// Its number among the writer's edits.
         seq: u64,
+        /// Another site has it on disk, and this one may not yet.
+        is_elsewhere: bool,
+        /// It rests on something that only a site out of reach has. Nobody sees it until that is back.
+        is_unseen: bool,
     },
     /// In place of [`Saved`](Self::Saved), for an edit that may have been saved and cannot be sent: a clone has taken its
     /// number, or its writer has gone on elsewhere and the layout does not show it, or it follows or names an edit
@@ -208,7 +212,7 @@ pub enum Event {
         /// Why, for a person.
         cause: String,
     },
-    /// For ten seconds, servers have been serving without edits that this copy has seen. See [`STRANDED`].
+    /// For ten seconds, servers have been serving without edits that this copy has seen, and none takes its deposits. See [`STRANDED`].
     Stranded,
 }
 

@@ -49,6 +49,7 @@ impl LocalCopy {
 
     /// Takes the node's word that it will never save an edit.
     pub(crate) fn hear_forbidden(&mut self, edit: Priority, cause: String) -> Result<(), Failure> {
+        self.check_not_deposited(edit.time(), &cause)?;
         self.events.push_back(Event::NotSaving { cause });
         Err(self.state.become_stale(Staleness::Forbidden(edit)))
     }

@@ -55,6 +55,7 @@ impl LocalCopy {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         let mut messages = std::mem::take(&mut self.messages);
         connection.take_messages(&mut messages);
+        self.hears_elsewhere = connection.is_elsewhere || self.dialer.is_far();
         let mut reload = None;
         let result = messages.drain(..).try_for_each(|message| self.route(now_us, message, &mut reload));
         let result = result.and_then(|()| self.receive_second(now_us, &mut messages));
@@ -105,8 +106,8 @@ impl LocalCopy {
             }
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
             (ToCopy::Elsewhere(is_elsewhere), _) => {
-                (self.connection().is_elsewhere, self.elsewhere_ticket) =
-                    (is_elsewhere, self.outbox.last_ticket())
+                self.connection().is_elsewhere = is_elsewhere;
+                self.hears_elsewhere |= is_elsewhere;
             }
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
@@ -307,6 +308,7 @@ impl LocalCopy {
             return Err(self.state.become_stale(Staleness::OldSnapshot));
         }
         let writers = self.connection().own.writers.clone();
+        reload.iter().try_for_each(|it| self.check_deposits_in(&it.layout, &writers))?;
         reload.iter_mut().for_each(|reload| self.keep_loaded(now_us, reload));
         self.needs = Vector::default();
         match reload {

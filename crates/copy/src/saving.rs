@@ -79,11 +79,11 @@ impl LocalCopy {
             && let Some(edit) = self.outbox.take_finished()
         {
             self.connection.iter_mut().for_each(|connection| connection.progress_us = now_us);
-            let is_unconfirmed =
-                |named| self.unconfirmed.get(&named).is_some_and(|&last| edit.ticket <= last);
-            if edit.fate == Fate::Unconfirmed
-                || !self.unconfirmed.is_empty() && edit.decode().names_any(is_unconfirmed)
-            {
+            if edit.ticket <= self.outbox.deposited_ticket {
+                self.dialer.has_saved(now_us);
+                continue;
+            }
+            if edit.fate == Fate::Unconfirmed || self.names_unconfirmed(&edit) {
                 self.unconfirmed.insert(edit.decode().priority(), self.outbox.last_ticket());
                 edit.decode().definitions().for_each(|id| _ = self.own.forget(id));
                 self.note_handed_back(edit.decode());
@@ -93,8 +93,15 @@ impl LocalCopy {
             }
             self.dialer.has_saved(now_us);
             self.keep_saved(now_us);
-            self.events.push_back(Event::Saved { ticket: edit.ticket, writer: edit.writer, seq: edit.seq });
+            let (Unsaved { ticket, writer, seq, .. }, is_elsewhere) = (edit, self.hears_elsewhere);
+            self.events.push_back(Event::Saved { ticket, writer, seq, is_elsewhere, is_unseen: false });
         }
+    }
+
+    /// Whether an edit names what one makes that has been handed back.
+    pub(crate) fn names_unconfirmed(&self, edit: &Unsaved) -> bool {
+        let is_unconfirmed = |named| self.unconfirmed.get(&named).is_some_and(|&last| edit.ticket <= last);
+        !self.unconfirmed.is_empty() && edit.decode().names_any(is_unconfirmed)
     }
 
     fn reload_to_examine(&mut self, staleness: Staleness) -> Result<(), Failure> {

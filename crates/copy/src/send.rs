@@ -29,6 +29,15 @@ impl LocalCopy {
     }
 
     pub(crate) fn dial(&mut self, now_us: u64, server: usize, is_second: bool) -> Connection {
+        let purpose = match (is_second, self.state.is_open()) {
+            (true, _) => Dialled::Second,
+            (false, true) => Dialled::Returning,
+            (false, false) => Dialled::Opening,
+        };
+        self.dial_for(now_us, server, purpose)
+    }
+
+    pub(crate) fn dial_for(&mut self, now_us: u64, server: usize, purpose: Dialled) -> Connection {
         let mut writers = self.outbox.writers();
         writers.retain(|&writer| writer != self.writer);
         writers.truncate(MAX_HELLO_WRITERS - 1);
@@ -51,11 +60,7 @@ impl LocalCopy {
             permit: None,
             have,
             needs,
-            purpose: match (is_second, self.state.is_open()) {
-                (true, _) => Dialled::Second,
-                (false, true) => Dialled::Returning,
-                (false, false) => Dialled::Opening,
-            },
+            purpose,
         };
         self.links += 1;
         let link = Link(self.links);
@@ -82,12 +87,6 @@ impl LocalCopy {
             }
             return;
         }
-        if self.dialer.is_far()
-            || connection.is_elsewhere
-            || self.second.as_ref().is_some_and(|it| it.is_elsewhere)
-        {
-            self.elsewhere_ticket = self.outbox.last_ticket();
-        }
         let edits = self.outbox.take_sendable(now_us, self.config.send_unstored);
         self.actions.extend(connection.sends_edits(edits, &self.needs));
         self.actions.extend(self.inbox.follow(connection.link).iter().flat_map(|it| connection.sends(it)));
@@ -111,7 +110,8 @@ impl LocalCopy {
 
     pub(crate) fn fail_over(&mut self, now_us: u64, failure: Failure) {
         let was_live = self.connection.as_ref().is_some_and(|connection| connection.phase == Phase::Live);
-        let pause_us = if was_live && failure.permanent { REFUSED_PAUSE_US } else { 0 };
+        let is_refused = was_live && failure.permanent || failure.cause == crate::depot::HIDES_DEPOSIT;
+        let pause_us = if is_refused { REFUSED_PAUSE_US } else { 0 };
         self.note_unserved(now_us, &failure);
         self.dialer.fail(now_us, &mut self.random);
         self.dialer.note_refusal(failure.permanent);

@@ -18,7 +18,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Edit, Priority, Trace, Writer};
+use loft_layout::{Edit, Layout, Priority, Trace, Writer};
 use loft_wire::{Evidence, Last};
 
 use crate::LocalCopy;
@@ -47,6 +47,15 @@ struct Findings {
     may_have_twin: bool,
     has_twin: bool,
     fates: Vec<(u64, Fate)>,
+}
+
+/// What a layout shows of an edit. What it is known to have removed counts as found.
+pub(crate) fn trace_in(layout: &Layout, edit: &Unsaved) -> Trace {
+    let edit = edit.decode();
+    match layout.trace(&edit) {
+        Trace::Gone if layout.has_had(&edit) => Trace::Found,
+        trace => trace,
+    }
 }
 
 impl LocalCopy {
@@ -110,11 +119,7 @@ impl LocalCopy {
     fn findings(&self, writer: Writer, last: Last, is_settled: bool) -> Findings {
         let covered: Vec<&Unsaved> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(newest) = covered.last() else { return Findings::default() };
-        let trace = |edit: Edit| match self.layout.trace(&edit) {
-            Trace::Gone if self.layout.has_had(&edit) => Trace::Found,
-            trace => trace,
-        };
-        let traces: Vec<Trace> = covered.iter().map(|edit| trace(edit.decode())).collect();
+        let traces: Vec<Trace> = covered.iter().map(|edit| trace_in(&self.layout, edit)).collect();
         let has_twin = newest.clashes_with(last)
             || self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
             || traces.contains(&Trace::Displaced);

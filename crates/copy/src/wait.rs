@@ -10,7 +10,7 @@ const SAVE_US_PER_BYTE: u64 = 1;
 const SILENCE_US_PER_MIB: u64 = 10_000;
 
 /// Saving at another site takes a round trip to it, and the node may have to try a second.
-const ELSEWHERE_PATIENCE: u64 = 8;
+pub(crate) const ELSEWHERE_PATIENCE: u64 = 8;
 
 /// How far a connection has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

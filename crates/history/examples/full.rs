@@ -22,7 +22,15 @@ const BUDGET_BYTES: u64 = 1 << 30;
 fn item(seq: u64, edit: &Edit) -> Arc<Item> {
     let edits = vec![Entry { writer: edit.writer.get(), seq: edit.seq, bytes: edit.encode().into() }];
     let (stream, deps) = (StreamId { server: 0, run: 1 }, Vector::default());
-    Arc::new(Item::Batch(Batch { stream, seq, deps, time_us: edit.time, settles: false, edits }))
+    Arc::new(Item::Batch(Batch {
+        stream,
+        seq,
+        deps,
+        time_us: edit.time,
+        settles: false,
+        edits,
+        custody: None,
+    }))
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -46,7 +46,8 @@ impl Past {
         self.layout.apply(edit);
         let (seq, deps) = (self.vector.get(STREAM) + 1, Vector::default());
         let edits = vec![Entry { writer: edit.writer.get(), seq: edit.seq, bytes: edit.encode().into() }];
-        let batch = Batch { stream: STREAM, seq, deps, time_us: edit.time, settles: true, edits };
+        let batch =
+            Batch { stream: STREAM, seq, deps, time_us: edit.time, settles: true, edits, custody: None };
         self.items.push(Arc::new(Item::Batch(batch)));
         self.vector.advance(STREAM, seq);
     }

@@ -98,6 +98,7 @@ impl Host for Server {
         &self,
         writer: Option<Writer>,
         needs: Vector,
+        purpose: loft_wire::Dialled,
     ) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
         Box::pin(async move {
             let node = self.0.clone();
@@ -110,7 +111,7 @@ impl Host for Server {
                 permit: None,
                 have: Some(moment(status)?.visible),
                 needs,
-                purpose: loft_wire::Dialled::Opening,
+                purpose,
             };
             let copy = node.next_copy.fetch_add(1, Ordering::Relaxed);
             let (outbox, drain) = outbox(OUTBOX_BYTES);

@@ -196,6 +196,13 @@ impl Context {
         self.majority_at(site, |server| self.held_by(server).map_or(0, |held| held.at(source)))
     }
 
+    /// Whether a majority of this site holds all of these items.
+    pub fn site_holds_all(&self, items: &Vector) -> bool {
+        let holds =
+            |server| self.held_by(server).is_some_and(|it| self.replica.ledger().expand(it).covers(items));
+        self.majority_at(self.config.site(), |server| holds(server).into()) > 0
+    }
+
     /// Whether an item would outlive the loss of a whole site: the majorities of two sites hold it.
     pub fn is_stable(&self, source: Source, seq: u64) -> bool {
         let has = |server| match source {

@@ -8,6 +8,7 @@ use loft_settlement::Retention;
 use loft_wire::{Position, StreamId, Vector, bounded_count};
 use serde::{Deserialize, Serialize};
 
+use crate::deposits::Custody;
 use crate::register::Change;
 
 /// What an item, an edit and a vector's entry take in memory besides their contents, roughly.
@@ -51,6 +52,9 @@ pub struct Batch {
     pub settles: bool,
     /// Its edits, in causal order. Another batch may hold the same ones.
     pub edits: Vec<Entry>,
+    /// What it does about deposits. It is encoded with the [`Item`].
+    #[serde(skip)]
+    pub custody: Option<Custody>,
 }
 
 /// Tells every trailing copy to take in all that the ruling depends on, and settle it up to a time.
@@ -99,12 +103,41 @@ pub struct Decision {
 }
 
 /// One step of a source.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
     /// A batch of edits.
     Batch(Batch),
     /// A committed ruling.
     Ruling(Decision),
+}
+
+/// An [`Item`] as it is stored and sent. Level 6 has the first two.
+#[derive(Serialize, Deserialize)]
+enum Encoded<B, D, C> {
+    Batch(B),
+    Ruling(D),
+    WithCustody(B, C),
+}
+
+impl Serialize for Item {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Item::Batch(batch @ Batch { custody: Some(custody), .. }) => Encoded::WithCustody(batch, custody),
+            Item::Batch(batch) => Encoded::Batch(batch),
+            Item::Ruling(decision) => Encoded::Ruling(decision),
+        }
+        .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Item {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Encoded::deserialize(deserializer)? {
+            Encoded::Batch(batch) => Item::Batch(batch),
+            Encoded::Ruling(decision) => Item::Ruling(decision),
+            Encoded::WithCustody(batch, custody) => Item::Batch(Batch { custody: Some(custody), ..batch }),
+        })
+    }
 }
 
 impl Item {
@@ -153,7 +186,10 @@ impl Item {
     /// Roughly the memory that it takes.
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
-            Item::Batch(batch) => batch.edits.iter().map(|edit| ENTRY_BYTES + edit.bytes.len()).sum(),
+            Item::Batch(batch) => {
+                let edits = batch.edits.iter().map(|edit| ENTRY_BYTES + edit.bytes.len());
+                edits.chain(batch.custody.iter().map(Custody::size_bytes)).sum()
+            }
             Item::Ruling(decision) => {
                 decision.ruling.len() + decision.changes.iter().map(Change::size_bytes).sum::<usize>()
             }

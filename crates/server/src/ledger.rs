@@ -10,16 +10,17 @@ use loft_layout::Edit;
 use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers, bounded_count};
 use serde::{Deserialize, Serialize};
 
+use crate::deposits::Deposits;
 use crate::forks::{Doubts, Prints, Span};
 use crate::item::{BySource, Decision, Entry, Item};
 use crate::register::Register;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// [`stored`](crate::stored) encodes it.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
     /// The visible items.
     pub vector: Vector,
     /// The time of the newest edit.
-    #[serde(deserialize_with = "bounded_count")]
     pub latest_us: u64,
     /// Each writer's last edit, retired or not.
     pub writers: Writers,
@@ -27,6 +28,7 @@ pub(crate) struct Ledger {
     pub settling: Reach,
     pub rulings: Rulings,
     pub doubts: Doubts,
+    pub deposits: Deposits,
 }
 
 /// Some batches, and a time.
@@ -117,6 +119,7 @@ impl Ledger {
                     self.settling.batches.advance(batch.stream, batch.seq);
                 }
                 let (at, mut is_doubtful) = (Position { stream: batch.stream, seq: batch.seq }, false);
+                batch.custody.iter().for_each(|custody| self.deposits.apply(at, custody));
                 let new = batch.edits.iter().filter(|edit| {
                     let (is_new, is_sign) = self.doubts.examine(&mut self.writers, prints, at, edit);
                     is_doubtful |= is_sign;
@@ -141,6 +144,7 @@ impl Ledger {
     pub fn merge(&mut self, other: &Ledger) {
         let is_rebased = other.rulings.epoch > self.rulings.epoch && self.doubts.was_ever_raised();
         let is_doubtful = self.doubts.merge(&self.vector, &self.writers, other) || is_rebased;
+        self.deposits.merge(&self.vector, &other.deposits, &other.vector);
         self.vector.join(&other.vector);
         self.latest_us = self.latest_us.max(other.latest_us);
         self.writers.merge(&other.writers);

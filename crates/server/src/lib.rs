@@ -34,6 +34,7 @@ mod config;
 mod context;
 mod copies;
 mod crossing;
+mod deposits;
 mod driver;
 mod fetch;
 mod files;
@@ -70,6 +71,7 @@ pub use calendar::Calendar;
 pub use config::Config;
 #[cfg(feature = "planted")]
 pub use config::Planted;
+pub use deposits::{Custody, Deposit};
 pub use driver::{Action, CopyId, Notice, Now};
 pub use files::{Agreement, Cabinet, FileKind, Finding, Lacks, Look, short_sites};
 pub use forecast::{Forecaster, Lack, Portion};

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
+use crate::deposits::{Deposit, Slip};
 use crate::fetch::{Goods, Piece, Purpose, Receipt, Ticket, Want};
 use crate::files::Finding;
 use crate::forks::Auditing;
@@ -78,7 +80,8 @@ impl Message {
                 Message::Bundle(bundle) => bundle.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
                 Message::Change(change) => change.size_bytes(),
-                Message::Entrust(consignment) => consignment.size_bytes(),
+                Message::Entrust(.., edits) => edits.iter().map(Bytes::len).sum(),
+                Message::Deposit { deposit, .. } => deposit.size_bytes(),
                 _ => 0,
             }
     }
@@ -123,8 +126,18 @@ pub(crate) enum Message {
     },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
-    /// Edits to save for a server whose site cannot.
-    Entrust(Box<crate::copies::Consignment>),
+    /// What a server of level 6 sends in place of a deposit. It is ignored, so that server's copies go to another site.
+    Entrust([u64; 3], Vector, Vec<Bytes>),
+    /// A deposit to save for a server whose site cannot. Its account numbers them.
+    Deposit {
+        number: u64,
+        deposit: Arc<Deposit>,
+    },
+    /// That is saved.
+    Deposited {
+        number: u64,
+        slip: Slip,
+    },
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.

@@ -15,9 +15,10 @@ use loft_store::Position;
 use loft_wire::{FeedItem, Tally, Vector};
 
 use crate::Config;
+use crate::deposits::Custody;
 use crate::forks::{Doubts, Prints};
 use crate::holes::{Holes, Stretch};
-use crate::item::{BySource, Entry, Item, Source};
+use crate::item::{Batch, BySource, Entry, Item, Source};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::stored::{Logged, Patch};
@@ -133,10 +134,12 @@ impl Replica {
     /// The edits that have come and are not yet visible, even those that wait for another item.
     pub fn unshown_edits(&self) -> impl Iterator<Item = &Entry> {
         let items = self.pending.iter().chain(self.early.values().flat_map(BTreeMap::values));
-        items.flat_map(|item| match &**item {
-            Item::Batch(batch) => &batch.edits[..],
-            Item::Ruling(_) => &[],
-        })
+        let lists = items.flat_map(|item| match &**item {
+            Item::Batch(Batch { edits, custody: Some(Custody::Deposit(it)), .. }) => [&edits[..], &it.edits],
+            Item::Batch(batch) => [&batch.edits[..], &[]],
+            Item::Ruling(_) => [&[][..]; 2],
+        });
+        lists.flatten()
     }
 
     /// The first item that waits to be saved, and the first that waits for another.

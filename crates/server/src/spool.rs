@@ -106,7 +106,15 @@ impl Spool {
                 (run.after.checked_add(1)?..=run.last).zip(run.into_batches().ok()?)
             {
                 let edits = edits.into_iter().map(entry).collect::<Option<_>>()?;
-                let batch = Batch { stream, seq, deps: Vector::default(), time_us, settles: true, edits };
+                let batch = Batch {
+                    stream,
+                    seq,
+                    deps: Vector::default(),
+                    time_us,
+                    settles: true,
+                    edits,
+                    custody: None,
+                };
                 items.push(Arc::new(Item::Batch(batch)));
             }
         }

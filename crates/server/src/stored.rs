@@ -154,6 +154,61 @@ fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), String>
     }
 }
 
+/// A ledger, in a form that is level 6's unless it has deposits. Those follow its time, which is then out of that level's range.
+mod stored_ledger {
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::deposits::Deposits;
+    use crate::ledger::Ledger;
+
+    const HAS_DEPOSITS: u64 = 1 << 62;
+
+    #[derive(Default)]
+    struct TimeAndDeposits(u64, Deposits);
+
+    impl Serialize for Ledger {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            let Self { vector, latest_us, writers, settling, rulings, doubts, deposits } = self;
+            let rest = (writers, settling, rulings, doubts);
+            match deposits.is_empty() {
+                true => (vector, latest_us, rest).serialize(serializer),
+                false => (vector, (latest_us + HAS_DEPOSITS, deposits), rest).serialize(serializer),
+            }
+        }
+    }
+
+    impl<'de> Deserialize<'de> for Ledger {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            let (vector, TimeAndDeposits(latest_us, deposits), (writers, settling, rulings, doubts)) =
+                Deserialize::deserialize(deserializer)?;
+            Ok(Self { vector, latest_us, writers, settling, rulings, doubts, deposits })
+        }
+    }
+
+    impl<'de> Deserialize<'de> for TimeAndDeposits {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            deserializer.deserialize_tuple(2, Self::default())
+        }
+    }
+
+    impl<'de> Visitor<'de> for TimeAndDeposits {
+        type Value = Self;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a time")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self, A::Error> {
+            match parts.next_element::<u64>()?.map(|it| (it / HAS_DEPOSITS, it % HAS_DEPOSITS)) {
+                Some((0, time_us)) => Ok(Self(time_us, self.1)),
+                Some((1, time_us)) => Ok(Self(time_us, parts.next_element()?.unwrap_or(self.1))),
+                _ => Err(Error::custom("a time is out of range")),
+            }
+        }
+    }
+}
+
 /// A ruling's cut, if any, in a form whose first two cases are format 4's, first three format 5's, and first four format 6's.
 pub(crate) mod stored_cut {
     use loft_record::Terms;

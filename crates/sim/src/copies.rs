@@ -256,7 +256,7 @@ impl World<'_> {
             let has_met_twin = self.has_met_twin(copy);
             self.take_stock(copy, has_met_twin, &events)?;
             // Which of its unsaved edits a clone shows depends on what it has found out.
-            let is_plain = !has_met_twin || loaded && self.desks[copy].copy().unsaved() == 0;
+            let is_plain = !has_met_twin || loaded && self.desks[copy].copy().undelivered() == 0;
             let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
             if self.is_twin(copy) {
                 self.tally.check("a clone showed its own saved edits");
@@ -367,7 +367,7 @@ impl World<'_> {
             desk.holds.edits.difference_with(&desk.own.iter().copied().collect());
         } else {
             if events.iter().any(is_load) {
-                let saved = desk.own.len() + desk.aside.len() - desk.copy().unsaved();
+                let saved = desk.own.len() + desk.aside.len() - desk.copy().undelivered();
                 let tickets = desk.copy.iter().flat_map(LocalCopy::saved_early);
                 let early = Vec::from_iter(tickets.map(|ticket| desk.own[ticket as usize - 1]));
                 for &edit in &early {
@@ -458,6 +458,12 @@ impl World<'_> {
                 if !is_twin && !desk.withdrawn.contains(edit) || matches!(event, CopyEvent::Saved { .. }) {
                     durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
+                if !self.history.saved.contains(edit) && self.history.deposited.contains(edit) {
+                    self.tally.path(match event {
+                        CopyEvent::Saved { is_unseen: true, .. } => "an edit was saved unseen",
+                        _ => "an edit was saved by proxy",
+                    });
+                }
                 let server = match desk.nodes[desk.node] {
                     Callee::Server(server) => server,
                     Callee::Relay(_) => {
@@ -495,7 +501,7 @@ impl World<'_> {
                 );
             }
             CopyEvent::Reloaded => self.tally.path("a copy reloaded from a snapshot"),
-            CopyEvent::Patched if desk.copy().unsaved() > 0 => {
+            CopyEvent::Patched if desk.copy().undelivered() > 0 => {
                 self.tally.path("a copy merged a patch beside unsaved edits")
             }
             CopyEvent::Patched => self.tally.path("a copy merged a patch"),

@@ -4,6 +4,7 @@
 
 use loft_layout::Request;
 use loft_server::{Lane, Status};
+use loft_wire::MAX_AHEAD_US;
 
 use crate::checks::{
     Check, Checked, bounded, claims, clocks, convergence, durability, ensure, files, forks, oracle, verdicts,
@@ -79,7 +80,8 @@ impl World<'_> {
         self.mend_relays()
     }
 
-    /// With every site cut off from the others, a new copy at each must be able to open and to save an edit.
+    /// With every site cut off from the others, a new copy at each must be able to open and to save an edit. Those that
+    /// are running there must save too, whatever they have seen.
     fn check_that_sites_save_alone(&mut self) -> Checked {
         note!(self, Story, "EACH SITE IS ALONE");
         self.network = Network::whole(self.scenario.servers());
@@ -103,11 +105,46 @@ impl World<'_> {
             )?;
             self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
             self.tally.check("a site saved an edit while cut off");
+            self.check_that_running_copies_save(site)?;
             if is_added {
                 self.tally.check("an added site saved an edit while cut off");
             }
         }
         self.wait_until(Check::Bounded, Self::why_over_budget)
+    }
+
+    /// A clone may have to wait for a `sync`, and so do edits from a folder that were set aside. Nobody saves
+    /// an edit from the future.
+    fn check_that_running_copies_save(&mut self, site: usize) -> Checked {
+        for copy in self.running_copies() {
+            let is_twin = self.is_twin(copy) || self.has_outdated_folder(copy);
+            let desk = &mut self.desks[copy];
+            if desk.site == site && !is_twin && desk.copy().is_ready() && desk.copy().edits_aside() == 0 {
+                self.set_online(copy, true)?;
+                self.edit_at_random(copy)?;
+                let made_us = self.desks[copy].copy().layout().latest_time();
+                if self
+                    .present()
+                    .into_iter()
+                    .filter_map(|it| self.status(it))
+                    .any(|it| made_us > it.time_us + MAX_AHEAD_US)
+                {
+                    continue;
+                }
+                self.wait_until(Check::Liveness, |world| world.why_copy_unsaved(copy))?;
+                self.tally.check("a running copy saved while its site was cut off");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the writer of an edit from its folder has gone on in another copy.
+    fn has_outdated_folder(&self, copy: usize) -> bool {
+        let (desk, edits) = (&self.desks[copy], &self.history.edits);
+        desk.restored.ones().any(|own| {
+            (own..edits.len())
+                .any(|it| edits[it].edit.writer == edits[own].edit.writer && !desk.own.contains(&it))
+        })
     }
 
     pub fn edit_and_sync_everywhere(&mut self) -> Checked {

@@ -71,7 +71,9 @@ pub struct History {
     pub rulings: Vec<Ruled>,
     /// The edits that some server has shown or acknowledged.
     pub saved: Edits,
-    /// For each of those, the earliest time of a batch that has it. A cut takes batches in by that.
+    /// Those that some server has had in a visible deposit.
+    pub deposited: Edits,
+    /// For each saved edit, the earliest time of a batch that has it. A cut takes batches in by that.
     pub batched_us: BTreeMap<usize, u64>,
     /// The edits that a copy has said are in its folder.
     pub stored: Edits,
@@ -249,6 +251,11 @@ impl History {
             }
         }
         Contents { edits, rulings: vector.rulings }
+    }
+
+    /// The edits that are saved, seen or unseen.
+    pub fn durable(&self) -> Edits {
+        &self.saved | &self.deposited
     }
 
     /// All that has been saved or committed.

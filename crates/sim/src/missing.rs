@@ -83,18 +83,18 @@ impl World<'_> {
     }
 
     /// These saved edits, but for those of which no disk at their site counts any more, or soon will not.
-    pub fn unless_stranded(&self, mut edits: Edits) -> Edits {
+    pub fn unless_vanished(&self, mut edits: Edits) -> Edits {
         let (vanished, roster) = (&self.scenario.vanishing.servers, self.administrator.roster());
         if let Some(&server) = vanished.iter().find(|&&server| !roster.is_retired(server)) {
             let site = self.scenario.servers_at(self.scenario.site_of(server));
-            let mut stranded = self.history.saved_through(vanished);
+            let mut out_of_reach = self.history.saved_through(vanished);
             let survivors = site.into_iter().filter(|it| *it < roster.founders && !vanished.contains(it));
             for status in
                 survivors.filter_map(|it| self.status(it)).filter(|_| self.scenario.vanishing.is_in_force)
             {
-                stranded.difference_with(&self.history.contents(&status.held).edits);
+                out_of_reach.difference_with(&self.history.contents(&status.held).edits);
             }
-            edits.difference_with(&stranded);
+            edits.difference_with(&out_of_reach);
         }
         edits
     }
@@ -120,7 +120,7 @@ impl World<'_> {
             self.sync(copy)?;
         }
         self.run_for(3 * SECOND)?;
-        if self.unless_stranded(self.history.saved.clone()) != self.history.saved {
+        if self.unless_vanished(self.history.saved.clone()) != self.history.saved {
             self.tally.path("a missing server brought back saved edits");
         }
         note!(self, Story, "THE VANISHED RETURN");

@@ -60,6 +60,9 @@ impl World<'_> {
                     let expected = self.machines[server].disk.has_failed();
                     ensure!(expected, Check::Recovery, "s{server} cannot replay a sound disk: {cause}");
                 }
+                Notice::DepositsDropped(count) => {
+                    ensure!(*count == 0, Check::Durability, "s{server} dropped {count} deposited edits")
+                }
                 Notice::Failed(cause) => {
                     let expected = self.machines[server].disk.has_failed();
                     ensure!(expected, Check::Liveness, "s{server} gave up on a sound disk: {cause}");
@@ -111,6 +114,12 @@ impl World<'_> {
         self.machines[server].disk.with_files(|files| files.record(item));
         match item {
             Item::Batch(batch) => {
+                if let Some(loft_server::Custody::Deposit(deposit)) = &batch.custody {
+                    for entry in &deposit.edits {
+                        let edit = self.history.index_of(&entry.bytes)?;
+                        self.history.deposited.grow_and_insert(edit);
+                    }
+                }
                 if let Some(edits) = self.history.saw_batch(server, batch, &mut self.tally)? {
                     note!(
                         self,
@@ -166,6 +175,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditEarly(_) => "held an edit from the future",
+        Notice::DepositsDropped(_) => "dropped deposited edits",
         Notice::Overdue(_) => "reported overdue edits",
         Notice::Hurried(_) => "cut at once for a sync",
         Notice::VerdictsWait => "held verdicts back while in doubt",

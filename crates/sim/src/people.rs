@@ -107,7 +107,7 @@ impl World<'_> {
     }
 
     pub fn sync(&mut self, copy: usize) -> Checked {
-        let wanted = self.history.saved.clone();
+        let wanted = self.history.durable();
         let desk = &mut self.desks[copy];
         let id = desk.copy().sync();
         desk.syncs.push((id, wanted, desk.own.len()));

@@ -112,6 +112,11 @@ fn identity(server: usize) -> Identity {
     Identity { cluster: "sim".into(), layout: "main".into(), server: format!("s{server}") }
 }
 
+/// What a node's driver first tells a copy.
+pub fn level_frame() -> Bytes {
+    loft_wire::encode(&loft_wire::ToCopy::Level(loft_wire::Level::NEWEST)).remove(0)
+}
+
 impl World<'_> {
     pub fn create_server(&mut self, server: usize) -> Checked {
         let store = Store::create(Arc::new(self.machines[server].disk.clone()), &identity(server));
@@ -131,7 +136,7 @@ impl World<'_> {
     fn start_server(&mut self, server: usize, store: Result<Store, loft_store::Error>) -> Checked {
         note!(self, Story, "s{server} starts");
         let roster = self.roster_for(server);
-        let owes = self.unless_stranded(
+        let owes = self.unless_vanished(
             self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
         );
         let config = Config { me: server, roster, seed: self.dice.bits(), ..self.scenario.server.clone() };
@@ -299,6 +304,9 @@ impl World<'_> {
             Some(frame) if accepted_by.is_none() => {
                 self.connections[id].accepted_by = Some(run);
                 let hello = self.hello_on(id, &frame);
+                if let Caller::Copy(_) = caller {
+                    self.transmit(id, Direction::ToCopy, Some(level_frame()));
+                }
                 note!(self, Messages, "s{server} < {caller} {hello:?}");
                 let server = &mut self.process(server).server;
                 match caller {

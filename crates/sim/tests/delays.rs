@@ -54,7 +54,9 @@ fn a_lone_edit_needs_no_other_traffic_to_get_round_a_server_that_stands_still() 
 fn copies_save_at_another_site_while_theirs_cannot_and_then_come_back() {
     for (sites, relays) in [(3, 0), (3, 2), (6, 0), (3, 4)] {
         let delays = measure(Setting { sites, relays, ..DIRECT }, Trouble::SiteDown);
-        assert!(delays.within_us(1_000) < 200 * MS, "with {relays} relays: {}", delays.within_us(1_000));
+        assert!(delays.saving_us < 700 * MS, "with {relays} relays: {}", delays.saving_us);
+        // The survivor may show its copies nothing, so they see no edit until they are at another site.
+        assert!(delays.within_us(1_000) < 1_600 * MS, "with {relays} relays: {}", delays.within_us(1_000));
         assert_eq!(delays.away, 0);
     }
 }

@@ -30,6 +30,8 @@ const PATHS: &[&str] = &[
     "a folder with unsaved edits was cloned",
     "a peer showed a disk to be old",
     "an edit was saved again after a retry",
+    "an edit was saved by proxy",
+    "an edit was saved unseen",
     "copied a release from a peer",
     "copied history from a peer",
     "copied past edits from a peer",

@@ -25,6 +25,8 @@ impl Level {
     pub const BRANCH_MARKS: Self = Self(7);
     /// The first at which no node defines a slope that may change its length unasked.
     pub const STEADY_SLOPES: Self = Self(7);
+    /// The first at which servers take [deposits](crate::Dialled::Depositing).
+    pub const DEPOSITS: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

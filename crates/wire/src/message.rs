@@ -54,6 +54,9 @@ pub enum Dialled {
     Second,
     /// For its first, while it shows a layout. It is given none that may lack what its writers and makers have saved.
     Returning,
+    /// To have edits saved by a server that cannot serve it. It is sent [`ToCopy::Deposited`] in place of the welcome, and no
+    /// feed. It sends only `After` and `Edits`.
+    Depositing,
 }
 
 impl Hello {
@@ -242,7 +245,18 @@ pub enum ToCopy {
         cause: String,
     },
     /// Whether the edits that it shows or acknowledges from now on may be saved at another site, and not yet at this.
+    /// Only a server of level 6 shows such edits.
     Elsewhere(bool),
+    /// The answer to a [depositing](Dialled::Depositing) hello, and then to its edits.
+    Deposited {
+        /// The last saved edit of some of the hello's writers, visible or not.
+        #[serde(deserialize_with = "bounded_list")]
+        lasts: Vec<(u64, Last)>,
+        /// A node that shows this (compact) has them, or their deposit.
+        within: Vector,
+        /// Whether another site than the server's has saved them.
+        by_proxy: bool,
+    },
 }
 
 /// One step of the feed.

@@ -121,7 +121,12 @@ impl Host for Scripted {
         Box::pin(async { Ok(true) })
     }
 
-    fn connect(&self, writer: Option<Writer>, _: Vector) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
+    fn connect(
+        &self,
+        writer: Option<Writer>,
+        _: Vector,
+        _: loft_wire::Dialled,
+    ) -> BoxFuture<'_, Result<Box<dyn Link>, Problem>> {
         self.script().writer = writer;
         Box::pin(async { Ok(Box::new(self.clone()) as Box<dyn Link>) })
     }

@@ -45,8 +45,8 @@ impl Errands<'_> {
                 let timeout = Some(Duration::from_micros(rng.random_range(100..10_000)));
                 _ = stage.http.try_at(&stage.http.any_node(rng)?, &Call { timeout, ..self.saving(&draft) });
             }
-            let name = self.save(&draft, rng)?;
-            self.record(Event::Got { run, line: json!({"event": "saved", "id": id}) });
+            let (name, is_unseen) = self.save(&draft, rng)?;
+            self.record(Event::Got { run, line: json!({"event": "saved", "id": id, "unseen": is_unseen}) });
             after = format!("after={name}&timeout_ms={TIMEOUT_MS}");
             let earlier = {
                 let mut drafts = self.drafts.lock().unwrap();
@@ -72,7 +72,7 @@ impl Errands<'_> {
     }
 
     fn resend(&self, (draft, name): &(Value, String), rng: &mut ChaCha8Rng) -> Result<()> {
-        let again = self.save(draft, rng)?;
+        let (again, _) = self.save(draft, rng)?;
         if again != *name {
             self.record(Event::Unexpected {
                 message: format!("one draft was saved as {name} and as {again}"),
@@ -81,10 +81,12 @@ impl Errands<'_> {
         Ok(())
     }
 
-    /// Returns the edit's name.
-    fn save(&self, draft: &Value, rng: &mut ChaCha8Rng) -> Result<String> {
+    /// Returns the edit's name, and whether it is only deposited.
+    fn save(&self, draft: &Value, rng: &mut ChaCha8Rng) -> Result<(String, bool)> {
         let answer = self.anywhere(&self.saving(draft), rng)?;
-        Ok(answer.json()["edit"].as_str().with_context(|| format!("{answer}, which names no edit"))?.into())
+        let body = answer.json();
+        let name = body["edit"].as_str().with_context(|| format!("{answer}, which names no edit"))?;
+        Ok((name.into(), body["event"] == "deposited"))
     }
 
     fn saving(&self, draft: &Value) -> Call<'_> {

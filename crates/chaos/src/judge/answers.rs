@@ -17,7 +17,7 @@ impl Judge {
         let id = line["id"].as_u64();
         match line["event"].as_str() {
             None => self.report.flag(Rule::WrongAnswer, format!("run {run} printed {line}")),
-            Some("saved") => self.saved(run, id, line["elsewhere"] == true),
+            Some("saved") => self.saved(run, id, line),
             // The errand that freezes waits for its own.
             Some("verdict")
                 if ["freeze", "thaw", "mend"].iter().any(|it| line[it].is_string())
@@ -99,7 +99,7 @@ impl Judge {
         }
     }
 
-    fn saved(&mut self, run: Run, id: Option<u64>, is_elsewhere: bool) {
+    fn saved(&mut self, run: Run, id: Option<u64>, line: &Value) {
         // A client also announces the edits that it took over from its folder, which this run never asked for.
         let Some((number, faults)) = id.and_then(|id| self.reader(run).unsaved.remove(&id)) else { return };
         self.report.count("acknowledgements");
@@ -107,8 +107,10 @@ impl Judge {
         let author = self.ledger.author(run);
         author.acknowledged = author.acknowledged.max(number);
         let Some(made) = author.edits.get_mut(number - 1) else { return };
-        let is_anywhere = is_elsewhere || author.site == ANY_SITE;
+        let is_anywhere = line["elsewhere"] == true || author.site == ANY_SITE;
         made.savers = if is_anywhere { self.sites.clone() } else { [author.site.clone()].into() };
+        // No server owes such an edit until a `sync` has ended.
+        made.savers.retain(|_| line["unseen"] != true);
         for kind in faults {
             let slowest_ms = &mut self.report.faults.entry(kind).or_default().slowest_save_ms;
             *slowest_ms = self.now_ms.saturating_sub(made.sent_ms).max(*slowest_ms);

@@ -419,6 +419,7 @@ fn describe(event: Event) -> Option<String> {
         Event::Ready => "ready".into(),
         Event::OpensApart { .. } => "opens apart".into(),
         Event::Stored { ticket } => format!("stored #{ticket}"),
+        Event::Saved { ticket, is_elsewhere: true, .. } => format!("saved #{ticket} elsewhere"),
         Event::Saved { ticket, .. } => format!("saved #{ticket}"),
         Event::Verdict { verdict, own } => {
             let outcome = verdict.rejection.map_or("accepted", |rejection| rejection.reason.as_str());

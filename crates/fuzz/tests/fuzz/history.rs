@@ -25,7 +25,15 @@ fn items() -> (Vec<Arc<Item>>, Vector) {
             let (seq, deps) = (vector.get(STREAM) + 1, Vector::default());
             vector.advance(STREAM, seq);
             let edits = vec![Entry { writer: edit.writer.get(), seq: edit.seq, bytes: edit.encode().into() }];
-            Item::Batch(Batch { stream: STREAM, seq, deps, time_us: edit.time, settles: true, edits })
+            Item::Batch(Batch {
+                stream: STREAM,
+                seq,
+                deps,
+                time_us: edit.time,
+                settles: true,
+                edits,
+                custody: None,
+            })
         }
         Step::Ruling(ruling) => {
             vector.rulings += 1;

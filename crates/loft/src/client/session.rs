@@ -322,11 +322,11 @@ impl Session {
                 });
             }
             Event::Saved { ticket, .. } if self.unasked.remove(&ticket) => {}
-            Event::Saved { ticket, .. } => {
+            Event::Saved { ticket, is_elsewhere, is_unseen, .. } => {
                 let restored = (!self.ids.contains_key(&ticket)).then_some(true);
                 let saved = event::plain("saved", id(ticket)).optional("restored", restored);
-                let elsewhere = self.client.went_elsewhere(ticket).then_some(true);
-                self.answers.print(saved.optional("elsewhere", elsewhere))?;
+                let saved = saved.optional("elsewhere", is_elsewhere.then_some(true));
+                self.answers.print(saved.optional("unseen", is_unseen.then_some(true)))?;
                 self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
             }
             Event::Unconfirmed { ticket, edit } => {

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Cluster, Copy, assert_converged, eventually, signal};
+use crate::harness::{Api, Cluster, Copy, assert_converged, eventually, signal};
 
 fn copies_at(cluster: &Cluster, nodes: [&str; 3]) -> u64 {
     nodes.into_iter().map(|node| cluster.status_of(node)["server"]["copies"].as_u64().unwrap()).sum()
@@ -72,4 +72,50 @@ fn a_client_says_why_no_site_saves() {
     });
     cluster.restart("a-1");
     copy.wait_until_saved(&unsaved);
+}
+
+#[test]
+fn a_client_and_a_draft_that_saw_what_only_a_dead_site_has_are_saved_unseen() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    let (mut copy, [a, b]) = (cluster.copy("a"), ["a-1", "b-1"].map(|it| Api::at(&cluster, it)));
+    eventually("both know the level", || {
+        ["a-1", "b-1"].iter().all(|it| cluster.status_of(it)["level"].is_u64())
+    });
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the cut holds", || cluster.status_of("b-1")["server"]["reachable"] == json!([]));
+    a.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    let digest = a.get("digest")["digest"].take();
+    eventually("the copy has seen it", || copy.ask(json!({"op": "digest"}), "digest")["digest"] == digest);
+    let draft = a.post("drafts", &json!({"op": "set", "values": {"A.y": 3}}));
+    cluster.kill("a-1");
+
+    let edit = copy.edit(json!({"op": "set", "values": {"A.x": 2}}));
+    eventually("the edit is saved", || {
+        copy.get("A.x");
+        copy.has_heard(|it| *it == json!({"event": "saved", "id": edit, "elsewhere": true, "unseen": true}))
+    });
+    eventually("the draft is", || {
+        b.text("edits?timeout_ms=100", Some(draft.to_string())).1.contains("deposited")
+    });
+    drop(copy);
+    cluster.kill("b-1");
+    cluster.cut(&[]);
+    ["a-1", "b-1"].into_iter().for_each(|it| cluster.restart(it));
+    let mut reader = cluster.copy("a");
+    assert_eq!([reader.sync().get("A.x"), reader.get("A.y")], [2, 3]);
+}
+
+#[test]
+fn a_server_that_is_catching_up_calls_no_comment_forbidden() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    let api = Api::at(&cluster, "a-1");
+    api.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    let comment = json!({"op": "start", "on": {"shape": "A"}, "text": "Too low"});
+    let draft = api.post("comments", &comment);
+    ["a-1", "a-2", "a-3"].into_iter().for_each(|it| cluster.kill(it));
+    cluster.restart("a-1");
+    eventually("it listens", || std::net::TcpStream::connect(&api.address).is_ok());
+    for (route, body) in [("edits", draft), ("comments", comment)] {
+        assert_eq!(api.text(route, Some(body.to_string())).0, 503, "{route}");
+    }
 }

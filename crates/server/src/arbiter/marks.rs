@@ -41,6 +41,8 @@ pub(crate) struct Marks {
     sites: BTreeMap<usize, Site>,
     /// The same limit by the peers' marks, since a server that has just caught up cannot tell from its own past.
     least_bound_us: u64,
+    /// The earliest deposited edit that is about to be released. A cut that passed it would make it overdue.
+    deposited_us: Option<u64>,
 }
 
 impl Marks {
@@ -55,7 +57,7 @@ impl Marks {
     /// The time that a cut of all that is visible may go up to. `None` while a site must be waited for.
     pub fn bound_us(&self) -> Option<u64> {
         let marks_us = self.sites.values().map(|site| (!site.is_behind).then_some(site.mark_us));
-        marks_us.min()?.filter(|&bound_us| bound_us >= self.least_bound_us)
+        marks_us.min()?.filter(|it| (self.least_bound_us..self.deposited_us.unwrap_or(u64::MAX)).contains(it))
     }
 
     /// The sites that cuts wait for.
@@ -65,6 +67,7 @@ impl Marks {
 
     pub fn tick(&mut self, cx: &Context) {
         let oldest_us = self.remember(cx);
+        self.deposited_us = cx.replica.ledger().deposits.earliest_ready_us(cx.replica.visible());
         self.tallies.resize(cx.peers.len(), Default::default());
         self.sites.retain(|site, _| cx.members.serving_sites.contains(site));
         cx.members.serving_sites.iter().for_each(|&site| _ = self.sites.entry(site).or_default());

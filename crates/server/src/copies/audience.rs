@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use loft_wire::{
-    ErrorKind, FeedItem, Growth, Hello, InboxRequest, LACKS_EDITS, MAX_HELLO_WRITERS, Page, Position,
-    Suspects, ToCopy, ToRelay, ToServer, Vector, WINDOW_BYTES, Whose,
+    Dialled, ErrorKind, FeedItem, Growth, Hello, InboxRequest, LACKS_EDITS, Last, MAX_HELLO_WRITERS, Page,
+    Position, Suspects, ToCopy, ToRelay, ToServer, Vector, WINDOW_BYTES, Whose,
 };
 
 use super::feed::{Feed, feed_item_bytes};
@@ -27,6 +27,8 @@ const ONLY_ONCE: &str = "the first connection must bring what this one lacks";
 /// How long, and how much, may wait for what a copy has from another node. As much may wait behind an early edit.
 const MAX_AWAIT_US: u64 = 2_000_000;
 const MAX_AWAITING_BYTES: usize = 16 * WINDOW_BYTES;
+/// No copy lists nearly so many streams.
+const MAX_STREAMS: usize = 4096;
 
 struct Snapshot {
     vector: Vector,
@@ -69,7 +71,7 @@ impl Audience {
 
     /// How many copies and relays have their first connection here.
     pub fn count(&self) -> usize {
-        self.sessions.values().filter(|it| !it.is_second).count()
+        self.sessions.values().filter(|it| !it.is_second && !it.is_depositor()).count()
     }
 
     /// Whether a connection is one of those.
@@ -124,7 +126,27 @@ impl Audience {
 
     /// Takes the first message of a copy.
     pub fn hello(&mut self, host: &mut impl Host, copy: CopyId, hello: Hello) {
+        if hello.purpose == Dialled::Depositing {
+            return host.refuse(copy, ErrorKind::Unavailable, "only a server takes deposits".into());
+        }
         self.admit(host, copy, Session::new(host, copy, hello, false));
+    }
+
+    /// The same for a depositor, whose writers have saved these edits.
+    pub(super) fn depositor_hello(
+        &mut self,
+        host: &mut impl Host,
+        copy: CopyId,
+        hello: Hello,
+        lasts: &[(u64, Last)],
+    ) {
+        let mut session = Session::new(host, copy, hello, false);
+        session.become_depositor(lasts);
+        self.admit(host, copy, session);
+    }
+
+    pub(super) fn is_depositor(&self, copy: CopyId) -> bool {
+        self.sessions.get(&copy).is_some_and(Session::is_depositor)
     }
 
     pub(super) fn relay_hello(&mut self, host: &mut impl Host, relay: CopyId, hello: Hello) {
@@ -133,7 +155,8 @@ impl Audience {
 
     fn admit(&mut self, host: &mut impl Host, copy: CopyId, session: Session) {
         let max_copies = host.limits().max_copies;
-        let alike = self.sessions.values().filter(|it| it.is_second == session.is_second);
+        let kind = |it: &Session| (it.is_second, it.is_depositor());
+        let alike = self.sessions.values().filter(|it| kind(it) == kind(&session));
         if alike.count() >= max_copies && !session.is_relay {
             let message = format!("the server has its limit of {max_copies} copies");
             return host.refuse(copy, ErrorKind::Unavailable, message);
@@ -154,7 +177,16 @@ impl Audience {
 
     /// Sends every copy away to another node.
     pub fn close_all(&mut self, host: &mut impl Host, problem: &str) {
-        for copy in std::mem::take(&mut self.sessions).into_keys() {
+        self.close_each(host, problem, |_| true);
+    }
+
+    pub(super) fn close_each(
+        &mut self,
+        host: &mut impl Host,
+        problem: &str,
+        pick: impl Fn(&Session) -> bool,
+    ) {
+        for (copy, _) in self.sessions.extract_if(.., |_, session| pick(session)) {
             host.refuse(copy, ErrorKind::Unavailable, problem.into());
         }
     }
@@ -167,13 +199,24 @@ impl Audience {
             return self.close(host, copy, ErrorKind::Protocol, "a message came before the welcome".into());
         }
         let room_bytes = if session.awaited.is_some() { MAX_AWAITING_BYTES } else { limits.backlog_bytes };
-        if host.is_behind() || session.held_up_bytes > room_bytes {
+        if host.is_behind() && !session.is_depositor() || session.held_up_bytes > room_bytes {
             let problem = "the server is behind with saving edits";
             return self.close(host, copy, ErrorKind::Unavailable, problem.into());
         }
         if session.early_bytes() > MAX_AWAITING_BYTES && matches!(message, ToServer::Edits(_)) {
             let problem = "too many edits wait behind one that is ahead of the cluster's time";
             return self.close(host, copy, ErrorKind::Unavailable, problem.into());
+        }
+        match (&mut session.stage, &message) {
+            (Stage::Depositing(after), ToServer::After(vector))
+                if after.iter().len() + vector.iter().len() <= MAX_STREAMS =>
+            {
+                return after.join(vector);
+            }
+            (Stage::Depositing(_), other) if !matches!(other, ToServer::Edits(_)) => {
+                return self.close(host, copy, ErrorKind::Protocol, "a depositor may not send that".into());
+            }
+            _ => {}
         }
         match (&mut session.held_up, message) {
             (_, ToServer::Become { second }) => {

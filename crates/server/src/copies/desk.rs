@@ -10,6 +10,7 @@ use super::host::{Host, Limits, News};
 use super::intake::{Intake, Vetted};
 use super::readings::Readings;
 use super::sync::Syncs;
+use super::teller::Teller;
 use crate::context::Context;
 use crate::forks::Forks;
 use crate::item::Item;
@@ -23,6 +24,9 @@ const SEARCHED_BATCHES: usize = 512;
 #[derive(Default)]
 pub(super) struct Duties {
     pub intake: Intake,
+    pub teller: Teller,
+    /// What it has shown while it had no copies (compact), until a majority of its site holds that.
+    pub shown_ahead: Option<Vector>,
     pub digests: Digests,
     pub syncs: BTreeMap<CopyId, Syncs>,
     pub readings: Readings,
@@ -84,9 +88,15 @@ impl Host for Desk<'_> {
     }
 
     fn is_behind(&self) -> bool {
-        let entrusted_bytes = self.duties.intake.entrusted.as_ref().map_or(0, |it| it.size_bytes());
-        self.cx.is_backlogged()
-            || self.cx.replica.pending_bytes() + entrusted_bytes > self.cx.config.backlog_bytes
+        self.cx.is_backlogged() || self.cx.replica.pending_bytes() > self.cx.config.backlog_bytes
+    }
+
+    fn may_welcome(&self) -> bool {
+        self.duties.shown_ahead.is_none()
+    }
+
+    fn deposit(&mut self, copy: CopyId, after: &Vector, edit: Entry) {
+        self.duties.teller.add(copy, after, edit);
     }
 
     fn spare_us(&self) -> u64 {
@@ -96,8 +106,7 @@ impl Host for Desk<'_> {
     fn is_saving(&self, edit: &Entry) -> bool {
         let is_it = |other: &Entry| (other.writer, other.seq) == (edit.writer, edit.seq);
         let mut newest = self.cx.replica.pending().iter().rev().take(SEARCHED_BATCHES);
-        self.duties.intake.entrusted.is_none()
-            && newest.any(|item| matches!(&**item, Item::Batch(batch) if batch.edits.iter().any(is_it)))
+        newest.any(|item| matches!(&**item, Item::Batch(batch) if batch.edits.iter().any(is_it)))
     }
 
     fn send(&mut self, copy: CopyId, frame: Bytes) {

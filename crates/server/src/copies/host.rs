@@ -77,6 +77,14 @@ pub trait Host {
         false
     }
 
+    /// Whether all that is visible may be shown to a new copy.
+    fn may_welcome(&self) -> bool {
+        true
+    }
+
+    /// Has an edit saved that rests on `after`, which need not be visible. Only a server admits such connections.
+    fn deposit(&mut self, _copy: CopyId, _after: &Vector, _edit: Entry) {}
+
     /// Encodes and sends one message.
     fn tell(&mut self, copy: CopyId, message: &ToCopy) {
         loft_wire::encode(message).into_iter().for_each(|frame| self.send(copy, frame));

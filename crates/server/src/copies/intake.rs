@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Edit, Op, Writer};
-use loft_wire::Vector;
+use loft_wire::{Position, Vector};
 
 use super::pace::Pace;
-use super::proxy::Entrusted;
 use crate::config::planted;
 use crate::context::Context;
+use crate::deposits::Custody;
 use crate::item::{Batch, BySource, ENTRY_BYTES, Entry, Item, Source};
 use crate::message::Message;
 
@@ -68,8 +68,6 @@ pub(super) struct Intake {
     /// When the next batch may be closed.
     next_us: u64,
     pub pace: Pace,
-    /// While there is this, it takes the edits in place of the stream.
-    pub entrusted: Option<Entrusted>,
 }
 
 impl Intake {
@@ -84,7 +82,7 @@ impl Intake {
     }
 
     pub fn has_unbatched_by(&self, writer: u64) -> bool {
-        self.open.iter().chain(self.entrusted.iter().flat_map(Entrusted::edits)).any(|it| it.writer == writer)
+        self.open.iter().any(|it| it.writer == writer)
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
@@ -108,34 +106,33 @@ impl Intake {
         }
     }
 
+    pub fn close(&mut self, cx: &mut Context) {
+        if !self.open.is_empty() {
+            self.append(cx, None);
+        }
+    }
+
     /// Appends the open batch and sends it to the site. It need not be on this disk first: no other batch
     /// can ever have its place in the stream.
-    pub fn close(&mut self, cx: &mut Context) {
-        if self.open.is_empty() {
-            return;
-        }
-        if let Some(entrusted) = &mut self.entrusted {
-            self.open.drain(..).for_each(|entry| entrusted.add(entry));
-            entrusted.send(cx);
-            (self.open_bytes, self.settles) = (0, false);
-            self.next_us = cx.now_us() + cx.config.tick_us / 2;
-            return;
-        }
+    pub fn append(&mut self, cx: &mut Context, custody: Option<Custody>) -> Position {
+        let seq = cx.replica.accepted().get(cx.stream) + 1;
         let (stream, ledger) = (cx.stream, cx.replica.ledger());
         let new =
             ledger.vector.only(|source, seq| source != Source::Stream(stream) && seq > self.deps.at(source));
         self.deps.join(&new);
         let item = Arc::new(Item::Batch(Batch {
             stream,
-            seq: cx.replica.accepted().get(stream) + 1,
+            seq,
             deps: if planted!(cx.config, SkipDependency) { Vector::default() } else { ledger.compact(&new) },
             time_us: self.latest_us(cx),
             settles: std::mem::take(&mut self.settles),
             edits: self.open.drain(..).collect(),
+            custody,
         }));
         self.open_bytes = 0;
         self.next_us = cx.now_us() + self.interval_us(cx);
         cx.replica.offer(&cx.config, [item.clone()]);
         cx.send_each(|config, peer| config.is_near(peer), &Message::Push(vec![item]));
+        Position { stream, seq }
     }
 }

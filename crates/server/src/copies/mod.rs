@@ -13,18 +13,22 @@ mod intake;
 mod pace;
 mod proxy;
 mod readings;
+mod release;
 mod rhythm;
 mod session;
 mod spread;
 mod sync;
+mod teller;
 mod unmended;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_roster::Stage;
 use loft_wire::{
-    ErrorKind, FeedItem, FromRelay, Growth, Hello, Page, Position, Reading, ToCopy, ToRelay, ToServer, Vector,
+    Dialled, ErrorKind, FeedItem, FromRelay, Growth, Hello, Page, Position, Reading, ToCopy, ToRelay,
+    ToServer, Vector,
 };
 
 pub use self::audience::Audience;
@@ -32,11 +36,12 @@ use self::desk::Duties;
 pub(crate) use self::feed::{Feed, feed_item_bytes};
 pub use self::host::{Host, Limits, News};
 pub use self::intake::{Vetted, vet};
-pub(crate) use self::proxy::Consignment;
-use self::proxy::{Charges, Entrusted, Lookout};
+use self::proxy::Lookout;
+use self::release::Releaser;
 pub use self::spread::Spread;
 use crate::CopyId;
 use crate::context::Context;
+use crate::deposits::{Custody, Deposit, Slip};
 use crate::item::Item;
 use crate::replica::Merged;
 use crate::settlement::Settlement;
@@ -68,9 +73,7 @@ pub(crate) struct Copies {
     /// When it last asked for a cut.
     asked_cut_us: u64,
     lookout: Lookout,
-    charges: Charges,
-    /// What was visible when it last saved by proxy, until the site holds that.
-    shown_ahead: Option<Vector>,
+    releaser: Releaser,
 }
 
 impl Copies {
@@ -119,7 +122,7 @@ impl Copies {
     }
 
     pub fn has_unbatched_by(&self, writer: u64) -> bool {
-        self.duties.intake.has_unbatched_by(writer) || self.charges.has_edit_by(writer)
+        self.duties.intake.has_unbatched_by(writer) || self.duties.teller.has_edit_by(writer)
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
@@ -127,11 +130,39 @@ impl Copies {
     }
 
     pub fn hello(&mut self, cx: &mut Context, copy: CopyId, hello: Hello) {
+        if hello.purpose == Dialled::Depositing {
+            return self.depositor_hello(cx, copy, hello);
+        }
         // A relay that fetches a snapshot names no writer.
         if !hello.writers.is_empty() && self.direct_room(cx) <= 0 {
             return self.refuse(cx, copy, USE_A_RELAY.into());
         }
         self.audience.hello(&mut self.duties.desk(cx), copy, hello);
+    }
+
+    fn depositor_hello(&mut self, cx: &mut Context, copy: CopyId, hello: Hello) {
+        match self.duties.teller.admit(cx, copy, &hello) {
+            Ok(lasts) => {
+                self.audience.depositor_hello(&mut self.duties.desk(cx), copy, hello, &lasts);
+                let within = cx.replica.ledger().compact(cx.replica.visible());
+                self.tell_depositor(
+                    cx,
+                    copy,
+                    &ToCopy::Deposited { lasts, within, by_proxy: self.has_proxy() },
+                );
+            }
+            Err(cause) => self.refuse(cx, copy, cause.into()),
+        }
+    }
+
+    fn tell_depositor(&mut self, cx: &mut Context, copy: CopyId, message: &ToCopy) {
+        if self.is_depositor(copy) {
+            self.duties.desk(cx).tell(copy, message);
+        }
+    }
+
+    pub fn is_depositor(&self, copy: CopyId) -> bool {
+        self.audience.is_depositor(copy)
     }
 
     pub fn relay_hello(&mut self, cx: &mut Context, relay: CopyId, hello: Hello) {
@@ -149,8 +180,12 @@ impl Copies {
     }
 
     pub fn close_all(&mut self, cx: &mut Context, problem: &str) {
-        self.charges = Charges::default();
         self.audience.close_all(&mut self.duties.desk(cx), problem);
+        self.duties.teller.tick(cx, |_| false);
+    }
+
+    pub fn close_all_but_depositors(&mut self, cx: &mut Context, problem: &str) {
+        self.audience.close_each(&mut self.duties.desk(cx), problem, |it| !it.is_depositor());
     }
 
     pub fn handle(&mut self, cx: &mut Context, time_us: u64, copy: CopyId, message: ToServer) {
@@ -180,48 +215,40 @@ impl Copies {
     }
 
     pub fn poll_intake(&mut self, cx: &mut Context) {
-        self.charges.take_due(cx).into_iter().for_each(|edit| self.duties.intake.add(cx, edit));
+        self.duties.teller.poll(cx, &mut self.duties.intake);
         self.duties.intake.poll(cx);
     }
 
-    /// Whether another site saves its copies' edits.
+    /// Whether another site saves its deposits.
     pub fn has_proxy(&self) -> bool {
-        self.duties.intake.entrusted.is_some()
+        self.duties.teller.has_proxy
     }
 
-    /// Takes edits to save for a peer.
-    pub fn take_charge(&mut self, cx: &Context, from: usize, consignment: Consignment) {
-        if !self.has_proxy() && !cx.is_backlogged() {
-            self.charges.take(cx, from, consignment);
+    /// Takes a deposit to save for a peer.
+    pub fn take_deposit(&mut self, cx: &mut Context, from: usize, number: u64, deposit: Arc<Deposit>) {
+        self.duties.teller.save(cx, &mut self.duties.intake, (from, number), deposit);
+    }
+
+    /// Takes word that a deposit from a copy here is saved.
+    pub fn deposited(&mut self, cx: &mut Context, number: u64, slip @ ((_, copy), _): Slip) {
+        if let Some(receipt) = self.duties.teller.receipt(cx, number, slip) {
+            self.tell_depositor(cx, copy, &receipt);
         }
     }
 
-    /// Begins or ends saving by proxy.
-    pub fn tick_proxy(&mut self, cx: &mut Context) {
-        let intake = &mut self.duties.intake;
-        if self.lookout.tick(cx) {
-            let entrusted = intake.entrusted.get_or_insert_with(|| Entrusted::new(cx));
-            entrusted.drop_saved(cx, &[]);
-            entrusted.send(cx);
-        } else if intake.entrusted.is_some() {
-            intake.close(cx);
-            let unbatched = intake.entrusted.take().into_iter().flat_map(Entrusted::into_unbatched);
-            // Such a site must not save, and its copies are sent away in this tick.
-            if !cx.config.roster.is_rebuilding(cx.config.site()) {
-                unbatched.for_each(|edit| intake.add(cx, edit));
-                intake.close(cx);
-            }
-            self.duties.syncs.values_mut().for_each(|syncs| syncs.await_stream(cx));
-            self.shown_ahead = Some(cx.replica.ledger().compact(cx.replica.visible()));
+    pub fn tick_deposits(&mut self, cx: &mut Context, can_save: bool) {
+        self.duties.teller.has_proxy = self.lookout.tick(cx);
+        for (copy, cause) in self.duties.teller.tick(cx, |copy| self.audience.has(copy)) {
+            self.audience.close(&mut self.duties.desk(cx), copy, ErrorKind::Unavailable, cause.into());
         }
-        self.shown_ahead.take_if(|shown| {
-            let holds = |server| {
-                cx.held_by(server).is_some_and(|held| cx.replica.ledger().expand(held).covers(shown))
-            };
-            cx.majority_at(cx.config.site(), |server| holds(server).into()) > 0
-        });
-        let is_elsewhere = self.has_proxy() || self.shown_ahead.is_some();
-        self.audience.set_elsewhere(&mut self.duties.desk(cx), is_elsewhere);
+        if can_save {
+            self.releaser.tick(cx, &mut self.duties.intake);
+        }
+    }
+
+    /// Notes that a majority of the site may lack some of what is visible. No copy is welcomed until it has that.
+    pub fn note_shown_ahead(&mut self, cx: &Context) {
+        self.duties.shown_ahead = Some(cx.replica.ledger().compact(cx.replica.visible()));
     }
 
     /// Takes an item that has become visible, and the form that copies are given it in.
@@ -239,8 +266,12 @@ impl Copies {
         match item {
             Item::Batch(batch) => {
                 self.duties.intake.pace.count(cx.now_us(), batch.edits.len());
-                self.duties.intake.entrusted.iter_mut().for_each(|it| it.drop_saved(cx, &batch.edits));
                 let at = Position { stream: batch.stream, seq: batch.seq };
+                if let Some(Custody::Deposit(deposit)) = &batch.custody
+                    && let Some(number) = self.duties.teller.show(cx, (deposit.account, at))
+                {
+                    self.deposited(cx, number, (deposit.account, at));
+                }
                 if batch.settles && item.size_bytes() > LARGE_BATCH_BYTES {
                     self.unjudged = Some(at);
                 }
@@ -345,6 +376,7 @@ impl Copies {
 
     pub fn poll(&mut self, cx: &mut Context, time_us: u64, settlement: &Settlement) {
         self.follow_doubts(cx);
+        self.duties.shown_ahead.take_if(|shown| cx.site_holds_all(shown));
         self.audience.poll_edits(&mut self.duties.desk_at(cx, time_us));
         self.audience.poll(&mut self.duties.desk(cx));
         self.duties.readings.poll(cx, settlement);
@@ -362,12 +394,10 @@ impl Copies {
         audience.expire(&duties.desk_at(cx, time_us));
         relays.retain(|&relay, _| audience.has(relay));
         duties.readings.tick(|copy| relays.contains_key(&copy), |copy, it| audience.awaits_page(copy, it));
-        let (mut finished, has_proxy) = (Vec::new(), duties.intake.entrusted.is_some());
+        let mut finished = Vec::new();
         duties.syncs.retain(|&copy, syncs| {
             let record = (relays.contains_key(&copy) || audience.follows_inbox(copy)).then_some(settlement);
-            if !has_proxy {
-                finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
-            }
+            finished.extend(syncs.take_finished(cx, record, audience.is_live(copy)).map(|id| (copy, id)));
             audience.has(copy) && !syncs.is_empty()
         });
         let mended_upto = sync::mended_upto(cx);

@@ -7,6 +7,7 @@
 //! - An edit is not passed on behind a twin's that has the number of the one before it, or of the last that
 //!   came from a writer that it names.
 //! - An edit is passed on only behind all that it names.
+//! - A depositor is never welcomed. What its edits follow and name is checked when they are [released](super::release).
 //! - A second connection is sent the same frames as a first, several at a time. Its edits wait as spares.
 //! - A relay may send any writer's edits. It has checked what they name. One that may differ from another
 //!   edit with its number is saved beside that, since the relay has passed on those that follow it.
@@ -45,6 +46,8 @@ pub(super) enum Stage {
     Loading,
     /// It has been sent the whole feed.
     Live,
+    /// For good. Its edits rest on this.
+    Depositing(Vector),
 }
 
 pub(super) struct Session {
@@ -138,6 +141,16 @@ impl Session {
         }
     }
 
+    /// Makes a new session a depositor's, whose writers have saved these edits.
+    pub fn become_depositor(&mut self, lasts: &[(u64, Last)]) {
+        self.stage = Stage::Depositing(Vector::default());
+        self.taken.extend(lasts.iter().copied());
+    }
+
+    pub fn is_depositor(&self) -> bool {
+        matches!(self.stage, Stage::Depositing(_))
+    }
+
     /// All that its hello names.
     pub fn named_writers(&self) -> Vec<u64> {
         [&self.writers[..], &self.makers].concat()
@@ -169,8 +182,10 @@ impl Session {
     /// Whether it has something to be sent as soon as the feed has been.
     pub fn is_due(&self, host: &impl Host) -> bool {
         match &self.stage {
-            Stage::Waiting { have, needs } => have.iter().chain([needs]).all(|it| host.visible().covers(it)),
-            Stage::Loading => false,
+            Stage::Waiting { have, needs } => {
+                host.may_welcome() && have.iter().chain([needs]).all(|it| host.visible().covers(it))
+            }
+            Stage::Loading | Stage::Depositing(_) => false,
             Stage::Live => !self.owed.is_empty(),
         }
     }
@@ -201,7 +216,7 @@ impl Session {
         self.send(host, &ToCopy::Welcome { time_us, last_seqs });
         match std::mem::replace(&mut self.stage, Stage::Loading) {
             Stage::Waiting { have, .. } => have.map(|have| host.expand(&have)),
-            Stage::Loading | Stage::Live => None,
+            Stage::Loading | Stage::Live | Stage::Depositing(_) => None,
         }
     }
 
@@ -314,6 +329,9 @@ impl Session {
         }
         let taken =
             self.taken.get(&writer).ok_or_else(|| format!("the hello did not name writer {writer}"))?.seq;
+        if self.is_depositor() {
+            return if seq > taken { self.accept(host, edit) } else { Ok(()) };
+        }
         let saved = host.last_seq(writer);
         let follows_a_twin = !self.is_relay && self.follows_a_twin(host, &edit);
         if seq <= saved && !(self.is_relay && host.has_another(&edit.entry)) {
@@ -327,9 +345,18 @@ impl Session {
                 "edit {seq} of writer {writer} names something that its author cannot have seen"
             ));
         } else if self.is_first_sight(&edit.entry, taken) {
-            edit.guarded.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
-            self.taken.entry(writer).or_default().advance(Last { seq, time_us: edit.time_us, print: None });
-            host.save(edit);
+            self.accept(host, edit)?;
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, host: &mut impl Host, edit: Vetted) -> Result<(), String> {
+        edit.guarded.iter().try_for_each(|op| self.check_permit(host, &edit, op))?;
+        let last = Last { seq: edit.entry.seq, time_us: edit.time_us, print: None };
+        self.taken.entry(edit.entry.writer).or_default().advance(last);
+        match &self.stage {
+            Stage::Depositing(after) => host.deposit(self.id, after, edit.entry),
+            _ => host.save(edit),
         }
         Ok(())
     }

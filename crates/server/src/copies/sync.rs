@@ -2,7 +2,7 @@
 //!
 //! A saved batch is held by a majority of its site, so the reports that any majority of each site's [witnesses](crate::join)
 //! make after the request name all that was saved before it. Each further report may show a batch not to have been.
-//! Once that is visible, the answer waits for the
+//! Once that is visible, with the edits of the deposits among it, the answer waits for the
 //! release of a cut that covers every definition and removal then visible, with every earlier edit, which can
 //! change what a removal keeps. It also waits until any doubt about a fork among those has been audited.
 //!
@@ -20,6 +20,8 @@ use crate::settlement::Settlement;
 
 enum Stage {
     Fetching(Inquiry),
+    /// Until the deposits among these batches are released.
+    Releasing(Vector),
     Settling(Reach),
     /// Until this server's record has what the visible edits came to.
     Recording,
@@ -43,13 +45,6 @@ impl Syncs {
 
     pub fn ask(&mut self, cx: &Context, id: u64) {
         *(if self.is_empty() { &mut self.in_hand } else { &mut self.next }) = Some(Sync::new(cx, id));
-    }
-
-    /// Has the requests wait for all of this server's stream, which has just taken edits that were sent before them.
-    pub fn await_stream(&mut self, cx: &Context) {
-        for sync in self.in_hand.iter_mut().chain(&mut self.next) {
-            sync.own_seq = cx.replica.accepted().get(cx.stream);
-        }
     }
 
     /// The time of the newest edit that the request in hand waits to have settled or recorded, unless a cut has all of those.
@@ -92,6 +87,10 @@ impl Sync {
                     if inquiry.shown(cx).is_none() || ledger.vector.get(cx.stream) < self.own_seq {
                         return false;
                     }
+                    Stage::Releasing(ledger.vector.clone())
+                }
+                Stage::Releasing(batches) if ledger.deposits.has_any_in(batches) => return false,
+                Stage::Releasing(_) => {
                     self.unrecorded =
                         record.filter(|_| !planted!(cx.config, SyncBeforeRecord)).map(|_| ledger.reach());
                     Stage::Settling(ledger.settling.clone())
@@ -125,19 +124,19 @@ pub(super) fn mended_upto(cx: &Context) -> u64 {
 }
 
 /// The search for all that any site had saved at one moment.
-struct Inquiry {
+pub(super) struct Inquiry {
     asked_us: u64,
     /// It covers that, and may name unsaved batches too.
     target: Option<Vector>,
 }
 
 impl Inquiry {
-    fn new(asked_us: u64) -> Self {
+    pub fn new(asked_us: u64) -> Self {
         Self { asked_us, target: None }
     }
 
     /// A vector that covers it, once all of that is visible.
-    fn shown(&mut self, cx: &Context) -> Option<&Vector> {
+    pub fn shown(&mut self, cx: &Context) -> Option<&Vector> {
         let is_shown = |target: &&Vector| cx.replica.visible().covers(target);
         if self.target.as_ref().filter(is_shown).is_none() {
             saved_by(cx, self.asked_us).iter().for_each(|saved| self.narrow(saved));
@@ -158,7 +157,7 @@ impl Inquiry {
 }
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
-fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
+pub(super) fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
     // A missing server is in no majority. It is retired once it has handed over, or an administrator has written it off.
     if cx.config.roster.missing().next().is_some() {
         return None;

@@ -25,6 +25,8 @@ pub(crate) struct Search {
     rounds: u32,
     paused_until_us: u64,
     reached: usize,
+    /// The version of the roster that the answers were given under.
+    roster: u64,
 }
 
 #[derive(Default)]
@@ -47,6 +49,7 @@ impl Search {
             rounds: 0,
             paused_until_us: 0,
             reached: 0,
+            roster: 0,
         }
     }
 
@@ -103,6 +106,11 @@ impl Search {
             (self.in_hand, self.rounds) = (None, 0);
             cx.withdraw(self.purpose);
             return self.start_again();
+        }
+        // A newcomer that lacked a file may have had it since from a server that is gone.
+        if std::mem::replace(&mut self.roster, cx.config.roster.version) < self.roster {
+            self.start_again();
+            self.in_hand.iter_mut().for_each(|it| it.denied.clear());
         }
         if std::mem::replace(&mut self.reached, cx.reachable().count()) < self.reached {
             (self.rounds, self.paused_until_us) = (0, 0);

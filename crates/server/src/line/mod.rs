@@ -194,13 +194,17 @@ impl Context {
         }
     }
 
-    /// Puts an item in a peer's next bundle, if the link has room. Other servers' items give way first.
+    /// Puts an item in a peer's next bundle, if the link has room. Other servers' items give way first. Late receipts for
+    /// only a little, on a line with no queue, show a stalled peer.
     pub fn bundle_item(&mut self, to: usize, item: &Item) {
         let share = if item.source() == Source::Stream(self.stream) { OWN_SHARE } else { 1 };
         let (now_us, thrift) = (self.now_us(), &self.lines.thrifts[self.site_of(to)]);
         let out = &mut self.lines.ends[to].outgoing;
         let patience_us = share as u64 * self.config.silence_us * 3 / 8;
-        let is_choked = out.gauge.awaited_us(now_us) > thrift.last.round_trip_us + patience_us;
+        let is_clear = !thrift.is_wary(now_us)
+            && thrift.last.queue_us < self.config.tick_us
+            && out.gauge.unanswered_bytes < BUNDLE_BYTES / 2;
+        let is_choked = !is_clear && out.gauge.awaited_us(now_us) > thrift.last.round_trip_us + patience_us;
         if out.gauge.unanswered_bytes < share * thrift.window_bytes && !is_choked {
             out.items.add(now_us, item);
             self.await_bundle(to);

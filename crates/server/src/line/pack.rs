@@ -4,8 +4,8 @@
 //! lost a packet mends its table from what another path has brought, and the sender need not know.
 //!
 //! ```text
-//! item   = head steps [Vector] (ruling | time edit*)
-//! head   = edits*8 + ruling*4 + settles*2 + unlisted
+//! item   = head steps [Vector] (ruling | time edit* [Custody])
+//! head   = edits*8 + (ruling or custody)*4 + settles*2 + unlisted
 //! steps  = two bits for each source in the table, for how far its dependency has moved; then a number for each 3
 //! edit   = 0 Entry | (1 writer seq | 2+slot*2 | 3+slot*2 seq) age length run*
 //! ```
@@ -22,6 +22,7 @@ use crate::message::Channel;
 const UNLISTED: usize = 1;
 const SETTLES: usize = 2;
 const RULING: usize = 4;
+const CUSTODY: usize = RULING;
 const EDIT: usize = 8;
 const LONG_STEP: u64 = 3;
 /// No number or time gets this large, so one that was read can be added to.
@@ -94,7 +95,11 @@ impl Table {
             item.deps().only(|source, seq| !self.deps.iter().any(|it| it.0 == source && it.1 < seq));
         let has_unlisted = unlisted != Vector::default();
         let head = match item {
-            Item::Batch(batch) => batch.edits.len() * EDIT + usize::from(batch.settles) * SETTLES,
+            Item::Batch(batch) => {
+                batch.edits.len() * EDIT
+                    + usize::from(batch.settles) * SETTLES
+                    + usize::from(batch.custody.is_some()) * CUSTODY
+            }
             Item::Ruling(_) => RULING,
         };
         put(out, &(head + usize::from(has_unlisted) * UNLISTED));
@@ -111,6 +116,7 @@ impl Table {
                 put(out, &(batch.time_us.wrapping_sub(self.time_us) as i64));
                 self.time_us = batch.time_us;
                 batch.edits.iter().for_each(|entry| self.pack_edit(out, entry));
+                batch.custody.iter().for_each(|custody| put(out, custody));
             }
             Item::Ruling(decision) => {
                 put(out, &Decision { number: 0, deps: Vector::default(), ..decision.clone() })
@@ -155,12 +161,13 @@ impl Table {
         }
         self.note_deps(&deps);
         match (source, head & RULING != 0) {
-            (Source::Stream(stream), false) => {
+            (Source::Stream(stream), has_custody) => {
                 self.time_us =
                     self.time_us.checked_add_signed(take(input)?).filter(|&it| it < COUNT_LIMIT)?;
                 let edits = (0..head / EDIT).map(|_| self.unpack_edit(input)).collect::<Option<_>>()?;
                 let (time_us, settles) = (self.time_us, head & SETTLES != 0);
-                Some(Item::Batch(Batch { stream, seq, deps, time_us, settles, edits }))
+                let custody = if has_custody { Some(take(input)?) } else { None };
+                Some(Item::Batch(Batch { stream, seq, deps, time_us, settles, edits, custody }))
             }
             (Source::Rulings, true) => Some(Item::Ruling(Decision { number: seq, deps, ..take(input)? })),
             _ => None,

@@ -221,8 +221,15 @@ mod tests {
         };
         let both = |n: u64| {
             let (time_us, edits) = (n * 3_000 - n % 4 * 2_000, (n * 3..n * 3 + n % 4).map(edit).collect());
-            let batch =
-                Batch { stream: stream(0), seq: n, deps: deps(n), time_us, settles: n % 7 == 1, edits };
+            let batch = Batch {
+                stream: stream(0),
+                seq: n,
+                deps: deps(n),
+                time_us,
+                settles: n % 7 == 1,
+                edits,
+                custody: None,
+            };
             [
                 Item::Batch(batch),
                 Item::Ruling(Decision { number: n, deps: deps(n + 1), overdue: n, ..Decision::default() }),

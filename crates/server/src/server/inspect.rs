@@ -51,6 +51,7 @@ impl Server {
     pub fn has_edit_by(&self, writer: u64) -> bool {
         self.cx.replica.ledger().writers.last(writer).seq > 0
             || self.cx.replica.unshown_edits().any(|edit| edit.writer == writer)
+            || self.cx.replica.ledger().deposits.has_edit_by(writer)
             || self.copies.has_unbatched_by(writer)
     }
 
@@ -113,7 +114,9 @@ impl Server {
                 0 => 0,
                 since_us => ledger.latest_us.saturating_sub(since_us),
             },
-            settled: ledger.rulings.released.covers(&ledger.reach()) && !ledger.doubts.is_open,
+            settled: ledger.rulings.released.covers(&ledger.reach())
+                && !ledger.doubts.is_open
+                && ledger.deposits.is_empty(),
             awaits: self
                 .awaited_by_vote()
                 .or_else(|| self.awaited_by_probation())
@@ -146,6 +149,7 @@ impl Server {
         sizes.extend([
             ("bytes of log that settlement needs", self.shelf.pinned_bytes(settled) as usize),
             ("feed bytes", self.copies.feed_bytes()),
+            ("deposited bytes", self.cx.replica.ledger().deposits.size_bytes()),
             ("copies", self.copies.len()),
             ("index marks", self.shelf.index_len()),
             ("rulings in the consensus log", self.chain.len()),
@@ -162,12 +166,17 @@ impl Server {
         self.hindrance(false)
     }
 
-    /// Why it takes no copies, if it does not.
-    pub(super) fn refusal(&self) -> Option<String> {
+    /// Why it takes no deposits either, if it does not.
+    pub(super) fn refusal_of_deposits(&self) -> Option<String> {
         self.hindrance(self.copies.has_proxy())
     }
 
     fn hindrance(&self, has_proxy: bool) -> Option<String> {
+        self.inability(has_proxy).or_else(|| (self.shelf.room >= Room::Short).then(|| OUT_OF_ROOM.into()))
+    }
+
+    /// Why it can have nothing saved, not even what settlement waits for.
+    pub(super) fn inability(&self, has_proxy: bool) -> Option<String> {
         let cx = &self.cx;
         let is_cut_off = !has_proxy && !cx.can_save_at(cx.config.site());
         let is = |stage| cx.stage(cx.config.me) == stage;
@@ -202,7 +211,6 @@ impl Server {
                 (!self.clock.is_sure())
                     .then(|| "the server or its neighbour has paused, and is asking the time".into())
             })
-            .or_else(|| (self.shelf.room >= Room::Short).then(|| OUT_OF_ROOM.into()))
     }
 
     fn awaited_by_sync(&self) -> Option<String> {

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use loft_consensus::Disk;
-use loft_wire::{Hello, ToServer, Vector};
+use loft_wire::{Dialled, Hello, ToServer, Vector};
 
 pub use self::forks::MAX_REPLAYED_US;
 use self::phase::Phase;
@@ -121,6 +121,7 @@ impl Server {
     ) -> Self {
         cx.replica.doubts_mut().audited_upto = cx.replica.visible().rulings;
         let mut copies = Copies::new(feed);
+        copies.note_shown_ahead(&cx);
         copies.recorded(&mut cx, &mut progress);
         Self {
             clock: Clock::new(&cx),
@@ -174,7 +175,8 @@ impl Server {
     pub fn handle_hello(&mut self, now: Now, copy: CopyId, hello: Hello) {
         self.clock.watch(&mut self.cx, now);
         self.note_use();
-        match self.refusal() {
+        let is_depositor = hello.purpose == Dialled::Depositing;
+        match if is_depositor { self.refusal_of_deposits() } else { self.problem() } {
             Some(problem) => self.copies.refuse(&mut self.cx, copy, problem),
             None => self.copies.hello(&mut self.cx, copy, hello),
         }
@@ -185,7 +187,7 @@ impl Server {
     pub fn handle_relay_hello(&mut self, now: Now, relay: CopyId, hello: Hello) {
         self.clock.watch(&mut self.cx, now);
         self.note_use();
-        match self.refusal() {
+        match self.problem() {
             Some(problem) => self.copies.refuse(&mut self.cx, relay, problem),
             None => self.copies.relay_hello(&mut self.cx, relay, hello),
         }
@@ -296,11 +298,13 @@ impl Server {
                     office.request(change);
                 }
             }
-            Message::Entrust(consignment) => {
+            Message::Entrust(..) => {}
+            Message::Deposit { number, deposit } => {
                 if self.is_serving() {
-                    self.copies.take_charge(&self.cx, from, *consignment);
+                    self.copies.take_deposit(&mut self.cx, from, number, deposit);
                 }
             }
+            Message::Deposited { number, slip } => self.copies.deposited(cx, number, slip),
             Message::Stock(stock) => cx.peers[from].take_stock(stock),
             Message::Patch(patch) => self.take_patch(from, patch, Vec::new()),
         }

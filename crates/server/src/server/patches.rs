@@ -37,7 +37,7 @@ impl Server {
     pub(super) fn apply_embargo(&mut self) {
         let Some(mut embargo) = self.embargo.take() else { return };
         let cx = &mut self.cx;
-        let is_for_copy = |action: &mut Action| matches!(action, Action::ToCopy { .. } | Action::Close(_));
+        let is_for_copy = |action: &mut Action| matches!(action, Action::ToCopy { copy, .. } | Action::Close(copy) if !self.copies.is_depositor(*copy));
         for action in Vec::from_iter(cx.actions.extract_if(.., is_for_copy)) {
             match action {
                 Action::ToCopy { copy, frame } => embargo.frames.entry(copy).or_default().push(frame),
@@ -50,8 +50,7 @@ impl Server {
                 _ => unreachable!("it is not for a copy"),
             }
         }
-        let holds = |server| cx.held_by(server).is_some_and(|held| held.covers(&embargo.patched));
-        if cx.majority_at(cx.config.site(), |server| holds(server).into()) == 0 {
+        if !cx.site_holds_all(&embargo.patched) {
             self.embargo = Some(embargo);
             return;
         }

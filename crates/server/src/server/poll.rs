@@ -107,8 +107,7 @@ impl Server {
     /// Makes visible whatever is saved, and passes it on to copies, the live lane and other sites.
     ///
     /// While it serves or has copies left, it shows nothing that a majority of its own site does not hold, wherever that was
-    /// saved. Its copies could otherwise build on what no server here has after a crash, and be unable to save. While it saves
-    /// by proxy, its own disk stands for the site.
+    /// saved. Its copies could otherwise build on what no server here has after a crash, and be served by none.
     fn show(&mut self) {
         let cx = &self.cx;
         let mut site_holds = Vector::default();
@@ -133,15 +132,15 @@ impl Server {
         let is_bound = !cx.replica.pending().is_empty() && (self.copies.len() > 0 || self.is_serving());
         let cx = &mut self.cx;
         cx.replica.learn_saved(&site_holds);
-        if self.copies.has_proxy() {
-            site_holds.join(cx.replica.held());
-        }
         let is_own =
             |item: &Item| matches!(item, Item::Batch(it) if cx.config.is_near(it.stream.server.into()));
         let is_turn = cx.awaited_turn_us().is_none();
         let may_show =
             |item: &Item| !is_bound || if is_own(item) { is_turn } else { item.is_in(&site_holds) };
         let promoted = cx.replica.promote(may_show);
+        if !is_bound && !promoted.is_empty() {
+            self.copies.note_shown_ahead(cx);
+        }
         cx.send_across(promoted.iter().map(|(item, _)| item.clone()).collect());
         let (mut items, mut for_live) = (Vec::new(), Vec::new());
         for (item, shown) in promoted {
@@ -238,9 +237,13 @@ impl Server {
         self.tick_standing();
         self.tick_audit();
         self.tick_damage();
-        self.copies.tick_proxy(&mut self.cx);
-        if let Some(problem) = self.refusal() {
-            self.copies.close_all(&mut self.cx, &problem);
+        let can_save = self.inability(false).is_none();
+        self.copies.tick_deposits(&mut self.cx, can_save);
+        if let Some(problem) = self.problem() {
+            match self.refusal_of_deposits() {
+                Some(_) => self.copies.close_all(&mut self.cx, &problem),
+                None => self.copies.close_all_but_depositors(&mut self.cx, &problem),
+            }
         }
         let whole = self.tenure.office().and_then(|_| self.whole().ok());
         let cx = &mut self.cx;

@@ -167,6 +167,7 @@ impl Server {
             && ledger.rulings.released.covers(&ledger.reach())
             && self.settlement.place().done.rulings == ledger.rulings.count
             && !ledger.doubts.is_open
+            && ledger.deposits.is_empty()
             && !self.is_damaged()
             && self.damage.is_none()
             && self.whole().is_ok()

@@ -10,7 +10,7 @@ use loft_server::{
 };
 use loft_store::{Folder, Identity, Store};
 use loft_wan::{Passage, Wan};
-use loft_wire::ToServer;
+use loft_wire::{Dialled, Hello, ToServer};
 use tempfile::TempDir;
 
 use crate::copy::Copy;
@@ -255,6 +255,14 @@ impl Cluster {
         self.starts += 1;
         let (hello, now) = (self.copies[copy].dial(server, self.starts), self.now(server));
         self.nodes[server].running.as_mut().unwrap().server.handle_hello(now, self.starts, hello);
+    }
+
+    /// Has a copy deposit its edits at a server from now on.
+    pub fn deposit_at(&mut self, copy: usize, server: usize) {
+        self.starts += 1;
+        let hello = Hello { purpose: Dialled::Depositing, ..self.copies[copy].dial(server, self.starts) };
+        let (now, id) = (self.now(server), self.starts);
+        self.parts(server).0.handle_hello(now, id, hello);
     }
 
     /// Turns a copy's connection into that of a relay with no copies.

@@ -35,6 +35,8 @@ pub struct Copy {
     /// It has had an answer to a sync that it is not mended enough for.
     pub must_reload: bool,
     pub unsaved: Vec<Edit>,
+    /// It sends these again on its next connection.
+    deposited: Vec<Edit>,
     sent_seq: u64,
     /// The server, and the connection's id there.
     pub connection: Option<(usize, u64)>,
@@ -71,6 +73,7 @@ impl Copy {
             mended_upto: 0,
             must_reload: false,
             unsaved: Vec::new(),
+            deposited: Vec::new(),
             sent_seq: 0,
             connection: None,
             decoder: Decoder::default(),
@@ -111,6 +114,7 @@ impl Copy {
         (self.connection, self.decoder, self.error) = (Some((server, id)), Decoder::default(), None);
         (self.is_caught_up, self.sent_seq) = (false, 0);
         self.inbox_request = None;
+        self.unsaved.splice(..0, std::mem::take(&mut self.deposited));
         self.vector.take_if(|_| std::mem::take(&mut self.must_reload));
         let (writers, have) = ([&[self.writer.get()], &self.other_writers[..]].concat(), self.vector.clone());
         Hello {
@@ -155,7 +159,10 @@ impl Copy {
                 self.unpacker.unpack(&packed).unwrap().iter().for_each(|item| self.apply(item))
             }
             ToCopy::Feed(items) => items.iter().for_each(|item| self.apply(item)),
-            ToCopy::Elsewhere(_) => {}
+            ToCopy::Deposited { lasts, .. } => {
+                self.is_caught_up = true;
+                self.deposited.extend(self.unsaved.extract_if(.., |edit| edit.seq <= lasts[0].1.seq));
+            }
             ToCopy::CaughtUp => {
                 self.unsaved.iter().for_each(|edit| _ = self.layout.apply(edit));
                 (self.is_caught_up, self.is_open) = (true, true);
@@ -182,6 +189,7 @@ impl Copy {
             ) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_)
+            | ToCopy::Elsewhere(_)
             | ToCopy::Nodes(_)
             | ToCopy::Level(_)
             | ToCopy::KeepNothing

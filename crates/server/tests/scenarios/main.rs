@@ -6,6 +6,7 @@ mod cluster;
 mod copy;
 mod crossing;
 mod dates;
+mod deposits;
 mod disk;
 mod failover;
 mod fetching;

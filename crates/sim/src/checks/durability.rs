@@ -5,7 +5,7 @@ use crate::history::{Contents, History, lacking};
 
 /// An acknowledgement never comes before some server counts the edit as saved.
 pub fn acknowledged_is_saved(history: &History, copy: usize, edit: usize) -> Checked {
-    let saved = history.saved.contains(edit);
+    let saved = history.durable().contains(edit);
     ensure!(
         saved,
         Check::Durability,
@@ -16,7 +16,7 @@ pub fn acknowledged_is_saved(history: &History, copy: usize, edit: usize) -> Che
 
 /// The cluster at rest has every edit and ruling that was ever acknowledged or shown.
 pub fn nothing_lost(history: &History, at_rest: &Contents) -> Checked {
-    let lost = lacking(&at_rest.edits, &history.saved);
+    let lost = lacking(&at_rest.edits, &history.durable());
     ensure!(lost.is_empty(), Check::Durability, "the saved edits {lost:?} are gone");
     let (left, made) = (at_rest.rulings, history.rulings.len() as u64);
     ensure!(left == made, Check::Durability, "{made} rulings were committed, and the cluster has {left}");

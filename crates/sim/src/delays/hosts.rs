@@ -15,7 +15,7 @@ use super::paths::Event;
 use super::{Journey, Run, SITE_SIZE, START_US};
 use crate::dice::Dice;
 use crate::disk::SimDisk;
-use crate::servers::EPOCH_US;
+use crate::servers::{EPOCH_US, level_frame};
 
 /// About as many as in generated traffic.
 const EDITS_PER_CONSTRAINT: usize = 150;
@@ -23,7 +23,7 @@ const EDITS_PER_CONSTRAINT: usize = 150;
 pub struct Host {
     role: Role,
     timer_us: u64,
-    /// The connections whose hello it has had.
+    /// The connections whose first frame it has had.
     known: BTreeSet<usize>,
 }
 
@@ -132,6 +132,7 @@ impl Run {
         let made = copy.edit(now_us, &request).expect("the layout is open");
         if is_counted {
             let journey = Journey { made_us: now_us, author: me, lacking: self.setting.copies - 1 };
+            self.unsaved.insert((made.writer.get(), made.seq), now_us);
             self.travelling.insert((made.writer.get(), made.seq), journey);
         }
         self.act(me);
@@ -163,7 +164,10 @@ impl Run {
                 let (caller, link) = (self.paths.connections[id].caller, self.paths.connections[id].link);
                 let is_uplink = caller != me && self.uplinks.contains(&id);
                 let mut take = |frame: Option<&Bytes>| match (&mut *role, frame) {
-                    (Role::Copy(copy, ..), Some(frame)) => copy.handle_frame(now_us, link, frame),
+                    (Role::Copy(copy, ..), Some(frame)) => {
+                        let level = known.insert(id).then(level_frame);
+                        level.iter().chain([frame]).for_each(|frame| copy.handle_frame(now_us, link, frame))
+                    }
                     (Role::Copy(copy, ..), None) => copy.handle_closed(link, "closed"),
                     (Role::Relay(it), Some(frame)) if caller == me => it.handle_frame(now_us, link, frame),
                     (Role::Relay(it), None) if caller == me => it.handle_closed(now_us, link, "closed"),
@@ -266,6 +270,10 @@ impl Run {
                 while let Some(event) = copy.poll_event() {
                     match event {
                         CopyEvent::Applied { writer, seq } => applied.push((writer.get(), seq)),
+                        CopyEvent::Saved { writer, seq, .. } => {
+                            let made_us = self.unsaved.remove(&(writer.get(), seq)).unwrap_or(now_us);
+                            self.delays.saving_us = self.delays.saving_us.max(now_us - made_us);
+                        }
                         CopyEvent::Connected { server } => *at = nodes[server],
                         CopyEvent::Disconnected { .. } if now_us >= START_US => self.delays.disconnects += 1,
                         _ => {}

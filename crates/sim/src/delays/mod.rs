@@ -113,6 +113,8 @@ pub struct Delays {
     pub backlog_us: u64,
     /// The longest that an edit took to a copy at its author's site.
     pub near_us: u64,
+    /// The longest that an author waited to hear that an edit was saved.
+    pub saving_us: u64,
     /// The packets that servers sent each other.
     pub peer_packets: u64,
     /// The writes to copies' connections, and by copies.
@@ -150,6 +152,8 @@ struct Run {
     uplinks: FxHashSet<usize>,
     /// By writer and number.
     travelling: FxHashMap<(u64, u64), Journey>,
+    /// When each was made.
+    unsaved: FxHashMap<(u64, u64), u64>,
     delays: Delays,
 }
 
@@ -169,6 +173,7 @@ pub fn measure(setting: Setting, trouble: Trouble) -> Delays {
         dice: Dice::new(3),
         uplinks: FxHashSet::default(),
         travelling: FxHashMap::default(),
+        unsaved: FxHashMap::default(),
         delays: Delays::default(),
     };
     (0..setting.servers()).for_each(|_| run.start_server());

@@ -33,7 +33,7 @@ function explanation({ state, paused, cause, canStore, elsewhere }: Status): str
     ? "You can go on editing. Your edits are kept in this browser, and are sent when you are back."
     : NOT_KEPT;
   if (state === "offline")
-    return paused ? meanwhile : `No server can save now${cause && ` (${cause})`}. ${meanwhile}`;
+    return paused ? meanwhile : `No server feeds this tab${cause && ` (${cause})`}. ${meanwhile}`;
   if (state === "refused")
     return `The server refused this tab: ${cause}. ${kept} Sign in again from the main menu.`;
   if (state === "stranded") return `This site’s servers lack changes that this tab has seen. ${kept}`;

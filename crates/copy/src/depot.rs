@@ -1,0 +1,259 @@
+//! Saving while no node can serve the copy: its site has no majority, or no server in reach has all that it has seen.
+//!
+//! The search for a node goes on. Beside it, the copy **deposits** its edits on one more connection, to any server that will
+//! take them. They are then reported as saved. They stay in the outbox and the journal until a node shows them, and the copy
+//! needs nothing more of a node for their sake. So it can go back to its own site, even if that is cut off.
+
+use loft_layout::{Layout, Trace, Writer};
+use loft_wire::{Dialled, Evidence, Last, Level, ToCopy, ToServer, Vector};
+
+use crate::connection::{Connection, Failure};
+use crate::copy::joined;
+use crate::outbox::{Fate, Unsaved};
+use crate::twins::{Parting, trace_in};
+use crate::wait::{ELSEWHERE_PATIENCE, Phase, time_to_save_us};
+use crate::{Action, Dialer, Event, LocalCopy};
+
+/// A node that has not failed may take this long to begin a snapshot.
+const LOADING_PATIENCE_US: u64 = 2_500_000;
+/// After so long at another site, the copy tries its own again.
+const AWAY_US: u64 = 30_000_000;
+/// A node that has a deposit soon has it released. After so many pauses, what still seems to be lacking has been removed.
+const MAX_REFUSED_SNAPSHOTS: u32 = 4;
+pub(crate) const HIDES_DEPOSIT: &str =
+    "the server has a clone's edit in place of one that this copy has saved";
+
+#[derive(Clone)]
+pub(crate) struct Depot {
+    pub(crate) dialer: Dialer,
+    pub(crate) connection: Option<Connection>,
+    /// The last edit that it has been sent, and the size of those that await an answer.
+    sent_ticket: u64,
+    in_flight_bytes: usize,
+}
+
+/// What the copy knows of its deposits, for when it meets a twin.
+#[derive(Clone, Default)]
+pub(crate) struct Receipts {
+    within: Vector,
+    refused_snapshots: u32,
+}
+
+impl Connection {
+    fn has_saved(&self, edit: &Unsaved) -> bool {
+        self.own.writers.iter().any(|&(writer, last)| writer == edit.writer && edit.seq <= last.seq)
+    }
+}
+
+impl LocalCopy {
+    /// Whether a server takes its deposits.
+    pub(crate) fn is_depositing(&self) -> bool {
+        self.depot.iter().flat_map(|it| &it.connection).any(|it| it.phase == Phase::Live)
+    }
+
+    /// Which of a twin's edits, or of those on trial, can be saved is known only from a node's layout.
+    fn may_deposit(&self) -> bool {
+        self.level >= Level::DEPOSITS
+            && (self.dialer.is_failing() || self.connection.as_ref().is_none_or(|it| it.phase != Phase::Live))
+            && self.dialer.has_servers()
+            && self.is_online()
+            && self.state.is_open()
+            && self.parting == Parting::No
+            && !self.trial.is_on()
+    }
+
+    /// When to begin. An ordinary change of node is quicker.
+    fn deposits_due_us(&self) -> Option<u64> {
+        let wait_us = 2 * self.config.stall_us + time_to_save_us(self.outbox.bytes());
+        let hopeful = self.connection.as_ref().filter(|_| !self.dialer.is_failing());
+        let stalled_us = hopeful.map_or(0, |it| it.progress_us + LOADING_PATIENCE_US);
+        self.holdup.since_us.map(|since_us| stalled_us.max(since_us + wait_us))
+    }
+
+    fn depot_deadline_us(&self) -> Option<u64> {
+        let Depot { dialer, connection: Some(connection), in_flight_bytes, .. } = self.depot.as_ref()? else {
+            return None;
+        };
+        let patience = dialer.patience().max(if self.is_depositing() { ELSEWHERE_PATIENCE } else { 1 });
+        let wait = connection.wait(*in_flight_bytes, dialer.slowness());
+        Some(wait.deadline(self.config.silence_us, self.config.stall_us, patience).0)
+    }
+
+    pub(crate) fn depot_timer(&self) -> Option<u64> {
+        match &self.depot {
+            Some(Depot { dialer, .. }) => {
+                Some(self.depot_deadline_us().map_or(dialer.retry_us, |it| dialer.timer(it)))
+            }
+            None => self.deposits_due_us().filter(|_| self.may_deposit()),
+        }
+    }
+
+    /// Gives up on a server that is overdue.
+    pub(crate) fn expire_depot(&mut self, now_us: u64) {
+        if let Some((deadline_us, depot)) = self.depot_deadline_us().zip(self.depot.as_mut())
+            && depot.dialer.expire(now_us, deadline_us)
+        {
+            depot.connection.iter_mut().for_each(|it| it.own.failure = Some("it is overdue".into()));
+            self.tend_depot(now_us);
+        }
+    }
+
+    pub(crate) fn close_depot(&mut self) {
+        self.actions
+            .extend(self.depot.take().and_then(|it| it.connection).map(|it| Action::Close { link: it.link }));
+    }
+
+    pub(crate) fn tend_depot(&mut self, now_us: u64) {
+        if !self.may_deposit() {
+            return self.close_depot();
+        }
+        let mut connections = self.depot.iter().flat_map(|it| &it.connection);
+        if self.unsaved() == 0
+            && connections
+                .any(|it| self.dialer.is_at_another_site(it.node) && now_us > it.dialled_us + AWAY_US)
+        {
+            self.close_depot();
+        }
+        // One that has no edits finds out too, so that it is called stranded only if it could not save.
+        let is_due = self.stranding.is_some() || self.deposits_due_us().is_some_and(|it| now_us >= it);
+        let begin = || {
+            let dialer = self.dialer.without_relays(&mut self.random);
+            Depot { dialer, connection: None, sent_ticket: 0, in_flight_bytes: 0 }
+        };
+        let Some(mut depot) = self.depot.take().or_else(|| is_due.then(begin)) else { return };
+        if let Some(mut connection) = depot.connection.take() {
+            if self.hear_depot(now_us, &mut connection).is_ok() {
+                self.deposit(now_us, &mut depot, &mut connection);
+                depot.connection = Some(connection);
+            } else {
+                self.actions.push_back(Action::Close { link: connection.link });
+                depot.dialer.widen(&mut self.random);
+                depot.dialer.fail(now_us, &mut self.random);
+                depot.dialer.note_refusal(connection.own.failure.is_some_and(|it| it.permanent));
+            }
+        }
+        if depot.connection.is_none() && now_us >= depot.dialer.retry_us {
+            let connection = Some(self.dial_for(now_us, depot.dialer.server(), Dialled::Depositing));
+            depot = Depot { connection, sent_ticket: 0, in_flight_bytes: 0, ..depot };
+        }
+        self.depot = Some(depot);
+    }
+
+    /// An error ends only this connection.
+    fn hear_depot(&mut self, now_us: u64, connection: &mut Connection) -> Result<(), Failure> {
+        let mut messages = Vec::new();
+        connection.take_messages(&mut messages);
+        for message in messages {
+            if let ToCopy::Early { .. } = message {
+                self.holdup.note(crate::early::CAUSE, true);
+            }
+            let ToCopy::Deposited { lasts, within, by_proxy } = message else { continue };
+            for (writer, last) in lasts {
+                self.note_deposited(connection, Writer::from_random(writer), last)?;
+            }
+            (connection.phase, connection.progress_us) = (Phase::Live, now_us);
+            self.receipts.within.join(&within);
+            let is_elsewhere = by_proxy || self.dialer.is_at_another_site(connection.node);
+            self.report_deposited(connection, is_elsewhere, !by_proxy);
+        }
+        let outdated = (!connection.names(self.writer)).then(|| "the copy has a new writer".into());
+        connection.own.failure.clone().or(outdated).map_or(Ok(()), Err)
+    }
+
+    fn note_deposited(&self, connection: &mut Connection, writer: Writer, last: Last) -> Result<(), Failure> {
+        let checked_ticket = if connection.phase == Phase::Live { self.outbox.deposited_ticket } else { 0 };
+        let own = self
+            .outbox
+            .after(checked_ticket)
+            .filter(|it| it.writer == writer)
+            .take_while(|it| it.seq <= last.seq);
+        if own.last().map_or(writer == self.writer && last.seq > self.last_seq, |it| {
+            !it.is_saved_by(Evidence::Reached(last))
+        }) {
+            return Err("the server has other edits of this client's writer".into());
+        }
+        connection.own.writers.iter_mut().filter(|it| it.0 == writer).for_each(|it| it.1 = last);
+        Ok(())
+    }
+
+    fn report_deposited(&mut self, connection: &Connection, is_elsewhere: bool, is_unseen: bool) {
+        let is_saved = |it: &&Unsaved| self.is_sound(it) && connection.has_saved(it);
+        let saved = self.outbox.unreported().take_while(is_saved);
+        for (ticket, writer, seq) in Vec::from_iter(saved.map(|it| (it.ticket, it.writer, it.seq))) {
+            self.outbox.deposited_ticket = ticket;
+            self.events.push_back(Event::Saved { ticket, writer, seq, is_elsewhere, is_unseen });
+        }
+    }
+
+    /// Fails if a layout has a twin's edit in place of a deposited one. The copy then keeps its own, and needs its deposits.
+    pub(crate) fn check_deposits_in(
+        &mut self,
+        layout: &Layout,
+        writers: &[(Writer, Last)],
+    ) -> Result<(), Failure> {
+        if self.receipts.refused_snapshots < MAX_REFUSED_SNAPSHOTS && self.would_hide_deposit(layout, writers)
+        {
+            self.receipts.refused_snapshots += 1;
+            self.needs.join(&self.receipts.within);
+            return Err(HIDES_DEPOSIT.into());
+        }
+        self.receipts.refused_snapshots = 0;
+        Ok(())
+    }
+
+    fn would_hide_deposit(&self, layout: &Layout, writers: &[(Writer, Last)]) -> bool {
+        writers.iter().any(|&(writer, last)| {
+            let covered = || self.outbox.open_up_to(writer, last.seq);
+            let mut deposited = covered().take_while(|it| it.ticket <= self.outbox.deposited_ticket);
+            let has_twin = self.outbox.last_made(writer).is_some_and(|seq| seq < last.seq)
+                || covered().any(|it| it.fate == Fate::Displaced || it.clashes_with(last));
+            has_twin && deposited.any(|it| !matches!(trace_in(layout, it), Trace::Found | Trace::Outranked))
+        })
+    }
+
+    /// Fails if the edit of this time is deposited. A node that will not take it is then left, and the edit is kept.
+    pub(crate) fn check_not_deposited(&self, time_us: u64, cause: &str) -> Result<(), Failure> {
+        if self.is_deposited(time_us) { Err(cause.into()) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_deposited(&self, time_us: u64) -> bool {
+        let last_ticket = self.outbox.deposited_ticket;
+        last_ticket > self.outbox.saved_ticket() && time_us <= self.outbox.get(last_ticket).time_us()
+    }
+
+    /// Whether nothing is known that could have an edit handed back.
+    fn is_sound(&self, edit: &Unsaved) -> bool {
+        matches!(edit.fate, Fate::Open | Fate::Saved) && !self.names_unconfirmed(edit)
+    }
+
+    /// Sends the next edits, once the last are answered. Those that another server has taken go again if this one does not
+    /// know of them, so that no deposit is released without the edits before it.
+    fn deposit(&mut self, now_us: u64, depot: &mut Depot, connection: &mut Connection) {
+        let is_lacking = |edit: &Unsaved| !connection.has_saved(edit);
+        let last_sent = self.outbox.after(depot.sent_ticket.saturating_sub(1)).next();
+        if connection.phase != Phase::Live
+            || last_sent.is_some_and(|it| it.ticket == depot.sent_ticket && is_lacking(it))
+        {
+            return;
+        }
+        let mut edits = Vec::new();
+        depot.in_flight_bytes = 0;
+        let is_ready = |it: &&Unsaved| it.ticket <= self.outbox.stored_ticket() && self.is_sound(it);
+        for edit in self.outbox.after(depot.sent_ticket).take_while(is_ready) {
+            if depot.in_flight_bytes >= loft_wire::WINDOW_BYTES {
+                break;
+            }
+            depot.sent_ticket = edit.ticket;
+            if is_lacking(edit) {
+                depot.in_flight_bytes += edit.bytes.len();
+                edits.push(edit.bytes.clone());
+            }
+        }
+        depot.dialer.succeed(now_us);
+        connection.progress_us = now_us;
+        if !edits.is_empty() {
+            let messages = [ToServer::After(joined(&self.vector, &self.needs)), ToServer::Edits(edits)];
+            self.actions.extend(messages.iter().flat_map(|it| connection.sends(it)));
+        }
+    }
+}
