@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loft_authoring::{Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper};
 use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
-use loft_wire::Author;
+use loft_wire::{Author, Level};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -36,6 +36,7 @@ impl Live {
     /// Makes the rest of an import whose curtain is saved, and returns once it shows for good.
     pub(crate) async fn deliver(&self, writer: Writer, mut delivery: Delivery) -> Result<(), Problem> {
         let mut due = Instant::now();
+        delivery.has_dormant_ties = self.host.level() >= Level::DORMANT_TIES;
         loop {
             sleep_until(due).await;
             due = Instant::now() + Duration::from_micros(delivery.interval_us());

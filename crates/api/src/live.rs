@@ -45,7 +45,7 @@ pub(crate) enum Rest {
 /// A server's layout.
 #[derive(Clone)]
 pub struct Live {
-    host: Arc<dyn Host>,
+    pub(crate) host: Arc<dyn Host>,
     writers: Arc<std::sync::Mutex<Writers>>,
     sending: Arc<std::sync::Mutex<Vec<Weak<Writer>>>>,
     previews: Arc<std::sync::Mutex<Previews>>,

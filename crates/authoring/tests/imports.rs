@@ -190,3 +190,46 @@ fn no_other_work_can_end_up_behind_a_curtain() {
     load(&mut layout, 2, &mut rehearsed(&hull()));
     assert!(make(&mut layout, 2, &create("Mine", 0)).is_err());
 }
+
+#[test]
+fn one_that_awaits_its_verdict_claims_its_ids() {
+    let mut layout = hull();
+    let [first, second] = [2, 3].map(|by| load(&mut layout, by, &mut rehearsed(&hull())));
+    make(&mut layout, 2, &first).unwrap();
+    for mut layout in [Layout::load(&layout.snapshot()).unwrap(), layout] {
+        assert_eq!(make(&mut layout, 3, &second).unwrap_err().reason, Reason::Duplicate);
+        let check = Request::Check { check: "apart".into(), rule: "Hull.x >= 0".into() };
+        for request in [create("A", 0), define("inward", "Hull.w := 1"), check] {
+            assert_eq!(make(&mut layout, 4, &request).unwrap_err().reason, Reason::Duplicate);
+        }
+    }
+}
+
+#[test]
+fn one_that_awaits_its_verdict_moves_nothing_and_refuses_no_definition() {
+    let (mut layout, mut patched) = (hull(), hull());
+    let last = load(&mut layout, 2, &mut rehearsed(&hull()));
+    let mut fed = layout.clone();
+    fed.apply(&make(&mut layout, 2, &last).unwrap());
+    patched.merge(&layout.patch(patched.base())).unwrap();
+    let digest = layout.digest();
+    for mut copy in [Layout::load(&layout.snapshot()).unwrap(), layout, fed, patched] {
+        copy.solve();
+        assert_eq!((shown(&copy), copy.digest(), copy.self_check()), (shown(&hull()), digest, Ok(())));
+        make(&mut copy, 4, &define("mine", "Keel.y = Hull.y + 9")).unwrap();
+        assert_eq!(copy.get("Keel.y"), Some(Value::Number(9_000)));
+        let rejected = copy.judge_after(&[]).rejected;
+        assert_eq!(Vec::from_iter(rejected.iter().map(|it| &it.constraint)), ["mine"]);
+        judge(&mut copy);
+        assert_eq!((shown(&copy), copy.self_check()), (shown(&as_one_edit()), Ok(())));
+    }
+}
+
+#[test]
+fn below_level_7_ties_are_in_force_at_once_as_on_older_copies() {
+    let (mut layout, mut delivery) = (hull(), rehearsed(&hull()));
+    delivery.has_dormant_ties = false;
+    let last = load(&mut layout, 2, &mut delivery);
+    make(&mut layout, 2, &last).unwrap();
+    assert_eq!(layout.get("Keel.y"), Some(Value::Number(4_000)));
+}

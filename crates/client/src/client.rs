@@ -398,6 +398,11 @@ impl Client {
         self.copy.edits_aside()
     }
 
+    /// The level that the cluster is known to have reached.
+    pub fn level(&self) -> loft_wire::Level {
+        self.copy.level()
+    }
+
     /// The writer of the latest own edit.
     pub fn writer(&self) -> Writer {
         self.copy.writer()

@@ -10,7 +10,7 @@ use loft_authoring::Next;
 use loft_cluster::ClusterFile;
 use loft_exchange::{Choices, ImportOptions, Incoming, Plan, Report};
 use loft_formats::FormatError;
-use loft_layout::{Layout, Reason, Refusal, Rejection, Request, Value};
+use loft_layout::{Hanging, Layout, Reason, Refusal, Rejection, Request, Value};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Event, Options, Side, heavy};
@@ -243,7 +243,10 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         let rehearsed = heavy(|| plan.rehearse(&mut self.client.layout().clone(), solved)).await;
         let mut delivery = rehearsed.map_err(FormatError::from)?;
         self.make(&delivery.start()).await??;
+        delivery.has_dormant_ties = self.client.level() >= loft_wire::Level::DORMANT_TIES;
         let writer = self.client.writer();
+        let is_given_up =
+            |layout: &Layout| layout.curtain_of(writer).is_some_and(|it| it.hanging == Hanging::Abandoned);
         loop {
             let (done, of) = delivery.progress();
             (self.progress)(if done < of {
@@ -258,7 +261,7 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
                 Next::Wait | Next::Done => {}
             }
             // One load is made while the last is being saved.
-            while self.client.unsaved() > 1 {
+            while self.client.unsaved() > 1 && !is_given_up(self.client.layout()) {
                 self.hear().await?;
             }
             while timeout_at(due, self.hear()).await.ok().transpose()?.is_some() {}

@@ -366,11 +366,10 @@ impl LocalCopy {
 
     /// The next thing to tell the user.
     pub fn poll_event(&mut self) -> Option<Event> {
-        let is_told = |event: &Event| match event {
-            Event::Verdict { verdict, .. } => !self.layout.hides(verdict),
-            _ => true,
-        };
-        let event = std::iter::from_fn(|| self.events.pop_front()).find(is_told);
+        let event = self.events.pop_front().map(|event| match event {
+            Event::Verdict { verdict, .. } if self.layout.hides(&verdict) => Event::ImportJudged,
+            event => event,
+        });
         if event.is_none() {
             // An import's verdicts would otherwise hold their memory for good.
             self.events.shrink_to(1024);

@@ -214,6 +214,8 @@ pub enum Event {
     },
     /// For ten seconds, servers have been serving without edits that this copy has seen, and none takes its deposits. See [`STRANDED`].
     Stranded,
+    /// A large import has come to show, or has been given up.
+    ImportJudged,
 }
 
 /// What to tell a person after [`Event::Stranded`].

@@ -224,6 +224,9 @@ impl Layout {
     }
 
     fn try_to_activate(&mut self, con: Con, queue: &mut Queue) {
+        if self.is_dormant(con) {
+            return self.waiting.enter(&self.solver, con, Obstacles::Dormant);
+        }
         if self.is_barred(con, queue) {
             return self.waiting.bar(&self.solver, con);
         }
@@ -287,6 +290,7 @@ impl Layout {
     pub(crate) fn obstacles_of(&self, con: Con) -> Option<Clash> {
         match self.waiting.get(&con)? {
             Obstacles::Few(clash) => Some(clash.clone()),
+            Obstacles::Dormant => None,
             Obstacles::Barred => {
                 let (attrs, adjustable) =
                     (Vec::from_iter(self.solver.terms(con)), self.solver.adjustable(con));
@@ -333,8 +337,11 @@ impl Layout {
 
     /// Checks that each waiting constraint really is kept out by active ones before it.
     pub(crate) fn check_waiting(&self) -> Result<(), String> {
-        let (active, waiting): (Vec<Con>, Vec<Con>) =
-            self.constraints_in_order().into_iter().partition(|&con| self.solver.is_active(con));
+        let (active, waiting): (Vec<Con>, Vec<Con>) = self
+            .constraints_in_order()
+            .into_iter()
+            .filter(|&con| !self.is_dormant(con))
+            .partition(|&con| self.solver.is_active(con));
         for con in waiting.into_iter().filter(|con| !matches!(self.waiting.get(con), Some(Obstacles::Barred)))
         {
             let is_obstacle = |&other: &Con| {

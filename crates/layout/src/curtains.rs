@@ -7,7 +7,9 @@
 //! the arbiter accepts exactly one. A curtain rises only once its lock is **accepted**, so nothing that has shown is ever given up.
 //! What is hidden is thus a function of the shapes and accepted constraints, and converges as they do.
 //!
-//! The edit with that lock also ties the import to older shapes. Until its verdict, those ties are in force and hidden.
+//! The edit with that lock also ties the import to older shapes. Until its verdict, the curtain is **rising**: it claims its
+//! ids, and those ties are **dormant**, so they move nothing and keep nothing out. The arbiter wakes them on a clone to judge them.
+//! Before level 7 they were in force, and they still are after a lock whose gap is 0.
 
 use std::ops::RangeInclusive;
 
@@ -15,6 +17,8 @@ use fixedbitset::FixedBitSet;
 use loft_solver::Con;
 
 use crate::apply::Context;
+use crate::constraints::Queue;
+use crate::waiting::Obstacles;
 use crate::{Id, Layout, Priority, Verdict, Writer, WrittenBy};
 
 /// The id and the kind of a curtain.
@@ -204,7 +208,77 @@ impl Layout {
         }
     }
 
+    /// Whether something is hidden behind a rising curtain, so that its id is taken.
+    fn is_claimed(&self, id: Id) -> bool {
+        self.rising.iter().any(|lock| lock.writer() == id.writer()) && self.is_hidden(id)
+    }
+
+    /// Whether an import that awaits its verdict has a shape, a constraint and a check with an id.
+    #[inline]
+    pub fn claims(&self, name: &str) -> [bool; 3] {
+        if self.rising.is_empty() {
+            return [false; 3];
+        }
+        [
+            self.shapes.registry.given(name).any(|slot| self.is_claimed(self.shapes.id(slot))),
+            self.constraints.given(name).any(|slot| self.is_claimed(self.solver.priority(Con(slot)))),
+            self.checks.registry.given(name).any(|slot| self.is_claimed(self.checks.get(slot).id)),
+        ]
+    }
+
+    /// Whether a constraint is out of force until its verdict.
+    #[inline]
+    pub(crate) fn is_dormant(&self, con: Con) -> bool {
+        self.rising.iter().any(|&lock| {
+            let id = self.solver.priority(con);
+            lock < id
+                && lock.with_part(0) == id.with_part(0)
+                && !self.is_judging
+                && self.is_unjudged(id)
+                && self.find_constraint(lock).is_some_and(|lock| self.solver.equation(lock).1 != 0)
+        })
+    }
+
+    /// The constraints that await their verdicts along with some locks.
+    fn pending_with(&self, locks: &[Id]) -> Vec<Con> {
+        let edits = locks.iter().filter_map(|lock| self.unjudged.get_key_value(&lock.with_part(0)));
+        let ids = edits.flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
+        ids.filter_map(|id| self.find_constraint(id)).collect()
+    }
+
+    pub(crate) fn has_dormant_ties(&self) -> bool {
+        self.pending_with(&self.rising).into_iter().any(|con| self.is_dormant(con))
+    }
+
+    /// Puts them in force for good, on a clone that is to judge them.
+    pub(crate) fn wake_ties(&mut self) {
+        self.is_judging = true;
+        self.review_dormancy(self.pending_with(&self.rising));
+    }
+
+    fn review_dormancy(&mut self, ties: Vec<Con>) {
+        let mut queue = Queue::new();
+        for con in ties {
+            match (self.is_dormant(con), self.waiting.get(&con)) {
+                (true, None) if self.solver.is_active(con) => self.requeue(con, &mut queue),
+                (true, _) | (false, Some(Obstacles::Dormant)) => _ = queue.insert((self.order(con), con)),
+                (false, _) => {}
+            }
+        }
+        self.drain(queue);
+    }
+
+    fn note_rising(&mut self, held_up: Option<Id>) {
+        let locks = self.constraints.given(RAISED).map(Con);
+        let locks = locks.filter(|&lock| self.shapes_of(lock).all(|it| Some(self.shapes.id(it)) != held_up));
+        let locks =
+            locks.map(|lock| self.solver.priority(lock)).filter(|&lock| self.is_unjudged(lock)).collect();
+        let earlier = std::mem::replace(&mut self.rising, locks);
+        self.review_dormancy([self.pending_with(&earlier), self.pending_with(&self.rising)].concat());
+    }
+
     fn hide_afresh(&mut self, held_up: Option<Id>) {
+        self.note_rising(held_up);
         let mut spans = Vec::new();
         for shape in self.shapes.registry.given(CURTAIN) {
             let id = self.shapes.id(shape);
@@ -235,12 +309,13 @@ impl Layout {
         self.checks.registry.hidden.slots()
     }
 
-    /// The ids of the shapes, the constraints and the checks that a writer has made, and that something else which shows has too.
+    /// The ids of the shapes, the constraints and the checks that a writer has made, and that something else has too, which shows or is claimed.
     pub(crate) fn contested_ids(&self, writer: Writer) -> [Vec<&str>; 3] {
+        let is_claimed = |id| self.is_claimed(id);
         [
-            self.shapes.registry.contested(writer, |slot| self.shapes.id(slot)),
-            self.constraints.contested(writer, |slot| self.solver.priority(Con(slot))),
-            self.checks.registry.contested(writer, |slot| self.checks.get(slot).id),
+            self.shapes.registry.contested(writer, is_claimed, |slot| self.shapes.id(slot)),
+            self.constraints.contested(writer, is_claimed, |slot| self.solver.priority(Con(slot))),
+            self.checks.registry.contested(writer, is_claimed, |slot| self.checks.get(slot).id),
         ]
     }
 }

@@ -144,11 +144,15 @@ pub struct Layout {
     latest_time: u64,
     removed: removed::Removed,
     curtain_calls: u64,
+    /// The locks that are to raise [curtains], and await their verdicts.
+    rising: Vec<Id>,
+    /// Whether it is a clone on which the arbiter judges, where no tie is dormant.
+    is_judging: bool,
 }
 
 loft_solver::in_pieces! {
     Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, rejections, slot_versions,
-    writers, forgotten, latest_time, removed, curtain_calls; checks
+    writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging; checks
 }
 
 impl Layout {

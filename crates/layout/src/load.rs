@@ -13,8 +13,8 @@ pub enum ImportStep {
     Lower,
     /// Adds to what is behind an own curtain.
     Load(Id, Box<Load>),
-    /// Raises it. The rest of its batch stands or falls with that.
-    Raise(Id),
+    /// Raises it. The rest of its batch stands or falls with that. With the flag, which needs level 7, its ties are dormant until then.
+    Raise(Id, bool),
     /// Abandons a curtain.
     Abandon(Id),
     /// Takes away a curtain that is raised, or so many of the shapes behind one that is abandoned.
@@ -55,6 +55,7 @@ impl Load {
             let is_inward = match op {
                 Op::Write { shape, .. } => moved(shape),
                 Op::Define { shapes, .. } | Op::Check { shapes, .. } => shapes.iter_mut().all(moved),
+                Op::Given { shape, by, .. } => moved(shape) && moved(by),
                 Op::Names(runs) => {
                     let own = |mut run: Run| moved(&mut run.first).then_some(run);
                     *runs = runs.iter().copied().filter_map(own).collect();

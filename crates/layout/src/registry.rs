@@ -135,12 +135,17 @@ impl<const HASH_ALL: bool> Registry<HASH_ALL> {
         self.given(name).filter(|&slot| !self.hidden.contains(slot))
     }
 
-    /// The ids that a writer has given, and that another has too which is shown or is that writer's. They are in order.
-    pub fn contested(&self, writer: Writer, id_of: impl Fn(u32) -> Id) -> Vec<&str> {
+    /// The ids that a writer has given, and that another has too which is shown, claimed or that writer's. They are in order.
+    pub fn contested(
+        &self,
+        writer: Writer,
+        is_claimed: impl Fn(Id) -> bool,
+        id_of: impl Fn(u32) -> Id,
+    ) -> Vec<&str> {
         let is_own = |slot: u32| id_of(slot).writer() == writer;
         let has_rival = |slot| {
             self.given(self.given_name(slot))
-                .any(|it| it != slot && (is_own(it) || !self.hidden.contains(it)))
+                .any(|it| it != slot && (is_own(it) || !self.hidden.contains(it) || is_claimed(id_of(it))))
         };
         let contested = self.namesakes().filter(|&slot| is_own(slot) && has_rival(slot));
         let mut names = Vec::from_iter(contested.map(|slot| self.given_name(slot)));

@@ -164,10 +164,13 @@ impl Layout {
     /// waiting ones rejected. That holds only if the verdicts in flight agree with what is enforced. If a newer
     /// edit has upset one, this gives `None`: see [`judge_after`](Layout::judge_after).
     pub fn judge(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
-        if self.unjudged_freezes().is_empty() && self.waiting.barred().next().is_none() {
+        if self.unjudged_freezes().is_empty()
+            && self.waiting.barred().next().is_none()
+            && !self.has_dormant_ties()
+        {
             self.judge_definitions(in_flight)
         } else {
-            Some(self.judge_with_freezes(in_flight))
+            Some(self.judge_on_clone(in_flight))
         }
     }
 
@@ -204,8 +207,8 @@ impl Layout {
     /// The verdicts that [`judge`](Layout::judge) would give once those in flight had been applied. It leaves the
     /// layout as it was, and solved.
     pub fn judge_after(&mut self, in_flight: &[&Verdicts]) -> Verdicts {
-        if !self.unjudged_freezes().is_empty() {
-            return self.judge_with_freezes(in_flight);
+        if !self.unjudged_freezes().is_empty() || self.has_dormant_ties() {
+            return self.judge_on_clone(in_flight);
         }
         let judge = |layout: &mut Self, in_flight| {
             if layout.waiting.barred().next().is_some() {

@@ -24,6 +24,8 @@ pub(crate) enum Obstacles {
     Many,
     /// Freezes hold all that it could compute.
     Barred,
+    /// It ties an import that does not [show](crate::curtains) yet.
+    Dormant,
 }
 
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -50,7 +52,7 @@ impl Obstacles {
     fn keys(&self) -> Vec<Option<Con>> {
         match self {
             Self::Few(clash) => clash.with.iter().copied().map(Some).collect(),
-            Self::Bonded(..) | Self::Barred => Vec::new(),
+            Self::Bonded(..) | Self::Barred | Self::Dormant => Vec::new(),
             Self::Many => vec![None],
         }
     }
@@ -102,7 +104,7 @@ impl Waiting {
         self.barred.iter().copied()
     }
 
-    fn enter(&mut self, solver: &Solver, con: Con, obstacles: Obstacles) {
+    pub fn enter(&mut self, solver: &Solver, con: Con, obstacles: Obstacles) {
         self.by_attr.extend(solver.terms(con).map(|attr| (attr, con)));
         self.by_obstacle.extend(obstacles.keys().into_iter().map(|key| (key, con)));
         self.entries.insert(con, obstacles);
@@ -162,7 +164,7 @@ impl Waiting {
                 order <= bounds[usize::from(order.0)].max((false, self.swapped_in))
             }
             Obstacles::Many => self.shared.contains(active.0 as usize),
-            Obstacles::Barred => false,
+            Obstacles::Barred | Obstacles::Dormant => false,
         }
     }
 

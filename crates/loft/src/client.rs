@@ -3,6 +3,7 @@
 mod answers;
 mod session;
 mod successor;
+mod withheld;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

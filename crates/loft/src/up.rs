@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use loft_client::Import;
+use loft_client::{Client, Import, Options};
 use loft_cluster::{ClusterFile, machine_of};
 use loft_node::{StatusClient, once_released};
 use loft_server::{MAX_SITE_SERVERS, MAX_SITES, Roster};
@@ -26,6 +26,8 @@ use crate::status::unready;
 
 const CLUSTER_FILE: &str = "cluster.json";
 const SAMPLE_FILE: &str = "sample.jsonl";
+/// It is there from the start of the first import until its end.
+const UNFINISHED_FILE: &str = "import-unfinished";
 /// On one machine, that is.
 const MAX_SITE_RELAYS: i64 = 64;
 const MAX_SITE_MACHINES: i64 = 1_000;
@@ -194,20 +196,37 @@ async fn open(args: &Args, dir: &Path, cluster: &ClusterFile, import: Option<Imp
     if let Some(folder) = args.restore.as_deref().filter(|path| crate::backup::list::is_at(path)) {
         say(crate::backup::all::restore(cluster, folder).await?.summary("restored")?);
     }
+    let mark = dir.join(UNFINISHED_FILE);
+    let is_resumed = (import.is_some() || args.demo) && mark.exists();
+    let has_edits = has_edits && (!is_resumed || shows_shapes(cluster).await?);
     let import = match import {
         Some(_) if has_edits => {
             say("the cluster has a layout already, so --import is skipped; `loft import` adds to a layout");
-            return Ok(());
+            None
         }
-        Some(import) => import,
         None if args.demo && !has_edits => {
             demo::write_sample(&dir.join(SAMPLE_FILE))?;
-            Import::read(&dir.join(SAMPLE_FILE))?
+            Some(Import::read(&dir.join(SAMPLE_FILE))?)
         }
-        None => return Ok(()),
+        None if !args.demo => return Ok(()),
+        import => import,
     };
-    say(import.send(cluster, cluster.sites()[0], crate::progress::shown()).await?);
-    wait_until_serving(cluster).await.map(drop)
+    if let Some(import) = import {
+        fs::File::create(&mark)?.sync_all()?;
+        say(import.send(cluster, cluster.sites()[0], crate::progress::shown()).await?);
+        wait_until_serving(cluster).await?;
+    }
+    if mark.exists() {
+        fs::remove_file(mark)?;
+    }
+    Ok(())
+}
+
+/// An import that was interrupted has left edits, which show all of it or nothing.
+async fn shows_shapes(cluster: &ClusterFile) -> Result<bool> {
+    let mut client = Client::open(cluster, cluster.sites()[0], Options::default()).await?;
+    client.sync().await?;
+    Ok(client.layout().shape_count() > 0)
 }
 
 /// Returns whether the cluster has ever taken an edit.

@@ -27,6 +27,8 @@ impl Level {
     pub const STEADY_SLOPES: Self = Self(7);
     /// The first at which servers take [deposits](crate::Dialled::Depositing).
     pub const DEPOSITS: Self = Self(7);
+    /// The first at which the ties of a large import are out of force until it shows.
+    pub const DORMANT_TIES: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

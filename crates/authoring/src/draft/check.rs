@@ -3,14 +3,14 @@
 use loft_layout::raw::Statement;
 use loft_layout::{Op, Reason, Ref, Refusal, Template};
 
+use super::curtain::check_free;
 use super::{Draft, check_name};
 
 impl Draft<'_> {
     pub(super) fn check(&mut self, name: &str, rule: &str) -> Result<(), Refusal> {
         check_name("a check's id", name)?;
-        if self.layout.raw().check_named(name).is_some() {
-            return Err(Refusal::new(Reason::Duplicate, format!("there is a check {name} already")));
-        }
+        let [.., is_claimed] = self.layout.claims(name);
+        check_free("check", name, self.layout.raw().check_named(name).is_some(), is_claimed)?;
         let explain = |refusal: Refusal| refusal.within(name, rule);
         let statement = Statement::new(rule).map_err(explain)?;
         let op = self.bind_check(name, &statement).map_err(explain)?;

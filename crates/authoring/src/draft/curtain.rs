@@ -7,11 +7,21 @@ use loft_layout::{
 
 use super::Draft;
 
+/// Refuses an id that is in use, or that an import has [claimed](loft_layout::Layout::claims).
+pub(super) fn check_free(thing: &str, id: &str, is_used: bool, is_claimed: bool) -> Result<(), Refusal> {
+    let place = match (is_used, is_claimed) {
+        (false, false) => return Ok(()),
+        (false, true) => ", in an import that is saved and will show with its verdict",
+        (true, _) => "",
+    };
+    Err(Refusal::new(Reason::Duplicate, format!("there is a {thing} {id} already{place}")))
+}
+
 impl Draft<'_> {
     /// Anything else that an import's writer made would share its fate.
     pub(super) fn check_writer(&self, request: &Request) -> Result<(), Refusal> {
         let first = if let Request::Batch(items) = request { items.first() } else { Some(request) };
-        let goes_on = matches!(first, Some(Request::Import(ImportStep::Load(..) | ImportStep::Raise(_))));
+        let goes_on = matches!(first, Some(Request::Import(ImportStep::Load(..) | ImportStep::Raise(..))));
         if !goes_on && self.layout.is_behind_curtain(self.context.edit.writer()) {
             return Err(Refusal::new(
                 Reason::ReadOnly,
@@ -37,8 +47,8 @@ impl Draft<'_> {
                     _ => self.push(op),
                 })
             }
-            ImportStep::Raise(id) => self.raise(self.own_curtain(id)?),
-            ImportStep::Abandon(id) => self.lock(self.curtain(id)?, ABANDONED),
+            ImportStep::Raise(id, is_dormant) => self.raise(self.own_curtain(id)?, is_dormant),
+            ImportStep::Abandon(id) => self.lock(self.curtain(id)?, ABANDONED, 0),
             ImportStep::Sweep(id, most) => self.sweep(self.curtain(id)?, most),
         }
     }
@@ -61,20 +71,19 @@ impl Draft<'_> {
         self.push(Op::Create { name: CURTAIN.into(), kind: CURTAIN.into(), values })
     }
 
-    fn raise(&mut self, curtain: Curtain) -> Result<(), Refusal> {
+    fn raise(&mut self, curtain: Curtain, is_dormant: bool) -> Result<(), Refusal> {
         let contested = self.layout.raw().contested_ids(curtain.id.writer());
         for (thing, ids) in ["shape", "constraint", "check"].into_iter().zip(contested) {
-            if let Some(id) = ids.first() {
-                return Err(Refusal::new(Reason::Duplicate, format!("there is a {thing} {id} already")));
-            }
+            ids.first().map_or(Ok(()), |id| check_free(thing, id, true, false))?;
         }
-        self.lock(curtain, RAISED)?;
+        self.lock(curtain, RAISED, is_dormant.into())?;
         self.layout.raw_mut().look_behind(&mut self.context, curtain.id);
         Ok(())
     }
 
-    fn lock(&mut self, curtain: Curtain, name: &str) -> Result<(), Refusal> {
-        let (text, gap) = Statement::new("curtain.x := 0")?.template_text(&["curtain"], true);
+    fn lock(&mut self, curtain: Curtain, name: &str, gap_mm: u8) -> Result<(), Refusal> {
+        let eq = format!("curtain.x := {gap_mm}");
+        let (text, gap) = Statement::new(&eq)?.template_text(&["curtain"], true);
         let template = self.context.templates.len() as u32;
         self.push(Op::Template(Template { text, ..Template::default() }.into()))?;
         let shapes = [Ref::new(curtain.id, self.context.edit)].into();

@@ -7,6 +7,7 @@ use loft_layout::{
 use loft_solver::RelationId;
 use smallvec::SmallVec;
 
+use super::curtain::check_free;
 use super::{Draft, Undo, check_name};
 
 /// To count the definitions that move something, a batch is solved after each, until it has changed this many
@@ -43,9 +44,8 @@ impl Draft<'_> {
         computes: Option<&str>,
     ) -> Result<(), Refusal> {
         check_name("a constraint's id", name)?;
-        if self.layout.raw().constraint_named(name).is_some() {
-            return Err(Refusal::new(Reason::Duplicate, format!("there is a constraint {name} already")));
-        }
+        let [_, is_claimed, _] = self.layout.claims(name);
+        check_free("constraint", name, self.layout.raw().constraint_named(name).is_some(), is_claimed)?;
         let explain = |refusal: Refusal| refusal.within(name, eq);
         let statement = &Statement::new(eq).map_err(explain)?;
         let source = Source { statement, adjust, computes };

@@ -8,6 +8,7 @@ use loft_solver::{Attr, CellWrite, Hold, MAX_TEXT_BYTES, in_range};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+use super::curtain::check_free;
 use super::naming::nameable;
 use super::steady::Groups;
 use super::{Draft, NOTES, Undo, check_name};
@@ -76,9 +77,8 @@ impl Draft<'_> {
     ) -> Result<(), Refusal> {
         check_name("a shape's id", name)?;
         check_name("a shape's kind", kind)?;
-        if self.layout.raw().shape_named(name).is_some() {
-            return Err(Refusal::new(Reason::Duplicate, format!("there is a shape {name} already")));
-        }
+        let [is_claimed, ..] = self.layout.claims(name);
+        check_free("shape", name, self.layout.raw().shape_named(name).is_some(), is_claimed)?;
         let standard = Field::standard(kind);
         let initial = |field: &Field| match values.iter().rposition(|(name, _)| name == field.name()) {
             Some(at) => check_value(name, field, as_checked(values, at)).map(|()| values[at].1.clone()),

@@ -1,8 +1,9 @@
 //! Making an import on a clone of the layout, load by load.
 
+use std::collections::BTreeSet;
+
 use loft_layout::{Crew, Edit, Gesture, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer};
-use loft_solver::Con;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 
 use super::Delivery;
 use crate::Authoring;
@@ -24,7 +25,9 @@ pub struct Rehearsal {
     /// The newest, which is packed and freed while the next is made.
     last: Option<(Edit, Request)>,
     /// Its constraints and checks that name a shape which was there before.
-    outward: Vec<Id>,
+    outward: BTreeSet<Id>,
+    /// Each op that says which formula has [given](Op::Given) an attribute, with that formula.
+    givens: Vec<(Id, Id)>,
     /// How many of its definitions did not hold on the values that they found.
     pub moved: usize,
 }
@@ -32,8 +35,8 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Starts one, in which `writer` makes the edits.
     pub fn new(layout: &Layout, writer: Writer) -> Self {
-        let (loads, last, outward, moved) = Default::default();
-        Self { writer, first_us: layout.latest_time() + 1, loads, last, outward, moved }
+        let (loads, last, outward, givens, moved) = Default::default();
+        Self { writer, first_us: layout.latest_time() + 1, loads, last, outward, givens, moved }
     }
 
     /// Whether it made what has an identity.
@@ -60,29 +63,44 @@ impl Rehearsal {
             if let Op::Define { shapes, .. } | Op::Check { shapes, .. } = op
                 && !shapes.iter().all(|it| self.has_made(it.resolve(edit.priority())))
             {
-                self.outward.push(id);
+                self.outward.insert(id);
+            } else if let Op::Given { by, .. } = op {
+                self.givens.push((id, by.resolve(edit.priority())));
             }
         }
     }
 
     /// What is tied to the layout cannot be hidden, so it waits for the last edit. So do the later definitions in its
-    /// group, since their order decides what moves.
-    pub fn finish(mut self, layout: &Layout) -> Delivery {
-        self.loads.extend(self.last.map(packed));
-        let (raw, mut withheld) = (layout.raw(), self.outward);
-        let group_of = |con: Con| raw.solver().group_of(raw.solver().term(con, 0));
-        let tied = withheld.iter().rev().filter_map(|&id| Some((group_of(raw.find_constraint(id)?)?, id)));
-        let first_ties = FxHashMap::from_iter(tied);
-        if !first_ties.is_empty() {
-            let follows = |&con: &Con| {
-                group_of(con)
-                    .and_then(|it| first_ties.get(&it))
-                    .is_some_and(|&it| it < raw.constraint_id(con))
-            };
-            withheld.extend(raw.constraints().filter(follows).map(|con| raw.constraint_id(con)));
+    /// group, since their order decides what moves, and whatever names an attribute that one of those has given.
+    fn withheld(&self, layout: &Layout) -> BTreeSet<Id> {
+        let (raw, mut withheld) = (layout.raw(), self.outward.clone());
+        let Some(&first) = withheld.first() else { return withheld };
+        let mut later = Vec::from_iter(raw.constraints().filter(|&con| raw.constraint_id(con) >= first));
+        later.sort_by_key(|&con| raw.constraint_id(con));
+        let (solver, mut groups, mut given) = (raw.solver(), FxHashSet::default(), FxHashSet::default());
+        for con in later {
+            let (id, group) = (raw.constraint_id(con), solver.group_of(solver.term(con, 0)));
+            if withheld.contains(&id)
+                || group.is_some_and(|it| groups.contains(&it))
+                || solver.terms(con).any(|attr| given.contains(&attr))
+            {
+                withheld.insert(id);
+                groups.extend(group);
+                given.extend(solver.terms(con).filter(|&attr| raw.is_unwritten(attr)));
+            }
         }
-        withheld.sort_unstable();
-        withheld.dedup();
+        for shape in given.into_iter().filter_map(|attr| layout.shape_at(solver.owner(attr))) {
+            withheld.extend(shape.checks().map(|it| it.id()).filter(|&id| id > first));
+        }
+        let givens = Vec::from_iter(self.givens.iter().filter(|it| withheld.contains(&it.1)).map(|it| it.0));
+        withheld.extend(givens);
+        withheld
+    }
+
+    /// Ends it, given the layout on which it was made.
+    pub fn finish(mut self, layout: &Layout) -> Delivery {
+        let (raw, withheld) = (layout.raw(), self.withheld(layout));
+        self.loads.extend(self.last.map(packed));
         let (mut flow, mut ties) = (raw.solver().flow(), Vec::new());
         for id in withheld {
             let load = &mut self.loads[(id.time() - self.first_us) as usize];

@@ -128,6 +128,7 @@ impl Layout {
     /// Checks against the reference solver that no active definition should be barred, and that each barred one should.
     pub(crate) fn check_barred(&self) -> Result<(), String> {
         let mut order = self.constraints_in_order();
+        order.retain(|&con| !self.is_dormant(con));
         order.sort_by_key(|&con| self.order(con));
         let is_pinned = |attr: &usize| {
             let pin = self.solver.pin(Attr::of_cell(*attr as u32));

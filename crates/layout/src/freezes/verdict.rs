@@ -31,7 +31,7 @@ impl Layout {
     }
 
     /// Verdicts on all that is unjudged and not in flight, where that may turn on a freeze.
-    pub(crate) fn judge_with_freezes(&self, in_flight: &[&Verdicts]) -> Verdicts {
+    pub(crate) fn judge_on_clone(&self, in_flight: &[&Verdicts]) -> Verdicts {
         let mut ids =
             self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
         if ids.all(|id| in_flight.iter().any(|it| it.judges(id))) {
@@ -39,6 +39,7 @@ impl Layout {
         }
         let mut trial = self.clone();
         in_flight.iter().for_each(|verdicts| drop(trial.apply_verdicts(verdicts, |_, _| true)));
+        trial.wake_ties();
         trial.judge_in_turn()
     }
 

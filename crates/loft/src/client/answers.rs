@@ -25,7 +25,12 @@ impl Answers {
     }
 
     pub fn print(&mut self, event: ObjectWriter) -> io::Result<()> {
-        self.print_once_stored(0, event)
+        self.print_line(event.finish())
+    }
+
+    pub fn print_line(&mut self, line: String) -> io::Result<()> {
+        self.held.push_back((0, line));
+        self.release(self.stored_ticket)
     }
 
     pub fn print_once_stored(&mut self, ticket: u64, event: ObjectWriter) -> io::Result<()> {

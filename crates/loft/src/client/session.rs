@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Input;
 use super::answers::Answers;
+use super::withheld::Withheld;
 
 /// The ids of this many saved edits are remembered, for a loss to repeat.
 const REMEMBERED_IDS: u64 = 4096;
@@ -99,6 +100,7 @@ pub struct Ended {
 pub struct Session {
     client: Client,
     answers: Answers,
+    withheld: Withheld,
     /// The request ids of this run's edits, by ticket.
     ids: BTreeMap<u64, Option<String>>,
     /// The ids of what unconfirmed edits have made.
@@ -122,6 +124,7 @@ impl Session {
         Session {
             client,
             answers: Answers::new(journal),
+            withheld: Withheld::default(),
             ids: BTreeMap::new(),
             unconfirmed_names: BTreeMap::new(),
             handed_back: 0,
@@ -309,6 +312,9 @@ impl Session {
     }
 
     fn report(&mut self, event: Event) -> std::io::Result<()> {
+        for lines in self.withheld.take_due(self.client.layout()) {
+            lines.lines().try_for_each(|line| self.answers.print_line(line.into()))?;
+        }
         let id = |ticket| self.ids.get(&ticket).and_then(Option::as_deref);
         self.wants_successor |=
             matches!(event, Event::Outdated | Event::Disconnected { permanent: true, .. });
@@ -336,7 +342,10 @@ impl Session {
             }
             Event::Verdict { verdict, own } => {
                 let own = self.client.has_rival(&verdict, own).then_some(own);
-                self.answers.print(event::verdict(&verdict).optional("own", own))?
+                let line = event::verdict(&verdict).optional("own", own).finish();
+                if let Some(line) = self.withheld.keep(self.client.layout(), verdict.id, line) {
+                    self.answers.print_line(line)?
+                }
             }
             Event::Notice { report, ticket } => {
                 let event = self.describe(&report, event::plain(report.kind(), ticket.and_then(id)));

@@ -19,6 +19,7 @@ mod forks;
 mod freezes;
 mod harness;
 mod ids;
+mod imports;
 mod inbox;
 mod levels;
 mod load;
