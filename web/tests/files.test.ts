@@ -251,3 +251,16 @@ scenario("exports everything, the view or a region", { layout }, async ({ ann })
   assert.match(picture, /viewBox="650 150 100.5 60"/);
   assert.deepEqual(picture.match(/data-shape="\w+"/g), ['data-shape="B"']);
 });
+
+scenario("a drawing waits for unsaved shapes, which it could cover", {}, async ({ ann }) => {
+  await ann.setOnline(false);
+  await drop(ann, "own.jsonl", JSON.stringify(box("A", 500, 300)));
+  await ann.the("import-go").click();
+  await ann.the("import-done").click();
+  await drop(ann, "plant.drawio", DRAWING);
+  await ann.the("import-go").click();
+  await ann.says("import-state", /unsaved edits/);
+  assert.deepEqual(await ann.values("V.x"), [null]);
+  await ann.press("Escape");
+  await ann.setOnline(true);
+});

@@ -325,3 +325,49 @@ scenario(
     await ann.has({ "B.label": "Press ↵2" });
   },
 );
+
+scenario("looking at another tab saves no half-typed number", { layout }, async ({ ann }) => {
+  // Otherwise every page believes that it has the focus.
+  const session = await ann.page.context().newCDPSession(ann.page);
+  await session.send("Emulation.setFocusEmulationEnabled", { enabled: false });
+  const hasFocus = () => ann.page.evaluate(() => document.hasFocus());
+  await ann.page.bringToFront();
+  await ann.select("C");
+  await ann.the("attr-w").click();
+  await ann.press("ControlOrMeta+a", "1", "2");
+  const other = await ann.page.context().newPage();
+  await other.bringToFront();
+  await becomes(hasFocus, false);
+  await other.close();
+  await ann.page.bringToFront();
+  await becomes(hasFocus, true);
+  await ann.press("5", "0", "Enter");
+  await ann.has({ "C.w": 1250 });
+});
+
+scenario(
+  "a material is one attribute, however it is typed",
+  { layout: [box("A", 450, 150, { material: 316 }), box("B", 650, 150), tie("gap", "B.x = A.x + 200")] },
+  async ({ ann, bob }) => {
+    const setAll = async (name: string, value: string) => {
+      await ann.the("set-all-name").fill(name);
+      await ann.enter("set-all-value", value);
+      await becomes(() => ann.the("set-all-name").inputValue(), "");
+    };
+    await ann.select("A");
+    await ann.enter("attr-material", "316L");
+    await bob.has({ "A.material": "316L" });
+    await becomes(() => ann.the("attr-material").inputValue(), "316L");
+    await ann.the("attr-material").click();
+    await ann.press("ControlOrMeta+a", "Backspace", "Enter");
+    await becomes(() => bob.values("A.material"), [null]);
+    await ann.select("A", "B");
+    await setAll("material", "1.4404");
+    await setAll("Material", "1.4401");
+    await setAll("System", "ballast ");
+    await setAll("deck", "3");
+    await bob.has({ "A.material": "1.4401", "B.system": "ballast", "B.deck": 3 });
+    await setAll("x", "500");
+    await ann.page.getByText("Set x on 1 shape, and left out 1 shape").first().waitFor();
+  },
+);

@@ -158,6 +158,11 @@ impl Query {
         self.condition.region()
     }
 
+    /// Whether it asks which freezes a shape is in, which a layout file does not say.
+    pub fn needs_freezes(&self) -> bool {
+        self.condition.find(&|it| matches!(it, Condition::Is(Subject::Freeze, _)).then_some(())).is_some()
+    }
+
     /// Whether it is sure to take about one pass over the shapes: it is short, and looks into no text.
     pub fn is_quick(&self) -> bool {
         let looks_into_text =

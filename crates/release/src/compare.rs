@@ -33,29 +33,51 @@ struct Shapes<'a> {
     distance_um: i64,
 }
 
+/// The slots of a layout's shapes that are compared, unless all are.
+struct Part(Option<BTreeSet<u32>>);
+
+impl Part {
+    fn has<'a>(&self, shapes: impl IntoIterator<Item = ShapeView<'a>>) -> bool {
+        self.0.as_ref().is_none_or(|slots| shapes.into_iter().all(|shape| slots.contains(&shape.slot())))
+    }
+
+    fn add(&mut self, shape: ShapeView) {
+        self.0.iter_mut().for_each(|slots| _ = slots.insert(shape.slot()));
+    }
+}
+
 type Constraints<'a> = (How, Option<ConstraintView<'a>>, Option<ConstraintView<'a>>);
 type Checks<'a> = (How, Option<CheckView<'a>>, Option<CheckView<'a>>);
 
 /// The differences as one JSON object: counts of all, and the first `limit` shapes and constraints of each kind.
 pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
-    compare_parts(from, to, &[], limit)
+    compare_parts(from, to, [None; 2], limit)
 }
 
-/// The same for the shapes that any of some queries matches on either side, and the constraints and checks among them.
-/// With no query it is for all.
-pub fn compare_parts(from: &Layout, to: &Layout, parts: &[Query], limit: usize) -> String {
-    let matches = parts.iter().flat_map(|part| [from, to].map(|layout| part.shapes(layout))).flatten();
-    let ids: BTreeSet<_> = matches.map(|shape| shape.name()).collect();
-    let is_in = |shape: ShapeView| parts.is_empty() || ids.contains(&*shape.name());
+/// The same for the part of each that a query picks, with the constraints and checks within it. What only one part
+/// has is added or removed. But with one query for both, a shape that has come or gone by changing is listed with that change.
+pub fn compare_parts(from: &Layout, to: &Layout, parts: [Option<&Query>; 2], limit: usize) -> String {
+    let [mut before, mut after] = [(from, parts[0]), (to, parts[1])]
+        .map(|(layout, part)| Part(part.map(|part| part.shapes(layout).map(|it| it.slot()).collect())));
     let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
-    let pairs = from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added);
-    let mut shapes: Vec<Shapes> = pairs.filter_map(|(from, to)| Shapes::between(from, to)).collect();
+    let mut shapes = Vec::new();
+    for (old, new) in from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added) {
+        if let Some((old, new)) = old.zip(new)
+            && before.has([old]) != after.has([new])
+            && parts[0] == parts[1]
+            && !differing(old, new).is_empty()
+        {
+            before.add(old);
+            after.add(new);
+        }
+        shapes.extend(Shapes::between(old.filter(|_| before.has(old)), new.filter(|_| after.has(new))));
+    }
     shapes.sort_by_key(|it| (it.how, Reverse(it.distance_um)));
-    let mut constraints = changed_constraints(from, to);
-    let mut checks = changed_checks(from, to);
-    shapes.retain(|it| it.from.or(it.to).is_some_and(is_in));
-    constraints.retain(|(_, from, to)| from.iter().chain(to).any(|it| it.shapes().all(is_in)));
-    checks.retain(|(_, from, to)| from.iter().chain(to).any(|it| it.shapes().all(is_in)));
+    let sides = [(from, &before), (to, &after)];
+    let constraints = changed_constraints(sides.map(|(layout, part)| {
+        layout.constraints().filter(|it| it.output().is_some() && part.has(it.shapes())).collect()
+    }));
+    let checks = changed_checks(sides);
 
     let counts = |kinds: &[How], all: Vec<How>| {
         let count = |how| all.iter().filter(|&&it| it == how).count();
@@ -169,8 +191,7 @@ fn shifts(old: ShapeView, new: ShapeView) -> Vec<(i64, i64)> {
 }
 
 /// Which attribute a constraint computes follows the last drag, so that is no difference.
-fn changed_constraints<'a>(from: &'a Layout, to: &'a Layout) -> Vec<Constraints<'a>> {
-    let active = |layout: &'a Layout| Vec::from_iter(layout.constraints().filter(|it| it.output().is_some()));
+fn changed_constraints<'a>([before, after]: [Vec<ConstraintView<'a>>; 2]) -> Vec<Constraints<'a>> {
     // A definition never changes, so only those that one side lacks are matched by name. Both are in order of identity.
     let unshared = |these: &[ConstraintView<'a>], those: &[ConstraintView<'a>]| {
         let mut rest = those.iter().map(ConstraintView::id).peekable();
@@ -180,7 +201,6 @@ fn changed_constraints<'a>(from: &'a Layout, to: &'a Layout) -> Vec<Constraints<
         };
         BTreeMap::from_iter(these.iter().filter(is_unshared).map(|it| (it.name(), *it)))
     };
-    let (before, after) = (active(from), active(to));
     let (before, after) = (unshared(&before, &after), unshared(&after, &before));
     let kept = before.iter().filter_map(|(name, old)| match after.get(name).copied() {
         None => Some((How::Removed, Some(*old), None)),
@@ -204,13 +224,14 @@ fn constraint_json((how, from, to): &Constraints) -> String {
         .finish()
 }
 
-fn changed_checks<'a>(from: &'a Layout, to: &'a Layout) -> Vec<Checks<'a>> {
-    let kept = from.checks().filter_map(|old| match to.check(&old.name()) {
+fn changed_checks<'a>([(from, before), (to, after)]: [(&'a Layout, &Part); 2]) -> Vec<Checks<'a>> {
+    let (was_in, is_in) = (|it: &CheckView| before.has(it.shapes()), |it: &CheckView| after.has(it.shapes()));
+    let kept = from.checks().filter(was_in).filter_map(|old| match to.check(&old.name()).filter(is_in) {
         None => Some((How::Removed, Some(old), None)),
         Some(new) if new.id() == old.id() || new.rule() == old.rule() => None,
         new => Some((How::Changed, Some(old), new)),
     });
-    let added = to.checks().filter(|new| from.check(&new.name()).is_none());
+    let added = to.checks().filter(is_in).filter(|new| from.check(&new.name()).filter(was_in).is_none());
     let mut changed: Vec<_> = kept.chain(added.map(|new| (How::Added, None, Some(new)))).collect();
     changed.sort_by_key(|(how, ..)| *how);
     changed

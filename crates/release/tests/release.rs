@@ -281,3 +281,18 @@ fn an_older_release_keeps_the_shapes_that_its_query_picked_then() {
     record["exact"] = true.into();
     assert_eq!(shapes(&record), 1);
 }
+
+#[test]
+fn what_only_one_of_two_parts_has_is_a_difference() {
+    let (layout, [valve, run]) = (sample(), ["id = V1", "id in (V1, P1)"].map(|it| it.parse().unwrap()));
+    let counts = |to: &Layout, parts, how: &str| {
+        let found: Value = serde_json::from_str(&loft_release::compare_parts(&layout, to, parts, 9)).unwrap();
+        ["shape_counts", "constraint_counts"].map(|it| found[it][how].as_u64().unwrap())
+    };
+    assert_eq!(counts(&layout, [Some(&valve), Some(&run)], "added"), [1, 1]);
+    assert_eq!(counts(&layout, [None, Some(&valve)], "removed"), [2, 2]);
+    let (near, grown) =
+        ("touches(T1)".parse().unwrap(), edited(sample(), r#"{"op":"set","values":{"T1.w":20}}"#));
+    assert_eq!(counts(&grown, [Some(&near); 2], "added"), [1, 1]);
+    assert_eq!(counts(&grown, [Some(&"w > 0".parse().unwrap()); 2], "changed"), [1, 0]);
+}

@@ -53,3 +53,6 @@ export function keycaps(shortcut: string): HTMLElement {
   const keys = shortcut.split(/\+(?!$)/).map((key) => (key === "Mod" ? (IS_MAC ? "⌘" : "Ctrl") : key));
   return h("span", { class: "keys" }, ...keys.map((key) => h("kbd", {}, key)));
 }
+
+/** Whether an element's loss of the focus is only its window's. The user has not left it, and will type on. */
+export const looksAway = ({ target }: Event): boolean => target === document.activeElement;

@@ -1,5 +1,7 @@
 /** What was true when the user began to type. */
 
+import { looksAway } from "./dom";
+
 /** Gives what `read` does, but holds that still from the first key in a box or form until it has been entered or left. */
 export function heldWhileTyping<T>(read: () => T): () => T {
   let held: { value: T; within: Element } | undefined;
@@ -17,7 +19,11 @@ export function heldWhileTyping<T>(read: () => T): () => T {
     if (within && within !== held?.within) held = { value: read(), within };
   };
   addEventListener("input", begin, true);
-  addEventListener("focusout", (event) => unit(event.relatedTarget) !== held?.within && release(), true);
+  addEventListener(
+    "focusout",
+    (event) => !looksAway(event) && unit(event.relatedTarget) !== held?.within && release(),
+    true,
+  );
   addEventListener("keydown", ({ key }) => key === "Enter" && release(), true);
   addEventListener("submit", release, true);
   return () => {

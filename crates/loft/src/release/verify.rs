@@ -45,6 +45,11 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
         query.is_none() || layout.is_some(),
         "a part is checked through the release's layout file: name that with --layout"
     );
+    ensure!(
+        !query.as_ref().is_some_and(|query| query.needs_freezes()),
+        "a part that is picked by its freeze cannot be checked, since a layout file has no freezes. Give a --where \
+         that picks the same shapes in another way, or release the freeze with `loft release create --where`"
+    );
     let whole = layout.as_ref().unwrap_or(file);
     let found =
         digest_of_file(open(whole)?).with_context(|| format!("{} does NOT match", whole.display()))?;

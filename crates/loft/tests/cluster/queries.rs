@@ -134,3 +134,14 @@ fn a_parts_drawing_verifies_though_its_valve_is_turned_by_a_pipe_outside_it() {
     verify.args(["release", "verify", "--digest", made["digest"].as_str().unwrap(), "--layout"]);
     assert!(verify.args([file, drawing]).output().unwrap().status.success());
 }
+
+#[test]
+fn an_export_of_a_freeze_is_not_called_false_for_want_of_the_freeze() {
+    let (folder, digest) =
+        (tempfile::tempdir().unwrap(), loft_release::Contents::of(&Default::default()).digest);
+    let file = folder.path().join("all.jsonl");
+    std::fs::write(&file, "").unwrap();
+    let mut verify = loft();
+    verify.args(["release", "verify", "--where", "has freeze", "--digest", &digest.to_string(), "--layout"]);
+    assert!(crate::harness::failure_of(verify.args([&file, &file])).contains("a layout file has no freezes"));
+}

@@ -59,8 +59,9 @@ pub(super) async fn make(
     require_free(&*node.register.read().map_err(register_problem)?, &name)?;
     settle(node).await?;
     let (mut listings, deadline) = (node.listing.subscribe(), Instant::now() + LULL_PATIENCE);
+    let mut vigil = Vigil::until(deadline);
     for attempt in 1..=ATTEMPTS {
-        lull(node, part.as_ref(), accept, deadline).await?;
+        lull(node, part.as_ref(), accept, &mut vigil).await?;
         let listing = listings.borrow_and_update().clone();
         let (roster, version) = (&listing.roster, listing.roster.version);
         let (time, contents) = tokio::select! {
@@ -117,27 +118,49 @@ pub(super) async fn make(
     Err(late("the cluster's servers kept changing".into()))
 }
 
+/// What has been seen while waiting for problems to pass.
+struct Vigil {
+    deadline: Instant,
+    seen_since: BTreeMap<String, Instant>,
+    /// The time of the latest edit at the first look.
+    first_edit_us: Option<u64>,
+}
+
+impl Vigil {
+    fn until(deadline: Instant) -> Self {
+        Self { deadline, seen_since: BTreeMap::new(), first_edit_us: None }
+    }
+
+    /// Says whether to give up: nobody has edited since the first look, a problem has stood for long, or time is up.
+    fn look(&mut self, now: Instant, edit_us: u64, problems: impl Iterator<Item = String>) -> bool {
+        self.seen_since =
+            problems.map(|name| self.seen_since.remove_entry(&name).unwrap_or((name, now))).collect();
+        let is_idle = self.first_edit_us == Some(edit_us);
+        self.first_edit_us.get_or_insert(edit_us);
+        is_idle
+            || self.seen_since.values().any(|&since| now >= since + PROBLEM_PATIENCE)
+            || now >= self.deadline
+    }
+}
+
 /// Waits for the live layout to have only accepted problems. Every server stores a point, so a foreseen refusal makes none.
 async fn lull(
     node: &Arc<Node>,
     part: Option<&Query>,
     accept: &BTreeSet<String>,
-    deadline: Instant,
+    vigil: &mut Vigil,
 ) -> Result<(), Problem> {
-    let (mut seen_since, mut last_edit_us) = (BTreeMap::<String, Instant>::new(), None);
     loop {
         let part = part.cloned();
         let look = move |layout: &mut Layout| (survey(layout, part.as_ref()), layout.latest_time());
         let (problems, edit_us) = crate::live::of(node).with_copy(look).await?;
         // Only unsettled constraints wait.
         let problems = problems?.into_iter().filter(|it| it.kind != ProblemKind::Waiting).collect();
-        let Err(problems) = loft_release::accept(problems, accept) else { return Ok(()) };
-        let (now, names) = (Instant::now(), problems.iter().map(|it| it.name()));
-        seen_since = names.map(|name| seen_since.remove_entry(&name).unwrap_or((name, now))).collect();
-        if last_edit_us.replace(edit_us) == Some(edit_us)
-            || seen_since.values().any(|&since| now >= since + PROBLEM_PATIENCE)
-            || now >= deadline
-        {
+        let problems = loft_release::accept(problems, accept).err().unwrap_or_default();
+        let is_hopeless = vigil.look(Instant::now(), edit_us, problems.iter().map(|it| it.name()));
+        if problems.is_empty() {
+            return Ok(());
+        } else if is_hopeless {
             return Err(unaccepted(problems));
         }
         sleep(LOOK_INTERVAL).await;
@@ -260,5 +283,31 @@ pub(super) fn register_problem(error: RegisterError) -> Problem {
             refused("limit", "the cluster has no room for another release's record".into())
         }
         _ => refused("conflict", error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The look at which it gives up, given each one's latest edit and problem.
+    fn refused_at(seen: impl Fn(u32) -> (u32, u32)) -> Option<u32> {
+        let start = Instant::now();
+        let mut vigil = Vigil::until(start + LULL_PATIENCE);
+        (0..1000).find(|&look| {
+            let (edit_us, problem) = seen(look);
+            vigil.look(start + LOOK_INTERVAL * look, edit_us.into(), [problem.to_string()].into_iter())
+        })
+    }
+
+    #[test]
+    fn a_pause_in_a_drag_does_not_cut_the_wait_short() {
+        assert_eq!([refused_at(|_| (0, 0)), refused_at(|look| (look.min(1), 0))], [Some(1), Some(20)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "refused for a passing problem")]
+    fn problems_that_each_last_a_moment_never_refuse_a_release() {
+        assert_eq!(refused_at(|look| (look, look)), None, "refused for a passing problem");
     }
 }

@@ -249,13 +249,14 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
     let limit = call.take_number("limit", 0..=MAX_DIFFERENCES)?.unwrap_or(DEFAULT_DIFFERENCES) as usize;
     catch_up(&node, &mut call).await?;
     let from = find(&node, &name).await?;
-    let mut parts = Vec::from_iter(from.part);
+    // The live layout is compared in the release's part alone.
+    let mut parts = [from.part.clone(), from.part];
     let turn = layout_turn(&node).await;
     let from = Snapshot::of(&node, from.contents.state).await?;
     let to = match to {
         Some(name) => {
             let to = find(&node, &name).await?;
-            parts.extend(to.part);
+            parts[1] = to.part;
             Ok(Snapshot::of(&node, to.contents.state).await?)
         }
         None => Err(crate::live::of(&node).with_copy(std::mem::take).await?),
@@ -263,7 +264,12 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
     let differences = aside::light(move || {
         let _turn = turn;
         let to = to.map_or_else(Ok, |release| release.load())?;
-        Ok::<_, Problem>(loft_release::compare_parts(&from.load()?, &to, &parts, limit))
+        Ok::<_, Problem>(loft_release::compare_parts(
+            &from.load()?,
+            &to,
+            parts.each_ref().map(Option::as_ref),
+            limit,
+        ))
     });
     Ok(([(CONTENT_TYPE, "application/json")], differences.await? + "\n").into_response())
 }

@@ -2,7 +2,7 @@
 
 import { canEdit } from "../access/session";
 import { canvas } from "../canvas";
-import { h, type Options } from "../dom";
+import { h, looksAway, type Options } from "../dom";
 import { call } from "../worker";
 
 /** Tells the editor that a box has stopped showing news, so that what is entered is not taken to have seen it. */
@@ -13,7 +13,7 @@ const BREAK = "↵";
 
 /** Enter or leaving it commits what was typed, and Escape takes it back. News never overwrites typing, from `begin` on. */
 export function field(options: Options, commit: (typed: string) => unknown, begin?: () => unknown) {
-  let [value, edited, hasBreaks] = ["", false, false];
+  let [value, edited, hasBreaks, isAway] = ["", false, false, false];
   const finish = () => {
     const typed = input.value;
     // What is committed comes back as news, unless it is refused.
@@ -32,8 +32,14 @@ export function field(options: Options, commit: (typed: string) => unknown, begi
       edited = true;
       input.dataset.edited = "";
     },
-    focus: () => input.select(),
-    blur: finish,
+    focus: () => {
+      if (!isAway) input.select();
+      isAway = false;
+    },
+    blur: (event: FocusEvent) => {
+      isAway = looksAway(event);
+      if (!isAway) finish();
+    },
     keydown,
     ...options.on,
   };

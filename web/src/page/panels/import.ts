@@ -65,9 +65,10 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   // The server fits the file to its own layout, which should have this tab's edits by then.
   const sync = String(await isSynced());
   await ask("report");
-  if ((options.preview || options.expect) && latest.status?.unsaved)
+  // Only a layout file comes out the same whatever is there.
+  if (!/\.jsonl$/i.test(file.name) && latest.status?.unsaved)
     throw new Error(
-      "a list cannot be compared with this tab’s unsaved edits, so import it once they are saved",
+      "the file cannot be fitted to this tab’s unsaved edits, so import it once they are saved",
     );
   await call("beginImport", {});
   const limits = { return_up_to: MOST_PARTS_UNDONE, for_browser: "true" };

@@ -1,6 +1,7 @@
 /** Editing a label or a gap where it is on the canvas. */
 
 import { canvas } from "../canvas";
+import { looksAway } from "../dom";
 import { releaseKeys } from "../typeahead";
 import { call, on } from "../worker";
 import { beginTyping, field } from "./field";
@@ -24,7 +25,7 @@ export function listenToPrompts(): void {
     const margin = isLabel ? 215 : 60;
     input.style.left = `${Math.min(Math.max(prompt.at[0], margin), innerWidth - margin)}px`;
     input.style.top = `${Math.min(Math.max(prompt.at[1], 80), innerHeight - 80)}px`;
-    input.addEventListener("blur", () => setTimeout(() => input.remove()));
+    input.addEventListener("blur", (event) => looksAway(event) || setTimeout(() => input.remove()));
     canvas.after(input);
     input.focus();
     releaseKeys();

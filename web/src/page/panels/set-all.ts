@@ -1,7 +1,7 @@
 /** Setting one attribute of every selected shape. */
 
 import { canvas } from "../canvas";
-import { h } from "../dom";
+import { h, looksAway } from "../dom";
 import { call, on } from "../worker";
 import { beginTyping } from "./field";
 
@@ -19,8 +19,8 @@ export function setAllSection(): HTMLElement {
     isTyping = true;
   };
   // Another box, or another selection, starts afresh.
-  const focusout = ({ relatedTarget }: FocusEvent) => {
-    isTyping &&= form.contains(relatedTarget as Node | null);
+  const focusout = (event: FocusEvent) => {
+    isTyping &&= looksAway(event) || form.contains(event.relatedTarget as Node | null);
   };
   const submit = async (event: Event) => {
     event.preventDefault();
