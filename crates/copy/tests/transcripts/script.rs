@@ -459,5 +459,6 @@ fn describe(event: Event) -> Option<String> {
         Event::Outdated => "outdated".into(),
         Event::Breach { .. } => "breach".into(),
         Event::Shelved { outcome, .. } => format!("shelved {outcome:?}"),
+        Event::ImportJudged => return None,
     })
 }

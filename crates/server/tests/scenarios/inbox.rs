@@ -294,7 +294,7 @@ fn nobody_can_build_on_an_import_that_ends_in_a_cut_and_is_abandoned() {
     cluster.sync(sweeper);
     let curtain = cluster.copies[sweeper].layout.curtains()[0].id;
     cluster.isolate(&[apart]);
-    cluster.save(importer, Request::Batch(vec![Request::Import(Raise(curtain)), create("A", 1)]));
+    cluster.save(importer, Request::Batch(vec![Request::Import(Raise(curtain, true)), create("A", 1)]));
     cluster.until("she has its last edit", |it| it.copies[ann].layout.unjudged_count() == 1);
     assert_eq!(cluster.copies[ann].get("A.x"), None);
     cluster.save(ann, Request::Batch(vec![create("A", 2), define("hers", "A.y := A.x")]));
