@@ -116,7 +116,7 @@ fn first<T>(sorted: &[T], limit: usize, how: fn(&T) -> How) -> impl Iterator<Ite
 impl<'a> Shapes<'a> {
     fn between(from: Option<ShapeView<'a>>, to: Option<ShapeView<'a>>) -> Option<Self> {
         let (Some(old), Some(new)) = (from, to) else {
-            return Some(Self {
+            return from.or(to).map(|_| Self {
                 how: if to.is_some() { How::Added } else { How::Removed },
                 from,
                 to,
