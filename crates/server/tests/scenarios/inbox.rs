@@ -294,10 +294,13 @@ fn nobody_can_build_on_an_import_that_ends_in_a_cut_and_is_abandoned() {
     cluster.sync(sweeper);
     let curtain = cluster.copies[sweeper].layout.curtains()[0].id;
     cluster.isolate(&[apart]);
-    cluster.save(importer, Request::Batch(vec![Request::Import(Raise(curtain, true)), create("A", 1)]));
+    cluster.edit(importer, Request::Batch(vec![Request::Import(Raise(curtain, true)), create("A", 1)]));
+    // She takes the id before she hears that the import has claimed it.
+    cluster.save(ann, create("A", 2));
     cluster.until("she has its last edit", |it| it.copies[ann].layout.unjudged_count() == 1);
-    assert_eq!(cluster.copies[ann].get("A.x"), None);
-    cluster.save(ann, Request::Batch(vec![create("A", 2), define("hers", "A.y := A.x")]));
+    assert_eq!(cluster.copies[ann].get("A.x"), Some(2));
+    assert_eq!(cluster.copies[ann].layout.shape_count(), 1);
+    cluster.save(ann, define("hers", "A.y := A.x"));
     cluster.save(sweeper, Request::Import(Abandon(curtain)));
     cluster.run(3 * SECOND);
     cluster.cut.clear();
