@@ -92,8 +92,9 @@ fn moves(y1: i64) -> Vec<(Request, [i64; 2])> {
 
 #[test]
 fn no_two_moves_and_a_lock_change_its_length() {
-    for (first, second, end) in (0..9 * 9 * 2).map(|case| (case / 18, case / 2 % 9, case % 2)) {
-        let mut layout = made(&drain());
+    let cases = (0..9 * 9 * 2).map(|case| (case / 18, case / 2 % 9, case % 2));
+    for ((first, second, end), drain) in cases.flat_map(|case| [(case, drain()), (case, plain_drain())]) {
+        let mut layout = made(&drain);
         for index in [first, second] {
             let (across, [y1]) = (numbers(&layout, ACROSS), numbers(&layout, ["P.y1"]));
             let (request, [dx, dy]) = moves(y1).swap_remove(index);
@@ -112,8 +113,9 @@ fn no_two_moves_and_a_lock_change_its_length() {
 
 #[test]
 fn nor_does_tying_or_moving_what_an_end_is_on_even_in_the_edit_that_makes_it() {
-    for tie in ["Tank.y = P.y2", "P.y2 = Tank.y"] {
-        let requests = [drain(), vec![define(tie), shift(&["Tank"], 0, 300_000)]].concat();
+    let ties = ["Tank.y = P.y2", "P.y2 = Tank.y"].into_iter();
+    for (tie, drain) in ties.flat_map(|tie| [(tie, drain()), (tie, plain_drain())]) {
+        let requests = [drain, vec![define(tie), shift(&["Tank"], 0, 300_000)]].concat();
         for layout in [made(&requests), made(&[Request::Batch(requests.clone())])] {
             let [y1, y2] = numbers(&layout, ["P.y1", "P.y2"]);
             assert_eq!((numbers(&layout, ACROSS), y2 - y1), ([0, 0, 12_345_440, 12_345_440], 12_345));

@@ -14,6 +14,8 @@
 //! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
 //! were retired while they were down, and would make a second cluster with it.
 //!
+//! A blank server that is missing never goes on. It would hand over what it had just copied, and its own disk would be deleted.
+//!
 //! A disk may be old though nothing speaks against it. So a `Sync` and a cut take a server's word only once it is a *witness*:
 //! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of, or it has a bookmark.
 //!
@@ -121,7 +123,11 @@ impl Join {
         let may_have_peers = cx.standing == Standing::Old
             && cx.config.peers().next().is_none()
             && self.waited_us(cx) < 2 * cx.config.cut_off_us;
-        if cx.is_origin_unconfirmed(self.may_refill) || may_have_peers || self.has_too_few_folders(cx) {
+        if cx.is_origin_unconfirmed(self.may_refill)
+            || may_have_peers
+            || lacks_its_estate(cx)
+            || self.has_too_few_folders(cx)
+        {
             return false;
         }
         let sets = &cx.members.sets[cx.config.site()];
@@ -214,4 +220,11 @@ fn sound_peers_needed(cx: &Context, set: &[usize]) -> usize {
         Standing::Sound | Standing::Member if set.contains(&cx.config.me) => majority - 1,
         _ => set.len() - majority + 1,
     }
+}
+
+pub(crate) const LACKS_ITS_ESTATE: &str = "the server started with an empty or damaged data folder, and its own may alone \
+    have saved edits: bring that back, or run `loft machine write-off`";
+
+pub(crate) fn lacks_its_estate(cx: &Context) -> bool {
+    cx.standing == Standing::Blank && cx.config.roster.missing().any(|server| server == cx.config.me)
 }

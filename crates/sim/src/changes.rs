@@ -255,14 +255,21 @@ impl World<'_> {
         let (server, id) = (self.dice.index(self.machines.len()), self.dice.bits());
         let (first, true_us) = (self.administrator.rosters[0].clone(), self.now_us());
         let now = self.machines[server].now_at(true_us);
+        let asks = |&it: &usize| {
+            self.status(it).and_then(|it| it.problem).is_some_and(|it| it.contains("write-off"))
+        };
+        let known = self.administrator.roster();
+        let wiped = Vec::from_iter(known.missing().filter(asks).map(|it| known.seats[it].name.clone()));
         let running = self.machines[server].process.as_mut().filter(|process| process.paused.is_none());
         if let Some(process) = running
             && let Some(register) = process.server.register()
         {
             let (plan, roster) =
                 (&mut self.scenario.plan, register.roster().unwrap_or_else(|| Roster::clone(&first)));
-            let Some(next) = plan.step_from(&roster) else { return };
-            plan.made_on.extend(Some(roster.version).filter(|_| !roster.is_changing()));
+            let write_off = roster.let_go(&wiped).ok().filter(|_| !wiped.is_empty());
+            let is_begun = write_off.is_none() && !roster.is_changing();
+            let Some(next) = write_off.or_else(|| plan.step_from(&roster)) else { return };
+            plan.made_on.extend(is_begun.then_some(roster.version));
             let writes = vec![register.replacing_roster(&next)];
             process.server.handle_change(now, Change { id, writes });
         }

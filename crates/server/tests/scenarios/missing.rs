@@ -156,3 +156,23 @@ fn a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch() {
     cluster.assert_agreed(&[west, newcomer]);
     assert_eq!((cluster.copies[west].get("B.x"), cluster.status(0).rebases), (Some(7), 0));
 }
+
+#[test]
+fn empty_folders_under_their_names_hand_nothing_over_however_often_they_start() {
+    let mut cluster = rebuilt();
+    LOST.into_iter().for_each(|server| cluster.crash(server));
+    let disks = LOST.map(|it| std::mem::replace(&mut cluster.nodes[it].dir, tempfile::tempdir().unwrap()));
+    cluster.cut.clear();
+    for _ in 0..2 {
+        LOST.into_iter().for_each(|server| cluster.start(server));
+        cluster.run(20 * SECOND);
+        assert_eq!(Vec::from_iter(cluster.server(0).roster().missing()), LOST);
+        assert!(cluster.status(7).problem.unwrap().contains("loft machine write-off"));
+        LOST.into_iter().for_each(|server| cluster.crash(server));
+    }
+    for (server, disk) in LOST.into_iter().zip(disks) {
+        cluster.nodes[server].dir = disk;
+        cluster.start(server);
+    }
+    assert_a_sync_has_the_edit(&mut cluster, 0);
+}
