@@ -9,6 +9,7 @@ import { type TestContext, test } from "node:test";
 import { chromium } from "playwright-core";
 import { chromiumPath, FLAGS } from "./harness/chromium";
 import { Cluster, freePort, temporaryFolder } from "./harness/cluster";
+import { installed, keep } from "./harness/keeping";
 import { box, scenario } from "./harness/scenario";
 import { Tab } from "./harness/tab";
 import { becomes, eventually, PATIENCE_MS } from "./harness/wait";
@@ -17,18 +18,6 @@ const layout = [box("A", 450, 150), box("B", 700, 300)];
 const viewport = { width: 1280, height: 800 };
 
 Tab.expected = /^Presence: the user has/;
-
-async function installed(tab: Tab): Promise<void> {
-  await tab.page.waitForFunction(() => navigator.serviceWorker.controller?.scriptURL.endsWith("service.js"));
-}
-
-async function keep(tab: Tab): Promise<void> {
-  await tab.the("status").click();
-  await tab.the("keep").check();
-  await tab.says("keep-note", /opens at this address with no network/);
-  await tab.press("Escape");
-  await installed(tab);
-}
 
 /** The lengths of the values in a table of the kept layout, or `null` if there is neither that nor an image. */
 function kept(tab: Tab, table = "pieces"): Promise<number[] | null> {

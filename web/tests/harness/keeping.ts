@@ -1,0 +1,15 @@
+/** Having a browser keep the layout. */
+
+import type { Tab } from "./tab";
+
+export async function installed(tab: Tab): Promise<void> {
+  await tab.page.waitForFunction(() => navigator.serviceWorker.controller?.scriptURL.endsWith("service.js"));
+}
+
+export async function keep(tab: Tab): Promise<void> {
+  await tab.the("status").click();
+  await tab.the("keep").check();
+  await tab.says("keep-note", /opens at this address with no network/);
+  await tab.press("Escape");
+  await installed(tab);
+}

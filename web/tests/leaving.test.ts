@@ -1,0 +1,85 @@
+/** Known issues of signing out and of revocation, with several layouts. Each is expected to fail at its last check. */
+
+import assert from "node:assert/strict";
+import type { Cluster } from "./harness/cluster";
+import { keep } from "./harness/keeping";
+import { box, scenario } from "./harness/scenario";
+import { Tab } from "./harness/tab";
+import { addUser, loft, openAs, pageAt, VIEW } from "./harness/users";
+import { becomes } from "./harness/wait";
+
+const layout = [box("A", 450, 150)];
+
+Tab.expected = /^Presence: (the sign-in has|the user has)/;
+
+/** Signs a tab in as an editor of `main` and of its sister `hull`, and opens `hull`. */
+async function openSister(tab: Tab, cluster: Cluster): Promise<void> {
+  await loft(cluster, "release", "create", "first");
+  await loft(cluster, "layout", "create", "hull", "--from", "main@first");
+  const token = await addUser(cluster, "Ann", "editor");
+  await loft(cluster, "user", "role", "Ann", "editor", "--layout", "hull");
+  const hull = new URL("../hull/", pageAt(cluster, 0)).href;
+  const headers = { authorization: `Bearer ${token}` };
+  await becomes(async () => (await fetch(`${hull}nodes`, { headers })).status, 200);
+  await openAs(tab, hull, token);
+}
+
+function isKept(tab: Tab, name: string): Promise<boolean> {
+  return tab.page.evaluate(async (part) => {
+    const databases = await indexedDB.databases();
+    return databases.some((it) => it.name?.startsWith("kept-by-") && it.name.includes(part));
+  }, `/${name}/`);
+}
+
+scenario(
+  "signing out is expected to fail after a layout is opened in a new tab",
+  { layout },
+  async (scene) => {
+    const { ann, cluster } = scene;
+    await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
+    await ann.choose("layouts");
+    const opened = ann.page.context().waitForEvent("page");
+    await ann.the("layout").click({ modifiers: ["Control"] });
+    await (await opened).close();
+    await ann.press("Escape");
+    const loaded = ann.page.waitForEvent("load");
+    await ann.choose("sign-out");
+    await loaded;
+    const signedIn = ann.the("me").filter({ hasText: "Ann" });
+    await signedIn.or(ann.the("secret")).waitFor();
+    const isSignedIn = await signedIn.isVisible();
+    assert.throws(() => assert.ok(!isSignedIn, "she is signed in again"), /signed in again/);
+    await ann.page.close();
+  },
+);
+
+scenario("a revocation is expected to leave another layout's stored copy", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  await openSister(ann, cluster);
+  await keep(ann);
+  await ann.open(`${pageAt(cluster, 0)}#${VIEW}`);
+  await keep(ann);
+  await becomes(() => isKept(ann, "main"), true);
+  await loft(cluster, "token", "revoke", "--user", "Ann");
+  await ann.says("signed-out", /revoked/);
+  await becomes(() => isKept(ann, "main"), false);
+  const isLeft = await isKept(ann, "hull");
+  assert.throws(() => assert.ok(!isLeft, "hull is still stored"), /still stored/);
+  await ann.page.close();
+});
+
+scenario("signing out is expected to omit another layout's unsaved edits", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  await openSister(ann, cluster);
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.stored();
+  await ann.page.close();
+  const main = await scene.openTab(0, pageAt(cluster, 0));
+  await main.says("me", /Ann/);
+  await main.choose("sign-out");
+  await main.says("cover", /Sign in to main/);
+  const said = await main.the("cover").innerText();
+  assert.throws(() => assert.match(said, /unsaved edit/, "she is not told"), /not told/);
+  await main.page.close();
+});
