@@ -15,3 +15,6 @@ The relay forgot its vector after 60 s, in case that was lost for good. A cut of
 **Left.** The vector is in memory. An address that restarts while its servers are cut off from each other can answer from the other side. A relay has no disk, and a machine would need an `fsync` for each answer.
 
 **Test.** `a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved`. **Cost:** two more messages to the server's thread for each request to a layout other than the first, and 503 where the answer would have been stale.
+
+**Two faults of the fix,** which a tester found. A machine stayed with a server that answered only 503 (`depot-machine-sticks-to-a-server-that-cannot-save`). A failure now ends that.
+And saving waited for the vector too, so nothing was saved there while the site that had last answered was dead (`depot-machine-refuses-a-layout-while-one-site-is-dead`). A save now waits only for its draft's own vector.

@@ -36,4 +36,4 @@ The copy uses a third connection, so that its search for a node goes on unchange
 
 **Cost.** Protocol level 7. The first save comes about a second after the site dies. If that site never returns, an edit that follows a lost one is dropped, though it was called saved.
 
-**Left.** A clone whose writer has gone on elsewhere cannot tell which of its edits a server has, and deposits none. Nor are edits deposited that a new run has set aside.
+**Left.** A backup that is made while the first site is away lacks the deposits, and only its warning says so (`depot-backup-omits-saved-deposits`). A clone whose writer has gone on elsewhere cannot tell which of its edits a server has, and deposits none. Nor are edits deposited that a new run has set aside.

@@ -61,6 +61,16 @@ fn copies_save_at_another_site_while_theirs_cannot_and_then_come_back() {
     }
 }
 
+/// A known issue: the survivor may show its copies nothing.
+#[test]
+#[should_panic(expected = "misses the target")]
+fn edits_are_seen_in_time_though_most_of_a_site_dies() {
+    for (sites, relays) in [(3, 0), (3, 2), (6, 0), (3, 4)] {
+        let slowest_us = measure(Setting { sites, relays, ..DIRECT }, Trouble::SiteDown).within_us(1_000);
+        assert!(slowest_us < 200 * MS, "with {relays} relays, {slowest_us} misses the target");
+    }
+}
+
 const PEAK: Setting = Setting { copies: 18, rate: 3_000, ..DIRECT };
 
 #[test]

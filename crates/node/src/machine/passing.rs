@@ -160,8 +160,14 @@ impl Machine {
                 (status, headers, pieces).into_response()
             }
         };
-        if let Some(asked) = asked {
-            asked.note(from, answer.headers_mut());
+        match (asked, answer.status()) {
+            (Some(asked), StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY) => {
+                asked.note_failure(from.as_deref())
+            }
+            (Some(asked), status) => {
+                asked.note(from.filter(|_| !status.is_server_error()), answer.headers_mut())
+            }
+            (None, _) => {}
         }
         *answer.headers_mut() = end_to_end(std::mem::take(answer.headers_mut()));
         Ok(answer)

@@ -72,6 +72,13 @@ impl Asked<'_> {
         self.before.last_from.as_deref()
     }
 
+    /// Notes that a server has failed the request, so that the next may go to another.
+    pub fn note_failure(&self, from: Option<&str>) {
+        if let Some(answers) = self.answered.lock().get_mut(self.layout) {
+            answers.last_from.take_if(|it| Some(it.as_str()) == from);
+        }
+    }
+
     /// Call it before the answer is passed back.
     pub fn note(self, from: Option<String>, answer: &mut HeaderMap) {
         let Some(mut covered) = take(answer) else { return };
@@ -85,5 +92,22 @@ impl Asked<'_> {
             covered.join(&answers.covered);
         }
         *answers = Answers { covered, count: answers.count + 1, last_from: from };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_fails_a_request_is_no_longer_the_usual_one() {
+        let (answered, mut answer) = (Answered::default(), HeaderMap::new());
+        let ask = || answered.ask("hull", &mut HeaderMap::new());
+        put(&mut answer, &Vector::default());
+        ask().note(Some("a".into()), &mut answer);
+        for (failed, usual) in [("b", Some("a")), ("a", None)] {
+            ask().note_failure(Some(failed));
+            assert_eq!(ask().last_from(), usual);
+        }
     }
 }

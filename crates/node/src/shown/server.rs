@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
@@ -37,6 +38,7 @@ pub async fn keep_up(
     let shown = take(request.headers_mut()).filter(|_| is_node || is_user(request.headers()));
     let Some(shown) = shown else { return next.run(request).await };
     let (head, body) = request.into_parts();
+    let is_save = head.method == Method::POST && crate::rest::route_of(head.uri.path()) == "edits";
     let body = Arc::new(Mutex::new(body.into_data_stream()));
     let reader = || {
         let body = body.clone();
@@ -45,17 +47,35 @@ pub async fn keep_up(
         })
     };
     let request = Request::from_parts(head, Body::from_stream(reader()));
-    let response = answer(&node, shown, next.run(request)).await.into_response();
+    let response = answer(&node, shown, is_save, next.run(request)).await.into_response();
     // Closing with a body unread resets the connection, and the caller would lose the answer.
     tokio::spawn(timeout(LINGER, reader().take_while(|piece| std::future::ready(piece.is_ok())).count()));
     response
 }
 
+/// A draft says itself what it rests on, so saving one waits for nothing else.
 async fn answer(
     node: &Arc<Node>,
-    shown: Vector,
+    mut shown: Vector,
+    is_save: bool,
     route: impl Future<Output = Response>,
 ) -> Result<Response, Problem> {
+    if !is_save {
+        catch_up(node, std::mem::take(&mut shown)).await?;
+    }
+    let mut response = route.await;
+    match crate::status::of_server(node).await {
+        Ok(status) => {
+            shown.join(&status.visible);
+            put(response.headers_mut(), &shown)
+        }
+        Err(_) if response.status().is_success() => return Err(crate::relay::no_answer()),
+        Err(_) => {}
+    }
+    Ok(response)
+}
+
+async fn catch_up(node: &Arc<Node>, shown: Vector) -> Result<(), Problem> {
     let stopped = || Problem::unavailable(node.outage().unwrap_or("the server has stopped serving".into()));
     let has_caught_up = async {
         while node.outage().is_none() {
@@ -78,11 +98,5 @@ async fn answer(
             return Err(Problem::unavailable("the server lacks edits that this address has shown or saved"));
         }
     }
-    let mut response = route.await;
-    match crate::status::of_server(node).await {
-        Ok(status) => put(response.headers_mut(), &status.visible),
-        Err(_) if response.status().is_success() => return Err(crate::relay::no_answer()),
-        Err(_) => {}
-    }
-    Ok(response)
+    Ok(())
 }

@@ -95,7 +95,7 @@ fn what_a_server_took_in_alone_is_shown_to_no_copy_until_its_site_holds_it() {
 }
 
 #[test]
-fn an_edit_is_not_said_to_be_nowhere_while_it_is_on_its_way_to_a_proxy() {
+fn an_edit_is_not_said_to_be_nowhere_while_it_is_on_its_way_to_a_proxy_or_waits_there() {
     let mut cluster = Cluster::new(3, 3);
     let copy = cluster.open(0);
     at_a_survivor(&mut cluster);
@@ -103,5 +103,10 @@ fn an_edit_is_not_said_to_be_nowhere_while_it_is_on_its_way_to_a_proxy() {
     cluster.deposit_at(copy, 0);
     cluster.edit(copy, create("B", 0));
     cluster.run(SECOND / 20);
-    assert!(cluster.server(0).has_edit_by(cluster.copies[copy].writer.get()));
+    let writer = cluster.copies[copy].writer.get();
+    assert!(cluster.server(0).has_edit_by(writer));
+    (3..9).for_each(|it| cluster.nodes[it].stalled = Some(loft_server::Lane::Log));
+    cluster.is_lost = |_| false;
+    cluster.until("a proxy says that it has it", |it| (3..9).any(|at| it.server(at).has_edit_by(writer)));
+    assert_eq!(cluster.copies[copy].unsaved.len(), 1);
 }

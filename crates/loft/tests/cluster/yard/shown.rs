@@ -26,6 +26,9 @@ fn a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved() {
 
     let holder = if status_of_read(&a, "shapes/A") == 200 { "a-1" } else { "b-1" };
     cluster.kill(holder);
+    let other = if holder == "a-1" { &b } else { &a };
+    let draft = other.post("drafts", &json!({"op": "create", "shape": "B", "kind": "box"}));
+    assert_eq!(passer.post("edits", &draft)["event"], "saved");
     assert_eq!(status_of_read(&passer, "shapes/A"), 503);
     cluster.cut(&[]);
     restart(&mut cluster, holder);
