@@ -85,7 +85,7 @@ impl Supervisor {
         config.record_budget_bytes = config.disk_budget_bytes / RECORD_SHARE;
         let free_bytes = store.handle().free_bytes().with_context(context)?;
         node.past.open(&self.dir, free_bytes, &mut config).with_context(context)?;
-        node.folder.note(Some(&self.dir));
+        node.folder.note(Some((&self.dir, store.handle().clone())));
         let outcome = Engine::run(node, config, store, watchdog, self.ends.clone().blocking_lock_owned());
         node.folder.note(None);
         outcome.with_context(context)

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use crate::error::During;
-use crate::manifest::{Manifest, blob_file};
+use crate::manifest::{MANIFEST, Manifest, blob_file};
 use crate::segment::{Reader, segment_file};
 use crate::{Disk, Error, Position, sealed};
 
@@ -125,6 +125,13 @@ impl Handle {
     /// Each blob's name and size.
     pub fn blobs(&self) -> Vec<(String, u64)> {
         self.sizes().blobs.clone().into_iter().collect()
+    }
+
+    /// The files without which it would open as damaged. Each is here only after it is made, and until just before it is removed.
+    pub fn files(&self) -> Vec<String> {
+        let sizes = self.sizes();
+        let segments = sizes.segments.keys().map(|&segment| segment_file(segment));
+        segments.chain(sizes.blobs.keys().map(|name| blob_file(name))).chain([MANIFEST.into()]).collect()
     }
 
     /// The space taken, for the disk budget.

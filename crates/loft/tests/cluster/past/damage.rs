@@ -105,3 +105,23 @@ fn a_release_that_turns_out_to_be_damaged_everywhere_is_reported_as_lost() {
     assert!(super::run_incomplete(&cluster, "backup create ship").contains("release r1"));
     eventually("the status says so", || cluster.status()["lost_releases"] == serde_json::json!(["r1"]));
 }
+
+#[test]
+fn a_running_server_whose_log_is_deleted_refills_before_it_is_called_well() {
+    let mut cluster = Cluster::start(&["--sites", "1"]);
+    cluster.copy("a").save_box("A", 1);
+    for name in ["a-1", "a-2", "a-3"] {
+        let logs = || {
+            let files = cluster.folder(name).read_dir().unwrap().map(Result::unwrap);
+            Vec::from_iter(files.filter(|it| it.file_name().to_string_lossy().starts_with("log.")))
+        };
+        // The server may set the rest aside once the first has gone.
+        logs().iter().for_each(|log| _ = fs::remove_file(log.path()));
+        eventually("it has noticed", || cluster.log(name).contains("set aside as damaged"));
+        cluster.wait_until_healthy();
+        assert!(!logs().is_empty());
+    }
+    cluster.stop(Signal::KILL);
+    cluster.reopen(&[]);
+    assert_eq!(cluster.copy("a").get("A.x"), 1);
+}
