@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Fit, Refitter};
-use loft_layout::{Id, Layout, Piece, Request};
+use loft_layout::{Id, Layout, Piece, Request, Value};
 use rustc_hash::FxHashSet;
 
-use crate::meet::{Target, meet};
+use crate::meet::{Target, meet, writable, write_missed};
 use crate::plan::tie_in_words;
 use crate::{
     Aim, Base, Change, Difference, Doubt, Kept, Plan, Question, Trial, attribute_of, gist_of, judge,
@@ -53,6 +53,7 @@ impl Difference {
         let mut trial = Trial::on(now, origins.max().unwrap_or(0));
         trial.questions.clone_from(questions);
         self.take_away(now, &mut trial);
+        self.add_attributes(&mut trial);
         self.bring(&mut trial);
 
         let mut stays = self.near(now, &trial);
@@ -86,6 +87,14 @@ impl Difference {
             }
         }
         trial.make(&Vec::from_iter(ties.into_iter().rev().filter_map(|id| removal_of(layout, id))));
+    }
+
+    /// A constraint cannot be defined while an attribute that it reads is absent.
+    fn add_attributes(&self, trial: &mut Trial) {
+        let absent =
+            self.aims.iter().filter(|it| it.is_source && it.value_in(&trial.layout) == Some(Value::Absent));
+        let absent = targets(&trial.layout, absent);
+        write_missed(trial, &writable(&trial.layout, &absent));
     }
 
     fn bring(&self, trial: &mut Trial) {

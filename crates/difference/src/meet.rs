@@ -41,10 +41,12 @@ pub(crate) fn meet(trial: &mut Trial, aims: &[Target], stays: &[Target]) {
     }
 }
 
-fn writable<'a>(layout: &Layout, targets: &'a [Target]) -> Vec<&'a Target> {
+pub(crate) fn writable<'a>(layout: &Layout, targets: &'a [Target]) -> Vec<&'a Target> {
     let (mut holds, raw) = (layout.holds(), layout.raw());
-    let is_free =
-        |it: &&Target| raw.attr_of(it.shape, &it.field).is_none_or(|attr| holds.on(attr) == Hold::Free);
+    let is_free = |it: &&Target| match raw.attr_of(it.shape, &it.field) {
+        Some(attr) => holds.on(attr) == Hold::Free,
+        None => layout.shape_with(it.shape).is_some_and(|shape| !shape.is_frozen()),
+    };
     targets.iter().filter(is_free).collect()
 }
 
@@ -62,7 +64,7 @@ fn improved(trial: &Trial, aims: &[&Target]) -> Option<Trial> {
 }
 
 /// Writes each target that is missed, at most once.
-fn write_missed(trial: &mut Trial, targets: &[&Target]) {
+pub(crate) fn write_missed(trial: &mut Trial, targets: &[&Target]) {
     let mut unwritten = targets.to_vec();
     for _ in 0..MOST_ROUNDS {
         let made = trial.requests.len();

@@ -147,3 +147,18 @@ fn a_midpoint_that_rounds_is_taken_back_exactly() {
     yard.take_back(change, &[]);
     assert_eq!(picture(&yard.live), before);
 }
+
+#[test]
+fn a_formula_returns_with_the_attribute_that_it_reads() {
+    let mut yard = Yard::with_pipes();
+    yard.set(1, r#""Q.dx":7"#);
+    yard.define(1, "Q.x1 := P.x1 + Q.dx");
+    let before = picture(&yard.live);
+    let offsets = vec![("Q.dx".into(), Value::Absent), ("Q.dy".into(), Value::Number(7_000))];
+    let turned = parse_edit(r#"{"op":"define","constraint":"t","eq":"Q.y1 := P.y1 + Q.dy"}"#).unwrap();
+    let turn = vec![parse_edit(REMOVE).unwrap(), Request::Set { values: offsets }, turned];
+    let turn = yard.edit(2, &Request::Batch(turn)).unwrap();
+    yard.cut();
+    yard.take_back(turn, &[]);
+    assert_eq!(picture(&yard.live), before);
+}

@@ -143,6 +143,11 @@ impl History {
         }
     }
 
+    /// Has the step that is next in line taken back only whole.
+    pub fn make_rigid(&mut self, way: Way) {
+        self.stacks[way as usize].back_mut().into_iter().for_each(|step| step.is_rigid = true);
+    }
+
     /// Opens the last step again, if it has this label and nothing has been done since.
     pub fn reopen(&mut self, label: &str) {
         let is_it = |step: &mut Step| step.label == label && step.serial == Some(self.serial);

@@ -143,7 +143,7 @@ impl<'a> Case<'a> {
         Some(attribute_name(&shape, &place.field))
     }
 
-    fn is_news(&self, priority: Id) -> bool {
+    pub fn is_news(&self, priority: Id) -> bool {
         self.step.is_news(self.layout, self.own, priority)
     }
 

@@ -84,6 +84,8 @@ pub struct Step {
     pub(super) sight: Sight,
     /// One of its definitions was rejected.
     pub(super) rejected: bool,
+    /// A part of it would bend what it turned, so it is taken back whole or not at all.
+    pub(super) is_rigid: bool,
     /// Its author has been told that a colleague's work is in its way.
     pub(super) blocked: bool,
     pub(super) values: BTreeMap<Place, Change>,

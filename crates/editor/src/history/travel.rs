@@ -28,7 +28,9 @@ impl Editor {
                 Err(refusal) => return Some(format!("Could not {verb}: {refusal}.")),
             };
             if self.history.close_onto(opposite, &label) {
-                self.history.stacks[way as usize].remove(index);
+                if self.history.stacks[way as usize].remove(index).is_some_and(|it| it.is_rigid) {
+                    self.history.make_rigid(opposite);
+                }
                 self.select_named(host.layout(), &Vec::from_iter(shapes.into_values()));
                 let left =
                     subject(&left).map(|it| format!("Left {it} alone, to keep a colleague’s later work."));

@@ -2,7 +2,7 @@
 //!
 //! - Which attributes are sources decides all else, rounding included. So if all is as the step left it, the edit makes
 //!   the same ones sources again, with the same values.
-//! - Otherwise it brings back what values it can.
+//! - Otherwise it brings back what values it can, unless the step is rigid.
 //! - Either way it moves no other source, and nothing that a colleague has since chosen or tied.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -101,7 +101,8 @@ impl Case<'_> {
                 && (self.own.contains(&attribute.written().writer())
                     || !self.overheard.only_follows(attribute))
                 && (turned.contains(&attribute.written())
-                    || (!attribute.has_first_value() && !self.is_own(attribute)));
+                    || (!attribute.has_first_value()
+                        && self.is_news(attribute.kept().unwrap_or(attribute.written()))));
             if ((is_source && !may_move(attribute)) || is_turned || self.is_colleagues(attribute, None))
                 && !reversal.doomed.contains(&attribute.shape().id())
             {
@@ -194,6 +195,12 @@ impl Editor {
         loop {
             let case = self.case(host, step, &forerunners);
             let mut reversal = case.reversal(&held);
+            if step.is_rigid && !reversal.left.is_empty() {
+                return Ok((
+                    Request::Batch(Vec::new()),
+                    Reversal { left: reversal.left, ..Reversal::default() },
+                ));
+            }
             let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
             let is_exact = exact.is_some();
             let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));

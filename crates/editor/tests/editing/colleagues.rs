@@ -590,3 +590,18 @@ fn a_servers_plan_is_outdated_only_by_a_change_to_what_it_writes() {
     assert_eq!(ana.call("carryOut", plan), "done");
     assert_eq!(ana.mm(["C.x"]), [317.0]);
 }
+
+#[test]
+fn a_follower_that_is_back_at_an_old_write_is_nobodys_later_work() {
+    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
+    ben.drag(&["A", "B", "C"], [10.0, 0.0]);
+    ben.set("B", "x", "320");
+    ana.exchange(&mut ben);
+    step(&mut ana, json!([{"op": "set", "values": {"A.x": 0, "C.x": 600}}]));
+    ana.drag(&["A"], [20.0, 40.0]);
+    for (way, places) in
+        [("undo", [0.0, 0.0, 600.0]), ("undo", [20.0, 0.0, 610.0]), ("redo", [0.0, 0.0, 600.0])]
+    {
+        assert_eq!((ana.run(way), ana.mm(["A.x", "A.y", "C.x"])), (Json::Null, places));
+    }
+}

@@ -233,3 +233,21 @@ fn a_valve_on_a_slope_lands_on_its_mirror_image() {
     assert!(desk.turn("mirror-down"));
     assert_eq!(fall(&desk), before, "off its mirror image");
 }
+
+#[test]
+fn a_turn_is_undone_whole_or_not_at_all() {
+    let mut ana = Desk::new(&RUN);
+    let (mut ben, first) = (ana.colleague(), ana.exported());
+    ana.select(&["T"]);
+    assert!(ana.turn("clockwise"));
+    ana.exchange(&mut ben);
+    ben.drag(&["T"], [10.0, 0.0]);
+    ana.exchange(&mut ben);
+    let nudged = ana.exported();
+    assert!(ana.run("undo").as_str().unwrap().starts_with("Did not undo that: a colleague has changed"));
+    ana.assert_exports(&nudged, "not undone");
+    ben.run("undo");
+    ana.exchange(&mut ben);
+    ana.run("undo");
+    ana.assert_exports(&first, "undone");
+}
