@@ -99,7 +99,19 @@ pub fn pieces_of(layout: &Layout, ties: impl IntoIterator<Item = Id>) -> BTreeMa
 /// What a constraint or a check says of which shapes. It is the same for one that has been made again.
 pub fn gist_of(tie: &Piece) -> String {
     let request = tie.restated(|_, shape| shape.lasting_id("S"));
-    format!("{} {}", matches!(request, Request::Check { .. }), request.stated().unwrap_or_default().1)
+    let (is_check, text) = (matches!(request, Request::Check { .. }), request.stated().unwrap_or_default().1);
+    format!("{is_check} {text} {:?}", adjust_of(&request))
+}
+
+fn adjust_of(request: &Request) -> Option<&Vec<String>> {
+    if let Request::Define { adjust, .. } = request { adjust.as_ref() } else { None }
+}
+
+/// The constraint or check of a fitter's layout that says what a piece does, and may adjust the same attributes.
+pub fn find_same(fitter: &mut Refitter, layout: &Layout, tie: &Piece) -> Option<Id> {
+    let found = fitter.find_tie(tie)?;
+    let adjust = layout.constraint_with(found).and_then(|it| it.adjust());
+    (adjust.as_ref() == adjust_of(&fitter.restate(tie))).then_some(found)
 }
 
 /// What would remove a constraint or a check, if a layout has it.
@@ -119,6 +131,6 @@ fn lacking_ties<'a>(shapes: impl Iterator<Item = ShapeView<'a>>, other: &Layout)
     let is_own = |id| layout.has_constraint(id) || layout.check_with(id).is_some();
     pieces_of(layout, BTreeSet::from_iter(ties))
         .into_values()
-        .filter(|it| fitter.find_tie(it).is_none_or(is_own))
+        .filter(|it| find_same(&mut fitter, other, it).is_none_or(is_own))
         .collect()
 }

@@ -10,8 +10,8 @@ use rustc_hash::FxHashSet;
 use crate::meet::{Target, meet, writable, write_missed};
 use crate::plan::tie_in_words;
 use crate::{
-    Aim, Base, Change, Difference, Doubt, Kept, Plan, Question, Trial, attribute_of, gist_of, judge,
-    pieces_of, removal_of, value_of,
+    Aim, Base, Change, Difference, Doubt, Kept, Plan, Question, Trial, attribute_of, find_same, gist_of,
+    judge, pieces_of, removal_of, value_of,
 };
 
 /// What has happened to a layout apart from a difference.
@@ -78,8 +78,18 @@ impl Difference {
 
         let (layout, mut fitter) = (&trial.layout, Refitter::new(&trial.layout));
         let mut ties = BTreeSet::new();
+        let coming = std::cell::LazyCell::new(|| FxHashSet::from_iter(self.tie.iter().map(gist_of)));
         for tie in &self.untie {
-            let Some(id) = fitter.find_tie(tie) else { continue };
+            let Some(id) = find_same(&mut fitter, layout, tie) else {
+                let other =
+                    pieces_of(layout, fitter.find_tie(tie)).into_values().map(|it| gist_of(&it)).next();
+                if other.is_some_and(|other| !coming.contains(&other)) {
+                    let message =
+                        format!("{} now adjusts other attributes, and is left out", tie_in_words(tie));
+                    trial.questions.push(Question::changed(message));
+                }
+                continue;
+            };
             fitter.drop(id);
             match frozen_with(layout, tie, |shape| doomed.contains_key(&Reverse(shape))) {
                 Some(question) => trial.questions.push(question),

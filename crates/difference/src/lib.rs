@@ -16,7 +16,7 @@ mod trial;
 use loft_layout::{AttributeView, Field, Handle, Layout, Piece, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
-pub use between::{gist_of, pieces_of, removal_of, ties_on};
+pub use between::{find_same, gist_of, pieces_of, removal_of, ties_on};
 pub use change::Change;
 pub use fit::Setting;
 pub use fit::frozen_with;

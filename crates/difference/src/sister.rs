@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use loft_authoring::Refitter;
-use loft_layout::{Handle, Layout, Piece, Request, Value};
+use loft_layout::{Handle, Id, Layout, Piece, Request, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Change, Difference, Doubt, Kept, Plan, Question, Setting, in_words, value_of};
+use crate::{
+    Change, Difference, Doubt, Kept, Plan, Question, Setting, find_same, in_words, tie_in_words, value_of,
+};
 
 fn otherwise(own: &Value, released: &Value) -> Option<String> {
     (own != released).then(|| format!("is {} here, and not {}", in_words(own), in_words(released)))
@@ -39,9 +41,7 @@ impl Difference {
         let absent = absent.into_iter().map(|name| format!("left out: there is no {name} here"));
         questions.extend(absent.map(|message| Question::new(Doubt::Misfit, message)));
 
-        let mut fitter = Refitter::new(sister);
-        let known = self.untie.iter().filter_map(|it| fitter.find_tie(it).inspect(|&id| fitter.drop(id)));
-        let known = FxHashSet::from_iter(known);
+        let known = self.leave_out_dropped_ties(sister, &mut questions);
         let work_since = &|change: &Change| match *change {
             Change::Value(shape, field) if going.contains(&shape.id()) => {
                 let was = released.get(&(shape.id(), field.clone())).unwrap_or(&Value::Absent);
@@ -51,6 +51,31 @@ impl Difference {
             _ => None,
         };
         self.fit(sister, Setting { work_since, kept, questions, whole: FxHashSet::default() })
+    }
+
+    /// A tie that the sister has removed or changed is not replaced. Returns the sister's ties that are to go.
+    fn leave_out_dropped_ties(&mut self, sister: &Layout, questions: &mut Vec<Question>) -> FxHashSet<Id> {
+        let id_of = |tie: &Piece| tie.request().stated().map(|it| it.0.to_owned());
+        let (mut fitter, mut known, mut dropped) =
+            (Refitter::new(sister), FxHashSet::default(), BTreeSet::new());
+        for tie in &self.untie {
+            match find_same(&mut fitter, sister, tie) {
+                Some(id) => _ = known.insert(id),
+                None => dropped.extend(id_of(tie)),
+            }
+        }
+        self.tie.retain(|tie| {
+            let fits = id_of(tie).is_none_or(|id| !dropped.contains(&id)) || fitter.has_tie(tie);
+            let message = || {
+                format!(
+                    "{} replaces one that was removed or changed here, and is left out",
+                    tie_in_words(tie)
+                )
+            };
+            questions.extend((!fits).then(message).map(Question::changed));
+            fits
+        });
+        known
     }
 
     /// A sister that was imported, or has had the same fix by hand, has shapes of other origins. Those are asked about.

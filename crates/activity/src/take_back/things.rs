@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_difference::{Change, Difference, Question, gist_of, pieces_of, tie_in_words, ties_on};
+use loft_difference::{Change, Difference, Question, find_same, gist_of, pieces_of, tie_in_words, ties_on};
 use loft_layout::{Id, Layout, Piece, Priority, ShapeView};
 use loft_settlement::lost::Import;
 
@@ -47,7 +47,8 @@ impl Things<'_> {
             stays_in(tie_in_words(tie), "removed", by)
         });
         difference.untie.retain(|tie| {
-            let by = fitter.find_tie(tie).and_then(|id| self.made_again(&Thing::Tie(gist_of(tie)), id));
+            let by = find_same(&mut fitter, now, tie)
+                .and_then(|id| self.made_again(&Thing::Tie(gist_of(tie)), id));
             stays_in(tie_in_words(tie), "made again", by)
         });
         questions
