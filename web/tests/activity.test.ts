@@ -66,6 +66,30 @@ scenario("at a site that is cut off, a change is listed and taken back", { layou
   await becomes(() => ann.the("activity-caution").count(), 0);
 });
 
+const systems = Array.from({ length: 1201 }, (_, it) => ({
+  ...box(`S${it}`, 450 + (it % 40), 200 + it / 4),
+  system: it === 600 ? "fuel" : "ballast",
+}));
+
+scenario(
+  "the activity of a large selection has no other shape's changes",
+  { layout: systems },
+  async (scene) => {
+    const { ann, cluster } = scene;
+    const eve = await cluster.native(2);
+    await eve.ask({ op: "delete", shape: "S600" }, "saved");
+    await ann.sync();
+    await ann.click([900, 600]);
+    await ann.press("Control+a");
+    await eve.ask({ op: "create", ...box("Other", 460, 300) }, "saved");
+    await eve.ask({ op: "move", shapes: ["S7"], dx: 5 }, "saved");
+    await ann.sync();
+    await ann.the("who-moved").click();
+    await ann.says("activity", /Moved S7/);
+    assert.equal(await ann.the("activity-row").count(), 2);
+  },
+);
+
 const block = Array.from({ length: 1200 }, (_, it) => [
   box(`S${it}`, 2000 + 100 * it, 200),
   tie(`c${it}`, `S${it}.x = A.x + ${1550 + 100 * it}`),

@@ -4,6 +4,11 @@ use loft_layout::{Id, Layout, ShapeView};
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
 
+use crate::figure::{SYSTEM, text};
+
+/// A query goes in an address, where each byte may take three.
+const MOST_QUERY_BYTES: usize = 4_000;
+
 /// What picking shapes does to the selection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
@@ -25,6 +30,18 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// A short query for just these shapes, if they are few or are a whole system.
+    pub fn query(&self, layout: &Layout) -> Option<String> {
+        let shapes = self.shapes(layout);
+        let ids = Vec::from_iter(shapes.iter().map(|it| loft_query::quoted(&it.name()).to_string()));
+        let system = format!("{SYSTEM} = {}", loft_query::quoted(text(*shapes.first()?, SYSTEM)));
+        let is_exact = |query: loft_query::Query| {
+            FxHashSet::from_iter(query.shapes(layout).map(|it| it.slot())) == self.slots
+        };
+        let mut queries = [format!("id in ({})", ids.join(",")), system].into_iter();
+        queries.find(|it| it.len() <= MOST_QUERY_BYTES && it.parse().is_ok_and(is_exact))
+    }
+
     pub fn pick<'a>(&mut self, mode: Mode, shapes: impl IntoIterator<Item = ShapeView<'a>>) {
         self.version += 1;
         if mode == Mode::Replace {

@@ -206,6 +206,7 @@ export type Calls = {
   freeze: [{ name: string, note: string, query: Query | null, }, string | null];
   thaw: [{ freeze: string, }, string | null];
   mend: [{ freeze: string, }, string | null];
+  selectionQuery: [Record<symbol, never>, string | null];
   carryOut: [{ label: string, request: string, deeds: Array<Deed>, }, Outcome];
   /** These two answer what there is to say, if anything. */
   undo: [Record<symbol, never>, string | null];

@@ -216,6 +216,7 @@ calls! { |editor, host, layout|
         editor.freeze(host, Sign { name, note, ..Default::default() }, query.map(|it| it.0));
     Thaw(freeze: String) -> Option<String> = editor.change_freeze(host, &Request::Thaw { freeze });
     Mend(freeze: String) -> Option<String> = editor.change_freeze(host, &Request::Mend { freeze });
+    SelectionQuery() -> Option<String> = editor.selection.query(layout);
     CarryOut(label: String, request: String, deeds: Vec<Deed>) -> plans::Outcome =
         editor.carry_out(host, &label, &request, &deeds);
     /// These two answer what there is to say, if anything.

@@ -11,7 +11,7 @@ import { filterQuery } from "../filter";
 import { iconButton } from "../icons";
 import { nameOf } from "../people";
 import { requestJson, sentence } from "../server";
-import { latest, on, send } from "../worker";
+import { call, latest, on, send } from "../worker";
 import { closePlan, showPlan } from "./plan";
 import { haveSitesAnswered } from "./sites";
 import { toast } from "./toasts";
@@ -53,6 +53,7 @@ const card = h(
 let [limit, timer, asking] = [FIRST_CHANGES, 0, new AbortController()];
 /** The question that the rows answer, and the change that is on the canvas. */
 let [asked, traced]: (string | null)[] = [null, null];
+let turns = 0;
 let stopTracing = new AbortController();
 
 export function toggleActivity(): void {
@@ -73,20 +74,26 @@ function touching({ min, max }: Rect): Record<string, string> {
 }
 
 /** The parameters for the chosen place, or why there is none. */
-function placed(): Record<string, string> | string {
-  const { panel, camera, bounds } = latest;
+async function placed(): Promise<Record<string, string> | string> {
+  const { panel, camera } = latest;
   if (place.value === "view" && camera) return touching(viewOf(camera));
   if (place.value === "filter") return filterQuery() ? { where: filterQuery() } : "No filter is set.";
   if (place.value !== "selection") return {};
   if (!panel?.selected) return "Select a shape to see who changed it.";
   if (panel.shape) return { shape: panel.shape.name };
-  if (bounds && panel.selected > panel.names.length) return touching(bounds);
-  return { where: `id in (${panel.names.map((name) => JSON.stringify(name))})` };
+  const where = await call("selectionQuery", {});
+  return where
+    ? { where }
+    : "Too many shapes are selected. Pick them with the filter, and choose “In the filter”.";
 }
 
 /** Asks again if the question has changed. Showing a change moves the view, which then does not count. */
 function follow(): void {
-  const where = placed();
+  const turn = ++turns;
+  void placed().then((where) => turn === turns && askAbout(where));
+}
+
+function askAbout(where: Record<string, string> | string): void {
   const narrowed = {
     ...(person.value && { user: person.value }),
     ...(age.value && { since_seconds: age.value }),
