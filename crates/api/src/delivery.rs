@@ -73,7 +73,7 @@ impl Live {
         }
     }
 
-    /// Has a sweeper look once, and makes all the edits that it then asks for.
+    /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after mendings too.
     pub async fn sweep(&self, sweeper: &mut Sweeper) -> Result<(), Problem> {
         if self.read(Sweeper::is_needed).await? {
             self.sync().await?;
@@ -82,7 +82,9 @@ impl Live {
         }
         loop {
             let asked = sweeper.clone();
-            let Some(request) = self.read(move |layout| asked.next(layout)).await? else { return Ok(()) };
+            let next =
+                move |layout: &Layout| asked.next(layout).or_else(|| loft_authoring::deleting_spares(layout));
+            let Some(request) = self.read(next).await? else { return Ok(()) };
             if matches!(request, Request::Import(ImportStep::Abandon(_))) {
                 tracing::warn!(
                     "an import has stopped half way, so it is given up and what it sent is deleted"

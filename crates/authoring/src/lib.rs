@@ -26,6 +26,7 @@ mod old_slopes;
 mod restore;
 mod share;
 mod signing;
+mod spares;
 
 pub use blanks::rise_of;
 pub use draft::{Author, Authored, Authoring};
@@ -35,3 +36,4 @@ pub use old_slopes::{old_slopes, restating_old_slopes};
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id};
 pub use share::{Share, weight_of, weight_of_edit};
 pub use signing::{needs_signing, signed};
+pub use spares::deleting_spares;

@@ -149,3 +149,86 @@ fn a_frozen_double_does_not_stand_in_for_the_shape_that_is_missing_beside_it() {
     assert_eq!(layout.freeze("aft").unwrap().breaches(), []);
     assert_eq!(layout.shapes().filter(|it| it.is_frozen()).count(), 2, "two shapes were frozen");
 }
+
+/// Makes an edit, and gives it its verdicts.
+fn settle(layout: &mut Layout, request: Request) -> Vec<String> {
+    let made = layout.author(Writer::from_random(1), 0, &request);
+    let left_out = made.unwrap_or_else(|refusal| panic!("{refusal}")).left_out;
+    judge(layout);
+    left_out
+}
+
+/// A and B are set up, and some are frozen. A laptop that has not heard of that makes an edit.
+fn frozen_unheard(setup: Vec<Request>, frozen: &[&str], unheard: Vec<Request>) -> Layout {
+    let mut layout = Layout::new();
+    settle(&mut layout, Request::Batch([vec![create("A"), create("B")], setup].concat()));
+    let late = layout.clone().author(Writer::from_random(2), 9, &Request::Batch(unheard)).unwrap().edit;
+    let sign = Sign { name: "aft".into(), ..Sign::default() }.into();
+    settle(&mut layout, Request::Freeze { sign, shapes: frozen.iter().map(|&it| it.into()).collect() });
+    layout.apply(&late);
+    judge(&mut layout);
+    layout
+}
+
+fn mend() -> Request {
+    Request::Mend { freeze: "aft".into() }
+}
+
+fn set(attribute: &str) -> Request {
+    Request::Set { values: vec![(attribute.into(), Value::Number(5_000))] }
+}
+
+#[test]
+fn a_tie_that_was_replaced_unheard_is_a_breach_and_is_mended() {
+    let (tie, removal) = (define("c", "B.x = A.x + 1"), Request::Remove { constraint: "c".into() });
+    let mut layout =
+        frozen_unheard(vec![tie], &["A", "B"], vec![removal.clone(), define("c", "B.x = A.x + 2")]);
+    let breaches = |layout: &Layout| {
+        Vec::from_iter(layout.freeze("aft").unwrap().breaches().iter().map(|it| it.message()))
+    };
+    assert_eq!(breaches(&layout), ["c, on B, was removed from the freeze aft"]);
+    assert_eq!(settle(&mut layout, mend()), [""; 0]);
+    let mut layout = Layout::load(&layout.snapshot()).unwrap();
+    assert_eq!((layout.constraint("c").unwrap().eq(), breaches(&layout)), ("B.x = A.x + 1".into(), vec![]));
+    assert!(layout.author(Writer::from_random(1), 0, &removal).is_err());
+    settle(&mut layout, Request::Thaw { freeze: "aft".into() });
+    settle(&mut layout, removal);
+}
+
+#[test]
+fn a_formula_whose_value_is_an_error_comes_back() {
+    let mut layout = frozen_unheard(vec![define("c", "A.pitch := A.h / A.w")], &["A"], vec![delete("A")]);
+    assert_eq!((settle(&mut layout, mend()), layout.constraint_count()), (vec![], 1));
+}
+
+#[test]
+fn the_shape_of_a_mending_that_lost_is_cleared_away() {
+    for loser_us in [20, 40] {
+        let mut layout = frozen_unheard(vec![define("c", "B.x = A.x")], &["A"], vec![delete("A")]);
+        let loser = layout.clone().author(Writer::from_random(3), loser_us, &mend()).unwrap().edit;
+        layout.author(Writer::from_random(1), 30, &mend()).unwrap();
+        judge(&mut layout);
+        layout.apply(&loser);
+        layout.solve();
+        assert_eq!(loft_authoring::deleting_spares(&layout), None);
+        judge(&mut layout);
+        let clearing = loft_authoring::deleting_spares(&layout).unwrap();
+        settle(&mut layout, clearing);
+        let shape = layout.shape("A").unwrap();
+        assert_eq!((layout.shape_count(), shape.is_frozen(), shape.constraints().len()), (2, true, 1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "A.x is tied to the freeze aft")]
+fn an_input_of_a_frozen_shape_is_free_once_its_tie_is_gone() {
+    let removal = Request::Remove { constraint: "c".into() };
+    settle(&mut frozen_unheard(vec![define("c", "B.x := A.x")], &["B"], vec![removal]), set("A.x"));
+}
+
+#[test]
+#[should_panic(expected = "A has gained an attribute")]
+fn a_formula_that_was_defined_unheard_gives_a_frozen_shape_no_attribute() {
+    let layout = frozen_unheard(Vec::new(), &["A"], vec![set("A.deck"), define("c", "B.w := A.deck")]);
+    assert_eq!(layout.get("A.deck"), None, "A has gained an attribute");
+}

@@ -158,6 +158,12 @@ impl Solver {
         relation.holds(output, gap, |term| self.value(attrs[term]), &self.texts)
     }
 
+    /// Whether such a relation gives the error value, and its output has that already.
+    pub fn would_fail_alike(&self, relation: &Relation, gap: i64, attrs: &[Attr], output: usize) -> bool {
+        self.value(attrs[output]) == crate::ERROR
+            && relation.fails(output, gap, |term| self.value(attrs[term]), &self.texts)
+    }
+
     /// The attribute that an active constraint computes, as of the last solve.
     ///
     /// This can cost the depth of a rigid group. [`Solver::outputs`] answers for all constraints at once.

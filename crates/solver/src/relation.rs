@@ -144,6 +144,11 @@ impl Relation {
         })
     }
 
+    /// Whether the other terms give term `output` the error value.
+    pub(crate) fn fails(&self, output: usize, gap: i64, term: impl Fn(usize) -> i64, texts: &Texts) -> bool {
+        self.evaluate(output, gap, term, texts).is_none()
+    }
+
     #[inline]
     fn evaluate(
         &self,
