@@ -66,9 +66,8 @@ impl Typed {
         let is_meant = |&length: &i64| match self.fixed_as_text(shape) {
             Some(is_text) => !is_text,
             None if text.ends_with("mm") => is_new || holds_number == Some(true),
-            None => {
-                holds_number != Some(false) && format_mm(length) == text.replace(',', ".").replace('−', "-")
-            }
+            None if holds_number == Some(true) => unmarked(&format_mm(length)) == unmarked(text),
+            None => holds_number.is_none() && format_mm(length) == text.replace(',', ".").replace('−', "-"),
         };
         length.filter(is_meant).map_or_else(|| Value::Text(text.into()), Value::Number)
     }
@@ -96,6 +95,11 @@ impl Typed {
             value => Ok(value),
         }
     }
+}
+
+/// A number without its decimal and thousands marks.
+fn unmarked(number: &str) -> String {
+    number.replace(|it: char| it.is_whitespace() || ".,'’".contains(it), "").replace('−', "-")
 }
 
 /// Whether an attribute holds text, if it is one that Loft itself reads.

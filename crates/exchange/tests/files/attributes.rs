@@ -74,6 +74,15 @@ fn codes_keep_every_digit_in_a_column_of_numbers() {
     );
 }
 
+#[test]
+fn thousands_marks_in_a_column_of_numbers_make_no_text() {
+    for list in ["id,weight\nV1,\"1,200.5\"\n", "id;weight\nV1;1 200,5\n"] {
+        let (mut layout, _) = open("plant.jsonl", r#"{"shape":"V1","kind":"valve","weight":7}"#);
+        import(&mut layout, "parts.csv", list).unwrap();
+        assert_eq!(layout.get("V1.weight"), Some(loft_layout::Value::Number(1_200_500)), "{list}");
+    }
+}
+
 fn bent_line(data: &str) -> String {
     let line =
         edge("m", r#"parent="1" source="a" target="b""#, &[[300, 50], [300, 350]]).replace(r#"id="m""#, "");
