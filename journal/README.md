@@ -173,6 +173,10 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 
 ## Bug notes
 
+- ["Published" and "discarded" were half true](published-and-discarded-were-half-true.md)
+- ["Take back anyway" did more than it had shown](consent-names-a-result.md)
+- [`--new` on a lost disk](new-on-a-lost-disk.md)
+- [`elsewhere`, by who said so](elsewhere-by-who-said-so.md)
 - [A backup of nothing](a-backup-of-nothing.md)
 - [A backup through a neighbour](a-backup-through-a-neighbour.md)
 - [A backup whose layout went on](a-backup-whose-layout-went-on.md)
@@ -180,23 +184,32 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A belated author who was not told](a-belated-author-who-was-not-told.md)
 - [A belated edit that took its twin's back](a-belated-twin.md)
 - [A bend that changed a bore](a-bend-that-changed-a-bore.md)
+- [A branch told of a loss that never was](a-branch-told-of-a-loss-that-never-was.md)
+- [A branch was only a name](a-branch-was-only-a-name.md)
+- [A cause that was told only once](a-cause-that-was-told-only-once.md)
 - [A change that could not end](a-change-that-could-not-end.md)
 - [A check on an attribute that is not there](a-check-on-an-attribute-that-is-not-there.md)
 - [A checkpoint ahead of the history](a-checkpoint-ahead-of-the-history.md)
+- [A child that never ends](a-child-that-never-ends.md)
 - [A clash that a tied cell moved](a-clash-that-a-tied-cell-moved.md)
 - [A client that forgot its site](a-client-that-forgot-its-site.md)
+- [A client's inbox had no mentions](a-clients-inbox-had-no-mentions.md)
 - [A clock behind its certificate](a-clock-behind-its-certificate.md)
 - [A clock that stood still](a-clock-that-stood-still.md)
 - [A clock that was reset](a-clock-that-was-reset.md)
 - [A clone that was blamed for its original](a-clone-blamed-for-its-original.md)
+- [A clone's shape that came too late](a-shape-that-came-too-late.md)
 - [A colleague who looked like a problem](a-colleague-who-looked-like-a-problem.md)
 - [A command that chose a full server](a-command-that-chose-a-full-server.md)
+- [A command was refused by its own first try](a-command-was-refused-by-its-own-first-try.md)
 - [A command whose server froze](a-command-whose-server-froze.md)
 - [A comparison that did not wait](a-comparison-that-did-not-wait.md)
 - [A connection that only answers](a-connection-that-only-answers.md)
 - [A constraint that was taken back](a-constraint-that-was-taken-back.md)
 - [A copy of an open end](a-copy-of-an-open-end.md)
 - [A copy that stayed away](a-copy-that-stayed-away.md)
+- [A cursor from a lost past](a-cursor-from-a-lost-past.md)
+- [A damaged volume that failed every backup](a-damaged-volume-that-failed-every-backup.md)
 - [A date that jumped after a restart](a-date-that-jumped-after-a-restart.md)
 - [A date that jumped for a moment](a-date-that-jumped-for-a-moment.md)
 - [A deaf site that kept winning](a-deaf-site-that-kept-winning.md)
@@ -205,18 +218,24 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A double that had been edited](a-double-that-had-been-edited.md)
 - [A download without the edits that were set aside](a-download-without-set-aside-edits.md)
 - [A drag that deleted a shape](a-drag-that-deleted-a-shape.md)
+- [A drain taken for consent](a-drain-taken-for-consent.md)
+- [A drawing on unsaved work](a-drawing-on-unsaved-work.md)
 - [A false notice and a missed one](a-false-notice-and-a-missed-one.md)
+- [A first value fixed the type](a-first-value-fixed-the-type.md)
 - [A fix after an undone deletion](a-fix-after-an-undone-deletion.md)
 - [A folder taken for old twice](a-folder-taken-for-old-twice.md)
+- [A folder that lacked a layout](a-folder-that-lacked-a-layout.md)
+- [A folder that mixed its days](a-folder-that-mixed-its-days.md)
 - [A forker's definition without a verdict](a-forkers-definition-without-a-verdict.md)
 - [A full disk and a restart, and a disk that stayed slow](a-full-disk-and-a-restart.md)
 - [A full node that looked dead](a-full-node-that-looked-dead.md)
 - [A heal that filled a disk](a-heal-that-filled-a-disk.md)
 - [A hello that cost the whole feed](a-hello-that-cost-the-whole-feed.md)
 - [A hello with a new field](a-hello-with-a-new-field.md)
-- [A history that was one site's, and did not say so](a-history-of-one-site.md)
+- [A hidden pipe inside a slope](a-hidden-pipe-inside-a-slope.md)
 - [A history that claimed too much](a-history-that-claimed-too-much.md)
 - [A history that was forgotten too soon](a-history-that-was-forgotten-too-soon.md)
+- [A history that was one site's, and did not say so](a-history-of-one-site.md)
 - [A history with one side of a fork](a-history-with-one-side.md)
 - [A hung neighbour](a-hung-neighbour.md)
 - [A label that lost its line breaks](a-label-that-lost-its-line-breaks.md)
@@ -228,19 +247,26 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A list that dropped lost work](a-list-that-dropped-lost-work.md)
 - [A list that lost, and said nothing](a-list-that-lost-and-said-nothing.md)
 - [A list that was refused every time](a-list-that-was-refused-every-time.md)
+- [A load that named the rehearsal](a-load-that-named-the-rehearsal.md)
 - [A load that never finished](a-load-that-never-finished.md)
 - [A lock that won unheard](a-lock-that-won-unheard.md)
 - [A lone server's old folder](a-lone-servers-old-folder.md)
 - [A loss with no shape](a-loss-with-no-shape.md)
 - [A lost write that showed on a double](a-lost-write-that-showed-on-a-double.md)
+- [A machine that ended with its server of `main`](a-machine-that-ended-with-main.md)
+- [A machine that forgot its answer](a-machine-that-forgot-its-answer.md)
+- [A mirror that rounded the wrong way](a-mirror-that-rounded-the-wrong-way.md)
+- [A move that was cancelled at once](a-move-that-was-cancelled-at-once.md)
+- [A moved server at its old address](a-moved-server-at-its-old-address.md)
 - [A name that was used again](a-name-that-was-used-again.md)
-- [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
 - [A namesake that arrived](a-namesake-that-arrived.md)
+- [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
 - [A new gap after a reload](a-new-gap-after-a-reload.md)
 - [A new id that another tie had](a-new-id-that-another-tie-had.md)
 - [A newcomer out of the arbiter's reach](a-newcomer-out-of-the-arbiters-reach.md)
 - [A note with no time](a-note-with-no-time.md)
 - [A notice that died with its run](a-notice-that-died-with-its-run.md)
+- [A nudge on a branch erased a question](a-nudge-erased-a-question.md)
 - [A number behind a null](a-number-behind-a-null.md)
 - [A number that came back by chance](a-number-that-came-back-by-chance.md)
 - [A partition too narrow for a patch](a-partition-too-narrow-for-a-patch.md)
@@ -248,62 +274,93 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A patch that was shown too soon](a-patch-that-was-shown-too-soon.md)
 - [A pause or a jump](a-pause-or-a-jump.md)
 - [A pause that was taken for a jump](a-pause-that-was-taken-for-a-jump.md)
+- [A rebuilding that waited for the past](a-rebuilding-that-waited-for-the-past.md)
 - [A recall that came too late](a-recall-that-came-too-late.md)
 - [A refused export that destroyed a file](a-refused-export-that-destroyed-a-file.md)
 - [A rejected formula's hidden write](a-rejected-formulas-hidden-write.md)
-- [A rejection that came before its edit](a-rejection-before-its-edit.md)
 - [A rejection that a twin used up](a-rejection-that-a-twin-used-up.md)
+- [A rejection that came before its edit](a-rejection-before-its-edit.md)
 - [A rejection that the twin had heard](a-rejection-that-the-twin-had-heard.md)
 - [A rejection told twice, or never](a-rejection-told-twice-or-never.md)
 - [A relay that forgot its answer](a-relay-that-forgot-its-answer.md)
 - [A relay's name after 128](a-relays-name-after-128.md)
 - [A release at the end of a line](a-release-at-the-end-of-a-line.md)
+- [A release deleted from an archive](a-release-deleted-from-an-archive.md)
+- [A release made on a branch](a-release-made-on-a-branch.md)
+- [A release refused in a pause](a-release-refused-in-a-pause.md)
 - [A release that the browser repeated](a-release-that-the-browser-repeated.md)
 - [A release through the third site](a-release-through-the-third-site.md)
+- [A release while a site's servers change](releases-while-servers-change.md)
 - [A reload just after a drag](a-reload-just-after-a-drag.md)
 - [A repeat after a deletion](a-repeat-after-a-deletion.md)
+- [A repeat published a namesake](a-repeat-published-a-namesake.md)
 - [A repeated import that hid a rejection](a-repeat-that-hid-a-rejection.md)
+- [A repeated take-back did more](taken-back-again-and-again.md)
+- [A replacement that trusted an old disk](a-replacement-that-trusted-an-old-disk.md)
 - [A request that outlived its place](a-request-that-outlived-its-place.md)
+- [A restart that waited for a sleeper](a-restart-that-waited-for-a-sleeper.md)
+- [A resting folder that nobody looked at](a-resting-folder-that-nobody-looked-at.md)
+- [A resting machine and an unfit program](a-resting-machine-and-an-unfit-program.md)
+- [A restore landed a micrometre off](a-micrometre-off.md)
+- [A restore moved a shape away from the release](a-restore-away-from-the-release.md)
 - [A restore that did harm](a-restore-that-did-harm.md)
+- [A restore that said more than it did](a-restore-that-said-more-than-it-did.md)
 - [A restore that was refused whole](a-restore-that-was-refused-whole.md)
+- [A restored feed that skipped a cut](a-restored-feed-that-skipped-a-cut.md)
 - [A retirement that was not on disk](a-retirement-that-was-not-on-disk.md)
+- [A returning formula overwrote a later value](a-returning-formula-overwrote-a-value.md)
 - [A ring of four sites](a-ring-of-four-sites.md)
+- [A root valve that cut its main](a-root-valve-that-cut-its-main.md)
 - [A ruling on the other twin](a-ruling-on-the-other-twin.md)
 - [A ruling that only the retired held](a-ruling-that-only-the-retired-held.md)
-- [A run that was drawn in two goes](a-run-drawn-in-two-goes.md)
-- [A run that was missing from the inspector](a-run-missing-from-the-inspector.md)
 - [A run that doubled back](a-run-that-doubled-back.md)
 - [A run that overwrote its own folder](a-run-that-overwrote-its-own-folder.md)
 - [A run that two people made apart](a-run-that-two-people-made.md)
+- [A run that was drawn in two goes](a-run-drawn-in-two-goes.md)
+- [A run that was missing from the inspector](a-run-missing-from-the-inspector.md)
+- [A saved step that could not be read](a-saved-step-that-could-not-be-read.md)
 - [A scale without its comma, and a row that stayed](a-scale-without-its-comma.md)
 - [A sealed stream that a sync forgot](a-sealed-stream-that-a-sync-forgot.md)
 - [A sealed stream that looked lost](a-sealed-stream-that-looked-lost.md)
 - [A second cluster of retired servers](a-second-cluster-of-retired-servers.md)
+- [A second reading of the changed tests](a-second-reading-of-the-changed-tests.md)
 - [A secret from before the upgrade](a-secret-from-before-the-upgrade.md)
 - [A seed that no ruling named](a-seed-that-no-ruling-named.md)
+- [A server that slept through edits](a-server-that-slept-through-edits.md)
 - [A server that woke in the past](a-server-that-woke-in-the-past.md)
 - [A server two hops away](a-server-two-hops-away.md)
 - [A shape as it was deleted](a-shape-as-it-was-deleted.md)
-- [A clone's shape that came too late](a-shape-that-came-too-late.md)
+- [A shape returned without a colleague's work](a-shape-returned-without-a-colleagues-work.md)
 - [A shape that the history forgot](a-shape-that-the-history-forgot.md)
 - [A sign-in that lasted the old time](a-sign-in-that-lasted-the-old-time.md)
 - [A site with no majority to ask](a-site-with-no-majority-to-ask.md)
 - [A slope that changed its length](a-slope-that-changed-its-length.md)
+- [A slow clock that pushed the time ahead](a-slow-clock-that-pushed-the-time.md)
 - [A small edit with a large cost](a-small-edit-with-a-large-cost.md)
-- [A tab that has seen more than its cluster](a-stranded-tab.md)
+- [A sound export, called false](a-sound-export-called-false.md)
+- [A status that saw one layout](a-status-that-saw-one-layout.md)
+- [A survivor that showed too much](a-survivor-that-showed-too-much.md)
 - [A sync after a rollback that leaves no trace](a-sync-after-an-unseen-rollback.md)
 - [A sync that missed a new site](a-sync-that-missed-a-new-site.md)
 - [A sync that waited for an unsaved batch](a-sync-that-waited-for-an-unsaved-batch.md)
 - [A sync without one side of a fork](a-sync-without-one-side.md)
-- [Whose tab is it?](a-tab-and-its-user.md)
+- [A tab that has seen more than its cluster](a-stranded-tab.md)
+- [A take-back invented a bore](a-bore-that-nobody-wrote.md)
+- [A take-back misjudged who had worked on a shape](work-on-a-returned-shape.md)
 - [A test that trusted two clocks](a-test-that-trusted-two-clocks.md)
 - [A thin link full of repeats](a-thin-link-full-of-repeats.md)
+- [A thread that was resolved twice came back](a-thread-resolved-twice-came-back.md)
 - [A tie that moved a colleague's shape](a-tie-that-moved-a-colleagues-shape.md)
 - [A time that stood still](a-time-that-stood-still.md)
 - [A time that was read late](a-time-that-was-read-late.md)
 - [A timeout that forgot the import](a-timeout-that-forgot-the-import.md)
+- [A valve over half a tee](a-valve-over-half-a-tee.md)
+- [A valve that a slope left behind](a-valve-that-a-slope-left-behind.md)
+- [A valve that recut a frozen pipe](a-valve-that-recut-a-frozen-pipe.md)
+- [A valve that the upgrade silenced](a-valve-that-the-upgrade-silenced.md)
 - [A verdict on a shape whose deletion was unsaved](a-verdict-on-a-deleted-shape.md)
 - [A verdict that came back](a-verdict-that-came-back.md)
+- [A vessel that swallowed two pipes](a-vessel-that-swallowed-two-pipes.md)
 - [A voter that was retired first](a-voter-that-was-retired-first.md)
 - [A wait, or another culprit](a-wait-or-another-culprit.md)
 - [A winner past the end of the list](a-winner-past-the-end-of-the-list.md)
@@ -321,43 +378,62 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An API that was weaker than its manual](an-api-weaker-than-its-manual.md)
 - [An arbiter that a hung server remembered](an-arbiter-that-a-hung-server-remembered.md)
 - [An arbiter that made way for nothing](an-arbiter-that-made-way-for-nothing.md)
+- [An attribute and its twin](an-attribute-and-its-twin.md)
+- [An edit that was left without the tab that it rested on](an-edit-left-without-its-tab.md)
 - [An eighth server on an empty folder](an-eighth-server-on-an-empty-folder.md)
+- [An empty folder that handed over](an-empty-folder-that-handed-over.md)
 - [An empty folder that looked copied](an-empty-folder-that-looked-copied.md)
 - [An end that was mended by drawing](an-end-that-was-mended-by-drawing.md)
 - [An end that was tied during a deletion](an-end-that-was-tied-during-a-deletion.md)
 - [An export that asked one server for ever](an-export-that-asked-one-server-for-ever.md)
 - [An export with too many attributes](an-export-with-too-many-attributes.md)
+- [An id came back untold](an-id-came-back-untold.md)
+- [An id meant a colleague's shape on a branch](an-id-meant-a-colleagues-shape-on-a-branch.md)
+- [An import that came twice](an-import-that-came-twice.md)
 - [An import that claimed to have seen](an-import-that-claimed-to-have-seen.md)
 - [An import that died with its server, and one whose answer was lost](an-import-that-died-with-its-server.md)
 - [An import that the browser repeated](an-import-that-the-browser-repeated.md)
-- [An import that was repeated](an-import-that-was-repeated.md)
 - [An import that was repeated without a key](an-import-without-a-key.md)
+- [An import that was repeated](an-import-that-was-repeated.md)
 - [An old cut by a new rule](an-old-cut-by-a-new-rule.md)
 - [An old edit in a form that nodes refuse](an-old-edit-in-a-form-that-nodes-refuse.md)
+- [An old id fell to a colleague's namesake](an-old-id-fell-to-a-colleagues-namesake.md)
 - [An old seed before the first ruling](an-old-seed-before-the-first-ruling.md)
 - [An old tab that was told to sign in](an-old-tab-that-was-told-to-sign-in.md)
 - [An overlap that an import hid](an-overlap-that-an-import-hid.md)
 - [An undo that was on no path](an-undo-on-no-path.md)
 - [An undo that went to a namesake](an-undo-that-went-to-a-namesake.md)
+- [An undo vanished after two publications](an-undo-vanished-after-two-publications.md)
+- [An undo vanished from a published branch](an-undo-vanished-from-a-published-branch.md)
 - [Anchors that stay or go](anchors-that-stay-or-go.md)
+- [Bills of a part](bills-of-a-part.md)
+- [Branches of edits that were set aside](branches-of-edits-that-were-set-aside.md)
 - [Caught up means everything](caught-up-means-everything.md)
-- [Which shape a row is for, and who decides a doubt](choosing-a-lists-cells.md)
 - [Commands that asked the first server](commands-that-asked-the-first-server.md)
 - [Copies that had seen more than their site had written](copies-that-had-seen-too-much.md)
+- [Corrected sites that were forgotten](corrected-sites-that-were-forgotten.md)
 - [Damage that waited for a person](damage-that-waited-for-a-person.md)
+- [Data on one leg](data-on-one-leg.md)
 - [Deleted before the lists, or beyond them](deleted-before-the-lists.md)
+- [Deleted names that a restore forgot](deleted-names-that-a-restore-forgot.md)
+- [Deleted while a site was saving](deleted-while-a-site-was-saving.md)
 - [Deleting a long run](deleting-a-long-run.md)
 - [Disks of unequal size](disks-of-unequal-size.md)
 - [Disks that ailed in silence](disks-that-ailed-in-silence.md)
+- [Drafts passed the limits on comments](drafts-passed-the-limits-on-comments.md)
+- [Edits that name what their author cannot have seen](naming-the-unseen.md)
 - [Ends that a script opened](ends-that-a-script-opened.md)
-- [Reading what people type](equations-as-they-were-meant.md)
 - [Error values that an edit could not hold](error-values-in-an-edit.md)
 - [Every server waited to hear of a seed](every-server-waited-to-hear-of-a-seed.md)
 - [Exports from a damaged layout](exports-from-a-damaged-layout.md)
 - [Exports that did not come back](exports-that-did-not-come-back.md)
 - [Faults that were healed before the judging](faults-that-were-healed-before-the-judging.md)
-- [Losses that were found and never told](found-and-never-told.md)
+- [Fittings that came off nothing](fittings-that-came-off-nothing.md)
+- [Forbidden while catching up](forbidden-while-catching-up.md)
+- [Forms that said more than they did](forms-that-said-more-than-they-did.md)
 - [Guards that were weaker than the manual](guards-weaker-than-the-manual.md)
+- [Half a number](half-a-number.md)
+- [Handed-back deletions were forgotten](handed-back-deletions-were-forgotten.md)
 - [Hung and slow disks that stopped settlement](hung-and-slow-disks.md)
 - [Joints that two undos lost](joints-that-two-undos-lost.md)
 - [Judged twice after a patch](judged-twice-after-a-patch.md)
@@ -365,9 +441,10 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Looking at every state of the editor](looking-at-every-state.md)
 - [Loops that meet at a heal](loops-that-meet-at-a-heal.md)
 - [Losses that two edits cause together](losses-that-two-edits-cause-together.md)
+- [Losses that were found and never told](found-and-never-told.md)
 - [Marks after an upgrade](marks-after-an-upgrade.md)
+- [Mendings that hid a breach](mendings-that-hid-a-breach.md)
 - [More that a revised export hid](more-that-a-revised-export-hid.md)
-- [Edits that name what their author cannot have seen](naming-the-unseen.md)
 - [Nine seeds in a hundred thousand](nine-seeds-in-a-hundred-thousand.md)
 - [No arbiter through the third site](no-arbiter-through-the-third-site.md)
 - [Notices after a reload](notices-after-a-reload.md)
@@ -375,29 +452,45 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Notices beside a removal](notices-beside-a-removal.md)
 - [Notices that came twice, or named an old value](notices-that-came-twice-or-named-an-old-value.md)
 - [One checkpoint after another](one-checkpoint-after-another.md)
+- [One judge for plans](one-judge-for-plans.md)
+- [One misfit dropped a whole `set`](one-misfit-dropped-a-whole-set.md)
 - [One name for life](one-name-for-life.md)
+- [One steel for another](one-steel-for-another.md)
 - [Only the loser is told](only-the-loser-is-told.md)
 - [Operations that stopped](operations-that-stopped.md)
 - [Part lists that wrote what nobody typed](part-lists-that-wrote-what-nobody-typed.md)
 - [Pictures that hid things](pictures-that-hid-things.md)
+- [Plans overlooked further attributes](further-attributes-in-a-plan.md)
+- [Publishing did more than its review](publishing-did-more-than-its-review.md)
+- [Publishing missed an old offline edit](publishing-missed-an-old-offline-edit.md)
+- [Publishing overrode newer work](publishing-overrode-newer-work.md)
+- [Publishing untied a frozen block](publishing-untied-a-frozen-block.md)
+- [Reading what people type](equations-as-they-were-meant.md)
+- [Ready, with an empty layout](ready-with-an-empty-layout.md)
 - [Rejections that a backup left out](rejections-that-a-backup-leaves-out.md)
-- [A release while a site's servers change](releases-while-servers-change.md)
+- [Requests landed wherever the copy stood](requests-landed-where-the-copy-stood.md)
+- [Restored, but not back](restored-but-not-back.md)
 - [Rights where the change is made](rights-where-the-change-is-made.md)
+- [Roles that a restore gave back](roles-that-a-restore-gave-back.md)
 - [Rulings from 1970](rulings-from-1970.md)
 - [Saved because it changed nothing](saved-because-it-changed-nothing.md)
 - [Saved before its turn](saved-before-its-turn.md)
 - [Saved by the wrong edit](saved-by-the-wrong-edit.md)
 - [Saved, while another tab's edit waits](saved-while-another-tab-waits.md)
+- [Saving unseen](saving-unseen.md)
 - [Settlement that gave up](settlement-that-gave-up.md)
+- [Sheets that showed bare pipe](sheets-that-showed-bare-pipe.md)
 - [Signing out at every address](signing-out-at-every-address.md)
 - [Signing out beside another tab's edits](signing-out-beside-another-tab.md)
 - [Six servers that cannot rule](six-servers-that-cannot-rule.md)
+- [Slopes that keep their lengths](slopes-that-keep-their-lengths.md)
 - [Small untruths of the solver](small-untruths-of-the-solver.md)
 - [Squares in ordinary layouts](squares-in-ordinary-layouts.md)
 - [Stale clocks that outvoted live ones](stale-clocks-that-outvoted-live-ones.md)
 - [Strangers at a user's address, and their handshakes](strangers-at-a-users-address.md)
 - [Strangers who took every connection](strangers-who-took-every-connection.md)
 - [Texts added like lengths](texts-added-like-lengths.md)
+- [The busier author won on a branch](the-busier-author-won-on-a-branch.md)
 - [The editor's rare states, and four small bugs](the-editors-rare-states.md)
 - [The first clocks that a server hears](the-first-clocks-that-a-server-hears.md)
 - [The last of a run of edits](the-last-of-a-run-of-edits.md)
@@ -409,24 +502,29 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Three small untruths, and a list that is refused](three-small-untruths.md)
 - [Three wrong clocks of five](three-wrong-clocks-of-five.md)
 - [Ties that did not come back](ties-that-did-not-come-back.md)
-- [Who won, and when an entry is over](tracing-and-closing-entries.md)
+- [Ties that nobody could see](ties-that-nobody-could-see.md)
 - [Trimming taken for a patch](trimming-taken-for-a-patch.md)
 - [Trying an undo out](trying-an-undo-out.md)
 - [Two backups beside an empty site](two-backups-beside-an-empty-site.md)
 - [Two checks that misread forks](two-checks-that-misread-forks.md)
 - [Two counts that overflow](two-counts-that-overflow.md)
+- [Two machines with one name](two-machines-with-one-name.md)
+- [Two parts that compared as equal](two-parts-that-compared-as-equal.md)
+- [Two seeds that were traced, and stay open](two-seeds-that-stay-open.md)
+- [Two shapes that an exported drawing did not bring back](what-a-drawing-did-not-bring-back.md)
 - [Two shapes with one identity in one equation](two-shapes-with-one-identity-in-one-equation.md)
 - [Two shapes with one identity](two-shapes-with-one-identity.md)
 - [Typing after the news](typing-after-the-news.md)
+- [Undo on a branch took colleagues' work](undo-on-a-branch-took-colleagues-work.md)
 - [Upgrades under load](upgrades-under-load.md)
 - [Values that were not as typed](values-that-were-not-as-typed.md)
 - [Verdicts after five seconds in doubt](verdicts-after-five-seconds-in-doubt.md)
 - [Verdicts at a copy during a fork](verdicts-at-a-copy-during-a-fork.md)
 - [Verdicts on one side of a fork](verdicts-on-one-side.md)
+- [Verdicts on what never showed](verdicts-on-what-never-showed.md)
 - [Well while `sync` hangs](well-while-sync-hangs.md)
 - [What a browser's crash took, and other finds in the editor](what-a-browsers-crash-took.md)
 - [What a closed tab leaves](what-a-closed-tab-leaves.md)
-- [Two shapes that an exported drawing did not bring back](what-a-drawing-did-not-bring-back.md)
 - [What a drawing says, and Loft drops](what-a-drawing-says-and-loft-drops.md)
 - [What a folder rests on](what-a-folder-rests-on.md)
 - [What a history left out](what-a-history-left-out.md)
@@ -435,14 +533,18 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [What backups and damage still hid](what-backups-and-damage-still-hid.md)
 - [What fuzzing found](what-fuzzing-found.md)
 - [What imports still kept quiet](what-imports-still-kept-quiet.md)
+- [What lies on what](what-lies-on-what.md)
 - [What only the provider or the browser knows](what-only-the-provider-knows.md)
 - [What the editor showed or stored wrongly](what-the-editor-showed-wrongly.md)
 - [What the operator's commands took on trust](what-the-operators-commands-took-on-trust.md)
 - [What the simulator found in the server](what-the-simulator-found-in-the-server.md)
 - [What undo could not know or say](what-undo-could-not-know.md)
+- [Which shape a row is for, and who decides a doubt](choosing-a-lists-cells.md)
 - [Which shape came back](which-shape-came-back.md)
 - [Who had seen what](who-had-seen-what.md)
 - [Who somebody is at the provider](who-somebody-is-at-the-provider.md)
+- [Who won, and when an entry is over](tracing-and-closing-entries.md)
+- [Whose tab is it?](a-tab-and-its-user.md)
 - [Whose value it is](whose-value-it-is.md)
-- [Work that was lost while somebody was away](work-lost-while-away.md)
 - [Work that had yet to arrive](work-that-had-yet-to-arrive.md)
+- [Work that was lost while somebody was away](work-lost-while-away.md)
