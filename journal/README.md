@@ -175,6 +175,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 
 - ["Published" and "discarded" were half true](published-and-discarded-were-half-true.md)
 - ["Take back anyway" did more than it had shown](consent-names-a-result.md)
+- ["Who moved this?" listed other systems' changes](who-moved-a-large-selection.md)
 - [`--new` on a lost disk](new-on-a-lost-disk.md)
 - [`elsewhere`, by who said so](elsewhere-by-who-said-so.md)
 - [A backup of nothing](a-backup-of-nothing.md)
@@ -223,6 +224,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A false notice and a missed one](a-false-notice-and-a-missed-one.md)
 - [A first value fixed the type](a-first-value-fixed-the-type.md)
 - [A fix after an undone deletion](a-fix-after-an-undone-deletion.md)
+- [A fix brought back a tie that the sister had removed](a-tie-that-a-sister-had-removed.md)
 - [A folder taken for old twice](a-folder-taken-for-old-twice.md)
 - [A folder that lacked a layout](a-folder-that-lacked-a-layout.md)
 - [A folder that mixed its days](a-folder-that-mixed-its-days.md)
@@ -250,11 +252,13 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A load that named the rehearsal](a-load-that-named-the-rehearsal.md)
 - [A load that never finished](a-load-that-never-finished.md)
 - [A lock that won unheard](a-lock-that-won-unheard.md)
+- [A log deleted under a running server](a-log-deleted-under-a-running-server.md)
 - [A lone server's old folder](a-lone-servers-old-folder.md)
 - [A loss with no shape](a-loss-with-no-shape.md)
 - [A lost write that showed on a double](a-lost-write-that-showed-on-a-double.md)
 - [A machine that ended with its server of `main`](a-machine-that-ended-with-main.md)
 - [A machine that forgot its answer](a-machine-that-forgot-its-answer.md)
+- [A mending left out a formula in error](a-formula-in-error-was-not-mended.md)
 - [A mirror that rounded the wrong way](a-mirror-that-rounded-the-wrong-way.md)
 - [A move that was cancelled at once](a-move-that-was-cancelled-at-once.md)
 - [A moved server at its old address](a-moved-server-at-its-old-address.md)
@@ -354,6 +358,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A time that stood still](a-time-that-stood-still.md)
 - [A time that was read late](a-time-that-was-read-late.md)
 - [A timeout that forgot the import](a-timeout-that-forgot-the-import.md)
+- [A turn stripped a frozen block's ties](a-turn-that-stripped-a-frozen-block.md)
+- [A turn was half undone, or taken back without its ties](half-a-turn.md)
 - [A valve over half a tee](a-valve-over-half-a-tee.md)
 - [A valve that a slope left behind](a-valve-that-a-slope-left-behind.md)
 - [A valve that recut a frozen pipe](a-valve-that-recut-a-frozen-pipe.md)
@@ -470,6 +476,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Rejections that a backup left out](rejections-that-a-backup-leaves-out.md)
 - [Requests landed wherever the copy stood](requests-landed-where-the-copy-stood.md)
 - [Restored, but not back](restored-but-not-back.md)
+- [Restores ignored a tie's direction](a-ties-direction.md)
 - [Rights where the change is made](rights-where-the-change-is-made.md)
 - [Roles that a restore gave back](roles-that-a-restore-gave-back.md)
 - [Rulings from 1970](rulings-from-1970.md)
@@ -509,12 +516,14 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Two checks that misread forks](two-checks-that-misread-forks.md)
 - [Two counts that overflow](two-counts-that-overflow.md)
 - [Two machines with one name](two-machines-with-one-name.md)
+- [Two mendings left two shapes](two-mendings-at-once.md)
 - [Two parts that compared as equal](two-parts-that-compared-as-equal.md)
 - [Two seeds that were traced, and stay open](two-seeds-that-stay-open.md)
 - [Two shapes that an exported drawing did not bring back](what-a-drawing-did-not-bring-back.md)
 - [Two shapes with one identity in one equation](two-shapes-with-one-identity-in-one-equation.md)
 - [Two shapes with one identity](two-shapes-with-one-identity.md)
 - [Typing after the news](typing-after-the-news.md)
+- [Undo blamed a colleague who had done nothing](undo-blamed-an-old-write.md)
 - [Undo on a branch took colleagues' work](undo-on-a-branch-took-colleagues-work.md)
 - [Upgrades under load](upgrades-under-load.md)
 - [Values that were not as typed](values-that-were-not-as-typed.md)

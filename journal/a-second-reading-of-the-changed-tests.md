@@ -42,3 +42,16 @@ A model that wrote none of the changes compared the older tests, checkers and in
 | `model::check_freezes` | Does not count a lost tie | As strict |
 | `check_waiting` | Leaves out a hidden import's dormant ties | A new state, which ends with the verdict |
 | transcripts `aside.rs`, `clocks.rs`, `script.rs`; scenarios `inbox.rs`, `dates.rs`; `tiles.rs`, `open_ends.rs`, `series.rs`; fuzz, history, API, stored-sample and other harnesses | New arguments, fields, events and shared setup | Same assertions |
+
+## What came of it
+
+- Done: the limit of 200 ms stands in a test that is expected to fail, and the default slope is back in the pairs of moves and the ties.
+- Not done: an `unseen` edit is still called saved, and any deposit satisfies the simulator. Level 7's gates have no test. The chaos injector still writes off whenever `cluster wait` fails. The freeze checks were not tightened.
+
+Three tests then failed in the full run, at a load of 700. Somebody who had not written the changes mended them.
+
+| test | cause | change |
+|---|---|---|
+| a tab saves at another site while its own cannot | It demanded that the tab stay at a lone survivor, which may no longer give it news | It demands that a colleague's edit arrives, and that the tab has left |
+| a server that is cut off does not deny a release | The cut came 0.2 s after the first election, before that server had finished its first start | It waits until the server has answered once, and until the cut holds |
+| two tabs keep one layout | The click did not tick the box. The guess is that the text above it changed its height. Not reproduced | The box is ticked by keyboard |

@@ -10,7 +10,10 @@ scenario("a tab saves at another site while its own cannot", setup, async ({ ann
   await Promise.all(["a-1", "a-2"].map((name) => cluster.kill(name)));
   await ann.move("A", [50, 0]);
   await bob.has({ "A.x": 500 });
-  await becomes(isAtHome, true);
+  // The survivor may show nothing that only it holds, so news must come from another site.
+  await bob.move("A", [0, 50]);
+  await ann.has({ "A.y": 200 });
+  await becomes(isAtHome, false);
 
   await cluster.kill("a-3");
   await ann.move("A", [50, 0]);

@@ -172,8 +172,11 @@ fn a_viewer_can_read_releases_and_can_neither_make_one_nor_take_a_backup() {
 fn a_server_that_is_cut_off_does_not_deny_a_release_that_it_has_not_heard_of() {
     let cluster = Cluster::start(&["--sites", "1", "--allow-faults"]);
     cluster.copy("a").save_box("A", 7);
-    cluster.cut(&[("a-1", "a-2"), ("a-1", "a-3"), ("a-2", "a-1"), ("a-3", "a-1")]);
     let (alone, other) = (Api::at(&cluster, "a-1"), Api::at(&cluster, "a-2"));
+    // A server that is cut off before it has ever served answers nothing.
+    eventually("it has served", || alone.get("releases")["complete"] == true);
+    cluster.cut(&[("a-1", "a-2"), ("a-1", "a-3"), ("a-2", "a-1"), ("a-3", "a-1")]);
+    eventually("the cut holds", || cluster.status_of("a-1")["server"]["reachable"] == json!([]));
     eventually("the other two have an arbiter", || other.get("releases")["complete"] == true);
     other.post("releases", &json!({"name": "r1"}));
     alone.expect(503, "releases/r1", None);
