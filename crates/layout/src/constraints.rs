@@ -176,7 +176,6 @@ impl Layout {
     /// Removes a constraint that is neither active nor waiting.
     #[inline]
     pub(crate) fn drop_inactive(&mut self, con: Con) {
-        self.note_untying(con);
         let (id, relation) = (self.solver.priority(con), self.solver.equation(con).0);
         self.constraints.remove(con.0, id);
         if self.forms.form(relation).is_gear() {

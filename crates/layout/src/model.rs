@@ -88,9 +88,7 @@ pub fn check_freezes(layout: &Layout) -> Result<(), String> {
                 .map_or_else(|| view.shapes().filter(is_mended).any(shows), shows);
             unsound += usize::from(!is_sound);
         }
-        if unsound
-            > view.breaches().iter().filter(|it| !matches!(it.damage, crate::Damage::Untied(_))).count()
-        {
+        if unsound > view.breaches().len() {
             return Err(format!(
                 "{unsound} shapes of {} have changed, with the breaches {:?}",
                 freeze.sign,

@@ -45,7 +45,7 @@ pub fn request(dice: &mut Dice, layout: &Layout) -> Option<Request> {
     }
 }
 
-/// Nothing in an accepted freeze changes unless a breach is reported, and without a fork only a deletion or a removal makes one.
+/// Nothing in an accepted freeze changes unless a breach is reported, and without a fork only a deletion makes one.
 pub fn hold(who: &str, layout: &Layout, has_forked: bool, tally: &mut Tally) -> Checked {
     if layout.freezes().any(|it| !it.is_pending()) {
         tally.check("an accepted freeze held");
@@ -54,7 +54,7 @@ pub fn hold(who: &str, layout: &Layout, has_forked: bool, tally: &mut Tally) -> 
         for breach in layout.freezes().filter(|it| !it.is_mending()).flat_map(|it| it.breaches()) {
             tally.path("a freeze was breached");
             ensure!(
-                has_forked || matches!(breach.damage, Damage::Deleted | Damage::Untied(_)),
+                has_forked || breach.damage == Damage::Deleted,
                 Check::Freezes,
                 "at {who}, {}",
                 breach.message()

@@ -79,7 +79,7 @@ impl Draft<'_> {
         let overruled =
             Vec::from_iter(freeze.shapes().filter(|it| it.overruled().next().is_some()).map(|it| it.slot()));
         overruled.into_iter().try_for_each(|shape| self.free_pins(shape))?;
-        if !(shapes.is_empty() && ties.is_empty()) {
+        if !shapes.is_empty() {
             let slots: Vec<u32> = shapes
                 .iter()
                 .map(|(shape, values)| self.bring_back(id, shape, values))
@@ -236,20 +236,6 @@ impl Draft<'_> {
     pub(super) fn refuse_if_frozen(&self, shape: u32) -> Result<(), Refusal> {
         let Some(shape) = self.layout.shape_at(shape) else { return Ok(()) };
         shape.freeze().map_or(Ok(()), |freeze| Err(freeze.refusal(&format!("{} is in", shape.name()))))
-    }
-
-    /// A constraint that names only the shapes of one freeze is part of what that keeps.
-    pub(super) fn refuse_if_within_freeze(&self, con: Con) -> Result<(), Refusal> {
-        let raw = self.layout.raw();
-        let has_all = |freeze: &FreezeView| {
-            raw.shapes_of(con).filter_map(|it| self.layout.shape_at(it)).all(|shape| {
-                shape.freeze().is_some_and(|it| it.id() == freeze.id() || freeze.was_made_of(shape.id()))
-            })
-        };
-        match self.layout.freezes().find(has_all).filter(|_| raw.solver().is_active(con)) {
-            Some(freeze) => Err(freeze.refusal(&format!("{} ties only shapes in", raw.constraint_name(con)))),
-            None => Ok(()),
-        }
     }
 
     /// The refusal of a write to an attribute that is not free.

@@ -80,9 +80,7 @@ impl Draft<'_> {
 
     pub(super) fn remove_named(&mut self, name: &str) -> Result<(), Refusal> {
         let unknown = || Refusal::new(Reason::Unknown, format!("there is no constraint {name:.80}"));
-        let con = self.layout.raw().constraint_named(name).ok_or_else(unknown)?;
-        self.refuse_if_within_freeze(con)?;
-        self.remove(con)
+        self.remove(self.layout.raw().constraint_named(name).ok_or_else(unknown)?)
     }
 
     pub(super) fn remove(&mut self, con: Con) -> Result<(), Refusal> {

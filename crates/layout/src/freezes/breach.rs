@@ -27,8 +27,6 @@ pub struct Breach {
 pub enum Damage {
     /// Somebody who had not heard of the freeze deleted it. One that was made again without mending counts too.
     Deleted,
-    /// Somebody who had not heard of the freeze removed the constraint of this id, which named only its shapes.
-    Untied(String),
     /// A constraint overrules the pin on the attribute of this name. That takes a fork, or a mending that will be rejected.
     Differs(String),
 }
@@ -48,7 +46,6 @@ impl Breach {
     pub fn message(&self) -> String {
         match &self.damage {
             Damage::Deleted => format!("{} was deleted from {}", self.shape, self.sign),
-            Damage::Untied(tie) => format!("{tie}, on {}, was removed from {}", self.shape, self.sign),
             Damage::Differs(attribute) => format!("{attribute} differs from its value in {}", self.sign),
         }
     }
@@ -58,7 +55,7 @@ impl Breach {
 pub struct Missing {
     /// Each shape, with its values.
     pub shapes: Vec<(Original, Vec<(Field, Value)>)>,
-    /// The ties that they had, and those that the others lack.
+    /// The ties that they had.
     pub ties: Vec<OriginalTie>,
 }
 
@@ -85,16 +82,10 @@ impl FreezeView<'_> {
             .collect()
     }
 
-    /// Those that are deletions or removals, at most one for each shape. It is quick if there are no [losses](Self::losses).
+    /// Those that are deletions. It is quick if there are no [losses](Self::losses).
     pub fn deletions(&self) -> Vec<Breach> {
         let missing = self.still_missing().into_iter();
-        let deleted = missing.filter_map(|(_, it)| self.breach(it.name, it.origin, Damage::Deleted));
-        let mut seen = FxHashSet::default();
-        let untied = self.untied().filter(|(_, shape)| seen.insert(shape.id()));
-        let breach = |(tie, shape): (&OriginalTie, ShapeView)| {
-            self.breach(shape.name().into(), shape.origin(), Damage::Untied(tie.name.clone()))
-        };
-        deleted.chain(untied.filter_map(breach)).collect()
+        missing.filter_map(|(_, it)| self.breach(it.name, it.origin, Damage::Deleted)).collect()
     }
 
     /// A pending mending has brought nothing back if another freeze holds its shapes at other values.
@@ -121,14 +112,11 @@ impl FreezeView<'_> {
         })
     }
 
-    /// Once it is accepted, how many of the shapes that it pins have been deleted, mended or not, and how many
-    /// constraints it lacks.
+    /// Once it is accepted, how many of the shapes that it pins have been deleted, mended or not.
     pub fn losses(&self) -> usize {
-        if self.is_pending() {
-            0
-        } else {
-            self.layout.freezes.all[&self.id()].gone.len() + self.untied().count()
-        }
+        Some(self.layout.freezes.all[&self.id()].gone.len())
+            .filter(|&gone| gone > 0 && !self.is_pending())
+            .unwrap_or(0)
     }
 
     /// Its missing shapes as they were.
@@ -142,8 +130,7 @@ impl FreezeView<'_> {
                 .into_iter()
                 .for_each(|at| values[at].push((field.clone(), value.value())));
         });
-        let mut ties = self.freeze.blueprint.ties(&originals.iter().map(|it| it.origin).collect())?;
-        ties.extend(self.untied().map(|it| it.0.clone()));
+        let ties = self.freeze.blueprint.ties(&originals.iter().map(|it| it.origin).collect())?;
         Ok(Missing { shapes: originals.into_iter().zip(values).collect(), ties })
     }
 }

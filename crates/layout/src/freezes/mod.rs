@@ -12,7 +12,7 @@
 //! | `survey` | choosing the pins |
 //! | `barring` | keeping out a pending definition that would move something frozen |
 //! | `verdict` | judging freezes and thaws |
-//! | `view`, `breach`, `untied` | reading them |
+//! | `view`, `breach` | reading them |
 
 mod barring;
 mod blueprint;
@@ -20,12 +20,11 @@ mod breach;
 mod op;
 mod stored;
 mod survey;
-mod untied;
 mod verdict;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use loft_solver::{ABSENT, Attr, Con, Pin, Solver, Tier};
 use serde::{Deserialize, Serialize};
@@ -62,9 +61,6 @@ struct Held {
     gone: BTreeSet<Id>,
     /// Those that an earlier freeze has too.
     shared: Vec<Id>,
-    /// Once it has been asked, at least those of the constraints among its shapes that are not here.
-    #[serde(skip)]
-    untied: OnceLock<Vec<OriginalTie>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -136,7 +132,6 @@ impl Layout {
             under: BTreeSet::new(),
             gone: BTreeSet::new(),
             shared: Vec::new(),
-            untied: OnceLock::new(),
         };
         self.freezes.all.entry(id).or_insert(held);
         self.freezes.is_stale = true;
@@ -259,10 +254,7 @@ impl Layout {
             }
         }
         let gone = ids.zip(slots).filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        self.freezes.all.insert(
-            id,
-            Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared, untied: OnceLock::new() },
-        );
+        self.freezes.all.insert(id, Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared });
     }
 
     fn clear_pins(&mut self, id: Id) {
@@ -298,11 +290,6 @@ impl Layout {
     pub(crate) fn note_going(&mut self, shape: u32) {
         if self.freezes.all.is_empty() {
             return;
-        }
-        if self.freezes.of_shape(shape).is_some()
-            || self.shape_at(shape).is_some_and(|it| it.origin() != it.id())
-        {
-            self.freezes.forget_untied();
         }
         let tiers =
             BTreeSet::from_iter(self.cells(shape).filter_map(|attr| Some(self.solver.pin(attr)?.tier)));

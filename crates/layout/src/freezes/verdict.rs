@@ -97,7 +97,7 @@ impl Layout {
         let waiting = self.waiting.keys().count();
         self.retry_all(ties);
         self.solve();
-        self.check_freeze(id, !ties.is_empty())?;
+        self.check_freeze(id)?;
         if !self.barred_by_other_freezes(id, ties).is_empty() {
             return Err(Reason::Conflict);
         }
@@ -122,7 +122,7 @@ impl Layout {
     }
 
     /// Checks the first pending freeze, whose pins rank just below the accepted ones.
-    fn check_freeze(&self, id: Id, has_ties: bool) -> Result<(), Reason> {
+    fn check_freeze(&self, id: Id) -> Result<(), Reason> {
         let freeze = &self.freezes.all[&id].freeze;
         let mut shapes = freeze.frozen().iter().map(|it| it.resolve(id.with_part(0)));
         if shapes.clone().any(|shape| self.shapes.find(shape).is_none()) {
@@ -133,7 +133,7 @@ impl Layout {
             let missing = self.missing_from(whole, |part| !self.is_unjudged(part));
             let missing = FxHashSet::from_iter(missing.into_iter().map(|it| it.1.origin));
             let is_needed = shapes.all(|shape| missing.contains(&self.shapes.lines.origin_of(shape)));
-            return (is_needed && (freeze.frozen > 0 || has_ties)).then_some(()).ok_or(Reason::Duplicate);
+            return (is_needed && freeze.frozen > 0).then_some(()).ok_or(Reason::Duplicate);
         }
         if self.freezes().any(|other| !other.is_pending() && other.sign().name == freeze.sign.name) {
             return Err(Reason::Duplicate);

@@ -25,15 +25,12 @@ pub fn request(layout: &Layout, random: &mut ChaCha8Rng) -> Request {
     }
 }
 
-/// Nothing in an accepted freeze has changed, but for the deletions and removals that are reported.
+/// Nothing in an accepted freeze has changed, but for the deletions that are reported.
 pub fn check(layout: &Layout) {
     check_freezes(layout).unwrap();
     let breaches =
         Vec::from_iter(layout.freezes().filter(|it| !it.is_mending()).flat_map(|it| it.breaches()));
-    assert!(
-        breaches.iter().all(|it| matches!(it.damage, Damage::Deleted | Damage::Untied(_))),
-        "{breaches:?}"
-    );
+    assert!(breaches.iter().all(|it| it.damage == Damage::Deleted), "{breaches:?}");
 }
 
 fn assert_nothing_moved(before: &Picture, after: &Layout, request: &Request) {
