@@ -13,3 +13,5 @@ For the first, we did not follow the released shapes by id. A valve that was add
 A lead remains: `--from` on a block's export can give more pipe than its release, since the file lacks fittings outside the block. Adding them would change the file, whose hash is the digest.
 
 The tests are in `crates/exchange/tests/files/bills.rs`, from `a_released_region_and_the_rest_count_everything_once_and_say_what_they_cover` on. That of the lead is expected to fail.
+
+The refusal at first went too far, as a tester showed with `forms-since-is-refused-for-a-strangers-attribute`. It took every hint about spelling for a lapse, so `block = 12` was refused once any shape had `Block`, or the last with `block` was deleted. Now only a missing shape or freeze counts as something that is gone. The test is `a_difference_is_not_refused_for_which_attributes_other_shapes_have`.

@@ -11,3 +11,5 @@
 **Test.** `what_only_one_of_two_parts_has_is_a_difference`.
 
 **Cost.** A part that is compared with a whole release now lists all the rest as added.
+
+**What that broke.** A tester's `forms-compare-calls-a-thawed-block-removed` showed that after a thaw, the release of a freeze listed all its untouched shapes and ties as removed from the present, where its query picks nothing. Against the present, a released shape that is still there is now always compared. Refusing, as a bill does, would have withheld an answer that 0.4.0 gave. Two releases still differ by what only one has. The test is `a_shape_that_only_left_the_part_is_not_removed_from_the_present`.

@@ -68,8 +68,10 @@ impl Stock<'_> {
                 .find(has_dropped_out)
                 .map(|it| format!("{} is the same, and does not match", it.name()))
         };
-        let cause =
-            part.doubt(whole.layout).filter(|_| part.doubt(self.layout).is_none()).or_else(dropped)?;
+        let cause = part
+            .missing_from(whole.layout)
+            .filter(|_| part.missing_from(self.layout).is_none())
+            .or_else(dropped)?;
         Some(format!(
             "`{part:.MOST_QUOTED$}` means another part on the other side, where {cause}: compare two releases of that part"
         ))

@@ -191,14 +191,6 @@ impl Query {
         names.extend(layout.further_names());
         let known = || names.iter().copied();
         self.condition.find(&|condition| match condition {
-            Condition::Place(_, Region::Shape(id)) if layout.shape(id).is_none() => {
-                Some(format!("there is no shape {:.80}", quoted(id)))
-            }
-            Condition::Is(Subject::Freeze, test @ Test::Among(_)) => {
-                let is_known =
-                    layout.freezes().any(|it| test.passes_text(&it.sign().name, &mut String::new()));
-                (!is_known).then(|| "there is no such freeze".into())
-            }
             Condition::Is(Subject::Attribute(name), _) => {
                 let stem = name.strip_suffix("~text").unwrap_or(name);
                 let unknown = known().all(|it| it != stem).then(|| {
@@ -217,7 +209,25 @@ impl Query {
                     ))
                 })
             }
-            _ => None,
+            other => missing(other, layout),
         })
+    }
+
+    /// A sentence about the first shape or freeze in it that a layout lacks.
+    pub fn missing_from(&self, layout: &Layout) -> Option<String> {
+        self.condition.find(&|condition| missing(condition, layout))
+    }
+}
+
+fn missing(condition: &Condition, layout: &Layout) -> Option<String> {
+    match condition {
+        Condition::Place(_, Region::Shape(id)) if layout.shape(id).is_none() => {
+            Some(format!("there is no shape {:.80}", quoted(id)))
+        }
+        Condition::Is(Subject::Freeze, test @ Test::Among(_)) => {
+            let is_known = layout.freezes().any(|it| test.passes_text(&it.sign().name, &mut String::new()));
+            (!is_known).then(|| "there is no such freeze".into())
+        }
+        _ => None,
     }
 }

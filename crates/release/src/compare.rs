@@ -57,6 +57,22 @@ pub fn compare(from: &Layout, to: &Layout, limit: usize) -> String {
 /// The same for the part of each that a query picks, with the constraints and checks within it. What only one part
 /// has is added or removed. But with one query for both, a shape that has come or gone by changing is listed with that change.
 pub fn compare_parts(from: &Layout, to: &Layout, parts: [Option<&Query>; 2], limit: usize) -> String {
+    differences(from, to, parts, false, limit)
+}
+
+/// The same for a released part and the present. A released shape that is still there is compared, even if the query
+/// no longer picks it, as after a thaw.
+pub fn compare_with_present(from: &Layout, present: &Layout, part: Option<&Query>, limit: usize) -> String {
+    differences(from, present, [part; 2], true, limit)
+}
+
+fn differences(
+    from: &Layout,
+    to: &Layout,
+    parts: [Option<&Query>; 2],
+    is_present: bool,
+    limit: usize,
+) -> String {
     let [mut before, mut after] = [(from, parts[0]), (to, parts[1])]
         .map(|(layout, part)| Part(part.map(|part| part.shapes(layout).map(|it| it.slot()).collect())));
     let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
@@ -64,8 +80,8 @@ pub fn compare_parts(from: &Layout, to: &Layout, parts: [Option<&Query>; 2], lim
     for (old, new) in from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added) {
         if let Some((old, new)) = old.zip(new)
             && before.has([old]) != after.has([new])
-            && parts[0] == parts[1]
-            && !differing(old, new).is_empty()
+            && ((is_present && before.has([old]))
+                || (parts[0] == parts[1] && !differing(old, new).is_empty()))
         {
             before.add(old);
             after.add(new);

@@ -22,7 +22,7 @@ mod record;
 mod vault;
 
 pub use acceptance::{Accepted, accept};
-pub use compare::{compare, compare_parts};
+pub use compare::{compare, compare_parts, compare_with_present};
 pub use digest::{Digest, digest_of_file};
 pub use record::{
     AREA, Contents, Deletion, Release, check_name, check_note, check_part, key_of, problems_of, utc,

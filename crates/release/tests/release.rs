@@ -296,3 +296,17 @@ fn what_only_one_of_two_parts_has_is_a_difference() {
     assert_eq!(counts(&grown, [Some(&near); 2], "added"), [1, 1]);
     assert_eq!(counts(&grown, [Some(&"w > 0".parse().unwrap()); 2], "changed"), [1, 0]);
 }
+
+#[test]
+fn a_shape_that_only_left_the_part_is_not_removed_from_the_present() {
+    let (old, new) = (edited(sample(), r#"{"op":"set","values":{"T1.w":20}}"#), sample());
+    let near = "touches(T1)".parse().unwrap();
+    let removed = |found: String| {
+        let found: Value = serde_json::from_str(&found).unwrap();
+        ["shape_counts", "constraint_counts"].map(|it| found[it]["removed"].as_u64().unwrap())
+    };
+    assert_eq!(removed(loft_release::compare_parts(&old, &new, [Some(&near); 2], 9)), [1, 1]);
+    assert_eq!(removed(loft_release::compare_with_present(&old, &new, Some(&near), 9)), [0, 0]);
+    let new = edited(new, r#"{"op":"delete","shape":"T1"}"#);
+    assert_eq!(removed(loft_release::compare_with_present(&old, &new, Some(&near), 9))[0], 1);
+}

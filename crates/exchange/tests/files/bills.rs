@@ -183,3 +183,15 @@ fn the_export_of_a_part_has_the_cut_list_of_that_part() {
     let cuts = |layout: &Layout| rows(&live(layout), None, Some("id = P1"), "", Listing::Cuts);
     assert_eq!(cuts(&open("part.jsonl", file).0), cuts(&layout), "the file lacks its fittings");
 }
+
+#[test]
+fn a_difference_is_not_refused_for_which_attributes_other_shapes_have() {
+    let layout = |lines: &[&str]| open("block.jsonl", lines.join("\n")).0;
+    let own = r#"{"shape":"A","kind":"box","block":12}"#;
+    let stranger = r#"{"shape":"B","kind":"box","Block":7}"#;
+    let (old, part) = (layout(&[own]), "block = 12".parse().unwrap());
+    let old = Stock { part: Some(&part), ..live(&old) };
+    let since = |lines: &[&str]| rows(&live(&layout(lines)), Some(&old), None, "", Listing::Totals);
+    assert_eq!(since(&[own, stranger]).len(), 1);
+    assert!(since(&[stranger])[1].starts_with("box,,,-1,"));
+}

@@ -263,13 +263,11 @@ async fn compare(mut call: Call, State(node): Asked, Path((_, name)): Named) -> 
     };
     let differences = aside::light(move || {
         let _turn = turn;
-        let to = to.map_or_else(Ok, |release| release.load())?;
-        Ok::<_, Problem>(loft_release::compare_parts(
-            &from.load()?,
-            &to,
-            parts.each_ref().map(Option::as_ref),
-            limit,
-        ))
+        let (from, parts) = (from.load()?, parts.each_ref().map(Option::as_ref));
+        Ok::<_, Problem>(match to {
+            Ok(release) => loft_release::compare_parts(&from, &release.load()?, parts, limit),
+            Err(present) => loft_release::compare_with_present(&from, &present, parts[0], limit),
+        })
     });
     Ok(([(CONTENT_TYPE, "application/json")], differences.await? + "\n").into_response())
 }
