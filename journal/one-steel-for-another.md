@@ -18,7 +18,7 @@ A new column of a file stays text, as the manual promised. So a form makes a pla
 **Test.** `codes_keep_every_digit_in_a_column_of_numbers`, `every_digit_of_a_text_counts`, `an_older_release_keeps_the_shapes_that_its_query_picked_then`,
 `a_text_and_a_number_that_read_the_same_share_a_row_and_a_misspelt_name_is_noted`.
 
-**Cost.** A weight that a spreadsheet writes as `13.50` becomes a text, with a note, since the spool `7.10` looks just the same. Values that were rounded stay so.
+**Cost.** A weight that a spreadsheet writes as `13.50` becomes a text on a shape that has no weight yet, with a note, since the spool `7.10` looks just the same. Values that were rounded stay so.
 
 **A fault of the fix.** Writing the sample lists again as spreadsheets save them showed that `1,200.5` had become a text in a column of numbers, since it did not read back as typed. There the marks are now left out of that comparison, and only the digits must survive.
 Test: `thousands_marks_in_a_column_of_numbers_make_no_text`.

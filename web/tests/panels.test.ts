@@ -355,9 +355,9 @@ scenario(
       await becomes(() => ann.the("set-all-name").inputValue(), "");
     };
     await ann.select("A");
-    await ann.enter("attr-material", "316L");
-    await bob.has({ "A.material": "316L" });
-    await becomes(() => ann.the("attr-material").inputValue(), "316L");
+    await ann.enter("attr-material", "304");
+    await bob.has({ "A.material": 304 });
+    await becomes(() => ann.the("attr-material").inputValue(), "304");
     await ann.the("attr-material").click();
     await ann.press("ControlOrMeta+a", "Backspace", "Enter");
     await becomes(() => bob.values("A.material"), [null]);

@@ -45,29 +45,28 @@ impl Typed {
         Self::named(layout, if is_own_text(&lower).is_some() { &lower } else { typed })
     }
 
-    /// Whether a shape's attribute holds text, if its type cannot change.
+    /// Whether a shape's attribute holds text, if that is settled: it has the attribute, or Loft itself reads it.
     pub fn fixed_as_text(&self, shape: Option<ShapeView>) -> Option<bool> {
         let attribute = shape.and_then(|shape| shape.attribute(&self.name));
-        let fixed = attribute.filter(|it| !it.can_change_type());
-        fixed.map(|it| it.field().is_text()).or(is_own_text(&self.name))
+        attribute.map(|it| it.field().is_text()).or(is_own_text(&self.name))
     }
 
     /// Whether a shape's attribute holds a number or, where it has none, whether others' do.
     pub fn holds_number(&self, shape: Option<ShapeView>) -> Option<bool> {
-        let held = || Some(shape?.attribute(&self.name)?.field().is_text());
-        self.fixed_as_text(shape).or_else(held).map(|is_text| !is_text).or(self.has_numbers)
+        self.fixed_as_text(shape).map(|is_text| !is_text).or(self.has_numbers)
     }
 
     /// The value that a text gives a shape, or a new one. `length` is what it reads as, by its source's decimal mark.
     pub fn value(&self, shape: Option<ShapeView>, text: &str, length: Option<i64>) -> Value {
-        let (text, holds_number) =
-            (if self.name == "label" { text } else { text.trim() }, self.holds_number(shape));
-        let is_new = shape.is_none_or(|shape| shape.attribute(&self.name).is_none());
+        let text = if self.name == "label" { text } else { text.trim() };
         let is_meant = |&length: &i64| match self.fixed_as_text(shape) {
-            Some(is_text) => !is_text,
-            None if text.ends_with("mm") => is_new || holds_number == Some(true),
-            None if holds_number == Some(true) => unmarked(&format_mm(length)) == unmarked(text),
-            None => holds_number.is_none() && format_mm(length) == text.replace(',', ".").replace('−', "-"),
+            Some(true) => false,
+            _ if text.ends_with("mm") || is_own_text(&self.name).is_some() => true,
+            Some(false) => digits(text) == digits(&format_mm(length)),
+            None if self.has_numbers == Some(true) => unmarked(&format_mm(length)) == unmarked(text),
+            None => {
+                self.has_numbers.is_none() && format_mm(length) == text.replace(',', ".").replace('−', "-")
+            }
         };
         length.filter(is_meant).map_or_else(|| Value::Text(text.into()), Value::Number)
     }
@@ -80,15 +79,20 @@ impl Typed {
     /// The same in a form, which says what is wrong. Emptying a further attribute takes it away.
     pub(crate) fn value_in_form(&self, shape: Option<ShapeView>, text: &str) -> Result<Value, String> {
         let (length, fixed) = (parse_length(text), self.fixed_as_text(shape));
-        let is_ambiguous = text.trim().ends_with("mm") && read_length(text, '.') == Err(Unread::Ambiguous);
-        let is_there = shape.is_some_and(|shape| shape.attribute(&self.name).is_some());
-        if fixed.is_none() && is_there && text.trim().is_empty() {
+        let attribute = shape.and_then(|shape| shape.attribute(&self.name));
+        let is_own = is_own_text(&self.name).is_some();
+        if !is_own && attribute.is_some_and(|it| it.can_be_removed()) && text.trim().is_empty() {
             return Ok(Value::Absent);
         }
-        let is_text = fixed == Some(true) || is_there && self.holds_number(shape) == Some(false);
-        let length =
-            if fixed == Some(false) || is_ambiguous && !is_text { Some(length?) } else { length.ok() };
+        let is_ambiguous = read_length(text, '.') == Err(Unread::Ambiguous);
+        let is_length = fixed.map_or(text.trim().ends_with("mm"), |is_text| !is_text);
+        let length = if is_length && (is_own || is_ambiguous) { Some(length?) } else { length.ok() };
         match self.value(shape, text, length) {
+            Value::Text(text) if fixed == Some(false) => Err(format!(
+                "“{text:.40}” is not a length{}, and {} holds a number",
+                if length.is_some() { " that keeps all its digits" } else { "" },
+                self.name
+            )),
             Value::Number(..0) if ["w", "h", "bore"].contains(&&*self.name) => {
                 Err(format!("a {} cannot be less than zero", noun(&self.name)))
             }
@@ -100,6 +104,13 @@ impl Typed {
 /// A number without its decimal and thousands marks.
 fn unmarked(number: &str) -> String {
     number.replace(|it: char| it.is_whitespace() || ".,'’".contains(it), "").replace('−', "-")
+}
+
+/// The digits that tell a code from a number. `4,50` has those of 4.5, but `0316` and `1.4404` have more than theirs.
+fn digits(number: &str) -> String {
+    let lacks_zero = number.trim_start_matches(['+', '-', '−']).starts_with(['.', ',']);
+    let digits = lacks_zero.then_some('0').into_iter().chain(number.chars().filter(char::is_ascii_digit));
+    String::from_iter(digits).trim_end_matches('0').into()
 }
 
 /// Whether an attribute holds text, if it is one that Loft itself reads.

@@ -117,10 +117,7 @@ impl Draft<'_> {
             }
             for (place, (_, value)) in places.into_iter().zip(values) {
                 let (shape, field) = place?;
-                match self.checked_write(shape, &field, value) {
-                    Ok(write) => writes.push(write),
-                    Err(refusal) => writes.extend(self.retyping(shape, &field, value).ok_or(refusal)??),
-                }
+                writes.push(self.checked_write(shape, &field, value)?);
             }
         }
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
@@ -194,23 +191,6 @@ impl Draft<'_> {
         // One that has been taken away still has a write to displace.
         let attr = attr.or_else(|| raw.attr(shape, &field));
         Ok(Write { shape, attr, field, value: value.clone() })
-    }
-
-    /// The writes that put a text in the place of a number, or a number in that of a text, where that can be done.
-    #[cold]
-    fn retyping(&self, shape: u32, name: &str, value: &Value) -> Option<Result<[Write; 2], Refusal>> {
-        let raw = self.layout.raw();
-        let (old, attr) = raw.attr_named(shape, name)?;
-        let field = match value {
-            Value::Text(_) if !old.is_text() => Field::Text(name.into()),
-            Value::Number(_) if old.is_text() => Field::Number(name.into()),
-            _ => return None,
-        };
-        raw.attribute_view(attr).can_change_type().then(|| {
-            check_value(raw.shape_given_name(shape), &field, value)?;
-            let away = Write { shape, attr: Some(attr), field: old.clone(), value: Value::Absent };
-            Ok([Write { shape, attr: raw.attr(shape, &field), field, value: value.clone() }, away])
-        })
     }
 
     /// Each attribute comes with its shape. One that is to be added is given as `None`.

@@ -126,22 +126,35 @@ fn a_name_in_another_case_is_the_attribute_that_exists_and_values_are_trimmed() 
 }
 
 #[test]
-fn a_number_can_become_a_code_or_be_emptied_and_that_is_undone() {
+#[should_panic(expected = "316 cannot become 316L")]
+fn a_number_can_become_a_code() {
     let mut desk = Desk::boxes(&[(0, 0)], &[]);
     assert!(add(&mut desk, "A", "material", "316"));
-    for typed in ["316L", "1.4404", "0316", ""] {
-        let value = (!typed.is_empty()).then(|| Value::Text(typed.into()));
+    assert!(desk.set("A", "material", "316L"), "316 cannot become 316L");
+    assert_eq!(desk.text("A.material"), "316L");
+}
+
+#[test]
+fn a_number_refuses_a_code_and_can_be_emptied_and_that_is_undone() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    assert!(add(&mut desk, "A", "material", "316"));
+    for (typed, number) in [("4,50", 4.5), ("13.50", 13.5), (".5", 0.5), ("0", 0.0), ("316", 316.0)] {
         assert!(desk.set("A", "material", typed), "{typed}");
-        assert_eq!(desk.host.layout.get("A.material"), value);
-        for (step, value) in [("undo", Some(Value::Number(316_000))), ("redo", value)] {
-            desk.run(step);
-            let values = ["A.material", "A.'material~text'"].map(|name| desk.host.layout.get(name));
-            assert_eq!(values, [value, None], "{step} of {typed}");
-        }
-        desk.run("undo");
+        assert_eq!(desk.mm(["A.material"]), [number]);
+    }
+    for typed in ["316L", "1.4404", "0316", "12E3"] {
+        assert!(!desk.set("A", "material", typed), "{typed}");
+        assert!(desk.problem().to_string().contains("material holds a number"), "{typed}");
+        assert_eq!(desk.mm(["A.material"]), [316.0]);
+    }
+    assert!(desk.set("A", "material", ""));
+    assert_eq!(desk.host.layout.get("A.material"), None);
+    for (step, number) in [("undo", Some(316_000)), ("redo", None), ("undo", Some(316_000))] {
+        desk.run(step);
+        assert_eq!(desk.host.layout.get("A.material"), number.map(Value::Number), "{step}");
     }
     assert!(desk.define("A.w := A.material") && !desk.set("A", "material", "316L"));
-    assert!(!desk.set("A", "material", "") && desk.set("A", "material", "0317"));
+    assert!(!desk.set("A", "material", "") && desk.set("A", "material", "317.0"));
     assert_eq!(desk.mm(["A.w"]), [317.0]);
     let mut other = Desk::boxes(&[(0, 0)], &[]);
     other.receive(&desk.host.edits);
@@ -152,6 +165,10 @@ fn a_number_can_become_a_code_or_be_emptied_and_that_is_undone() {
 fn setting_all_reads_as_the_inspector_does_and_counts_those_that_got_the_value() {
     let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
     assert!(add(&mut desk, "A", "material", "316"));
+    desk.call("selectMatches", json!({"query": "has id"}));
+    assert_eq!(desk.call("setAll", json!({"field": "material", "typed": "1.4404"})), false);
+    assert!(desk.problem().to_string().contains("A, “1.4404”"));
+    assert!(desk.set("A", "material", ""));
     assert_eq!(set_all(&mut desk, "material", "1.4404"), "Set material on 2 shapes.");
     assert_eq!([desk.text("A.material"), desk.text("B.material")], ["1.4404"; 2]);
     set_all(&mut desk, "deck", "3");

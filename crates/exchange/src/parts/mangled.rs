@@ -69,11 +69,6 @@ pub fn is_mangled_bore(old: &str, cell: &str) -> bool {
     })
 }
 
-/// Whether `cell` is the number `old` in another format, or a date, which is what becomes of a number such as `12.5`.
-pub fn is_mangled_number(old: &str, cell: &str) -> bool {
-    is_date(cell) || old.parse().is_ok_and(|old| worths(cell).contains(&old))
-}
-
 /// Whether `cell` could be what a spreadsheet makes of a value that is known only by a test of its text.
 pub fn may_be_mangled(cell: &str, was: impl Fn(&str) -> bool) -> bool {
     if is_date(cell) || is_day_number(cell) || cell.contains(':') && date_parts(cell).is_some() {

@@ -11,9 +11,7 @@ use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
 use rustc_hash::FxHashMap;
 
-use super::mangled::{
-    is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, is_mangled_number, may_be_mangled,
-};
+use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
 use super::stamp::{MARKED, Mark, Stamp};
 use super::{Cell, PartList, Row, trial};
 use crate::export::parts::ERROR;
@@ -59,10 +57,6 @@ impl<'a> Claim<'a> {
 
     pub fn holds(&self) -> bool {
         self.is_met_by(self.old.as_ref())
-    }
-
-    fn is_text_among_numbers(&self) -> bool {
-        self.cell.is_code || matches!((&self.old, &self.cell.value), (Some(Value::Number(_)), Value::Text(_)))
     }
 
     pub fn is_met_by(&self, value: Option<&Value>) -> bool {
@@ -137,7 +131,6 @@ impl<'a> Claim<'a> {
                 "left as they are, since the spreadsheet has lost their accents (save the list as CSV UTF-8)",
                 "the spreadsheet may have lost its accents",
             ),
-            (Some(Value::Number(_)), Value::Text(new)) if is_mangled_number(&old, new) => MANGLED,
             (Some(Value::Number(_)), new) if is_mangled_bore(&old, &as_text(Some(new))) => MANGLED,
             _ => return None,
         })
@@ -286,10 +279,7 @@ impl PartList {
         let following = trial::sift(layout, &mut claims, preview, report);
         kept.iter().filter(|it| !following.contains(&it.key())).for_each(|it| it.hold_back(KEPT, report));
         claims.retain(|claim| !claim.holds());
-        claims
-            .iter()
-            .filter(|claim| claim.is_text_among_numbers())
-            .for_each(|claim| claim.note(TEXTS, report));
+        claims.iter().filter(|claim| claim.cell.is_code).for_each(|claim| claim.note(TEXTS, report));
         let (edits, lines): (Vec<_>, _) =
             claims.iter().map(|claim| (claim.request(), claim.row.line)).unzip();
         report.changes = claims.iter().map(Claim::change).collect();

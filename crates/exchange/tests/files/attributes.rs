@@ -34,8 +34,7 @@ fn only_changed_cells_are_written_and_a_colleagues_value_stays() {
 
 #[test]
 fn a_column_keeps_its_type_and_another_firms_columns_make_no_attribute() {
-    let check = r#"{"check":"light","rule":"V1.weight <= 20"}"#;
-    let (mut layout, _) = open("plant.jsonl", format!("{PLANT}\n{check}"));
+    let (mut layout, _) = open("plant.jsonl", PLANT);
     let report = import(
         &mut layout,
         "parts.csv",
@@ -58,15 +57,17 @@ fn codes_keep_every_digit_in_a_column_of_numbers() {
         {"shape":"V3","kind":"valve"}"#;
     let (mut layout, _) = open("plant.jsonl", plant);
     let mended = export(&layout, Format::Csv, None).replace("1.44", "1.4404");
-    import(&mut layout, "parts.csv", mended).unwrap();
-    let list = "id,Material ,spool\nV1,316L,7.10\nV2,,7.10\nV3,1.4401,0042\n";
+    let refused = "left as they are, since their attributes hold numbers";
+    let report = import(&mut layout, "parts.csv", mended).unwrap();
+    assert!(note(&report, refused).contains("V2.material"), "{report:?}");
+    let list = "id,Material ,spool\nV1,316L,0042\nV2,,7.10\nV3,1.4401,0042\n";
     let report = import(&mut layout, "parts.csv", list).unwrap();
-    let texts =
-        ["V1.material", "V2.material", "V3.material", "V2.spool", "V3.spool"].map(|it| text(&layout, it));
-    assert_eq!(texts, ["316L", "1.4404", "1.4401", "7.10", "0042"]);
-    assert!(note(&report, "written as text").contains("V1.material"), "{report:?}");
-    // A spreadsheet may have given the same number two decimals.
-    assert_eq!(report.offers[0].change.attribute, "V1.spool");
+    let texts = ["V3.material", "V2.spool", "V3.spool"].map(|it| text(&layout, it));
+    assert_eq!(texts, ["1.4401", "7.10", "0042"]);
+    assert!(note(&report, "written as text").contains("V3.material"), "{report:?}");
+    assert!(["V1.material", "V1.spool"].iter().all(|it| note(&report, refused).contains(it)), "{report:?}");
+    assert_eq!(numbers(&layout, "V1", ["material", "spool"]), [316.0, 7.1]);
+    assert_eq!(numbers(&layout, "V2", ["material"]), [1.44]);
     assert!(
         import(&mut layout, "parts.csv", "id,material,MATERIAL\nV1,a,b\n")
             .unwrap_err()
@@ -80,6 +81,15 @@ fn thousands_marks_in_a_column_of_numbers_make_no_text() {
         let (mut layout, _) = open("plant.jsonl", r#"{"shape":"V1","kind":"valve","weight":7}"#);
         import(&mut layout, "parts.csv", list).unwrap();
         assert_eq!(layout.get("V1.weight"), Some(loft_layout::Value::Number(1_200_500)), "{list}");
+    }
+}
+
+#[test]
+fn a_number_with_trailing_zeros_replaces_a_number() {
+    let (mut layout, _) = open("plant.jsonl", PLANT);
+    for (list, weight) in [("id;weight\nV1;4,50\n", 4.5), ("id,weight\nV1,13.50\n", 13.5)] {
+        assert_eq!(import(&mut layout, "parts.csv", list).unwrap().notes, vec![]);
+        assert_eq!(numbers(&layout, "V1", ["weight"]), [weight]);
     }
 }
 

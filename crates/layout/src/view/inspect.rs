@@ -37,8 +37,8 @@ impl<'a> AttributeView<'a> {
         self.layout.field_name(shape, field)
     }
 
-    /// Whether a write of the other type can replace it: it is a further one, and no constraint or check names it.
-    pub fn can_change_type(&self) -> bool {
+    /// Whether it can be taken away: it is a further one, and no constraint or check names it.
+    pub fn can_be_removed(&self) -> bool {
         matches!(self.field(), Field::Number(_) | Field::Text(_))
             && self.field_name() == self.field().name()
             && !self.layout.is_named(self.attr)
