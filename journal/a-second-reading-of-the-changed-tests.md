@@ -46,7 +46,8 @@ A model that wrote none of the changes compared the older tests, checkers and in
 ## What came of it
 
 - Done: the limit of 200 ms stands in a test that is expected to fail, and the default slope is back in the pairs of moves and the ties.
-- Not done: an `unseen` edit is still called saved, and any deposit satisfies the simulator. Level 7's gates have no test. The chaos injector still writes off whenever `cluster wait` fails. The freeze checks were not tightened.
+- Not done: an `unseen` edit is still called saved, and any deposit satisfies the simulator. Level 7's gates have no test. The chaos injector still writes off whenever `cluster wait` fails.
+- The breach for a lost tie was taken out again, and its allowances with it.
 
 Three tests then failed in the full run, at a load of 700. Somebody who had not written the changes mended them.
 
@@ -55,3 +56,6 @@ Three tests then failed in the full run, at a load of 700. Somebody who had not 
 | a tab saves at another site while its own cannot | It demanded that the tab stay at a lone survivor, which may no longer give it news | It demands that a colleague's edit arrives, and that the tab has left |
 | a server that is cut off does not deny a release | The cut came 0.2 s after the first election, before that server had finished its first start | It waits until the server has answered once, and until the cut holds |
 | two tabs keep one layout | The click did not tick the box. The guess is that the text above it changed its height. Not reproduced | The box is ticked by keyboard |
+
+Two planted faults had also come to be caught as `Sync` only by luck, since `Causality` or `Recovery` ended nearly every run first: `SkipDependency` at seed 9,190 of the 20,000 allowed, and `RetireWithoutWitnesses` in none of 600.
+That search now lets a run go on past other checks. The fault, the seeds and the check that must fail are the same. The first try also passed over `Liveness`, and never ended.

@@ -13,8 +13,11 @@ fn assert_caught(planted: Planted, check: Check) {
 
 fn assert_caught_from(first: u64, planted: Planted, check: Check) {
     let faulty = Options { planted: Some(planted), ..Options::default() };
-    let is_caught =
-        |&seed: &u64| run(seed, &faulty).violation.is_some_and(|violation| violation.check == check);
+    let is_caught = |&seed: &u64| match check {
+        // Nearly every wrong sync comes after something that another check sees.
+        Check::Sync => check.catches(seed, &faulty),
+        _ => run(seed, &faulty).violation.is_some_and(|violation| violation.check == check),
+    };
     let seed = (0..MAX_SEEDS)
         .into_par_iter()
         .map(|seed| first + u64::from(seed))

@@ -79,9 +79,30 @@ pub type Checked<T = ()> = Result<T, Violation>;
 /// Ends the run with a violation unless the condition holds.
 macro_rules! ensure {
     ($condition:expr, $check:expr, $($format:tt)*) => {
-        if !$condition {
+        if !$condition && $check.is_heeded() {
             return Err($crate::checks::Violation::new($check, format!($($format)*)));
         }
     };
 }
 pub(crate) use ensure;
+
+thread_local! {
+    /// While a planted fault is sought with one check, another that would see it first does not end the run.
+    static SOUGHT: std::cell::Cell<Option<Check>> = const { std::cell::Cell::new(None) };
+}
+
+impl Check {
+    /// Those that end a wait always are.
+    pub(crate) fn is_heeded(self) -> bool {
+        matches!(self, Check::Liveness | Check::Bounded) || SOUGHT.get().is_none_or(|sought| sought == self)
+    }
+
+    /// Whether this check, left to itself, fails a seed.
+    #[cfg(feature = "planted")]
+    pub fn catches(self, seed: u64, options: &crate::Options) -> bool {
+        SOUGHT.set(Some(self));
+        let violation = crate::run(seed, options).violation;
+        SOUGHT.set(None);
+        violation.is_some_and(|it| it.check == self)
+    }
+}
