@@ -34,6 +34,6 @@ The copy uses a third connection, so that its search for a node goes on unchange
 
 **Tests.** `scenarios/deposits.rs`, `copies_save_at_another_site_if_their_own_dies_while_it_is_cut_off`, `a_client_and_a_draft_that_saw_what_only_a_dead_site_has_are_saved_unseen`, and the simulator.
 
-**Cost.** Protocol level 7. The first save comes about a second after the site dies. If that site never returns, an edit that follows a lost one is dropped, though it was called saved.
+**Cost.** Protocol level 7. The first save comes about a second after the site dies. At first an edit that followed a lost one [was dropped, and backups lacked deposits](a-deposit-that-was-dropped.md).
 
-**Left.** A backup that is made while the first site is away lacks the deposits, and only its warning says so (`depot-backup-omits-saved-deposits`). A clone whose writer has gone on elsewhere cannot tell which of its edits a server has, and deposits none. Nor are edits deposited that a new run has set aside.
+**Left.** A clone whose writer has gone on elsewhere cannot tell which of its edits a server has, and deposits none. Nor are edits deposited that a new run has set aside.

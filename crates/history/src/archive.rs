@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, MutexGuard};
 
-use loft_layout::{Layout, Verdicts};
+use loft_layout::{Edit, Layout, Verdicts};
 use loft_server::Source;
 use loft_wire::{StreamId, Vector};
 
@@ -30,6 +30,17 @@ enum Part {
 }
 
 impl Archive<'_> {
+    /// Adds edits and verdicts that only the backup's layout is given.
+    pub fn add(&mut self, edits: &[Edit], verdicts: &Verdicts) -> io::Result<()> {
+        if !edits.is_empty() || !verdicts.rejected.is_empty() {
+            let mut rows = Rows::default();
+            edits.iter().for_each(|edit| rows.add_edit(edit));
+            rows.add_verdicts(verdicts);
+            self.parts.push(Part::Trimmed(segment::pack(&mut rows, Detail::Whole)?));
+        }
+        Ok(())
+    }
+
     /// The size of each file.
     pub fn sizes(&self) -> Vec<u64> {
         let size = |part: &Part| match part {
@@ -49,15 +60,9 @@ impl Archive<'_> {
 }
 
 impl History {
-    /// All that it remembers of the edits in a layout, and the verdicts that the layout is about to be given. The
-    /// layout has the items that were `visible`, and may have any others that it has `reached` since.
-    pub fn archive(
-        &self,
-        layout: &Layout,
-        visible: &Vector,
-        reached: &Vector,
-        verdicts: &Verdicts,
-    ) -> io::Result<Archive<'_>> {
+    /// All that it remembers of the edits in a layout. That has the items that were `visible`, and may have any others
+    /// that it has `reached` since.
+    pub fn archive(&self, layout: &Layout, visible: &Vector, reached: &Vector) -> io::Result<Archive<'_>> {
         let _upkeep = self.upkeep.lock().expect("a panic ends the process");
         self.flush()?;
         let segments = self.lock().segments.clone();
@@ -77,11 +82,6 @@ impl History {
                 }
                 Err(error) => self.lock().discard_if_damaged(number, error)?,
             }
-        }
-        if !verdicts.rejected.is_empty() {
-            let mut rows = Rows::default();
-            rows.add_verdicts(verdicts);
-            parts.push(Part::Trimmed(segment::pack(&mut rows, Detail::Whole)?));
         }
         let mut wanted = Coverage::of(reached);
         wanted.join(&visible);

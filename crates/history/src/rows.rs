@@ -272,7 +272,7 @@ impl Rows {
         }
     }
 
-    fn add_edit(&mut self, edit: &Edit) {
+    pub fn add_edit(&mut self, edit: &Edit) {
         let here = edit.priority();
         self.newest_us = self.newest_us.max(edit.time);
         let (has_names, gesture) = (edit.has_names(), edit.gesture());

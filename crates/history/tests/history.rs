@@ -409,7 +409,7 @@ fn a_segment_of_nothing_but_rulings_is_kept_as_long_as_any() {
     let (_folder, history) = recorded(&[], ROOMY);
     for _ in 0..3 {
         history.record(&past.items).unwrap();
-        history.archive(&past.layout, &past.vector, &past.vector, &Default::default()).unwrap();
+        history.archive(&past.layout, &past.vector, &past.vector).unwrap();
         history.tidy(today_us).unwrap();
         past.rule();
     }
@@ -505,7 +505,7 @@ fn an_archive_has_exactly_its_layouts_edits_and_a_restored_one_can_be_copied_who
     let expected = lines(recorded(&past.items, ROOMY).1.ask(&about("S3")).unwrap());
     past.edit(1, 9_000 * SECOND, set("S3.x", 1));
     let (_folder, history) = recorded(&past.items, 1 << 20);
-    let archive = history.archive(&layout, &visible, &visible, &Default::default()).unwrap();
+    let archive = history.archive(&layout, &visible, &visible).unwrap();
     assert!(archive.sizes().len() > 1 && archive.missing == 0);
 
     let [(_one, restored), (_other, wiped)] = [(); 2].map(|()| recorded(&[], ROOMY));
@@ -528,8 +528,7 @@ fn an_archive_counts_the_history_that_it_lacks_of_edits_which_came_while_its_lay
     past.edit(1, SECOND, create("A"));
     let ((_folder, history), visible) = (recorded(&past.items, ROOMY), past.vector.clone());
     past.edit(2, 2 * SECOND, create("B"));
-    let missing =
-        || history.archive(&past.layout, &visible, &past.vector, &Default::default()).unwrap().missing;
+    let missing = || history.archive(&past.layout, &visible, &past.vector).unwrap().missing;
     assert_eq!(missing(), 1);
     history.record(&past.items).unwrap();
     assert_eq!(missing(), 0);

@@ -215,7 +215,7 @@ fn warnings(manifest: &Manifest) -> Vec<String> {
     }
     if !manifest.has_every_site {
         lines.push(
-            "WARNING   a site was out of reach or settlement was behind, so the latest edits, releases and users may be missing, as is every edit that is still `unseen`"
+            "WARNING   a site was out of reach or settlement was behind, so the latest edits, releases and users may be missing"
                 .into(),
         );
     }

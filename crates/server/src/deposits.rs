@@ -24,8 +24,13 @@ pub(crate) type Slip = (Account, Position);
 pub enum Custody {
     /// It makes one.
     Deposit(Arc<Deposit>),
-    /// It ends these, and the earlier ones of the same account and stream.
-    Release(Vec<Slip>),
+    /// It has edits from some.
+    Release {
+        /// It ends these, and the earlier ones of the same account and stream.
+        slips: Vec<Slip>,
+        /// Whether one of the edits follows or names one that its server lacks.
+        has_orphans: bool,
+    },
 }
 
 /// Edits that are not to be shown yet.
@@ -44,7 +49,7 @@ impl Custody {
     pub(crate) fn size_bytes(&self) -> usize {
         match self {
             Self::Deposit(deposit) => deposit.size_bytes(),
-            Self::Release(slips) => size_of_val(&slips[..]),
+            Self::Release { slips, .. } => size_of_val(&slips[..]),
         }
     }
 }
@@ -60,6 +65,14 @@ impl Deposit {
         let lasts = BTreeMap::from_iter(self.edits.iter().map(|edit| (edit.writer, edit)));
         lasts.into_iter().map(|(writer, edit)| (writer, Last::of(edit.seq, time_of(edit), &edit.bytes)))
     }
+}
+
+/// The edits of some deposits, each once, and after all of them that its author had seen.
+pub fn edits_in_order<'a>(deposits: impl IntoIterator<Item = &'a Arc<Deposit>>) -> Vec<Entry> {
+    let mut edits = Vec::from_iter(deposits.into_iter().flat_map(|it| &it.edits).cloned());
+    edits.sort_by_cached_key(|it| (time_of(it), it.writer));
+    edits.dedup();
+    edits
 }
 
 fn time_of(edit: &Entry) -> u64 {
@@ -138,7 +151,7 @@ impl Deposits {
                     self.size_bytes += deposit.size_bytes();
                 }
             }
-            Custody::Release(slips) => slips.iter().for_each(|slip| self.release(slip)),
+            Custody::Release { slips, .. } => slips.iter().for_each(|slip| self.release(slip)),
         }
     }
 

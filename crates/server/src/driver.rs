@@ -96,8 +96,8 @@ pub enum Notice {
     },
     /// A copy's edit is from the future, and must wait for this many microseconds.
     EditEarly(u64),
-    /// So many deposited edits follow or name edits that no site has, and are dropped.
-    DepositsDropped(usize),
+    /// So many deposited edits follow or name edits that no site has.
+    DepositsOrphaned(usize),
     /// A ruling reported this many overdue edits.
     Overdue(u64),
     /// For a `Sync`, the arbiter has cut up to this time, ahead of the marks.
@@ -159,7 +159,7 @@ impl Notice {
         matches!(
             self,
             Notice::GapFilled(_)
-                | Notice::DepositsDropped(_)
+                | Notice::DepositsOrphaned(_)
                 | Notice::ReadForTrailing(_)
                 | Notice::CopiedVolume
                 | Notice::Sought { .. }
@@ -202,9 +202,9 @@ impl fmt::Display for Notice {
             Notice::EditEarly(us) => {
                 write!(f, "an edit has come {} s too early, and waits: check the clocks", us / 1_000_000)
             }
-            Notice::DepositsDropped(count) => write!(
+            Notice::DepositsOrphaned(count) => write!(
                 f,
-                "dropped {count} edits that were saved unseen: no site has what they follow or name"
+                "{count} edits that were saved unseen take effect without the lost ones that they follow or name"
             ),
             Notice::Overdue(count) => write!(f, "{count} edits missed their cut"),
             Notice::Hurried(bound_us) => write!(f, "cut up to {bound_us} without waiting for the marks"),

@@ -10,7 +10,7 @@ use loft_layout::Edit;
 use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers, bounded_count};
 use serde::{Deserialize, Serialize};
 
-use crate::deposits::Deposits;
+use crate::deposits::{Custody, Deposits};
 use crate::forks::{Doubts, Prints, Span};
 use crate::item::{BySource, Decision, Entry, Item};
 use crate::register::Register;
@@ -118,7 +118,9 @@ impl Ledger {
                 } else if batch.edits.iter().any(is_earlier) {
                     self.settling.batches.advance(batch.stream, batch.seq);
                 }
-                let (at, mut is_doubtful) = (Position { stream: batch.stream, seq: batch.seq }, false);
+                let at = Position { stream: batch.stream, seq: batch.seq };
+                let mut is_doubtful =
+                    matches!(batch.custody, Some(Custody::Release { has_orphans: true, .. }));
                 batch.custody.iter().for_each(|custody| self.deposits.apply(at, custody));
                 let new = batch.edits.iter().filter(|edit| {
                     let (is_new, is_sign) = self.doubts.examine(&mut self.writers, prints, at, edit);

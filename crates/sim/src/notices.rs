@@ -60,8 +60,8 @@ impl World<'_> {
                     let expected = self.machines[server].disk.has_failed();
                     ensure!(expected, Check::Recovery, "s{server} cannot replay a sound disk: {cause}");
                 }
-                Notice::DepositsDropped(count) => {
-                    ensure!(*count == 0, Check::Durability, "s{server} dropped {count} deposited edits")
+                Notice::DepositsOrphaned(count) => {
+                    ensure!(*count == 0, Check::Durability, "s{server} released {count} orphans")
                 }
                 Notice::Failed(cause) => {
                     let expected = self.machines[server].disk.has_failed();
@@ -175,7 +175,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditEarly(_) => "held an edit from the future",
-        Notice::DepositsDropped(_) => "dropped deposited edits",
+        Notice::DepositsOrphaned(_) => "dropped deposited edits",
         Notice::Overdue(_) => "reported overdue edits",
         Notice::Hurried(_) => "cut at once for a sync",
         Notice::VerdictsWait => "held verdicts back while in doubt",

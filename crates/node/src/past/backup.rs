@@ -1,8 +1,9 @@
 //! Backing up a running cluster, and making a new cluster's data folders from a backup.
 //!
 //! A backup holds the settled layout, so on a quiet cluster it has the digest that every copy has. While settlement
-//! waits, it holds one server's live layout and says so. Definitions that have no verdict yet are then given the one that
-//! an arbiter would give there, and the record is carried on to that layout by a forecast.
+//! waits, it holds one server's live layout and says so. The edits of that server's deposits are then applied, as they are
+//! when a site is lost. Definitions that have no verdict yet are given the one that an arbiter would give there, and the
+//! record is carried on to that layout by a forecast.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -20,11 +21,11 @@ use loft_api::{Call, IMPORTS_KEY, Problem};
 use loft_cluster::ClusterFile;
 use loft_directory::Directory;
 use loft_history::{History, Limits};
-use loft_layout::{Layout, Ruling};
+use loft_layout::{Edit, Layout, Ruling};
 use loft_record::{Continued, Record};
 use loft_release::backup::{Backup, Manifest, Writer};
 use loft_release::{AREA, Digest, Vault, utc};
-use loft_server::{Calendar, Forecaster, Lane, Seed, Server, Stacks, Worker};
+use loft_server::{Calendar, Forecaster, Lane, Seed, Server, Stacks, Worker, edits_in_order};
 use loft_settlement::Library;
 use loft_store::{Folder, Store};
 use loft_wire::Vector;
@@ -69,6 +70,8 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
     let (last_record, mut stacks) = last_record(&node).await?;
+    // Read before the layout, they have every saved edit that it lacks.
+    let deposits = if settled.is_some() { Vec::new() } else { inspect(&node, Server::deposits).await? };
     let (mut layout, reached, past) = match settled {
         Some((mut layout, reached, record)) => {
             // The trailing copy keeps none, and a repeated import lists them.
@@ -81,7 +84,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             (live.with_copy(std::mem::take).await?, inspect(&node, Server::extent).await?.0, past)
         }
     };
-    let past = match reads_back(&node, last_record, stacks.clone(), is_synced).await? {
+    let mut past = match reads_back(&node, last_record, stacks.clone(), is_synced).await? {
         true => past,
         false => Recorded::Damaged,
     };
@@ -118,21 +121,29 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     Ok(aside::download(&format!("{name}.loftbackup"), "application/octet-stream", move |output| {
         let _turn = turn;
         node.past.shown.empty_into(&stores.history)?;
+        let mut history = stores.history.archive(&layout, &visible, &reached)?;
+        if let Recorded::Behind(forecaster) = &mut past {
+            forecaster.limit_to(&layout);
+            forecaster
+                .catch_up(&reached, &mut stacks, |lack| read_log(&node, lack))
+                .map_err(io::Error::other)?;
+        }
+        let unseen = edits_in_order(&deposits).into_iter().map(|it| Edit::decode(&it.bytes));
+        let mut unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+        unseen.retain(|edit| layout.apply(edit));
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
-        let history = stores.history.archive(&layout, &visible, &reached, &verdicts)?;
+        history.add(&unseen, &verdicts)?;
         let ruling = Ruling { verdicts, ..Ruling::default() };
         layout.apply_ruling(&ruling);
         layout.solve();
         let checkpoint = layout.checkpoint();
         let past = match past {
             Recorded::Settled(record) => Some(Continued { record, ..Continued::default() }),
-            Recorded::Behind(mut forecaster) => {
-                forecaster.limit_to(&layout);
-                forecaster
-                    .catch_up(&reached, &mut stacks, |lack| read_log(&node, lack))
-                    .map_err(io::Error::other)?;
+            Recorded::Behind(forecaster) => {
                 let mut forecast = forecaster.into_forecast();
+                forecast.limit_to(&layout);
+                unseen.into_iter().for_each(|edit| forecast.add(edit, false));
                 forecast.note(&ruling);
                 Some(forecast.continue_record(&layout, &mut stacks).map_err(io::Error::other)?)
             }

@@ -90,13 +90,18 @@ impl Intake {
     }
 
     pub fn add(&mut self, cx: &mut Context, edit: Vetted) {
+        self.gather(edit);
+        if self.open_bytes >= BATCH_BYTES {
+            self.close(cx);
+        }
+    }
+
+    /// Adds an edit, and leaves the batch open whatever its size.
+    pub fn gather(&mut self, edit: Vetted) {
         self.open_bytes += ENTRY_BYTES + edit.entry.bytes.len();
         self.settles |= edit.settles;
         self.latest_us = self.latest_us.max(edit.time_us);
         self.open.push(edit.entry);
-        if self.open_bytes >= BATCH_BYTES {
-            self.close(cx);
-        }
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

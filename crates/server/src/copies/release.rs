@@ -1,32 +1,42 @@
 //! Releasing [deposits](crate::deposits) into this server's stream.
 //!
-//! A deposit is due once all that it rests on is visible, or all that any site had saved when it was made. What it still
-//! lacks then is lost, or was made up. Its edits are checked only now, and one that follows or names a lost edit is dropped.
-//! The server that saved it goes first. Others follow in turn, and an edit that two release is a resent one.
+//! A deposit is due once all that it rests on is visible. The server that saved it goes first. Others follow in turn, and an
+//! edit that two release is a resent one.
+//!
+//! No edit is ever left out. What a deposit lacks once every site has answered is lost, or was made up. An **orphan** follows
+//! or names such an edit, and is applied as if what that made had been deleted. A copy may yet bring the lost edit, and then
+//! the order matters. So an orphan raises a [doubt](crate::forks), and every layout comes to what the trailing copies have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use loft_wire::{Last, Position, Vector, Writers};
 
 use super::intake::{Intake, Vetted, vet};
 use super::sync::Inquiry;
-use crate::Notice;
 use crate::context::Context;
-use crate::deposits::{Custody, Deposit, Slip};
+use crate::deposits::{Custody, Deposit, Slip, edits_in_order};
+use crate::{Entry, Notice};
 
-/// No deposit is added to a release of this size.
+/// Nothing is added to a release of this size.
 const RELEASE_BYTES: usize = 256 << 10;
+
+/// Deposits that are released together.
+type Lot<'a> = Vec<(Position, &'a Arc<Deposit>)>;
 
 #[derive(Default)]
 pub(super) struct Releaser {
     /// The last batch that it has made.
     own_seq: u64,
-    /// Since when the first deposit of each queue has been due.
+    /// Since when the first deposit of each lot has been due.
     due_us: BTreeMap<Slip, u64>,
     /// With what was visible when it began.
     inquiry: Option<(Inquiry, Vector)>,
     /// The batches whose deposits have all that they will get.
     complete: Vector,
+    /// The deposits in hand, and those of their edits that are in no batch yet.
+    slips: Vec<Slip>,
+    edits: VecDeque<Entry>,
 }
 
 impl Releaser {
@@ -38,10 +48,11 @@ impl Releaser {
         if cx.replica.visible().get(cx.stream) < self.own_seq {
             return;
         }
-        let (slips, edits) = self.take_due(cx);
-        if !slips.is_empty() {
-            sift(cx, edits).into_iter().for_each(|edit| intake.add(cx, edit));
-            self.own_seq = intake.append(cx, Some(Custody::Release(slips))).seq;
+        if self.slips.is_empty() {
+            self.take_due(cx);
+        }
+        if !self.slips.is_empty() {
+            self.release_some(cx, intake);
         }
     }
 
@@ -52,27 +63,37 @@ impl Releaser {
         }
     }
 
-    /// The deposits that it is this server's turn to release: the last of each queue, and the edits of all.
-    fn take_due(&mut self, cx: &Context) -> (Vec<Slip>, Vec<Vetted>) {
-        let (mut slips, mut edits, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+    /// Takes in hand the lots that it is this server's turn to release.
+    fn take_due(&mut self, cx: &Context) {
+        let (mut taken, mut size_bytes) = (Lot::new(), 0);
         let earlier = std::mem::take(&mut self.due_us);
-        for queue in cx.replica.ledger().deposits.queues() {
-            let mut due = queue.take_while(|(at, it)| is_due(cx, &self.complete, *at, it)).peekable();
-            let Some(first) = due.peek().map(|(at, it)| (it.account, *at)) else { continue };
+        for lot in bereaved_lot(cx, &self.complete).map_or_else(|| ready_lots(cx), |lot| vec![lot]) {
+            let Some(first) = lot.first().map(|(at, it)| (it.account, *at)) else { continue };
             let since_us = earlier.get(&first).copied().unwrap_or(cx.now_us());
             self.due_us.insert(first, since_us);
             let turns = if usize::from(first.1.stream.server) == cx.config.me { 0 } else { turn(cx) };
-            let is_turn = cx.since(since_us) >= turns * cx.config.request_timeout_us;
-            let mut last = None;
-            while let Some((at, deposit)) = due.next_if(|_| is_turn && size_bytes < RELEASE_BYTES) {
-                (last, size_bytes) = (Some((deposit.account, at)), size_bytes + deposit.size_bytes());
-                edits.extend(
-                    vet(deposit.edits.iter().map(|it| it.bytes.clone()).collect()).into_iter().flatten(),
-                );
+            if cx.since(since_us) >= turns * cx.config.request_timeout_us && size_bytes < RELEASE_BYTES {
+                size_bytes += lot.iter().map(|(_, it)| it.size_bytes()).sum::<usize>();
+                taken.extend(lot);
             }
-            slips.extend(last);
         }
-        (slips, edits)
+        let lasts = BTreeMap::from_iter(taken.iter().map(|&(at, it)| ((it.account, at.stream), at)));
+        self.slips = lasts.into_iter().map(|((account, _), at)| (account, at)).collect();
+        self.edits = edits_in_order(taken.into_iter().map(|(_, it)| it)).into();
+    }
+
+    /// Makes one batch. The last ends the deposits in hand.
+    fn release_some(&mut self, cx: &mut Context, intake: &mut Intake) {
+        let count = first_release(self.edits.iter(), |it| it.bytes.len()).count();
+        let new = self.edits.drain(..count).filter(|it| cx.replica.prints.is_same(it) != Some(true));
+        let edits = Vec::from_iter(new.flat_map(|it| vet(vec![it.bytes])).flatten());
+        let orphans = count_orphans(&cx.replica.ledger().writers, &edits);
+        if orphans > 0 {
+            cx.notice(Notice::DepositsOrphaned(orphans));
+        }
+        let slips = if self.edits.is_empty() { std::mem::take(&mut self.slips) } else { Vec::new() };
+        edits.into_iter().for_each(|edit| intake.gather(edit));
+        self.own_seq = intake.append(cx, Some(Custody::Release { slips, has_orphans: orphans > 0 })).seq;
     }
 }
 
@@ -80,30 +101,47 @@ fn turn(cx: &Context) -> u64 {
     1 + cx.reachable().filter(|&peer| peer < cx.config.me).count() as u64
 }
 
-/// Whether a deposit can be released with those before it in its queue.
-fn is_due(cx: &Context, complete: &Vector, at: Position, deposit: &Deposit) -> bool {
-    let is_in_the_way = |slip @ &(account, earlier): &Slip| {
-        (account, earlier.stream) != (deposit.account, at.stream) && cx.replica.ledger().deposits.has(slip)
-    };
-    (cx.replica.visible().covers(&deposit.after) || complete.get(at.stream) >= at.seq)
-        && !deposit.follows.iter().any(is_in_the_way)
+/// As many of the first as make one release.
+fn first_release<T>(all: impl Iterator<Item = T>, size_of: impl Fn(&T) -> usize) -> impl Iterator<Item = T> {
+    let mut size_bytes = 0;
+    all.take_while(move |it| {
+        let has_room = size_bytes < RELEASE_BYTES;
+        size_bytes += crate::item::ENTRY_BYTES + size_of(it);
+        has_room
+    })
 }
 
-/// Leaves out the edits that are visible already, and those that never can be. A twin's is saved beside the other.
-fn sift(cx: &mut Context, mut edits: Vec<Vetted>) -> Vec<Vetted> {
-    let (visible, mut taken, mut dropped) = (&cx.replica.ledger().writers, Writers::default(), 0);
-    edits.retain(|Vetted { entry, time_us, named, .. }| {
+/// For each queue, its first deposits, if they lack nothing.
+fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
+    let deposits = &cx.replica.ledger().deposits;
+    let is_ready = |&(at, deposit): &(Position, &Arc<Deposit>)| {
+        let is_in_the_way = |slip @ &(account, earlier): &Slip| {
+            (account, earlier.stream) != (deposit.account, at.stream) && deposits.has(slip)
+        };
+        cx.replica.visible().covers(&deposit.after) && !deposit.follows.iter().any(is_in_the_way)
+    };
+    let ready = deposits.queues().map(|queue| queue.take_while(is_ready));
+    ready.map(|queue| first_release(queue, |(_, it)| it.size_bytes()).collect()).collect()
+}
+
+/// All the `complete` deposits, if any rests on something lost. They go together, since one may hold what another lacks.
+fn bereaved_lot<'a>(cx: &'a Context, complete: &Vector) -> Option<Lot<'a>> {
+    let (deposits, is_complete) =
+        (&cx.replica.ledger().deposits, |at: &Position| complete.get(at.stream) >= at.seq);
+    let all = || deposits.queues().flat_map(|queue| queue.take_while(|(at, _)| is_complete(at)));
+    let is_due = all().any(|(_, it)| !cx.replica.visible().covers(&it.after))
+        && all().flat_map(|(_, it)| &it.follows).all(|slip| is_complete(&slip.1) || !deposits.has(slip));
+    is_due.then(|| all().collect())
+}
+
+fn count_orphans(visible: &Writers, edits: &[Vetted]) -> usize {
+    let mut taken = Writers::default();
+    let orphans = edits.iter().filter(|Vetted { entry, time_us, named, .. }| {
         let lasts = |writer| [visible.last(writer), taken.last(writer)].into_iter();
         let follows = lasts(entry.writer).any(|last| entry.seq <= last.seq + 1)
             && named.iter().all(|&(writer, time_us)| lasts(writer.get()).any(|last| time_us <= last.time_us));
-        match follows {
-            true => _ = taken.advance(entry.writer, Last { seq: entry.seq, time_us: *time_us, print: None }),
-            false => dropped += 1,
-        }
-        follows && cx.replica.prints.is_same(entry) != Some(true)
+        taken.advance(entry.writer, Last { seq: entry.seq, time_us: *time_us, print: None });
+        !follows
     });
-    if dropped > 0 {
-        cx.notice(Notice::DepositsDropped(dropped));
-    }
-    edits
+    orphans.count()
 }

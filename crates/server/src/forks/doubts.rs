@@ -8,6 +8,7 @@
 //! | an edit that is no later than its writer's last | always |
 //! | a patch, where each side's last edit of a writer came in a batch that the other lacks | they cannot be of one run |
 //! | a patch from a server in doubt, or across a doubt that one side never had | never |
+//! | a released deposit that follows or names a lost edit, which a copy may yet bring | never |
 //! | a rebase after any doubt, since it takes one live layout for the truth | never |
 
 use std::collections::BTreeMap;

@@ -55,6 +55,11 @@ impl Server {
             || self.copies.has_unbatched_by(writer)
     }
 
+    /// The visible deposits that have yet to be released.
+    pub fn deposits(&self) -> Vec<Arc<crate::Deposit>> {
+        self.cx.replica.ledger().deposits.queues().flatten().map(|(_, it)| it.clone()).collect()
+    }
+
     /// What to date and expire things by, in microseconds since 1970. No one site or client can push it ahead.
     pub fn date_us(&self) -> u64 {
         self.clock.date_us(&self.cx)

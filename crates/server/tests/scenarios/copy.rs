@@ -30,7 +30,7 @@ pub struct Copy {
     pub inbox: Option<Inbox>,
     inbox_request: Option<ToServer>,
     pub layout: Layout,
-    vector: Option<Vector>,
+    pub vector: Option<Vector>,
     mended_upto: u64,
     /// It has had an answer to a sync that it is not mended enough for.
     pub must_reload: bool,

@@ -1,9 +1,20 @@
 //! A copy that has seen what only a dead site has saves its edits unseen.
 
-use loft_server::{Config, Notice};
+use loft_layout::Value;
+use loft_record::Inbox;
+use loft_server::{Checkup, Config, Notice};
+use loft_settlement::lost::Work;
+use loft_wire::Whose;
 
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{create, set};
+use crate::copy::{create, define, set};
+use crate::members::order;
+
+fn kill_the_first_site(cluster: &mut Cluster) {
+    cluster.run(2 * SECOND);
+    (0..3).for_each(|server| cluster.crash(server));
+    cluster.cut.clear();
+}
 
 /// The first site dies with the only `A`, and its copy deposits two edits at the second.
 fn with_deposits(tune: fn(&mut Config)) -> (Cluster, usize) {
@@ -11,9 +22,7 @@ fn with_deposits(tune: fn(&mut Config)) -> (Cluster, usize) {
     let [copy, colleague] = [0, 1].map(|server| cluster.open(server));
     cluster.isolate(&[0, 1, 2]);
     cluster.save(colleague, create("A", 1));
-    cluster.run(2 * SECOND);
-    (0..3).for_each(|server| cluster.crash(server));
-    cluster.cut.clear();
+    kill_the_first_site(&mut cluster);
     cluster.deposit_at(copy, 3);
     cluster.save(copy, create("B", 2));
     cluster.save(copy, set("A.x", 3));
@@ -85,16 +94,113 @@ fn a_copy_goes_on_at_its_own_site_while_that_is_cut_off_from_its_deposits() {
     cluster.assert_agreed(&[copy]);
 }
 
-#[test]
-fn if_the_site_is_lost_a_sync_ends_with_the_deposits_that_name_nothing_lost_and_no_more_are_taken() {
-    let (mut cluster, copy) = with_deposits(|_| {});
+fn refill_the_first_site(cluster: &mut Cluster) {
     for server in 0..3 {
         cluster.wipe(server);
         cluster.start(server);
     }
-    assert_eq!(after_a_sync(&mut cluster, 6), [None, Some(2)]);
-    assert!(cluster.noticed(3, |it| matches!(it, Notice::DepositsDropped(1))));
-    assert!(cluster.copies[copy].connection.is_none());
-    cluster.deposit_at(copy, 4);
-    cluster.until("it is refused", |it| it.copies[copy].error.is_some());
+}
+
+fn abandon_the_first_site(cluster: &mut Cluster) {
+    cluster.run(40 * SECOND);
+    order(cluster, |roster| roster.abandon("0").unwrap());
+}
+
+/// The work that a copy's author is told has not taken effect.
+fn lost_by(cluster: &mut Cluster, copy: usize) -> Vec<Work> {
+    let (reader, writer) = (cluster.open(6), cluster.copies[copy].writer.get());
+    cluster.copies[reader].inbox = Some(Inbox::new(Whose::Writers(vec![writer])));
+    cluster.connect(reader, 6);
+    cluster.until("the inbox is read", |it| it.copies[reader].inbox.as_ref().unwrap().is_read());
+    cluster.sync(reader);
+    cluster.copies[reader].inbox.iter().flat_map(Inbox::entries).map(|it| it.entry.work.clone()).collect()
+}
+
+#[test]
+fn if_the_site_is_lost_work_on_its_shape_is_in_the_inbox_and_no_more_deposits_are_taken() {
+    for lose in [refill_the_first_site, abandon_the_first_site] {
+        let (mut cluster, copy) = with_deposits(|_| {});
+        cluster.save(copy, define("c", "A.y = B.y"));
+        cluster.save(copy, set("B.x", 4));
+        lose(&mut cluster);
+        assert_eq!(after_a_sync(&mut cluster, 6), [None, Some(4)]);
+        let lost = lost_by(&mut cluster, copy);
+        assert!(
+            matches!(lost[..], [Work::Write { value: Value::Number(3), .. }, Work::Tie { .. }]),
+            "{lost:?}"
+        );
+        assert!(cluster.copies[copy].connection.is_none());
+        cluster.deposit_at(copy, 4);
+        cluster.until("it is refused", |it| it.copies[copy].error.is_some());
+    }
+}
+
+#[test]
+fn deposits_take_effect_though_an_earlier_edit_of_their_writer_is_lost() {
+    let mut cluster = Cluster::new(3, 3);
+    let [copy, watcher] = [0, 7].map(|server| cluster.open(server));
+    cluster.save(copy, create("B", 0));
+    cluster.sync(watcher);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.save(copy, create("A", 1));
+    kill_the_first_site(&mut cluster);
+    cluster.deposit_at(copy, 3);
+    (1..=10).for_each(|x| cluster.save(copy, set("B.x", x)));
+    abandon_the_first_site(&mut cluster);
+    assert_eq!(after_a_sync(&mut cluster, 6), [None, Some(10)]);
+    cluster.assert_agreed(&[watcher]);
+}
+
+/// As [`with_deposits`], but the colleague has not heard that `A` is saved. Returns that copy.
+fn with_a_colleague_who_still_has_it() -> (Cluster, usize) {
+    let mut cluster = Cluster::new(3, 3);
+    let [copy, lost, colleague] = [0, 1, 3].map(|server| cluster.open(server));
+    cluster.copies[colleague].connection = None;
+    cluster.isolate(&[0, 1, 2]);
+    cluster.edit(lost, create("A", 1));
+    cluster.copies[colleague].writer = cluster.copies[lost].writer;
+    cluster.copies[colleague].unsaved = cluster.copies[lost].unsaved.clone();
+    kill_the_first_site(&mut cluster);
+    cluster.deposit_at(copy, 3);
+    cluster.save(copy, set("A.x", 3));
+    (cluster, colleague)
+}
+
+#[test]
+fn a_deposit_finds_the_lost_shape_that_a_later_deposit_makes() {
+    let (mut cluster, colleague) = with_a_colleague_who_still_has_it();
+    // It has seen something else of that site's.
+    cluster.copies[colleague].vector = cluster.copies[0].vector.clone();
+    cluster.deposit_at(colleague, 8);
+    cluster.until("it is saved", |it| it.copies[colleague].unsaved.is_empty());
+    refill_the_first_site(&mut cluster);
+    assert_eq!(after_a_sync(&mut cluster, 6), [Some(3), None]);
+}
+
+#[test]
+fn all_agree_however_the_return_of_a_lost_edit_races_the_release_of_one_that_names_it() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay_ms in [0, 20, 200, 5_000] {
+        let (mut cluster, colleague) = with_a_colleague_who_still_has_it();
+        refill_the_first_site(&mut cluster);
+        let is_release = |it: &Notice| matches!(it, Notice::DepositsOrphaned(1));
+        cluster.until("it is released", |it| it.servers().any(|server| it.noticed(server, is_release)));
+        cluster.isolate(&[6, 7, 8]);
+        cluster.connect(colleague, 8);
+        if delay_ms > 0 {
+            let unsaved = std::mem::take(&mut cluster.copies[colleague].unsaved);
+            cluster.cut.clear();
+            cluster.run(delay_ms * 1_000);
+            cluster.copies[colleague].unsaved = unsaved;
+        }
+        cluster.until("it is saved", |it| it.copies[colleague].unsaved.is_empty());
+        cluster.cut.clear();
+        let reader = cluster.open(4);
+        cluster.assert_agreed(&[reader, colleague]);
+        let checkup = cluster.parts(4).0.ask_checkup(false);
+        cluster.until("it is checked", |it| it.server(4).checkup(checkup).is_some());
+        assert_eq!(cluster.server(4).checkup(checkup), Some(Checkup::Equal));
+        outcomes.insert((cluster.copies[reader].get("A.x"), lost_by(&mut cluster, 0).len()));
+    }
+    assert_eq!(Vec::from_iter(outcomes), [(Some(1), 1), (Some(3), 0)]);
 }

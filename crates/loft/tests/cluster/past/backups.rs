@@ -154,6 +154,38 @@ fn the_last_site_left_can_be_backed_up_with_definitions_that_have_no_verdict() {
 }
 
 #[test]
+fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
+    let mut old = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    let mut copy = old.copy("b");
+    eventually("both know the level", || ["a-1", "b-1"].iter().all(|it| old.status_of(it)["level"].is_u64()));
+    copy.save_box("A", 0);
+    copy.sync();
+    old.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the cut holds", || old.status_of("a-1")["server"]["reachable"] == json!([]));
+    copy.save_box("Lost", 0);
+    old.kill("b-1");
+    copy.save(json!({"op": "set", "values": {"A.x": 7, "Lost.x": 4321}}));
+    copy.save_box("B", 0);
+    copy.save(json!({"op": "define", "constraint": "c", "eq": "B.x = A.x + 50"}));
+    drop(copy);
+    run_incomplete(&old, "backup create last");
+
+    let new = Cluster::start(&[
+        "--sites",
+        "1",
+        "--servers",
+        "1",
+        "--restore",
+        beside(&old, "last").to_str().unwrap(),
+    ]);
+    let mut copy = new.copy("a");
+    assert_eq!([copy.get("A.x"), copy.get("B.x")], [7, 57]);
+    assert!(run(&new, "history B").contains("defined c"));
+    let inbox = run(&new, "inbox");
+    assert!(inbox.contains("4321"), "{inbox}");
+}
+
+#[test]
 fn a_restore_that_is_killed_leaves_nothing_that_serves() {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
     let mut copy = cluster.copy("a");
