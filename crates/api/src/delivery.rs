@@ -51,13 +51,13 @@ impl Live {
             let authored = match next? {
                 Step::Load(load, edit) => {
                     let ops = block_in_place(|| load.ops(edit.priority())).expect("this server encoded it");
-                    Authored { edit: Edit { ops, ..edit }, changed: 0, moved: 0, left_out: Vec::new() }
+                    Edit { ops, ..edit }.into()
                 }
                 Step::Save(authored) => authored,
                 Step::Wait => continue,
                 Step::Done => return Ok(()),
             };
-            let draft = block_in_place(|| Draft::new(authored, visible));
+            let draft = block_in_place(|| Draft::new(authored, visible, self.host.level()));
             while_unavailable(|| self.save(&draft)).await?;
         }
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loft_authoring::Authored;
 use loft_cluster::ClusterFile;
 use loft_layout::{Edit, Writer};
-use loft_wire::{Sent, Vector};
+use loft_wire::{Level, Sent, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::Problem;
@@ -31,7 +31,11 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub(crate) fn new(Authored { edit, changed, moved, left_out }: Authored, needs: Vector) -> Self {
+    pub(crate) fn new(mut authored: Authored, needs: Vector, level: Level) -> Self {
+        if level >= Level::REPLACEMENTS {
+            authored.link_replacements();
+        }
+        let Authored { edit, changed, moved, left_out, .. } = authored;
         let id = EditId { writer: edit.writer, seq: edit.seq };
         Self { changed, moved, left_out, id, edit: edit.encode().into(), needs }
     }

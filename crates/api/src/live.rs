@@ -102,11 +102,11 @@ impl Live {
 
     /// Works out a small edit, or refuses it as a copy would. Nothing changes.
     pub async fn draft(&self, author: Author, request: Request) -> Result<Draft, Problem> {
-        let writers = self.writers.clone();
+        let (writers, level) = (self.writers.clone(), self.host.level());
         self.visit(move |layout, Moment { visible, time_us }| {
             let mut writers = writers.lock().expect("a panic ends the process");
             let authored = writers.rehearse(author, layout, time_us, &request)?;
-            Ok(Draft::new(authored, visible))
+            Ok(Draft::new(authored, visible, level))
         })
         .await?
     }
@@ -117,10 +117,11 @@ impl Live {
         author: Author,
         plan: impl FnOnce(&mut Layout) -> Result<(Request, T), Problem> + Send + 'static,
     ) -> Result<(Draft, T), Problem> {
+        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
             let authored = layout.author(new_writer(author, layout), time_us, &request)?;
-            Ok((Draft::new(authored, visible), notes))
+            Ok((Draft::new(authored, visible, level), notes))
         })
         .await?
     }
@@ -131,10 +132,11 @@ impl Live {
         author: Author,
         plan: impl FnOnce(&Layout) -> Result<(Option<Request>, T), Problem> + Send + 'static,
     ) -> Result<(Option<Draft>, T), Problem> {
+        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
             let authored = request.map(|it| layout.author(new_writer(author, layout), time_us, &it));
-            Ok((authored.transpose()?.map(|it| Draft::new(it, visible)), notes))
+            Ok((authored.transpose()?.map(|it| Draft::new(it, visible, level)), notes))
         })
         .await?
     }
@@ -145,11 +147,12 @@ impl Live {
         &self,
         plan: impl FnOnce(&Layout) -> Option<(Writer, Request, T)> + Send + 'static,
     ) -> Result<Option<(Draft, T)>, Problem> {
+        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, .. }| {
             let Some((writer, request, notes)) = plan(layout) else { return Ok(None) };
             let mut authored = layout.author(writer, 0, &request)?;
             authored.edit.ops.retain(|op| !matches!(op, loft_layout::Op::Names(_)));
-            Ok(Some((Draft::new(authored, visible), notes)))
+            Ok(Some((Draft::new(authored, visible, level), notes)))
         })
         .await?
     }
@@ -175,6 +178,7 @@ impl Live {
         file: Incoming,
         most_returned: u64,
     ) -> Result<(Fitted, BTreeSet<Writer>), Problem> {
+        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let writers = layout.last_edits().map(|(writer, ..)| writer);
             let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
@@ -195,7 +199,7 @@ impl Live {
                     plan.note_outcome(layout, authored.moved);
                 }
                 let rest = delivery.map_or(Rest::Nothing(request), Rest::Delivery);
-                Ok((plan.report, Some((Draft::new(authored, visible), rest))))
+                Ok((plan.report, Some((Draft::new(authored, visible, level), rest))))
             };
             (fit(), seen)
         })

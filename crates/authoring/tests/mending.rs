@@ -179,24 +179,6 @@ fn set(attribute: &str) -> Request {
 }
 
 #[test]
-#[should_panic(expected = "a tie was lost unreported")]
-fn a_tie_that_was_replaced_unheard_is_a_breach_and_is_mended() {
-    let (tie, removal) = (define("c", "B.x = A.x + 1"), Request::Remove { constraint: "c".into() });
-    let mut layout =
-        frozen_unheard(vec![tie], &["A", "B"], vec![removal.clone(), define("c", "B.x = A.x + 2")]);
-    let breaches = |layout: &Layout| {
-        Vec::from_iter(layout.freeze("aft").unwrap().breaches().iter().map(|it| it.message()))
-    };
-    assert_eq!(breaches(&layout), ["c, on B, was removed from the freeze aft"], "a tie was lost unreported");
-    assert_eq!(settle(&mut layout, mend()), [""; 0]);
-    let mut layout = Layout::load(&layout.snapshot()).unwrap();
-    assert_eq!((layout.constraint("c").unwrap().eq(), breaches(&layout)), ("B.x = A.x + 1".into(), vec![]));
-    assert!(layout.author(Writer::from_random(1), 0, &removal).is_err());
-    settle(&mut layout, Request::Thaw { freeze: "aft".into() });
-    settle(&mut layout, removal);
-}
-
-#[test]
 fn a_tie_that_was_rejected_or_restated_before_the_freeze_was_judged_is_no_breach() {
     for is_restated in [false, true] {
         let mut layout = Layout::new();

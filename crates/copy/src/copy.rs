@@ -181,7 +181,10 @@ impl LocalCopy {
         self.check_room(request)?;
         let request = &*self.signed(request)?;
         let stamp = (self.writer, self.server_time(now_us));
-        let authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
+        let mut authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
+        if self.level >= loft_wire::Level::REPLACEMENTS {
+            self.layout.keep_in_reserve(authored.link_replacements());
+        }
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());

@@ -72,10 +72,11 @@ impl Layout {
 
     pub(crate) fn apply_ops(&mut self, edit: &Edit) {
         let mut context = Context::new(edit.priority());
-        let mut last_removed = Priority::default();
+        let (mut last_removed, replaced) = (Priority::default(), self.replaced_by(edit));
         self.apply_runs(&mut context, start_of(&edit.ops), &edit.ops, |layout, op| {
             layout.note_removed(edit.priority(), op, &mut last_removed)
         });
+        self.keep_in_reserve(replaced);
         self.release_templates(context);
     }
 
@@ -231,6 +232,7 @@ impl Layout {
 
     pub(crate) fn remove(&mut self, id: Id, keep: Option<(Attr, Keep)>) {
         self.note_early_end(id, EarlyEnd::Removed);
+        self.reserve.forget(id);
         match (self.find_constraint(id), keep) {
             (Some(con), _) => self.drop_constraint(con, keep),
             (None, Some((attr, keep))) => self.solver.set_keep(attr, Some(keep)),

@@ -107,6 +107,7 @@ impl Op {
                 }
                 Self::Template(template) => equation(template),
                 Self::Names(runs) => size_of_val(&**runs),
+                Self::Replaces(pairs) => size_of_val(&**pairs),
                 Self::Post(post) => post.size_bytes(),
                 Self::Unpost { name, .. } => name.len(),
                 Self::Freeze(freeze) => freeze.size_bytes(),

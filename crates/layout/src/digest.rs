@@ -87,7 +87,7 @@ fn widened(raw: i32) -> i64 {
 type Section = ([Values; PLACES], u64);
 
 impl Layout {
-    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions, checks, freezes, posts and solved values.
+    /// A BLAKE3 hash of the shapes, writes, keeps, constraints, pending definitions and what they replace, checks, freezes, posts and solved values.
     pub fn digest(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
         self.pour(&mut hasher);
@@ -97,6 +97,7 @@ impl Layout {
         let mut rest = Column::default();
         self.put_freezes(&mut rest, |_| true);
         self.put_posts(&mut rest, |_| true);
+        self.put_reserve(&mut rest);
         hasher.update(&rest.bytes);
         hasher.finalize().into()
     }

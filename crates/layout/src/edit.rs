@@ -151,9 +151,11 @@ pub enum Op {
     Post(Post),
     /// Ends a post, if it has that name.
     Unpost { post: Ref, name: Arc<str> },
+    /// As the last op, says which of the edit's removals stand or fall with which of its definitions. It needs level 7.
+    Replaces(Box<[crate::Replacement]>),
 }
 
-/// The pattern of the ops that only tell the history and the record about their whole edit. No layout reads them.
+/// The pattern of the ops that only say something about their whole edit. Applying one does nothing.
 #[macro_export]
 macro_rules! note_op {
     () => {
@@ -161,6 +163,7 @@ macro_rules! note_op {
             | $crate::Op::Gesture(_)
             | $crate::Op::Intent(_)
             | $crate::Op::Names(_)
+            | $crate::Op::Replaces(_)
             | $crate::Op::Close { .. }
     };
 }
@@ -202,7 +205,7 @@ impl Op {
             Self::Names(runs) => {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
-            Self::Close { .. } | Self::Incidental | Self::Intent(_) => true,
+            Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Replaces(_) => true,
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),

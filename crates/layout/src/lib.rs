@@ -49,6 +49,7 @@ pub mod raw;
 mod records;
 mod registry;
 mod removed;
+mod replacements;
 mod request;
 mod routes;
 mod ruling;
@@ -96,6 +97,7 @@ pub use patch::Base;
 pub use piece::Piece;
 pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
 pub use registry::{identity_in, parse_identity};
+pub use replacements::{Replacement, Replacements, Reserve, VoidRemoval};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,
@@ -135,6 +137,8 @@ pub struct Layout {
     waiting: waiting::Waiting,
     /// The definitions of each edit that has no verdicts yet, in order.
     unjudged: BTreeMap<Priority, Vec<verdicts::Definition>>,
+    /// The constraints that those definitions [replace](replacements).
+    reserve: Reserve,
     /// Rejections that their authors are not known to have had.
     rejections: BTreeMap<(Writer, Id), Rejection>,
     /// For each keep slot ever set, the removal or correction that set it last.
@@ -151,8 +155,8 @@ pub struct Layout {
 }
 
 loft_solver::in_pieces! {
-    Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, rejections, slot_versions,
-    writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging; checks
+    Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, reserve, rejections,
+    slot_versions, writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging; checks
 }
 
 impl Layout {

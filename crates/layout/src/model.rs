@@ -314,6 +314,7 @@ impl Model {
                         self.constraints.insert(priority, (form.clone(), shapes, *gap));
                     }
                 }
+                Op::Remove { .. } if rejected.contains(&priority) => _ = lifts.next(),
                 Op::Remove { constraint, .. } => {
                     self.remove(
                         constraint.resolve(base),
@@ -413,8 +414,7 @@ pub fn replay_placing<'a>(
     fixed: &BTreeSet<Priority>,
     belated: impl Fn(&Edit) -> Option<&'a Belated>,
 ) -> Picture {
-    let mut rejected: BTreeSet<Id> =
-        rulings.iter().flat_map(|ruling| &ruling.verdicts.rejected).map(|rejection| rejection.id).collect();
+    let mut rejected: BTreeSet<Id> = rulings.iter().flat_map(|ruling| ruling.verdicts.skipped()).collect();
     let mut turns: BTreeMap<_, Vec<&Edit>> = BTreeMap::new();
     for edit in edits {
         let turn = belated(edit).map_or((edit.time, None), |it| (it.at_us, Some(it.cut_us)));

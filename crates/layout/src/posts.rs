@@ -203,7 +203,7 @@ impl Layout {
 
     /// They follow the freezes, and take no bytes in a layout that has none. One that is not new is only listed.
     pub(crate) fn put_posts(&self, column: &mut Column, is_new: impl Fn(Id) -> bool) {
-        if !self.posts.is_empty() {
+        if !self.posts.is_empty() || self.has_reserve() {
             column
                 .put(&Vec::from_iter(self.posts.all.iter().map(|(&id, it)| (id, is_new(id).then_some(it)))));
         }

@@ -40,10 +40,10 @@ pub struct ConstraintRecord {
     pub id: Id,
     /// The id that it was given.
     pub name: String,
-    template: Arc<Template>,
+    pub(crate) template: Arc<Template>,
     /// The shapes that it names.
     pub shapes: SmallVec<[Id; 2]>,
-    gap: i64,
+    pub(crate) gap: i64,
 }
 
 impl ShapeRecord {

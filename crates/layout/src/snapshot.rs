@@ -36,7 +36,7 @@ struct Bookkeeping {
     rejections: Vec<Rejection>,
 }
 
-/// What to make room for, or to refuse at once. The unjudged definitions, freezes and posts follow it in its column.
+/// What to make room for, or to refuse at once. The unjudged definitions, freezes, posts and reserve follow it in its column.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Counts {
     shapes: usize,

@@ -337,6 +337,7 @@ impl Edit {
                 | Op::Gesture(_)
                 | Op::Intent(_)
                 | Op::Close { .. }
+                | Op::Replaces(_)
                 | Op::Incidental => {}
             }
         }

@@ -65,6 +65,7 @@ impl Layout {
         edit.definitions().for_each(|id| all.list(id));
         edit.definitions().for_each(|id| self.drop_freeze(id));
         self.take_judged(&all);
+        self.recall_reserve();
     }
 
     /// How many definitions have no verdict yet.
@@ -155,6 +156,7 @@ impl Layout {
             },
             with: with.into_iter().map(|other| self.constraint_name(other).into_owned()).collect(),
             more: more + clash.more,
+            void: Vec::new(),
         })
     }
 
@@ -164,14 +166,19 @@ impl Layout {
     /// waiting ones rejected. That holds only if the verdicts in flight agree with what is enforced. If a newer
     /// edit has upset one, this gives `None`: see [`judge_after`](Layout::judge_after).
     pub fn judge(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
-        if self.unjudged_freezes().is_empty()
-            && self.waiting.barred().next().is_none()
-            && !self.has_dormant_ties()
-        {
-            self.judge_definitions(in_flight)
+        let verdicts = if self.needs_a_clone(in_flight) || self.waiting.barred().next().is_some() {
+            self.judge_on_clone(in_flight)
         } else {
-            Some(self.judge_on_clone(in_flight))
-        }
+            self.judge_definitions(in_flight)?
+        };
+        Some(self.with_void_removals(in_flight, verdicts))
+    }
+
+    /// Whether verdicts may turn on something that is not in force here.
+    fn needs_a_clone(&self, in_flight: &[&Verdicts]) -> bool {
+        !self.unjudged_freezes().is_empty()
+            || self.has_dormant_ties()
+            || in_flight.iter().any(|it| it.voids_any())
     }
 
     /// The same where no freeze is pending. Solve first, if any definition is barred.
@@ -207,9 +214,14 @@ impl Layout {
     /// The verdicts that [`judge`](Layout::judge) would give once those in flight had been applied. It leaves the
     /// layout as it was, and solved.
     pub fn judge_after(&mut self, in_flight: &[&Verdicts]) -> Verdicts {
-        if !self.unjudged_freezes().is_empty() || self.has_dormant_ties() {
-            return self.judge_on_clone(in_flight);
-        }
+        let verdicts = match self.needs_a_clone(in_flight) {
+            true => self.judge_on_clone(in_flight),
+            false => self.judge_in_place(in_flight),
+        };
+        self.with_void_removals(in_flight, verdicts)
+    }
+
+    fn judge_in_place(&mut self, in_flight: &[&Verdicts]) -> Verdicts {
         let judge = |layout: &mut Self, in_flight| {
             if layout.waiting.barred().next().is_some() {
                 layout.solve();
@@ -303,6 +315,7 @@ impl Layout {
         self.drop_rejected(left, &mut applied);
         self.update_pins();
         self.retry_accepted();
+        self.conclude_replacements(verdicts);
         self.constraints.hidden.is_current &= !applied.iter().any(|it| is_reserved(&it.constraint));
         self.draw_curtains();
         applied

@@ -59,7 +59,7 @@ struct Progress {
     bound_us: u64,
     /// In any order, and perhaps with duplicates.
     buffered: Vec<Edit>,
-    /// Rejected definitions that the annals have yet to be told of.
+    /// Rejected definitions and void removals that the annals have yet to be told of.
     rejected: BTreeSet<Id>,
     /// Empty between cuts. Checkpoints have them all the same.
     unused: (Vec<Place>, Vec<(Writer, u64)>),
@@ -156,7 +156,7 @@ impl Trailing {
 
     /// Learns a ruling's verdicts. Do so before cutting the edits that they are for.
     pub fn note(&mut self, ruling: &Ruling) {
-        self.progress.rejected.extend(ruling.verdicts.rejected.iter().map(|rejection| rejection.id));
+        self.progress.rejected.extend(ruling.verdicts.skipped());
         let is_late = |layout: &Layout, id: Id| layout.has_constraint(id) || !ruling.verdicts.judges(id);
         if let Some(recorder) = self.watch.recorder() {
             ruling.verdicts.rejected.iter().for_each(|it| recorder.note_rejection(&mut self.layout, it));
@@ -363,6 +363,8 @@ impl Trailing {
         }
         draft.push(edit, is_overdue);
         let Progress { bound_us, rejected, overdue_removals, .. } = &mut self.progress;
+        let edit =
+            &*edit.voiding(|id| rejected.take(&id).inspect(|&id| draft.notes.rejected.push(id)).is_some());
         let rule = if is_overdue && !has_past {
             Rule::Placed { at_us: *bound_us, count: overdue_removals, is_last_resort: false }
         } else if self.reopened.is_certain {

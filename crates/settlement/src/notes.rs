@@ -26,7 +26,7 @@ pub(crate) struct Notes {
     pub constraints: Vec<ConstraintRecord>,
     /// The shapes that those constraints name, and any definition that came after a shape of its own was deleted.
     pub freed: BTreeSet<Id>,
-    /// The definitions in its edits that were rejected.
+    /// The definitions in its edits that were rejected, and the removals that were void.
     pub rejected: Vec<Id>,
     /// By the number of the chapter that each is for.
     pub tracks: Vec<(u64, Track)>,

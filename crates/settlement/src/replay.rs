@@ -248,7 +248,7 @@ impl Stage {
         let (layout, deferred) = (&mut self.layout, &mut self.deferred);
         let mut stepper = Stepper { layout, deferred, changes, rule, order: self.order };
         for edit in edits {
-            stepper.apply(&edit?, |layout, id, op| match op {
+            stepper.apply(&edit?.voiding(|id| self.past.rejected.contains(&id)), |layout, id, op| match op {
                 Op::Create { .. } => !is_again,
                 Op::Define { .. } => {
                     !self.past.rejected.contains(&id) && layout.raw().find_constraint(id).is_none()

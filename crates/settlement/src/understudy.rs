@@ -131,11 +131,13 @@ impl Understudy {
 
     fn play(&mut self, edit: &Edit, accepted: bool) {
         let mut context = Context { accepted, ..Context::new(edit.priority()) };
-        for (priority, op) in edit.parts() {
+        let replaced = if accepted { Default::default() } else { self.layout.raw().replaced_by(edit) };
+        for (priority, op) in edit.voiding(|id| self.rejected.remove(&id)).parts() {
             if !(op.subject().is_some() && self.rejected.remove(&priority)) {
                 self.layout.raw_mut().apply_op(&mut context, priority, op);
             }
         }
+        self.layout.keep_in_reserve(replaced);
         self.layout.raw_mut().release_templates(context);
         self.layout.raw_mut().count_edit(edit);
     }

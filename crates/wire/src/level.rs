@@ -29,6 +29,8 @@ impl Level {
     pub const DEPOSITS: Self = Self(7);
     /// The first at which the ties of a large import are out of force until it shows.
     pub const DORMANT_TIES: Self = Self(7);
+    /// The first at which an edit says which of its removals fall with its definitions.
+    pub const REPLACEMENTS: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

@@ -21,7 +21,7 @@ use loft_layout::raw::{
 };
 use loft_layout::{
     Edit, FIRST_OP_TAKING_BACK, Intent, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS,
-    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Request, Sight, Size, Writer,
+    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Replacements, Request, Reserve, Sight, Size, Writer,
 };
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
@@ -41,6 +41,22 @@ pub struct Authored {
     pub moved: usize,
     /// In words, each tie that a mending could not bring back, or had to remove.
     pub left_out: Vec<String>,
+    replacements: Replacements,
+}
+
+impl From<Edit> for Authored {
+    /// For one that changes nothing that shows.
+    fn from(edit: Edit) -> Self {
+        Self { edit, changed: 0, moved: 0, left_out: Vec::new(), replacements: Replacements::default() }
+    }
+}
+
+impl Authored {
+    /// Has each removal fall with the definition that replaces its constraint, which needs level 7. If the author's copy
+    /// has applied the edit, it must [keep](Layout::keep_in_reserve) the result.
+    pub fn link_replacements(&mut self) -> Reserve {
+        std::mem::take(&mut self.replacements).state_in(&mut self.edit)
+    }
 }
 
 const _: () = assert!(MAX_NEW_OPS + (STARTS.end as usize) < FIRST_OP_TAKING_BACK as usize);
@@ -197,6 +213,7 @@ fn draft(
         draft.solve();
         look(draft.layout);
     }
+    let replacements = draft.replacements();
     if outcome.is_err() || !keep {
         draft.roll_back();
     } else {
@@ -206,7 +223,7 @@ fn draft(
     layout.raw_mut().release_templates(context);
     let changed = changed + layout.solve();
     outcome?;
-    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved, left_out })
+    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved, left_out, replacements })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {

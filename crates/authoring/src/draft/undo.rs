@@ -1,7 +1,7 @@
 //! Taking back the ops of an edit that is refused part-way.
 
 use loft_layout::raw::{AttrRecord, CheckRecord, ConstraintRecord, ShapeRecord};
-use loft_layout::{Field, Id, Op, Post, Priority};
+use loft_layout::{Field, Id, Op, Post, Priority, Replacements};
 
 use super::Draft;
 
@@ -69,6 +69,15 @@ impl Draft<'_> {
             | Op::Incidental
             | Op::Given { .. } => {}
         }
+    }
+
+    /// Which of its definitions replace which of the constraints that it has removed.
+    pub(super) fn replacements(&self) -> Replacements {
+        let removed = self.undo.iter().filter_map(|undo| match undo {
+            Undo::RestoreConstraint(record) => Some(&**record),
+            _ => None,
+        });
+        self.layout.raw().pair_replacements((self.context.edit, &self.ops), removed)
     }
 
     /// How many ops and notes it has, to [go back](Self::take_back_writes) to.

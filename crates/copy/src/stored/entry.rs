@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use loft_layout::Writer;
-use loft_wire::{Author, FeedItem, Last, Position, Vector};
+use loft_wire::{Author, FeedItem, Last, Level, Position, Vector};
 use serde::{Deserialize, Serialize};
 
 const FORMAT: &str = "loft stored copy 1";
@@ -21,6 +21,15 @@ pub(super) enum Entry {
     Stretch(Stretch),
     /// The acknowledged edits of the next stretch rest on these, which were ahead of the feed too.
     After(Vec<Receipt>),
+    /// The cluster has reached this level.
+    Level(Level),
+}
+
+impl Entry {
+    /// The one for a level, unless a program that speaks only earlier ones may yet read the store.
+    pub fn for_level(level: Option<Level>) -> Option<Self> {
+        level.filter(|&it| it >= Level::REPLACEMENTS).map(Self::Level)
+    }
 }
 
 /// An acknowledged edit's batch and print.

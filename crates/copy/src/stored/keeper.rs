@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use loft_layout::Writer;
-use loft_wire::{FeedItem, Last, Position, Vector};
+use loft_wire::{FeedItem, Last, Level, Position, Vector};
 
 use super::entry::{Base, Entry, Moment, Receipt, Stretch, receipt};
 use super::replay::raise;
@@ -33,6 +33,8 @@ struct Tail {
     flushed_us: u64,
     /// That includes an own edit which only the servers have on disk.
     has_own: bool,
+    /// The level that it has written since its last snapshot.
+    level: Option<Level>,
     snapshot_bytes: usize,
     /// Since the last snapshot or fold.
     feed_bytes: usize,
@@ -213,7 +215,9 @@ impl LocalCopy {
         tail.after.retain(|(at, _)| stretch.holds.get(at.stream) < at.seq);
         let after =
             stretch.acknowledged.last().map(|it| std::mem::replace(&mut tail.after, vec![receipt(it)]));
-        let entries = after.map(Entry::After).into_iter().chain([Entry::Stretch(stretch)]);
+        let is_news = tail.level.replace(self.level) != Some(self.level) || base.is_some();
+        let level = Entry::for_level(tail.level.filter(|_| is_news));
+        let entries = level.into_iter().chain(after.map(Entry::After)).chain([Entry::Stretch(stretch)]);
         self.actions.push_back(Action::Keep(match base {
             Some(base) => {
                 (tail.snapshot_bytes, tail.feed_bytes) = (base.snapshot.len(), 0);

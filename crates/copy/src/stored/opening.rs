@@ -110,6 +110,7 @@ impl LocalCopy {
         if self.outbox.aside().is_empty() && beyond > 0 {
             self.set_first_aside(needs, beyond);
         }
+        stored.level.into_iter().for_each(|level| self.hear_level(level));
         let written = stored.feed.written;
         self.events.push_back(Event::OpensApart { stored_us: written.date_us });
         self.clock.resume(now_us, written.server_us, self.date_us.saturating_sub(written.date_us));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Layout, Writer};
-use loft_wire::{FeedItem, Last, Position, Vector};
+use loft_wire::{FeedItem, Last, Level, Position, Vector};
 
 use super::entry::{Base, Entry, Owner, Receipt, Stretch, receipt};
 use crate::connection::Failure;
@@ -22,6 +22,8 @@ pub struct StoredCopy {
     pub(super) feed: Stretch,
     /// How many bytes were read besides the snapshot.
     pub(super) feed_bytes: usize,
+    /// The level that the cluster had reached, if that is known.
+    pub(super) level: Option<Level>,
     built: Option<Arc<Built>>,
 }
 
@@ -38,7 +40,7 @@ pub struct Folded {
 impl StoredCopy {
     /// Reads the pieces of a store, oldest first, of which each has some entries. It is `None` without a sound snapshot.
     pub fn read(owner: Owner, pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Option<Self> {
-        let (mut newest, mut stretches, mut size_bytes) = (None, Vec::new(), 0);
+        let (mut newest, mut stretches, mut size_bytes, mut level) = (None, Vec::new(), 0, None);
         for piece in pieces {
             size_bytes += piece.as_ref().len();
             let (mut base, mut after) = (None, Vec::new());
@@ -53,6 +55,7 @@ impl StoredCopy {
                         stretches.push((stretch, std::mem::take(&mut after)));
                     }
                     Entry::After(receipts) => after = receipts,
+                    Entry::Level(it) => level = level.max(Some(it)),
                 }
             }
         }
@@ -84,7 +87,7 @@ impl StoredCopy {
         let sealed = BTreeSet::from_iter(seals.map(|end| end.stream));
         feed.acknowledged
             .retain(|(at, _)| feed.holds.get(at.stream) < at.seq && !sealed.contains(&at.stream));
-        Some(Self { owner, feed_bytes: size_bytes - base.snapshot.len(), base, feed, built: None })
+        Some(Self { owner, feed_bytes: size_bytes - base.snapshot.len(), base, feed, level, built: None })
     }
 
     /// Has it ask a cache for the layout that its snapshot gives, before building that.
@@ -115,9 +118,10 @@ impl StoredCopy {
         layout.solve();
         let base =
             Base { vector, mended_upto, lasts: self.base.lasts, snapshot: layout.live_checkpoint().into() };
+        let level = Entry::for_level(self.level);
         Some(Folded {
             snapshot: base.snapshot.clone(),
-            entries: self.owner.encode([Entry::Base(base), Entry::Stretch(rest)]),
+            entries: self.owner.encode([Entry::Base(base), Entry::Stretch(rest)].into_iter().chain(level)),
             layout,
         })
     }

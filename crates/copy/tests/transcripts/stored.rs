@@ -1,9 +1,9 @@
 //! Opening from a stored copy.
 
-use loft_layout::Edit;
-use loft_wire::{Position, ToCopy};
+use loft_layout::{Edit, Op, Request};
+use loft_wire::{Level, Position, ToCopy};
 
-use crate::script::{HOUR_US, STREAM, Script, set};
+use crate::script::{HOUR_US, STREAM, Script, define, set};
 
 /// A run that has stored the layout, and has then saved a move of a colleague's new shape.
 fn worked() -> Script {
@@ -73,6 +73,27 @@ fn an_edit_that_was_acknowledged_and_never_fed_outlives_the_journal() {
     assert_eq!((script.mm("B.x"), script.copy.unsaved()), (8, 0));
     script.wait_ms(20);
     assert_eq!(script.hello.as_ref().unwrap().needs.get(STREAM), script.vector.get(STREAM));
+}
+
+#[test]
+fn a_removal_is_linked_to_its_replacement_once_the_cluster_has_that_level_even_in_a_run_that_opens_apart() {
+    let links = |script: &mut Script| {
+        script.edit(&define("c", "B.x = A.x"));
+        let removal = Request::Remove { constraint: "c".into() };
+        let tie = script.copy.layout().constraint("c").unwrap().request_for(None);
+        let applied = script.copy.edit(script.now_us, &Request::Batch(vec![removal, tie])).unwrap();
+        matches!(Edit::decode(&applied.edit).unwrap().ops.last(), Some(Op::Replaces(_)))
+    };
+    for (level, is_apart) in [(6, false), (6, true), (7, false), (7, true)] {
+        let mut script = worked();
+        let feed = script.colleague(&set("A.x", 3));
+        script.receive([ToCopy::Level(Level(level)), feed]);
+        script.idle_ms(2_100);
+        if is_apart {
+            open_apart(&mut script, 2);
+        }
+        assert_eq!(links(&mut script), level == 7, "{level}, {is_apart}");
+    }
 }
 
 #[test]

@@ -41,8 +41,10 @@ impl Layout {
             return Vec::new();
         }
         let (mut thawed, mut barred) = (self.clone(), Vec::new());
-        thawed.set_aside(&ties);
+        // While the ties are there, an attribute that only they name outlasts its pin.
         own.into_iter().for_each(|part| thawed.drop_freeze(part));
+        thawed.update_pins();
+        thawed.set_aside(&ties);
         thawed.solve();
         for con in ties {
             if thawed.has_only_held(con) {

@@ -8,6 +8,8 @@
 //!
 //! Each verdict bears on the next, so they are tried out on a clone.
 
+use std::collections::BTreeSet;
+
 use loft_solver::Attr;
 use rustc_hash::FxHashSet;
 
@@ -138,9 +140,22 @@ impl Layout {
         if self.freezes().any(|other| !other.is_pending() && other.sign().name == freeze.sign.name) {
             return Err(Reason::Duplicate);
         }
+        self.is_sound_alone(id).then_some(()).ok_or(Reason::Conflict)
+    }
+
+    fn is_sound_alone(&self, id: Id) -> bool {
         let mut own = fixedbitset::FixedBitSet::with_capacity(self.solver.attribute_slots());
         self.visit_pinned(id, |attr, _| own.insert(attr.index()));
-        self.is_sound(id, |attr| own.contains(attr.index())).then_some(()).ok_or(Reason::Conflict)
+        self.is_sound(id, |attr| own.contains(attr.index()))
+    }
+
+    /// The freezes that are sound beside the others, with `false`, and those that are so alone, with `true`.
+    pub(crate) fn soundness(&mut self) -> BTreeSet<(Id, bool)> {
+        self.solve();
+        let all = self.freezes.all.keys().copied();
+        let together = all.clone().filter(|&id| self.is_sound(id, |attr| self.is_pinned_for_good(attr)));
+        let alone = all.filter(|&id| self.is_sound_alone(id));
+        together.map(|id| (id, false)).chain(alone.map(|id| (id, true))).collect()
     }
 
     /// Whether a freeze's pins show, and all that must be pinned on the way to them is.

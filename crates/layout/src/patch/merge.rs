@@ -126,8 +126,11 @@ impl<'a> Merger<'_, 'a> {
         constraints: (usize, usize),
         sections: &[Stored],
     ) -> Result<(), DecodeError> {
-        let held = self.layout.constraints_in_order();
-        for con in self.removed(held, |layout, con| layout.solver.priority(con), constraints.0, drop)? {
+        let (held, mut theirs, mut dropped) = (self.layout.constraints_in_order(), Vec::new(), Vec::new());
+        let has_reserve = self.layout.has_reserve();
+        let note = |id| theirs.extend(has_reserve.then_some(id));
+        for con in self.removed(held, |layout, con| layout.solver.priority(con), constraints.0, note)? {
+            dropped.push(self.layout.solver.priority(con));
             self.layout.drop_constraint(con, None);
         }
         let (held, mut live) = (self.layout.shapes.in_order(), Vec::new());
@@ -147,6 +150,11 @@ impl<'a> Merger<'_, 'a> {
         self.layout.merge_freezes(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.merge_posts(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.update_pins();
+        self.layout.merge_reserve(
+            self.layout.take_reserve(column)?,
+            |layout, id| layout.has_seen(id) && dropped.binary_search(&id).is_err(),
+            |id| other.has_seen(id) && theirs.binary_search(&id).is_err(),
+        );
         self.merge_checks()
     }
 

@@ -65,7 +65,7 @@ enum Col {
     Slots,
     Templates,
     Shapes,
-    /// And then the freezes and the posts.
+    /// And then the freezes, the posts and the reserve.
     Gaps,
 }
 
@@ -177,6 +177,7 @@ impl Layout {
         }
         self.put_freezes(maker.column(Col::Gaps), |id| { news }.is_new(id));
         self.put_posts(maker.column(Col::Gaps), |id| { news }.is_new(id));
+        self.put_reserve(maker.column(Col::Gaps));
         let header = Header {
             base,
             writers: self.writer_table(),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Reason, Sign, Subject};
+use crate::{Id, Reason, Sign, Subject, VoidRemoval};
 
 /// A rejection or refusal names at most this many of the constraints responsible, and counts the rest.
 pub const MAX_NAMED: usize = 64;
@@ -29,11 +29,14 @@ pub struct Rejection {
     pub more: usize,
     /// The freeze that keeps a constraint out, if one does.
     pub freeze: Option<Box<Sign>>,
+    /// The removals of the constraints that it was to replace, and that stay.
+    pub void: Vec<VoidRemoval>,
 }
 
 impl Rejection {
     pub(crate) fn blameless(id: Id, constraint: String, reason: Reason) -> Self {
-        Self { id, subject: Subject::Constraint, constraint, reason, with: Vec::new(), more: 0, freeze: None }
+        let (with, more, freeze, void) = Default::default();
+        Self { id, subject: Subject::Constraint, constraint, reason, with, more, freeze, void }
     }
 
     /// What to tell the author of a definition that is [`Gone`](crate::VerdictState::Gone).
@@ -64,6 +67,14 @@ impl Rejection {
 
     /// The reason in words.
     pub fn message(&self) -> String {
+        match &self.void[..] {
+            [] => self.cause(),
+            [one] => format!("{}. The earlier {} stays", self.cause(), one.constraint),
+            all => format!("{}. The {} constraints that it replaced stay", self.cause(), all.len()),
+        }
+    }
+
+    fn cause(&self) -> String {
         let (name, named) = (&self.constraint, self.with.len().min(NAMED_IN_MESSAGE));
         let mut others = self.with[..named].join(", ");
         let more = self.more.saturating_add(self.with.len() - named);
@@ -99,11 +110,13 @@ enum Cause {
     Missing,
     Counted { reason: Reason, more: usize },
     Frozen { reason: Reason, more: usize, subject: Subject, freeze: Option<Box<Sign>> },
+    Replacing { reason: Reason, more: usize, freeze: Option<Box<Sign>>, void: Vec<VoidRemoval> },
 }
 
 impl From<Rejection> for Stored {
-    fn from(Rejection { id, subject, constraint, reason, with, more, freeze }: Rejection) -> Self {
+    fn from(Rejection { id, subject, constraint, reason, with, more, freeze, void }: Rejection) -> Self {
         let cause = match (reason, more) {
+            _ if !void.is_empty() => Cause::Replacing { reason, more, freeze, void },
             _ if subject != Subject::Constraint || freeze.is_some() => {
                 Cause::Frozen { reason, more, subject, freeze }
             }
@@ -122,17 +135,21 @@ impl From<Stored> for Rejection {
             Cause::Cycle => (Reason::Cycle, 0),
             Cause::Conflict => (Reason::Conflict, 0),
             Cause::Missing => (Reason::Missing, 0),
-            Cause::Counted { reason, more } | Cause::Frozen { reason, more, .. } => (reason, more),
+            Cause::Counted { reason, more }
+            | Cause::Frozen { reason, more, .. }
+            | Cause::Replacing { reason, more, .. } => (reason, more),
         };
-        let (subject, freeze) = match cause {
-            Cause::Frozen { subject, freeze, .. } => (subject, freeze),
-            _ => (Subject::Constraint, None),
+        let (subject, freeze, void) = match cause {
+            Cause::Frozen { subject, freeze, .. } => (subject, freeze, Vec::new()),
+            Cause::Replacing { freeze, void, .. } => (Subject::Constraint, freeze, void),
+            _ => (Subject::Constraint, None, Vec::new()),
         };
         let dropped = with.len().saturating_sub(MAX_NAMED);
         Self {
             id,
             subject,
             freeze,
+            void,
             constraint,
             reason,
             with: with.split_off(dropped),

@@ -120,6 +120,7 @@ impl Loader {
             (counts, self.layout.unjudged) = columns[0].take()?;
             self.layout.merge_freezes(&mut columns[0], |_| false, |_, id| self.lasts.checked(id).is_ok())?;
             self.layout.merge_posts(&mut columns[0], |_| false, |_, _| true)?;
+            self.layout.reserve = self.layout.take_reserve(&mut columns[0])?;
             Ok(counts)
         })?;
         let shapes = Sections::take(&mut rest, SHAPE_COLUMNS, SECTION_SHAPES, counts.shapes)?;

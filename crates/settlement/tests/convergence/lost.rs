@@ -62,7 +62,7 @@ pub fn check_names(edit: &Edit, before: &BTreeMap<Priority, Place>, after: &Layo
 /// The keys of all that is lost, from the set of edits and the settled result alone.
 fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64) -> BTreeSet<Key> {
     let picture = replay(edits, rulings);
-    let is_rejected = |id| rulings.iter().flat_map(|it| &it.verdicts.rejected).any(|it| it.id == id);
+    let is_rejected = |id| rulings.iter().flat_map(|it| it.verdicts.skipped()).any(|it| it == id);
     let (mut given_up, mut last, mut ties) = (BTreeSet::new(), BTreeMap::new(), Vec::new());
     for edit in edits {
         given_up.extend(named(edit));
@@ -74,7 +74,7 @@ fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64
             match op {
                 Op::Define { .. } | Op::Check { .. } => ties.push(id),
                 Op::Freeze(freeze) if freeze.mends().is_none() && is_rejected(id) => ties.push(id),
-                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
+                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } if !is_rejected(id) => {
                     given_up.insert(tie.resolve(edit.priority()));
                 }
                 _ => {}

@@ -2,6 +2,7 @@
 
 mod freezes;
 mod lost;
+mod replacements;
 #[path = "../../../layout/tests/support/mod.rs"]
 mod support;
 
@@ -82,6 +83,8 @@ enum Mix {
     Plain,
     Forgeries,
     Freezes,
+    /// With freezes too.
+    Replacements,
 }
 
 struct Run {
@@ -121,13 +124,15 @@ impl Run {
         let copy = &mut self.copies[author];
         let request = match self.mix {
             Mix::Freezes => freezes::request(&copy.layout, &mut self.random),
+            Mix::Replacements => replacements::request(&copy.layout, &mut self.random),
             _ => random_request(&copy.layout, &mut self.random, 0),
         };
         let before = copy.layout.checkpoint();
         let sources = lost::sources(&copy.layout);
         let now = self.clock + self.random.random_range(0..40);
         match copy.layout.author(Writer::from_random(author as u64), now, &request) {
-            Ok(authored) => {
+            Ok(mut authored) => {
+                copy.layout.keep_in_reserve(authored.link_replacements());
                 lost::check_names(&authored.edit, &sources, &copy.layout);
                 copy.provisional.note_own(&copy.layout, &authored.edit);
                 self.history.push(Event { change: Change::Edit(authored.edit), after: copy.seen.clone() });

@@ -131,7 +131,10 @@ pub fn follow_the_rule(
     entries: &[OpenEntry],
     tally: &mut Tally,
 ) -> Checked {
-    let edits = Vec::from_iter(&placed.edits);
+    let skipped =
+        BTreeSet::from_iter(history.rulings.iter().flat_map(|ruled| ruled.ruling.verdicts.skipped()));
+    let edits = Vec::from_iter(placed.edits.iter().map(|edit| edit.voiding(|id| skipped.contains(&id))));
+    let edits = Vec::from_iter(edits.iter().map(|edit| &**edit));
     // Two sides of a fork can give their ops one priority, which then tells no piece of work from another.
     let is_sole = |edit: &&Edit| {
         let meets =

@@ -1,0 +1,104 @@
+//! How the arbiter picks the removals that are void, once it has judged all else in a ruling.
+//!
+//! A constraint comes back if every definition that replaces it is rejected, it fits beside all that is accepted, and it
+//! leaves every freeze as sound as it is. One that has had no verdict itself may be rejected in its turn, so that the one
+//! which it had replaced comes back.
+
+use std::collections::BTreeSet;
+
+use super::{Reserved, VoidRemoval};
+use crate::verdicts::Definition;
+use crate::{Id, Layout, Reason, Rejection, Verdicts};
+
+impl Reserved {
+    fn is_let_down_by(&self, verdicts: &Verdicts) -> bool {
+        self.removals.values().all(|&definition| verdicts.rejection(definition).is_some())
+    }
+}
+
+impl Layout {
+    /// Completes the verdicts on all that is not in flight.
+    pub(crate) fn with_void_removals(&self, in_flight: &[&Verdicts], mut verdicts: Verdicts) -> Verdicts {
+        let mut replacing = self.reserve.0.values().flat_map(|old| old.removals.values());
+        if replacing.all(|&definition| verdicts.rejection(definition).is_none()) {
+            return verdicts;
+        }
+        let mut trial = self.clone();
+        in_flight.iter().for_each(|verdicts| drop(trial.apply_verdicts(verdicts, |_, _| true)));
+        let mut reserve = Vec::from_iter(std::mem::take(&mut trial.reserve).0.into_values());
+        let pending =
+            BTreeSet::from_iter(reserve.iter().map(|it| it.record.id).filter(|&id| trial.is_unjudged(id)));
+        let replacing = BTreeSet::from_iter(reserve.iter().flat_map(|it| it.removals.values().copied()));
+        trial.apply_verdicts(&verdicts, |_, _| true);
+        loop {
+            let due = Vec::from_iter(reserve.extract_if(.., |old| old.is_let_down_by(&verdicts)));
+            if due.is_empty() {
+                return verdicts;
+            }
+            let misfits = trial.fall_back_on(&due, &pending);
+            for old in due.iter().filter(|old| trial.has_constraint(old.record.id)) {
+                verdicts.declare_void(old);
+            }
+            verdicts.rejected.extend(misfits.into_iter().filter(|it| replacing.contains(&it.id)));
+            verdicts.rejected.sort_by_key(|it| it.id);
+        }
+    }
+
+    /// Puts back those of some constraints that may come back, and says why each other may not.
+    fn fall_back_on(&mut self, due: &[Reserved], pending: &BTreeSet<Id>) -> Vec<Rejection> {
+        let before = self.soundness();
+        let misfits = due.iter().filter_map(|old| self.refit(old, pending.contains(&old.record.id)));
+        let misfits = Vec::from_iter(misfits);
+        let Some((harmed, _)) = (&before - &self.soundness()).pop_first() else { return misfits };
+        due.iter().for_each(|old| self.remove(old.record.id, None));
+        if let [Reserved { record, .. }] = due {
+            let freeze = self.freezes.get(harmed).map(|it| it.sign.clone().into());
+            return vec![Rejection {
+                freeze,
+                ..Rejection::blameless(record.id, record.name.clone(), Reason::Conflict)
+            }];
+        }
+        let (first, second) = due.split_at(due.len() / 2);
+        [self.fall_back_on(first, pending), self.fall_back_on(second, pending)].concat()
+    }
+
+    /// Puts one back where nothing is pending, or says why it does not fit. A freeze bars it only if it has had no verdict.
+    fn refit(&mut self, Reserved { record, .. }: &Reserved, is_pending: bool) -> Option<Rejection> {
+        let (id, waiting) = (record.id, self.waiting.keys().count());
+        let failure = |reason| Rejection::blameless(id, record.name.clone(), reason);
+        if is_pending {
+            self.unjudged.insert(id.with_part(0), vec![Definition { part: id.part(), ended: None }]);
+        }
+        let misfit = match self.insert_constraint(record) {
+            None => Some(failure(Reason::Missing)),
+            Some(con) if self.solver.is_active(con) && self.waiting.keys().count() == waiting => None,
+            Some(con) => {
+                self.solve();
+                let misfit = self.clash(con).unwrap_or_else(|| failure(Reason::Conflict));
+                self.drop_constraint(con, None);
+                Some(misfit)
+            }
+        };
+        self.unjudged.clear();
+        self.retry_accepted();
+        misfit
+    }
+}
+
+impl Verdicts {
+    fn declare_void(&mut self, old: &Reserved) {
+        for (&removal, definition) in &old.removals {
+            let index = self.rejected.binary_search_by_key(definition, |it| it.id).expect("it is rejected");
+            self.rejected[index].void.push(VoidRemoval { removal, constraint: old.record.name.clone() });
+        }
+    }
+
+    /// The priorities of the ops that settlement skips: the rejected definitions, and the removals that are void.
+    pub fn skipped(&self) -> impl Iterator<Item = Id> {
+        self.rejected.iter().flat_map(|it| it.void.iter().map(|void| void.removal).chain([it.id]))
+    }
+
+    pub(crate) fn voids_any(&self) -> bool {
+        self.rejected.iter().any(|it| !it.void.is_empty())
+    }
+}
