@@ -10,6 +10,6 @@ Having the steward refuse the hand-over was the first idea, but after one restar
 
 **Cost.** A server that is wiped while its site is being closed now needs `loft machine write-off`. Four of 450 simulated runs with changes met that, so the simulator's administrator now gives that command when a server's status asks for it. `Durability` judges those runs as before.
 
-**What stays.** An older copy of the folder still hands over, since it cannot be told from the right one that was moved.
+**What stayed.** [An older copy](an-older-copy-that-handed-over.md) of the folder still handed over.
 
 **Test.** `empty_folders_under_their_names_hand_nothing_over_however_often_they_start`.

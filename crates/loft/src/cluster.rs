@@ -10,7 +10,7 @@ mod session;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 use self::requests::Wish;
 use self::session::Session;
@@ -23,6 +23,9 @@ pub struct Args {
     /// Return once the change has begun. `loft cluster wait` waits for it later
     #[arg(long, global = true)]
     no_wait: bool,
+    /// Go ahead with `abandon-site`, `refill` or `rebase`, which may lose saved edits
+    #[arg(long, global = true)]
+    yes: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -60,8 +63,25 @@ enum Command {
     Upgrade,
 }
 
+impl Command {
+    /// The saved edits that it gives up.
+    fn loss(&self) -> Option<String> {
+        match self {
+            Self::AbandonSite { site } => Some(format!("any edit that only site {site} has saved")),
+            Self::Refill => Some("any saved edit that the remaining folders lack".into()),
+            Self::Rebase => {
+                Some("the order of the unsettled edits, and one side of any unmended fork".into())
+            }
+            _ => None,
+        }
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
+    if let Some(loss) = args.command.loss().filter(|_| !args.yes) {
+        bail!("this loses {loss}, for good. Add --yes to go ahead");
+    }
     let is_for_all = args.cluster.layout.is_none();
     let mut session = Session::open(args.cluster).await?;
     match args.command {

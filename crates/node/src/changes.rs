@@ -133,9 +133,16 @@ async fn write_off(
     Json(name): Json<String>,
 ) -> Result<Json<Roster>, Problem> {
     let server = crate::status::of_server(&node).await.map_err(|_| RegisterError::Unavailable)?;
+    let roster = node.listing().roster.clone();
+    let is_up = roster.index_of(&name).is_some_and(|seat| seat == node.seat() || server.reaches(seat));
+    if is_up && roster.is_missing(&name) {
+        // The arbiter retires it once it has handed over what its present folder has.
+        node.update_as(&user, Role::Administrator, |it| Ok::<_, Problem>(vec![it.writing_off(&name)]))
+            .await?;
+        return Ok(Json(Roster::clone(&roster)));
+    }
     step(&node, &user, |roster| {
-        let is_up = roster.index_of(&name).is_some_and(|seat| seat == node.seat() || server.reaches(seat));
-        ensure!(!is_up, "{name} is up, and is retired with no loss once it has handed its edits over");
+        ensure!(!is_up, "{name} is up");
         Ok(with_withdrawn_written_off(roster.let_go(std::slice::from_ref(&name))?))
     })
     .await

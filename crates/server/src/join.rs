@@ -14,18 +14,20 @@
 //! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
 //! were retired while they were down, and would make a second cluster with it.
 //!
-//! A blank server that is missing never goes on. It would hand over what it had just copied, and its own disk would be deleted.
+//! A server of a new cluster needs some peer to confirm, since its folder may have been made in place of a lost one.
 //!
 //! A disk may be old though nothing speaks against it. So a `Sync` and a cut take a server's word only once it is a *witness*:
 //! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of, or it has a bookmark.
+//! Nobody can vouch for a missing server whose disk is old or blank. It goes on all the same, since it may be needed to vote.
 //!
 //! During a change, that goes for each set of its site that counts. Its own disk is no help in a set that it is not in.
 
+use loft_consensus::Disk;
 use loft_wire::Vector;
 
-use crate::Notice;
 use crate::context::Context;
 use crate::message::Standing;
+use crate::{Notice, Stage};
 
 /// What a peer first offered to this run. It vouches only with the standing that it had then.
 #[derive(Clone)]
@@ -48,20 +50,25 @@ pub(crate) struct Join {
     pub may_refill: bool,
     /// Whether the disk is known to have lost nothing.
     is_kept: bool,
+    is_new: bool,
     /// It goes on without its site, but only to vote. That may be needed to replace its dead neighbours.
     pub is_alone: bool,
+    /// It is missing, and this is not the folder that it had. So this one stays marked, whatever it copies.
+    pub lacks_its_estate: bool,
 }
 
 impl Join {
-    pub fn new(cx: &Context, is_kept: bool) -> Self {
+    pub fn new(cx: &Context, disk: Disk) -> Self {
         Self {
             started_us: None,
             recovered: cx.replica.held().clone(),
             targets: vec![None; cx.peers.len()],
             roster: cx.config.roster.version,
             may_refill: false,
-            is_kept,
+            is_kept: disk == Disk::Kept,
+            is_new: disk == Disk::New,
             is_alone: false,
+            lacks_its_estate: false,
         }
     }
 
@@ -118,6 +125,7 @@ impl Join {
 
     pub fn is_done(&mut self, cx: &Context) -> bool {
         self.started_us.get_or_insert(cx.now_us());
+        self.lacks_its_estate = cx.standing != Standing::Sound && cx.stage(cx.config.me) == Stage::Missing;
         self.follow_peers(cx);
         // A lone server's folder may be from before its cluster grew. The others will then call, and say so.
         let may_have_peers = cx.standing == Standing::Old
@@ -125,7 +133,7 @@ impl Join {
             && self.waited_us(cx) < 2 * cx.config.cut_off_us;
         if cx.is_origin_unconfirmed(self.may_refill)
             || may_have_peers
-            || lacks_its_estate(cx)
+            || self.is_new_by_its_own_word(cx)
             || self.has_too_few_folders(cx)
         {
             return false;
@@ -183,6 +191,12 @@ impl Join {
         }
     }
 
+    fn is_new_by_its_own_word(&self, cx: &Context) -> bool {
+        self.is_new
+            && cx.config.peers().next().is_some()
+            && !cx.config.peers().any(|peer| self.has_confirmed(cx, peer))
+    }
+
     fn has_too_few_folders(&self, cx: &Context) -> bool {
         let has_folder =
             |&&peer: &&usize| self.has_confirmed(cx, peer) && cx.peers[peer].standing != Standing::Blank;
@@ -222,9 +236,6 @@ fn sound_peers_needed(cx: &Context, set: &[usize]) -> usize {
     }
 }
 
-pub(crate) const LACKS_ITS_ESTATE: &str = "the server started with an empty or damaged data folder, and its own may alone \
-    have saved edits: bring that back, or run `loft machine write-off`";
-
-pub(crate) fn lacks_its_estate(cx: &Context) -> bool {
-    cx.standing == Standing::Blank && cx.config.roster.missing().any(|server| server == cx.config.me)
-}
+/// The problem of a missing server that cannot hand over.
+pub const LACKS_ITS_ESTATE: &str = "the server started with an empty, damaged or copied data folder, and its own may \
+    alone have saved edits: bring that back, or run `loft machine write-off`";

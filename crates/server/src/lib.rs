@@ -77,6 +77,7 @@ pub use files::{Agreement, Cabinet, FileKind, Finding, Lacks, Look, short_sites}
 pub use forecast::{Forecaster, Lack, Portion};
 pub use forks::{Checkup, FORKS_ALLOWED, Fork, Forks};
 pub use item::{Batch, Cut, Decision, Entry, Item, Source};
+pub use join::LACKS_ITS_ESTATE;
 pub use line::LineStatus;
 pub use loft_roster::{MAX_SITE_SERVERS, MAX_SITES, Roster, Stage};
 pub use message::{Channel, PeerMessage};

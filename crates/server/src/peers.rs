@@ -3,6 +3,7 @@
 //! Everything but what was `seen`, its room and the clock offset is about the peer's current run, and is forgotten when a
 //! report names another. Within a run, knowledge only grows, so reports may come in any order.
 
+use loft_roster::Stage;
 use loft_wire::{StreamId, Vector};
 
 use crate::fetch::Purpose;
@@ -25,6 +26,7 @@ pub(crate) struct Peer {
     pub told_of_start_us: u64,
     pub standing: Standing,
     pub is_witness: bool,
+    pub is_missing: bool,
     pub is_hung: bool,
     pub is_drowsy: bool,
     pub link: Link,
@@ -92,7 +94,7 @@ impl Peer {
         self.standing == Standing::Member
     }
 
-    pub fn take_report(&mut self, report: &Report, my_run: u64, ledger: &Ledger, now_us: u64) {
+    pub fn take_report(&mut self, report: &Report, stage: Stage, my_run: u64, ledger: &Ledger, now_us: u64) {
         if self.run != Some(report.run) {
             let seen = std::mem::take(&mut self.seen);
             *self = Peer {
@@ -134,6 +136,7 @@ impl Peer {
             self.answered_us = Some(sent_us);
             (self.echoed_before_us, self.echoed_us) = (self.echoed_us, now_us);
         }
+        self.is_missing = stage == Stage::Missing;
         self.is_witness |= report.is_witness;
         self.mark_us = self.mark_us.max(report.mark_us);
         self.accepted.join(&ledger.expand(&report.accepted));
@@ -167,7 +170,8 @@ impl Peer {
         self.heard_us = now_us;
         self.held.join(&ledger.expand(held));
         self.accepted.join(&self.held);
-        if self.is_member() {
+        // Otherwise what a stand-in had copied would show the missing server's own folder to be old.
+        if self.is_member() && (self.is_witness || !self.is_missing) {
             self.seen.clone_from(&self.held);
             self.seen_run = self.run;
         }

@@ -266,12 +266,15 @@ impl World<'_> {
         {
             let (plan, roster) =
                 (&mut self.scenario.plan, register.roster().unwrap_or_else(|| Roster::clone(&first)));
-            let write_off = roster.let_go(&wiped).ok().filter(|_| !wiped.is_empty());
-            let is_begun = write_off.is_none() && !roster.is_changing();
-            let Some(next) = write_off.or_else(|| plan.step_from(&roster)) else { return };
-            plan.made_on.extend(is_begun.then_some(roster.version));
-            let writes = vec![register.replacing_roster(&next)];
-            process.server.handle_change(now, Change { id, writes });
+            let write = match wiped.iter().find(|&name| register.written_off().all(|it| it != name)) {
+                Some(name) => register.writing_off(name),
+                None => {
+                    let Some(next) = plan.step_from(&roster) else { return };
+                    plan.made_on.extend((!roster.is_changing()).then_some(roster.version));
+                    register.replacing_roster(&next)
+                }
+            };
+            process.server.handle_change(now, Change { id, writes: vec![write] });
         }
     }
 

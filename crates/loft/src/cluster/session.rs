@@ -18,6 +18,7 @@ use crate::init::start_command;
 use crate::status::{is_serving, unready};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const WAKING_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than a server waits for the arbiter.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -50,6 +51,10 @@ impl Progress {
 pub fn arbiter_in(survey: &Survey) -> Option<(&Node, &loft_server::Status)> {
     let servers = survey.iter().filter_map(|(node, it)| Some((node, it.as_ref().ok()?.server.as_ref()?)));
     servers.filter(|(_, server)| server.role == loft_server::Role::Arbiter).max_by_key(|(_, it)| it.roster)
+}
+
+fn can_hand_over(status: &NodeStatus) -> bool {
+    status.server.as_ref().is_none_or(|it| it.problem.as_deref() != Some(loft_server::LACKS_ITS_ESTATE))
 }
 
 impl Session {
@@ -153,8 +158,7 @@ impl Session {
             Vec::from_iter(survey.iter().filter(|(_, answer)| answer.as_ref().is_ok_and(is_waiting)));
         ensure!(!waiting.is_empty(), "no server is waiting to catch up");
         for (node, _) in waiting {
-            let only = Connector::new(&ClusterFile { nodes: vec![node.clone()], ..self.file.clone() })?;
-            only.call(None, |node| node.post("refill").timeout(CALL_TIMEOUT)).await?;
+            self.only(node)?.call(None, |node| node.post("refill").timeout(CALL_TIMEOUT)).await?;
             println!("{} will copy from the servers that are left.", node.name);
         }
         Ok(())
@@ -196,7 +200,7 @@ impl Session {
                 (true, Some((_, arbiter)), _) => arbiter.awaited.clone().unwrap_or(progress.0.clone()),
                 (false, _, Some((node, problem))) => format!("waiting for {}: {problem}", node.name),
                 (false, _, None) => {
-                    let mut up = survey.iter().filter(|(_, answer)| answer.is_ok());
+                    let mut up = survey.iter().filter(|(_, answer)| answer.as_ref().is_ok_and(can_hand_over));
                     let Some((node, _)) = up.find(|(node, _)| self.roster.is_missing(&node.name)) else {
                         break;
                     };
@@ -258,11 +262,11 @@ impl Session {
 
     /// The way to the arbiter, and its status.
     async fn arbiter(&self) -> Result<(Connector, loft_server::Status)> {
-        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        let patience = if self.wake().await? { WAKING_TIMEOUT } else { ELECTION_TIMEOUT };
+        let deadline = Instant::now() + patience;
         loop {
             if let Some((arbiter, status)) = arbiter_in(&self.survey().await?) {
-                let only = ClusterFile { nodes: vec![arbiter.clone()], ..self.file.clone() };
-                return Ok((Connector::new(&only)?, status.clone()));
+                return Ok((self.only(arbiter)?, status.clone()));
             }
             ensure!(
                 Instant::now() < deadline,
@@ -270,6 +274,20 @@ impl Session {
             );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Wakes the servers that rest, which asking for their status or roster does not. Returns whether there were any.
+    async fn wake(&self) -> Result<bool> {
+        let mut resting = self.survey().await?;
+        resting.retain(|(_, answer)| answer.as_ref().is_ok_and(|it| it.is_resting));
+        for (node, _) in &resting {
+            _ = self.only(node)?.call(None, |it| it.get("roster/write-offs").timeout(CALL_TIMEOUT)).await;
+        }
+        Ok(!resting.is_empty())
+    }
+
+    fn only(&self, node: &Node) -> Result<Connector> {
+        Connector::new(&ClusterFile { nodes: vec![node.clone()], ..self.file.clone() })
     }
 
     fn take(&mut self, roster: Roster) -> Result<()> {

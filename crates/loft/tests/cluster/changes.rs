@@ -73,6 +73,11 @@ fn assert_removed(process: &mut Process) {
     assert_eq!(process.child.wait().unwrap().code(), Some(REMOVED));
 }
 
+fn refuses(administrator: &mut Administrator, words: &str, expected: &str) {
+    let said = failure_of(&mut administrator.command(words));
+    assert!(said.contains(expected), "{words}: {said}");
+}
+
 #[test]
 fn every_promise_holds_while_servers_sites_and_relays_come_and_go() {
     let mut cluster = Cluster::start(&["--sites", "2", "--relays", "1", "--wan-ms", "20"]);
@@ -231,10 +236,6 @@ fn new_nodes_are_given_certificates_and_a_restart_drops_new() {
 fn a_change_that_cannot_be_made_is_refused_or_can_be_cancelled() {
     let mut cluster = Cluster::start(&["--sites", "1"]);
     let mut administrator = Administrator::of(&cluster.path());
-    let refuses = |administrator: &mut Administrator, words, expected| {
-        let said = failure_of(&mut administrator.command(words));
-        assert!(said.contains(expected), "{words}: {said}");
-    };
     refuses(&mut administrator, "cluster retire a-1", "replace the server instead");
     refuses(&mut administrator, "cluster replace a-9=", "the servers are a-1, a-2, a-3");
     refuses(&mut administrator, "cluster add-server b=", "add-site");
@@ -260,11 +261,14 @@ fn a_change_that_cannot_be_made_is_refused_or_can_be_cancelled() {
 fn a_site_is_abandoned_only_once_it_is_down_and_then_holds_nothing_up() {
     let mut cluster = Cluster::start(&["--servers", "1"]);
     let (mut administrator, mut copy) = (Administrator::of(&cluster.path()), cluster.copy("a"));
-    assert!(failure_of(&mut administrator.command("cluster abandon-site c")).contains("servers are up"));
+    assert!(
+        failure_of(&mut administrator.command("cluster abandon-site c --yes")).contains("servers are up")
+    );
     cluster.kill("c-1");
     copy.save_box("A", 1);
+    refuses(&mut administrator, "cluster abandon-site c", "loses any edit that only site c has saved");
     eventually("it is taken out", || {
-        _ = administrator.command("cluster abandon-site c").output().unwrap();
+        _ = administrator.command("cluster abandon-site c --yes").output().unwrap();
         administrator.names() == "a-1 b-1"
     });
     copy.sync();
@@ -285,7 +289,8 @@ fn most_of_a_lone_sites_disks_refill_from_the_last_when_an_administrator_says_so
     eventually("it asks for leave", || {
         cluster.status_of("a-1")["problem"].to_string().contains("cluster refill")
     });
-    administrator.run("cluster refill");
+    refuses(&mut administrator, "cluster refill", "loses any saved edit that the remaining folders lack");
+    administrator.run("cluster refill --yes");
     cluster.wait_until_healthy();
     assert_eq!(cluster.copy_of("a-1").get("A.x"), 7);
 }

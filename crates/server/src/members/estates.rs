@@ -1,5 +1,7 @@
 //! Deciding when a missing server that has come back can be retired: once nothing depends on its disk alone.
 //!
+//! Only a witness speaks for its own disk. Any other hands over what it has once it is written off.
+//!
 //! Nothing is fetched here. A missing server is still a peer, so what only it has is a gap like any other.
 
 use std::collections::BTreeMap;
@@ -27,7 +29,9 @@ impl Estates {
     pub fn handed_over(&mut self, cx: &Context, settled: &Vector, own_whole: Option<u64>) -> Vec<String> {
         let whole = |server: usize| if server == cx.config.me { own_whole } else { cx.peers[server].whole };
         let roster = &cx.config.roster;
-        let missing = roster.missing();
+        let register = &cx.replica.ledger().rulings.register;
+        let is_written_off = |server: usize| register.written_off().any(|it| it == roster.seats[server].name);
+        let missing = roster.missing().filter(|&it| cx.reaches_witness(it) || is_written_off(it));
         let back = missing.filter(|&it| answers(cx, it) && cx.peers[it].edition.covers(cx.edition()));
         let has_handed_over = |&server: &usize| {
             let (peer, site) = (&cx.peers[server], roster.seats[server].site);

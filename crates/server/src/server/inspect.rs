@@ -190,7 +190,7 @@ impl Server {
         }
         is(Stage::Retired)
             .then(|| super::adopt::RETIRED.into())
-            .or_else(|| crate::join::lacks_its_estate(cx).then(|| crate::join::LACKS_ITS_ESTATE.into()))
+            .or_else(|| self.phase.lacks_its_estate().then(|| crate::join::LACKS_ITS_ESTATE.into()))
             .or_else(|| {
                 (is(Stage::Withdrawn) || is(Stage::Missing) || cx.config.roster.is_closing(cx.config.site()))
                     .then(|| "the server is being taken out of the cluster".into())

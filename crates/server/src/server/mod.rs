@@ -125,7 +125,7 @@ impl Server {
         copies.recorded(&mut cx, &mut progress);
         Self {
             clock: Clock::new(&cx),
-            phase: Phase::CatchingUp(Join::new(&cx, disk == Disk::Kept)),
+            phase: Phase::CatchingUp(Join::new(&cx, disk)),
             tenure: Tenure::Follower,
             high_water: Default::default(),
             runs,

@@ -27,6 +27,10 @@ pub(super) enum Phase {
 }
 
 impl Phase {
+    pub fn lacks_its_estate(&self) -> bool {
+        matches!(self, Phase::CatchingUp(join) | Phase::OnProbation(join) if join.lacks_its_estate)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self, Phase::Stopped(_))
     }
@@ -46,7 +50,9 @@ impl Server {
         self.take_seat()?;
         self.runs.catch_up(&mut self.cx);
         self.cx.standing = Standing::Member;
-        self.log.condition = Some(Condition::CaughtUp);
+        if !join.lacks_its_estate {
+            self.log.condition = Some(Condition::CaughtUp);
+        }
         self.cx.arbiter_known_us = self.cx.now_us();
         self.reported_us = None;
         self.clock.resume(&self.cx);
@@ -60,7 +66,7 @@ impl Server {
     /// Does nothing until its site has vouched for it.
     pub(super) fn become_witness(&mut self) {
         let Phase::OnProbation(join) = &mut self.phase else { return };
-        if join.is_vouched_for(&self.cx) {
+        if !join.lacks_its_estate && join.is_vouched_for(&self.cx) {
             if join.is_alone {
                 self.cx.notice(Notice::Serving);
             }

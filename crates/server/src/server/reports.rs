@@ -118,7 +118,7 @@ impl Server {
 
     pub(super) fn take_report(&mut self, from: usize, report: &Report, is_direct: bool) {
         let cx = &mut self.cx;
-        let (run, now_us) = (cx.stream.run, cx.now_us());
+        let (run, now_us, stage) = (cx.stream.run, cx.now_us(), cx.stage(from));
         if cx.config.is_near(from) && cx.peers[from].run != Some(report.run) {
             cx.starts_heard += 1;
             self.runs.meet(cx, StreamId { server: from as u16, run: report.run });
@@ -126,7 +126,7 @@ impl Server {
         if cx.peers[from].run.is_some_and(|known| known != report.run) {
             cx.transfers.forget(from);
         }
-        cx.peers[from].take_report(report, run, cx.replica.ledger(), now_us);
+        cx.peers[from].take_report(report, stage, run, cx.replica.ledger(), now_us);
         if is_direct {
             cx.peers[from].link.take_report(report, now_us);
         }

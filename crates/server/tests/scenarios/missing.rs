@@ -2,9 +2,11 @@
 
 use loft_roster::{Node, Request, Roster, Stage};
 use loft_wire::ToServer;
+use tempfile::TempDir;
 
 use crate::cluster::{Cluster, SECOND, STEP_US};
 use crate::copy::{create, define};
+use crate::restart::copy_of;
 
 const LOST: [usize; 2] = [7, 8];
 
@@ -27,7 +29,10 @@ fn step(cluster: &mut Cluster, next_after: impl Fn(&Roster) -> Roster) {
 
 /// Two servers of the last site have saved `A` by themselves, are still cut off, and have been replaced.
 fn rebuilt() -> Cluster {
-    let mut cluster = Cluster::new(3, 3);
+    rebuild(Cluster::new(3, 3))
+}
+
+fn rebuild(mut cluster: Cluster) -> Cluster {
     let author = cluster.open(8);
     cluster.isolate(&LOST);
     cluster.part(&LOST, &[9, 10]);
@@ -159,9 +164,24 @@ fn a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch() {
 
 #[test]
 fn empty_folders_under_their_names_hand_nothing_over_however_often_they_start() {
-    let mut cluster = rebuilt();
-    LOST.into_iter().for_each(|server| cluster.crash(server));
-    let disks = LOST.map(|it| std::mem::replace(&mut cluster.nodes[it].dir, tempfile::tempdir().unwrap()));
+    assert_they_stay_missing(rebuilt(), LOST.map(|_| TempDir::new().unwrap()));
+}
+
+#[test]
+fn nor_do_older_copies_of_their_folders() {
+    let cluster = Cluster::new(3, 3);
+    let copies = LOST.map(|it| copy_of(cluster.nodes[it].dir.path()));
+    assert_they_stay_missing(rebuild(cluster), copies);
+}
+
+fn assert_they_stay_missing(mut cluster: Cluster, mut folders: [TempDir; 2]) {
+    let mut swap_disks = |cluster: &mut Cluster| {
+        for (server, folder) in LOST.into_iter().zip(&mut folders) {
+            cluster.crash(server);
+            std::mem::swap(&mut cluster.nodes[server].dir, folder);
+        }
+    };
+    swap_disks(&mut cluster);
     cluster.cut.clear();
     for _ in 0..2 {
         LOST.into_iter().for_each(|server| cluster.start(server));
@@ -170,9 +190,21 @@ fn empty_folders_under_their_names_hand_nothing_over_however_often_they_start() 
         assert!(cluster.status(7).problem.unwrap().contains("loft machine write-off"));
         LOST.into_iter().for_each(|server| cluster.crash(server));
     }
-    for (server, disk) in LOST.into_iter().zip(disks) {
-        cluster.nodes[server].dir = disk;
-        cluster.start(server);
-    }
+    swap_disks(&mut cluster);
+    LOST.into_iter().for_each(|server| cluster.start(server));
+    assert_a_sync_has_the_edit(&mut cluster, 0);
+}
+
+#[test]
+fn what_a_copy_of_their_folders_has_is_taken_when_they_are_written_off() {
+    let mut cluster = rebuilt();
+    cluster.cut.clear();
+    LOST.into_iter().for_each(|server| cluster.crash(server));
+    cluster.nodes[7].dir = copy_of(cluster.nodes[7].dir.path());
+    cluster.start(7);
+    let write = cluster.server(0).register().unwrap().writing_off("s7");
+    cluster.ask(0, vec![write]);
+    cluster.until("it is retired", |it| it.server(0).roster().is_retired(7));
+    write_off(&mut cluster, &[8]);
     assert_a_sync_has_the_edit(&mut cluster, 0);
 }

@@ -455,3 +455,23 @@ fn a_growing_layout_is_checkpointed_less_and_less_often() {
     let fixed = checkpoints(|it| it.checkpoint_bytes = 1_000);
     assert!(stepped >= 2 && 2 * stepped < fixed, "{stepped} checkpoints against {fixed}");
 }
+
+#[test]
+fn a_lost_disk_that_is_started_as_new_while_cut_off_serves_nothing_until_it_has_caught_up() {
+    let mut cluster = Cluster::new(2, 1);
+    let author = cluster.open(0);
+    cluster.save(author, create("A", 1));
+    cluster.sync(author);
+    cluster.wipe(0);
+    cluster.isolate(&[0]);
+    for is_new in [true, false] {
+        cluster.crash(0);
+        cluster.boot(0, is_new);
+        cluster.run(20 * SECOND);
+        assert!(!cluster.status(0).serving, "it serves an empty layout");
+    }
+    cluster.cut.clear();
+    cluster.until("it serves", |it| it.status(0).serving);
+    let reader = cluster.open(0);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+}

@@ -191,7 +191,7 @@ fn a_cut_off_site_opens_a_layout_and_the_directory_follows_when_it_is_abandoned(
         !server.reaches(2) && server.arbiter.is_some_and(|seat| seat != 2)
     };
     eventually("the others have noticed", || peers.iter().all(has_noticed));
-    run(file, "cluster abandon-site c --layout hull");
+    run(file, "cluster abandon-site c --layout hull --yes");
     eventually("the directory has followed", || listed(file, "machines")[1] == json!(["a-1", "b-1"]));
     hull.sync();
     assert!(ClusterFile::read(file).unwrap() == cluster.file);

@@ -181,3 +181,24 @@ fn a_server_that_cannot_start_is_moved() {
     editor.until(&cluster, "it has moved", |roster| roster.is_done_with(broken));
     editor.assert_nothing_lost(&cluster, "a", 0);
 }
+
+#[test]
+fn a_missing_server_on_an_empty_folder_is_not_waited_for_and_is_written_off_as_it_runs() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--machines", "3"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    run(file, "machine replace-after 6s");
+    let (mut editor, dead) = (Editor::at(&cluster, "b"), &names(&roster(&cluster), Stage::Serving)[0]);
+    editor.until(&cluster, "it has an edit", |_| true);
+    cluster.kill(dead);
+    editor.until_unsynced(&cluster, "it is replaced", |roster| roster.is_missing(dead));
+    run(file, "machine replace-after 2m");
+    std::fs::remove_dir_all(cluster.dir().join(dead).join("layouts/hull")).unwrap();
+    restart(&mut cluster, dead);
+    eventually("it says what it lacks", || {
+        api(&cluster, dead, file, "hull").text("status", None).1.contains("bring that back, or run")
+    });
+    assert_eq!(command(file, "cluster wait --layout hull").output().unwrap().status.code(), Some(3));
+    run(file, &format!("machine write-off {dead} --yes"));
+    editor.assert_nothing_lost(&cluster, "b", 0);
+}

@@ -193,3 +193,18 @@ fn a_request_that_finds_a_server_in_its_last_moment_is_answered_by_the_next() {
         });
     }
 }
+
+#[test]
+fn a_resting_layout_is_woken_to_abandon_a_dead_site() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--rest-after", "3s"]);
+    let file = &cluster.path();
+    run(file, "layout create hull");
+    copy(file, "hull", "b").save_box("A", 1);
+    wait_until_it_rests(file);
+    cluster.kill("a-1");
+    eventually("the site is taken out", || {
+        _ = command(file, "cluster abandon-site a --layout hull --yes").output().unwrap();
+        listed(file, "machines")[1] == json!(["b-1", "c-1"])
+    });
+    assert_eq!(copy(file, "hull", "b").sync().get("A.x"), 1);
+}
