@@ -95,6 +95,8 @@ pub(crate) enum Outcome {
 /// A request to import a file, or to publish a branch.
 pub(crate) struct Once {
     pub request: blake3::Hash,
+    /// What a server at another level calls it. That may also be its name for other requests.
+    pub alias: Option<blake3::Hash>,
     /// The user's writers that had edits in the layout which the file was fitted to.
     pub seen: BTreeSet<Writer>,
     pub waits: Waits,
@@ -136,8 +138,9 @@ impl Once {
         (delivery, room): (Option<Delivery>, Option<SemaphorePermit<'static>>),
     ) -> Result<Outcome, Problem> {
         let Waits { earlier: awaited, saving } = self.waits;
+        let mut lost = Vec::new();
         let mut claim =
-            call.in_time("the arbiter. Nothing has changed", self.claim(live, call, intent, None)).await?;
+            call.in_time("the arbiter. Nothing has changed", self.claim(live, call, intent, &lost)).await?;
         loop {
             let earlier = match claim {
                 Claim::Send { draft, _note } => {
@@ -161,7 +164,8 @@ impl Once {
             if !call.in_time(awaited, has_failed).await? {
                 return Ok(Outcome::Repeated(Some(earlier)));
             }
-            claim = call.in_time(awaited, self.claim(live, call, intent, Some(earlier))).await?;
+            lost.push(earlier);
+            claim = call.in_time(awaited, self.claim(live, call, intent, &lost)).await?;
         }
     }
 
@@ -171,15 +175,22 @@ impl Once {
         live: &Live,
         call: &Call,
         intent: Intent<'_>,
-        lost: Option<Outline>,
+        lost: &[Outline],
     ) -> Result<Claim, Problem> {
         let request = shortened(self.request);
         let draft = if let Intent::Save(draft) = intent { Some(draft) } else { None };
         let own = draft.map(|draft| block_in_place(|| Outline::of(draft)));
         let mut claim = Claim::Free;
         let mut record = |stored: Option<&[u8]>| {
+            let aliased =
+                attempts(stored).into_iter().find(|it| Some(it.request) == self.alias.map(shortened));
+            let is_unseen = |it: &Outline| !lost.contains(it) && !self.seen.contains(&it.writer);
+            if let Some(edit) = aliased.and_then(|it| it.edit).filter(is_unseen) {
+                claim = Claim::Await(edit);
+                return update(stored, request, |earlier| earlier);
+            }
             update(stored, request, |earlier| {
-                let earlier = earlier.filter(|it| it.edit.is_none() || it.edit != lost);
+                let earlier = earlier.filter(|it| it.edit.is_none_or(|it| !lost.contains(&it)));
                 let is_first = earlier.is_none();
                 let mut first = earlier.unwrap_or(Attempt { request, edit: own });
                 claim = match &mut first.edit {

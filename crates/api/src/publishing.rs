@@ -135,16 +135,18 @@ impl Publishing {
         }
         let (request, answer) = compared(branch, &self.gate, &self.consent, self.limit);
         let seen = BTreeSet::from_iter(layout.last_edits().map(|(writer, ..)| writer));
-        let once = Once { request: blake3::hash(self.key(branch).as_bytes()), seen, waits: WAITS };
+        let [key, alias] = self.keys(branch).map(|it| blake3::hash(it.as_bytes()));
+        let once = Once { request: key, alias: Some(alias), seen, waits: WAITS };
         Ok((request, Some((answer, once))))
     }
 
     /// All tries that start from one publication are the next, whoever makes them and whichever steps they see.
-    fn key(&self, branch: Branch) -> String {
-        match self.level >= Level::BRANCH_MARKS || branch.name() != self.branch.name {
-            true => format!("publish {} after {:?}", self.branch, branch.publication().map(|it| it.0)),
-            false => format!("publish {} after {:?}", self.branch.name, branch.last_ending_of_name()),
-        }
+    /// The second key is that of a try from the other side of an upgrade.
+    fn keys(&self, branch: Branch) -> [String; 2] {
+        let by_mark = format!("publish {} after {:?}", self.branch, branch.publication().map(|it| it.0));
+        let by_name = format!("publish {} after {:?}", self.branch.name, branch.last_ending_of_name());
+        let is_marked = self.level >= Level::BRANCH_MARKS || branch.name() != self.branch.name;
+        if is_marked { [by_mark, by_name] } else { [by_name, by_mark] }
     }
 
     fn changed(&self, rest: &str) -> Problem {

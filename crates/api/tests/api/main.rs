@@ -2,5 +2,6 @@
 
 mod importing;
 mod oversight;
+mod publishing;
 mod saving;
 mod server;

@@ -43,6 +43,8 @@ pub struct Script {
     pub time_us: u64,
     /// Whether, once it has been sent an edit, the arbiter makes changes and its answers come too late.
     pub has_late_arbiter: bool,
+    /// Whether it has yet to hear that the level is raised.
+    pub is_upgrading: bool,
 }
 
 pub fn reached(edit: &Edit) -> ToCopy {
@@ -108,7 +110,8 @@ pub async fn outcome(response: Response) -> String {
 
 impl Host for Scripted {
     fn level(&self) -> loft_wire::Level {
-        loft_wire::Level::NEWEST
+        let newest = loft_wire::Level::NEWEST;
+        if self.script().is_upgrading { newest.lowest_spoken() } else { newest }
     }
 
     fn visit(&self, visit: Visit) {
