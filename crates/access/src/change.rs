@@ -46,6 +46,16 @@ pub enum Change {
     SetStoredCopies { forbidden: bool },
 }
 
+impl Change {
+    /// Whether somebody may be allowed less after it.
+    pub fn may_take_rights(&self) -> bool {
+        !matches!(
+            self,
+            Self::AddUser { .. } | Self::CreateToken { .. } | Self::Invite { .. } | Self::SetProvider { .. }
+        )
+    }
+}
+
 /// For the log, after the administrator's name.
 impl std::fmt::Display for Change {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

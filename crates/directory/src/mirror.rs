@@ -54,6 +54,12 @@ impl Update {
     }
 }
 
+impl From<Mirror> for Update {
+    fn from(Mirror { version, entries }: Mirror) -> Self {
+        Self { after: 0, version, count: entries.len(), written: entries }
+    }
+}
+
 impl Mirror {
     /// Takes an update, however late, repeated or out of order it is.
     pub fn take(&mut self, Update { after, version, written, count }: Update) -> Taken {

@@ -48,6 +48,7 @@ pub fn common_routes(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
         .merge(status::routes().layer(Extension(Diagnosis)))
         .merge(changes::common_routes())
         .route("/layouts/{layout}/nodes", get(access::nodes))
+        .route(access::HEARD, get(access::heard))
         .merge(loft_assets::router(&node.cluster))
         .with_state(node.clone())
         .merge(presence.router())

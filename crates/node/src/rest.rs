@@ -54,7 +54,7 @@ pub(crate) struct Rest {
 pub(crate) fn is_use(method: &Method, path: &str) -> bool {
     let route = path.split('/').next().unwrap_or_default();
     let is_look = method == Method::GET && path == "roster";
-    !is_look && !["status", "metrics", "restart", "peer", "presence"].contains(&route)
+    !is_look && !["status", "metrics", "restart", "peer", "presence", "heard"].contains(&route)
 }
 
 /// What follows `/layouts/NAME/`.

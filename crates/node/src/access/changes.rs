@@ -85,6 +85,9 @@ pub async fn change(
     update.await?;
     super::teach(&node, &*node.register.read()?);
     tracing::info!(on = layout, "{} {change}", user.name);
+    if change.may_take_rights() {
+        super::spreading::spread(&node).await;
+    }
     Ok(Json(match outcome {
         Made::Token(claims) => Made::Token(node.gate.issue(&claims)),
         Made::Invitation(invitation) => Made::Invitation(invitation),

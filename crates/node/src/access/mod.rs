@@ -8,6 +8,7 @@ mod origin;
 mod pacing;
 mod rights;
 mod sign_in;
+mod spreading;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ pub use self::forks::{Bar, NamedFork, recent_forks};
 pub use self::grants::renew_all;
 pub use self::origin::only_for_own_pages;
 pub use self::pacing::pass_on;
+pub use self::spreading::{Awaited, HEARD, heard, until_heard};
 use crate::process::Node;
 
 /// On a request that a machine has passed on, if its caller reaches machines at their own addresses.

@@ -83,5 +83,7 @@ pub async fn sign_out(State(node): State<Arc<Node>>, user: User) -> Result<(), F
         directory.sign_out(&claims, node.gate.now_s());
         Ok(())
     })
-    .await
+    .await?;
+    super::spreading::spread(&node).await;
+    Ok(())
 }

@@ -22,7 +22,7 @@ use loft_server::{Register, Write};
 
 pub(crate) use self::calls::{ask, release_path};
 pub(crate) use self::changes::check_request;
-pub(crate) use self::feed::{FIRST_LEVEL, FIRST_ROSTER, LONGEST_WAIT, Wanted, update_from};
+pub(crate) use self::feed::{FIRST_LEVEL, FIRST_ROSTER, LONGEST_WAIT, Wanted, require_machine, update_from};
 pub(crate) use self::planning::Receipt;
 pub use self::planning::{ListedMachine, ListedMachines};
 pub use self::restoring::{Restored, Restoring};

@@ -18,7 +18,7 @@ use loft_link::Caller;
 use tower::ServiceExt;
 
 use super::passing::{PASSED_ON, Reach};
-use super::{Machine, Resident, backups, layouts, restart};
+use super::{Machine, Resident, backups, following, layouts, restart};
 
 pub fn router(machine: &Arc<Machine>) -> Router {
     let assets = loft_assets::router::<()>(&machine.options.cluster);
@@ -29,6 +29,8 @@ pub fn router(machine: &Arc<Machine>) -> Router {
         .route("/layouts/{layout}/placement", get(layouts::locate))
         .route("/machine", get(layouts::own_name))
         .route("/machine/backups/{layout}", get(backups::give).put(backups::take))
+        .route("/machine/mirror", get(following::share))
+        .route(crate::access::HEARD, get(following::heard))
         .route("/machine/restart", get(restart::show).post(restart::restart))
         .fallback(enter)
         .with_state(machine.clone());

@@ -1,25 +1,36 @@
 //! Keeping a machine's mirror up with the directory, and on disk.
 
+use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Query, Request, State};
+use axum::http::request::Parts;
+use futures_util::future::join_all;
+use loft_api::Problem;
 use loft_directory::{Mirror, Taken, Update};
 use loft_link::first_answer;
 use loft_link::reqwest::Method;
 use loft_server::Register;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::door::caller_of;
 use super::view::View;
 use super::{Machine, MachineOptions, keeper};
-use crate::directory::{LONGEST_WAIT, Wanted, ask, update_from};
+use crate::access::{Awaited, until_heard};
+use crate::directory::{LONGEST_WAIT, Wanted, ask, require_machine, update_from};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Nobody waits longer than this for a directory that may be out of reach.
 const CONFIRMING_PATIENCE: Duration = Duration::from_secs(2);
+const NEIGHBOURS_ASKED: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -58,7 +69,9 @@ pub fn read_stored(options: &MachineOptions) -> Result<Mirror> {
 
 pub fn start(machine: &Arc<Machine>) {
     tokio::spawn(follow_resident(machine.clone()));
-    tokio::spawn(follow_others(machine.clone()));
+    tokio::spawn(follow_servers(machine.clone()));
+    tokio::spawn(follow_through_others(machine.clone()));
+    tokio::spawn(follow_neighbours(machine.clone()));
     tokio::spawn(keep_stored(machine.clone()));
 }
 
@@ -71,27 +84,101 @@ async fn follow_resident(machine: Arc<Machine>) {
     }
 }
 
-/// It draws a server anew each time, since one that has no news may be cut off itself.
-async fn follow_others(machine: Arc<Machine>) {
+/// It follows every server at once, since one that has no news may hang, or be cut off.
+async fn follow_servers(machine: Arc<Machine>) {
     machine.until_needed().await;
+    let (mut tasks, mut followed) = (JoinSet::new(), HashSet::new());
     loop {
-        let mut has_answer = false;
-        for server in machine.sources() {
-            let known = machine.mirror().version;
-            if let Ok(Ok(version)) =
-                timeout(LONGEST_WAIT * 3 / 2, machine.fetch(&server.address, false)).await
-            {
-                if version < known {
-                    machine.confirm().await;
-                }
-                has_answer = true;
-                break;
+        for server in machine.nearest(&machine.view().directory.first) {
+            if followed.insert(server.address.clone()) {
+                tasks.spawn(await_news(machine.clone(), server.address));
             }
         }
-        if !has_answer {
-            sleep(RETRY_DELAY).await;
+        tokio::select! {
+            Some(address) = tasks.join_next() => {
+                followed.remove(&address.expect("a panic ends the process"));
+            }
+            () = sleep(RETRY_DELAY) => {}
         }
     }
+}
+
+/// Any machine passes the question on, perhaps to a server that this one cannot reach, or has not heard of.
+async fn follow_through_others(machine: Arc<Machine>) {
+    machine.until_needed().await;
+    loop {
+        if let Some(other) = machine.some_machines(1).pop() {
+            await_news(machine.clone(), other.address).await;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Gives the address back when it is time to ask there again.
+async fn await_news(machine: Arc<Machine>, address: String) -> String {
+    let known = machine.mirror().version;
+    match timeout(LONGEST_WAIT * 3 / 2, machine.fetch(&address, false)).await {
+        Ok(Ok(version)) if version < known => _ = machine.confirm().await,
+        Ok(Ok(_)) => {}
+        _ => sleep(RETRY_DELAY).await,
+    }
+    address
+}
+
+/// While its reports find no arbiter, other machines may have heard more than any server in its reach.
+async fn follow_neighbours(machine: Arc<Machine>) {
+    loop {
+        machine.is_out_of_touch.notified().await;
+        let call = async |other: loft_roster::Node| {
+            let request = machine.connector.bare_request(Method::GET, &other.address, "/machine/mirror");
+            let request = request.query(&Known { after: machine.mirror().version });
+            let asking =
+                ask::<Option<Mirror>>(&machine.options.cluster, request.timeout(CONFIRMING_PATIENCE));
+            if let Ok(Some(mirror)) = asking.await {
+                machine.take(mirror.into());
+            }
+        };
+        join_all(machine.some_machines(NEIGHBOURS_ASKED).into_iter().map(call)).await;
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Known {
+    after: u64,
+}
+
+/// Gives another machine the mirror, if that is newer than its own.
+pub async fn share(
+    State(machine): State<Arc<Machine>>,
+    Query(Known { after }): Query<Known>,
+    head: Parts,
+) -> Result<Json<Option<Mirror>>, Problem> {
+    require_machine(&machine.identify(&head).await?)?;
+    let mirror = machine.mirror();
+    Ok(Json((mirror.version > after).then(|| mirror.clone())))
+}
+
+/// Answers once every node on this machine goes by a version of the users, and no restart would take that back.
+pub async fn heard(
+    State(machine): State<Arc<Machine>>,
+    Query(Awaited { version }): Query<Awaited>,
+    head: Parts,
+) -> Result<(), Problem> {
+    require_machine(&machine.identify(&head).await?)?;
+    _ = machine.version.subscribe().wait_for(|own| *own >= version).await;
+    if let Some(resident) = &machine.resident {
+        until_heard(&resident.node, version).await;
+    }
+    let children = machine.children.borrow().clone();
+    let call = async |child| {
+        let inward = machine.reach(child).open(caller_of(&head)).await.ok()?;
+        inward.send(Request::from_parts(head.clone(), Body::empty())).await.ok()
+    };
+    join_all(children.into_values().map(call)).await;
+    if machine.is_needed(&machine.view()) {
+        _ = machine.store_mirror().await;
+    }
+    Ok(())
 }
 
 async fn keep_stored(machine: Arc<Machine>) {
@@ -113,16 +200,23 @@ impl Machine {
         self.mirror.lock().expect("a panic ends the process")
     }
 
-    /// Puts the mirror on disk, as it is now or later.
+    /// Puts the mirror on disk, as it is now or later. If that fails, it leaves none there that has older terms.
     pub(super) async fn store_mirror(&self) -> Result<()> {
-        let turn = self.storing.clone().lock_owned().await;
+        let mut stored_edition = self.stored_edition.clone().lock_owned().await;
+        let edition = self.view().edition;
         let (cluster, mirror) = (self.options.cluster.cluster.clone(), self.mirror().clone());
         let path = path(&self.options);
         keeper::on_disk(move || {
-            let _turn = turn;
-            keeper::make_folder(path.parent().expect("it is in a folder"))?;
+            let folder = path.parent().expect("it is in a folder");
+            keeper::make_folder(folder)?;
             let stored = Stored { checksum: checksum(&cluster, &mirror), cluster, mirror };
-            loft_cluster::write_private(&path, &serde_json::to_string(&stored)?)
+            let written = loft_cluster::write_private(&path, &serde_json::to_string(&stored)?);
+            if written.is_ok() {
+                *stored_edition = edition;
+            } else if *stored_edition < edition {
+                _ = std::fs::remove_file(&path).and_then(|()| std::fs::File::open(folder)?.sync_all());
+            }
+            written
         })
         .await
     }
@@ -130,17 +224,21 @@ impl Machine {
     /// Where to ask for the directory: the first layout's servers, and then any one machine, which passes the question on if
     /// all of those have been replaced while this one was away.
     pub(super) fn sources(&self) -> Vec<loft_roster::Node> {
+        [self.nearest(&self.view().directory.first), self.some_machines(1)].concat()
+    }
+
+    /// Up to so many, drawn at random.
+    fn some_machines(&self, count: usize) -> Vec<loft_roster::Node> {
         let view = self.view();
         let listed = self.options.cluster.machines.iter().map(|it| (&it.name, &it.site, &it.address));
         let known =
             view.directory.machines.iter().map(|(name, it)| (name, &it.site, &it.address)).chain(listed);
-        let any = rand::seq::IteratorRandom::choose(known, &mut rand::rng()).map(|(name, site, address)| {
-            loft_roster::Node { name: name.clone(), site: site.clone(), address: address.clone() }
-        });
-        self.nearest(&view.directory.first)
-            .into_iter()
-            .chain(any.filter(|it| !self.is_cut_from(it)))
-            .collect()
+        let mut all =
+            Vec::from_iter(HashSet::<_>::from_iter(known).into_iter().map(|(name, site, address)| {
+                loft_roster::Node { name: name.clone(), site: site.clone(), address: address.clone() }
+            }));
+        all.sort_by_cached_key(|_| rand::random::<u32>());
+        all.into_iter().filter(|it| !self.is_cut_from(it)).take(count).collect()
     }
 
     fn take(&self, update: Update) -> Taken {
@@ -154,6 +252,7 @@ impl Machine {
                 }
             }
         }
+        self.version.send_replace(mirror.version);
         taken
     }
 

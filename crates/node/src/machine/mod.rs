@@ -88,8 +88,10 @@ pub(crate) struct Machine {
     answered: crate::shown::Answered,
     gate: Gate,
     mirror: Mutex<Mirror>,
-    /// Held while that is written, so that no older one follows it to the disk.
-    storing: Arc<tokio::sync::Mutex<()>>,
+    /// The mirror's.
+    version: watch::Sender<u64>,
+    /// That of the mirror on disk. It is held while one is written, so that no older one follows.
+    stored_edition: Arc<tokio::sync::Mutex<u64>>,
     view: watch::Sender<Arc<View>>,
     /// By layout.
     children: watch::Sender<BTreeMap<String, child::Running>>,
@@ -100,6 +102,7 @@ pub(crate) struct Machine {
     failures: troubles::Failures,
     is_stopping: watch::Sender<bool>,
     report_now: Notify,
+    is_out_of_touch: Notify,
     restart_now: Notify,
     /// Tells this process from earlier ones.
     run: u32,
@@ -109,11 +112,13 @@ impl Machine {
     /// Starts its tasks, and gives the routes of its port.
     pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
         let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
+        let view = View::new(&options.cluster, &mirror, None, &gate)?;
         let machine = Arc::new(Self {
             connector: Connector::new(&ClusterFile { machines: Vec::new(), ..options.cluster.clone() })?,
-            view: watch::Sender::new(Arc::new(View::new(&options.cluster, &mirror, None, &gate)?)),
+            stored_edition: Arc::new(view.edition.into()),
+            view: watch::Sender::new(view.into()),
+            version: watch::Sender::new(mirror.version),
             mirror: Mutex::new(mirror),
-            storing: Arc::default(),
             children: watch::Sender::default(),
             resting: watch::Sender::default(),
             keepsakes: Mutex::new(resting::take_over(&options)),
@@ -122,6 +127,7 @@ impl Machine {
             failures: Default::default(),
             is_stopping: watch::Sender::new(false),
             report_now: Notify::new(),
+            is_out_of_touch: Notify::new(),
             restart_now: Notify::new(),
             run: rand::random(),
             answered: Default::default(),
@@ -187,7 +193,11 @@ impl Machine {
 
     /// Waits until there is more to the cluster than this process knows as a server of the first layout.
     async fn until_needed(&self) {
-        _ = self.view.subscribe().wait_for(|view| view.has_records || self.resident.is_none()).await;
+        _ = self.view.subscribe().wait_for(|view| self.is_needed(view)).await;
+    }
+
+    fn is_needed(&self, view: &View) -> bool {
+        view.has_records || self.resident.is_none()
     }
 
     /// Whether the directory has a machine by this one's name at another address.

@@ -42,6 +42,7 @@ pub async fn keep_reporting(machine: Arc<Machine>) {
         report.has_disk_failed = disk.has_failed(machine.options.dir.clone()).await;
         report.crowds.retain(|_, crowd| crowd.copies > 0);
         let Some(receipt) = deliver(&machine, &report, &mut planner).await else {
+            machine.is_out_of_touch.notify_one();
             sleep(RETRY_DELAY.max(Duration::from_millis(interval_ms / 10))).await;
             continue;
         };

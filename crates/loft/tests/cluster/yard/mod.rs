@@ -6,6 +6,7 @@ mod machines;
 mod moves;
 mod relays;
 pub mod rest;
+mod revoking;
 mod roles;
 mod shown;
 mod watching;

@@ -1,0 +1,86 @@
+//! Whoever has been removed is shut out at every node that can hear of it.
+
+use std::process::Command;
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+
+use super::{api, listed, restart, run};
+use crate::harness::{Api, Cluster, eventually, signal};
+
+fn status(api: &Api) -> u16 {
+    api.text("nodes", None).0
+}
+
+/// The machines of `hull` and of `main`, and a cluster in which ann edits the former.
+fn yard(options: &[&str]) -> (Cluster, [Vec<String>; 2]) {
+    let mut program = Command::new("sh");
+    program.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_loft")]);
+    let cluster =
+        Cluster::start_as(program, tempfile::tempdir().unwrap(), &[&["--sites", "1"], options].concat());
+    run(&cluster.path(), "layout create hull");
+    run(&cluster.path(), "user add ann --role editor --layout hull --out ann.json");
+    let machines = listed(&cluster.path(), "machines");
+    (cluster, [1, 0].map(|it| serde_json::from_value(machines[it].clone()).unwrap()))
+}
+
+fn ann_at(cluster: &Cluster, machine: &str) -> Api {
+    let ann = api(cluster, machine, &cluster.dir().join("ann.json"), "hull");
+    eventually("she is let in", || status(&ann) == 200);
+    ann
+}
+
+#[test]
+fn a_removal_holds_everywhere_when_it_returns_though_a_machine_hangs() {
+    let (cluster, [hull, main]) = yard(&["--machines", "6"]);
+    for hung in main.iter().filter(|it| *it != "a-1").cycle().take(4) {
+        let anns = Vec::from_iter(hull.iter().filter(|it| *it != hung).map(|it| ann_at(&cluster, it)));
+        signal(cluster.pid(hung), Signal::STOP);
+        run(&cluster.path(), "user remove ann");
+        let statuses = Vec::from_iter(anns.iter().map(status));
+        signal(cluster.pid(hung), Signal::CONT);
+        assert!(statuses.iter().all(|&it| it == 401), "{statuses:?}");
+        std::fs::remove_file(cluster.dir().join("ann.json")).unwrap();
+        run(&cluster.path(), "user add ann --role editor --layout hull --out ann.json");
+    }
+}
+
+#[test]
+fn a_removal_holds_at_a_relay_when_it_returns() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
+    for user in ["ann", "bob", "cat", "dan"] {
+        run(&cluster.path(), &format!("user add {user} --role editor --out {user}.json"));
+        let file = loft_cluster::ClusterFile::read(&cluster.dir().join(format!("{user}.json"))).unwrap();
+        let relay = Api { file, ..Api::at(&cluster, "a-r1") };
+        eventually("the user is let in", || status(&relay) == 200);
+        run(&cluster.path(), &format!("user remove {user}"));
+        assert_eq!(status(&relay), 401);
+    }
+}
+
+#[test]
+fn a_machine_hears_of_a_removal_from_another_while_the_directory_is_down() {
+    let (mut cluster, [hull, main]) = yard(&["--servers", "1", "--machines", "3"]);
+    assert_ne!(hull, main);
+    let ann = ann_at(&cluster, &hull[0]);
+    cluster.kill(&hull[0]);
+    run(&cluster.path(), "user remove ann");
+    cluster.kill(&main[0]);
+    restart(&mut cluster, &hull[0]);
+    eventually("she is shut out", || status(&ann) == 401);
+}
+
+#[test]
+fn a_machine_that_cannot_store_a_removal_does_not_go_back_on_it_at_a_restart() {
+    let (mut cluster, [hull, main]) = yard(&["--servers", "1", "--machines", "2"]);
+    assert_ne!(hull, main);
+    let ann = ann_at(&cluster, &hull[0]);
+    let pid = Pid::from_raw(cluster.pid(&hull[0]) as i32);
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    run(&cluster.path(), "user remove ann");
+    let (_, said) = api(&cluster, &hull[0], &cluster.path(), "hull").text("../../layouts?stored", None);
+    assert!(said.contains("cannot write"), "{said}");
+    cluster.kill(&main[0]);
+    cluster.kill(&hull[0]);
+    restart(&mut cluster, &hull[0]);
+    assert_eq!(ann.text("placement", None).0, 503);
+}
