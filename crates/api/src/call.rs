@@ -84,7 +84,8 @@ impl Call {
 
     /// Takes `where`.
     pub fn take_where(&mut self) -> Result<Option<Query>, Problem> {
-        Ok(self.take_text("where")?.map(|text| text.parse()).transpose()?)
+        let query = self.take_text("where")?.map(|text| text.parse()).transpose()?;
+        Ok(query.map(|query| Place::current().expect("the router adds it").adopt(query)))
     }
 
     /// Takes `where` and `region`, as one query.

@@ -23,6 +23,7 @@ mod problem;
 mod publishing;
 mod reads;
 mod routes;
+mod turns;
 mod writers;
 
 pub use attempts::IMPORTS_KEY;
@@ -37,3 +38,4 @@ pub use plans::Planning;
 pub use problem::{Json, Problem};
 pub use reads::{ProblemListing, catch_up, settle};
 pub use routes::router;
+pub use turns::{Turn, Turns};

@@ -24,7 +24,7 @@ use tokio::sync::{Mutex, oneshot};
 
 use crate::previews::Previews;
 use crate::writers::{Writers, new_writer};
-use crate::{Draft, Host, Link, Moment, Problem, Update};
+use crate::{Draft, Host, Link, Moment, Problem, Turns, Update};
 
 /// How often the layout is looked at while something is awaited in it.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -51,14 +51,22 @@ pub struct Live {
     previews: Arc<std::sync::Mutex<Previews>>,
     pub(crate) threads: Arc<std::sync::Mutex<loft_comments::Threads>>,
     visit_turn: Arc<Mutex<()>>,
-    clone_turn: Arc<Mutex<()>>,
+    clone_turn: Turns,
 }
 
 impl Live {
     /// Make one for a server, and clone it for each user.
     pub fn new(host: impl Host + 'static) -> Self {
-        let (writers, sending, previews, threads, visit_turn, clone_turn) = Default::default();
-        Self { host: Arc::new(host), writers, sending, previews, threads, visit_turn, clone_turn }
+        let (writers, sending, previews, threads, visit_turn) = Default::default();
+        Self {
+            host: Arc::new(host),
+            writers,
+            sending,
+            previews,
+            threads,
+            visit_turn,
+            clone_turn: Turns::new(1),
+        }
     }
 
     /// Reads from one state that holds every edit that this server has called saved. Be quick: snapshots wait.
@@ -448,7 +456,7 @@ impl Live {
         &self,
         work: impl FnOnce(&mut Layout, Moment) -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let turn = self.clone_turn.clone().lock_owned().await;
+        let turn = self.clone_turn.take().await;
         let (mut layout, moment) = self.visit(|layout, moment| (layout.clone(), moment)).await?;
         let working = tokio::task::spawn_blocking(move || {
             let result = work(&mut layout, moment);

@@ -1,7 +1,7 @@
 //! Watching a [`Call`](crate::Call) from its headers to the last byte of its answer.
 //!
 //! - It keeps one of its user's places until its answer has been sent, and until work that it began has ended.
-//! - It ends when its user's sign-in does, and at the `timeout_ms` that it states.
+//! - It ends when its user's sign-in does, and at the `timeout_ms` that it states. The work of its query ends with it.
 //! - A user's answers that wait to be read take bounded memory.
 
 use std::collections::HashMap;
@@ -19,7 +19,8 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use loft_access::{Author, Denied, Gate, User};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use loft_query::{Leash, Query};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Problem;
@@ -32,6 +33,8 @@ const MAX_UNREAD_BYTES: usize = 160 << 20;
 const PIECE_BYTES: usize = 64 << 10;
 /// A route's own refusal at the deadline says more, and comes first.
 const GRACE: Duration = Duration::from_millis(100);
+/// A query that has taken more is costly. They take up to about a second.
+const CHEAP_STEPS: u64 = 1 << 28;
 
 tokio::task_local! {
     static PLACE: Place;
@@ -58,7 +61,20 @@ struct Terms {
 
 /// A request's place among its user's. It is given back when the last clone is dropped.
 #[derive(Clone, Default)]
-pub struct Place(watch::Sender<Option<Arc<Terms>>>);
+pub struct Place {
+    terms: watch::Sender<Option<Arc<Terms>>>,
+    leash: Leash,
+    give_way: Arc<Notify>,
+}
+
+/// Ends the work of a request's queries when it is dropped.
+struct Asking(Leash);
+
+impl Drop for Asking {
+    fn drop(&mut self) {
+        self.0.cut();
+    }
+}
 
 impl Place {
     /// That of the request whose route is running, if one is. Work on another thread should keep it.
@@ -83,16 +99,34 @@ impl Place {
                 user.name
             ))
         })?;
-        self.0.send_replace(Some(Arc::new(Terms { gate, user, deadline, unread_bytes, _place })));
+        self.terms.send_replace(Some(Arc::new(Terms { gate, user, deadline, unread_bytes, _place })));
         Ok(())
     }
 
+    pub(crate) fn author(&self) -> Option<Author> {
+        self.terms.borrow().as_ref().map(|terms| terms.user.author)
+    }
+
+    /// The query gives true answers only until the request's route has returned.
+    pub(crate) fn adopt(&self, query: Query) -> Query {
+        query.on(self.leash.clone())
+    }
+
+    pub(crate) fn give_way_if_costly(&self) {
+        if self.leash.steps() > CHEAP_STEPS {
+            self.give_way.notify_one();
+        }
+    }
+
     /// Waits until the request must end, and says why.
-    async fn forfeited(&self) -> Problem {
-        _ = self.0.subscribe().wait_for(Option::is_some).await;
-        let terms = self.0.borrow().clone().expect("it is never taken back");
+    async fn forfeited(&self, is_read: bool) -> Problem {
+        _ = self.terms.subscribe().wait_for(Option::is_some).await;
+        let terms = self.terms.borrow().clone().expect("it is never taken back");
         tokio::select! {
             denied = terms.gate.ended(&terms.user) => denied.into(),
+            () = self.give_way.notified(), if is_read => {
+                Denied::TooMany("the query is costly, and others are waiting: simplify it, or ask again later".into()).into()
+            }
             Some(()) = OptionFuture::from(terms.deadline.map(|deadline| sleep_until(deadline + GRACE))) => {
                 Problem::late("timed out. If the request makes a change, that may yet take effect")
             }
@@ -123,12 +157,13 @@ impl Drop for Unread {
 
 pub(crate) async fn oversee(request: Request, next: Next) -> Response {
     let (place, is_read) = (Place::default(), request.method() == Method::GET);
+    let _asking = Asking(place.leash.clone());
     let mut response = tokio::select! {
         biased;
         response = PLACE.scope(place.clone(), next.run(request)) => as_refusal(response).await,
-        problem = place.forfeited() => return problem.into_response(),
+        problem = place.forfeited(is_read) => return problem.into_response(),
     };
-    let Some(terms) = place.0.borrow().clone() else { return response };
+    let Some(terms) = place.terms.borrow().clone() else { return response };
     let size_bytes = response.body().size_hint().exact();
     if size_bytes.is_some_and(|size_bytes| size_bytes <= PIECE_BYTES as u64) {
         return response;

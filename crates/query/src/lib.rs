@@ -23,6 +23,7 @@ mod area;
 mod census;
 mod choices;
 mod condition;
+mod leash;
 mod lexer;
 mod matcher;
 mod parser;
@@ -39,6 +40,7 @@ pub use area::Area;
 pub use census::{Share, census};
 pub use choices::{choosing, chosen};
 use condition::{Condition, Reach, Region, Subject, Test};
+pub use leash::Leash;
 pub use matcher::Matcher;
 pub use text::{fold, quoted};
 
@@ -57,6 +59,7 @@ const QUICK_BYTES: usize = 200;
 pub struct Query {
     text: String,
     condition: Condition,
+    leash: Option<Leash>,
 }
 
 /// Why a text is not a query.
@@ -79,7 +82,7 @@ impl FromStr for Query {
     type Err = QueryError;
 
     fn from_str(text: &str) -> Result<Self, QueryError> {
-        Ok(Self { condition: parser::parse(text)?, text: text.trim().into() })
+        Ok(Self { condition: parser::parse(text)?, text: text.trim().into(), leash: None })
     }
 }
 
@@ -117,12 +120,22 @@ impl Query {
         Self {
             text: format!("touches({area})"),
             condition: Condition::Place(Reach::Touches, Region::Area(area)),
+            leash: None,
         }
     }
 
     /// The shapes that have some words in their id, their kind or any text.
     pub fn mentioning(words: &str) -> Self {
-        Self { text: format!("mentions {}", quoted(words)), condition: Condition::mentions(words) }
+        Self {
+            text: format!("mentions {}", quoted(words)),
+            condition: Condition::mentions(words),
+            leash: None,
+        }
+    }
+
+    /// The same, and all that is made of it, on a leash.
+    pub fn on(self, leash: Leash) -> Self {
+        Self { leash: Some(leash), ..self }
     }
 
     /// The shapes that match both.
@@ -132,7 +145,11 @@ impl Query {
             _ => it.to_string(),
         };
         let text = format!("{} and {}", part(&self), part(&other));
-        Self { text, condition: Condition::All(vec![self.condition, other.condition]) }
+        Self {
+            text,
+            condition: Condition::All(vec![self.condition, other.condition]),
+            leash: self.leash.or(other.leash),
+        }
     }
 
     /// What a query and a region ask for together, where either may be left out.
@@ -142,8 +159,7 @@ impl Query {
 
     /// What is `asked` of a part of a layout, where either may be everything. The part gives it no [region](Self::region).
     pub fn of_part(part: Option<Self>, asked: Option<Self>) -> Option<Self> {
-        let part =
-            part.map(|Self { text, condition }| Self { text, condition: Condition::Any(vec![condition]) });
+        let part = part.map(|part| Self { condition: Condition::Any(vec![part.condition]), ..part });
         part.into_iter().chain(asked).reduce(Self::and)
     }
 

@@ -6,10 +6,12 @@ use rustc_hash::FxHashSet;
 
 use crate::condition::{Condition, Reach, Region, Subject, Test};
 use crate::text::may_contain;
-use crate::{Area, Query};
+use crate::{Area, Leash, Query};
 
 /// A condition remembers its answers for about so many texts.
 const REMEMBERED: usize = 1 << 10;
+/// What a condition costs for a block of shapes, besides their texts.
+const BLOCK_STEPS: usize = 4 * BLOCK_SLOTS;
 
 /// A query, bound to a solved layout.
 pub struct Matcher<'a> {
@@ -42,6 +44,7 @@ enum Node<'a> {
 /// A test, with its latest answers by the keys of their texts.
 struct Judge<'a> {
     test: &'a Test,
+    leash: Option<&'a Leash>,
     answers: Box<[Option<(u32, bool)>; REMEMBERED]>,
     /// By page of texts, whether any of them may pass.
     pages: Vec<Option<bool>>,
@@ -49,12 +52,23 @@ struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    fn new(test: &'a Test) -> Self {
-        Self { test, answers: Box::new([None; REMEMBERED]), pages: Vec::new(), room: String::new() }
+    fn new(test: &'a Test, leash: Option<&'a Leash>) -> Self {
+        Self { test, leash, answers: Box::new([None; REMEMBERED]), pages: Vec::new(), room: String::new() }
+    }
+
+    #[inline(always)]
+    fn may_take(&self, steps: usize) -> bool {
+        self.leash.is_none_or(|leash| leash.allows(steps))
+    }
+
+    fn judge(&mut self, text: &str) -> bool {
+        let passes = if let Test::Like(pattern) = self.test { pattern.pattern_chars().len() } else { 1 };
+        self.may_take(text.len() * passes.min(text.len())) && self.test.passes_text(text, &mut self.room)
     }
 
     fn may_pass(&mut self, page: &str) -> bool {
-        if let Test::Contains(words) = self.test { may_contain(page, words, &mut self.room) } else { true }
+        let Test::Contains(words) = self.test else { return true };
+        self.may_take(page.len()) && may_contain(page, words, &mut self.room)
     }
 
     /// Words are looked for in a whole page of texts first, which is several times as quick as in each.
@@ -80,10 +94,13 @@ impl<'a> Judge<'a> {
 
     #[inline(always)]
     fn passes<'t>(&mut self, key: u32, text: impl FnOnce() -> &'t str) -> bool {
-        let answer = &mut self.answers[key as usize % REMEMBERED];
-        match *answer {
+        let place = key as usize % REMEMBERED;
+        match self.answers[place] {
             Some((known, passes)) if known == key => passes,
-            _ => answer.insert((key, self.test.passes_text(text(), &mut self.room))).1,
+            _ => {
+                let passes = self.judge(text());
+                self.answers[place].insert((key, passes)).1
+            }
         }
     }
 }
@@ -93,7 +110,7 @@ impl<'a> Matcher<'a> {
     pub fn new(query: &'a Query, layout: &'a Layout) -> Self {
         let mut scan = layout.scan();
         Self {
-            root: Node::new(&query.condition, layout, &mut scan),
+            root: Node::new(&query.condition, query.leash.as_ref(), layout, &mut scan),
             last_freeze: None,
             layout,
             scan,
@@ -149,21 +166,21 @@ impl<'a> Matcher<'a> {
 }
 
 impl<'a> Node<'a> {
-    fn new(condition: &'a Condition, layout: &'a Layout, scan: &mut Scan) -> Self {
-        let mut bind = |part| Self::new(part, layout, scan);
+    fn new(condition: &'a Condition, leash: Option<&'a Leash>, layout: &'a Layout, scan: &mut Scan) -> Self {
+        let mut bind = |part| Self::new(part, leash, layout, scan);
         match condition {
             Condition::All(parts) => Self::All(parts.iter().map(bind).collect()),
             Condition::Any(parts) => Self::Any(parts.iter().map(bind).collect()),
             Condition::Not(part) => Self::Not(Box::new(bind(part))),
             Condition::Is(Subject::Freeze, test) => Self::of_freezes(test, layout),
-            Condition::Is(Subject::Id, test) => Self::Id(Judge::new(test)),
-            Condition::Is(Subject::Kind, test) => Self::Kind(Judge::new(test)),
+            Condition::Is(Subject::Id, test) => Self::Id(Judge::new(test, leash)),
+            Condition::Is(Subject::Kind, test) => Self::Kind(Judge::new(test, leash)),
             Condition::Is(Subject::Attribute(name), test) => {
-                Self::Attribute(scan.column(name), Judge::new(test))
+                Self::Attribute(scan.column(name), Judge::new(test, leash))
             }
-            Condition::Is(Subject::Words, test) => {
-                Self::Any([Self::Kind, Self::Texts, Self::Id].map(|node| node(Judge::new(test))).into())
-            }
+            Condition::Is(Subject::Words, test) => Self::Any(
+                [Self::Kind, Self::Texts, Self::Id].map(|node| node(Judge::new(test, leash))).into(),
+            ),
             Condition::Place(reach, Region::Area(area)) => Self::Place(*reach, *area),
             Condition::Place(reach, Region::Shape(id)) => match layout.shape(id) {
                 Some(shape) => {
@@ -200,6 +217,11 @@ impl<'a> Node<'a> {
     fn holds(&mut self, scan: &mut Scan, among: u64, cells: &mut [Cell; BLOCK_SLOTS]) -> u64 {
         match self {
             _ if among == 0 => 0,
+            Self::Id(judge) | Self::Kind(judge) | Self::Attribute(_, judge) | Self::Texts(judge)
+                if !judge.may_take(BLOCK_STEPS) =>
+            {
+                0
+            }
             Self::All(parts) => parts.iter_mut().fold(among, |left, part| part.holds(scan, left, cells)),
             Self::Any(parts) => {
                 parts.iter_mut().fold(0, |held, part| held | part.holds(scan, among & !held, cells))
@@ -212,7 +234,7 @@ impl<'a> Node<'a> {
             Self::Not(part) => among & !part.holds(scan, among, cells),
             Self::Id(judge) => {
                 let among = if scan.id_page().is_none_or(|page| judge.may_pass(page)) { among } else { 0 };
-                those(among, |place| judge.test.passes_text(&scan.id(place), &mut judge.room))
+                those(among, |place| judge.judge(&scan.id(place)))
             }
             Self::Kind(judge) => {
                 those(among, |place| judge.passes(scan.kind_key(place), || scan.kind(place)))

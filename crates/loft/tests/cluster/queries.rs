@@ -145,3 +145,40 @@ fn an_export_of_a_freeze_is_not_called_false_for_want_of_the_freeze() {
     verify.args(["release", "verify", "--where", "has freeze", "--digest", &digest.to_string(), "--layout"]);
     assert!(crate::harness::failure_of(verify.args([&file, &file])).contains("a layout file has no freezes"));
 }
+
+/// A cluster, a viewer's requests to it, and a query that would take many minutes there.
+fn with_costly_query() -> (Cluster, Api, String) {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let note = "Blast to Sa 2.5, prime within four hours, and test at the working pressure. ".repeat(50);
+    let shape =
+        |it| json!({"op": "create", "shape": format!("S{it}"), "kind": "box", "note": format!("{note}{it}")});
+    cluster.copy("a").save(json!({"op": "batch", "edits": Vec::from_iter((0..5000).map(shape))}));
+    crate::yard::run(&cluster.path(), "release create r");
+    crate::yard::run(&cluster.path(), "user add ann --role viewer --out ann.json");
+    let file = loft_cluster::ClusterFile::read(&cluster.dir().join("ann.json")).unwrap();
+    let viewer = Api { file, ..Api::at(&cluster, "a-1") };
+    let conditions = Vec::from_iter((0..200).map(|it| format!("note+like+'*{}z{it}*'", "?".repeat(100))));
+    (cluster, viewer, format!("where={}", conditions.join("+or+")))
+}
+
+#[test]
+fn the_work_of_a_query_ends_with_its_request() {
+    let (_cluster, viewer, query) = with_costly_query();
+    for route in ["find", "export", "bom", "releases/r/export"] {
+        viewer.expect(504, &format!("{route}?{query}&timeout_ms=1000"), None);
+    }
+    viewer.get("digest?timeout_ms=60000");
+    viewer.get("releases/r/problems?timeout_ms=60000");
+}
+
+#[test]
+fn a_costly_query_gives_way_to_another_user() {
+    let (cluster, viewer, query) = with_costly_query();
+    std::thread::scope(|scope| {
+        let ask = || viewer.expect(429, &format!("find?{query}&timeout_ms=60000"), None);
+        let asked = [scope.spawn(ask), scope.spawn(ask)];
+        while !asked.iter().all(|it| it.is_finished()) {
+            Api::at(&cluster, "a-1").get("digest?timeout_ms=45000");
+        }
+    });
+}

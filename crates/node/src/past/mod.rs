@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
-use loft_api::{Call, Problem};
+use loft_api::{Call, Problem, Turns};
 use loft_history::{History, Limits};
 use loft_release::Vault;
 use loft_server::{Config, Server, Worker};
@@ -58,7 +58,7 @@ pub(crate) struct Past {
     pub shown: recorder::Queue,
     pub points: Arc<points::Points>,
     rewinding: rewinding::Shared,
-    layout_turns: Arc<Semaphore>,
+    layout_turns: Turns,
     making_turns: Semaphore,
     history_turn: Arc<Semaphore>,
     vault_turns: Arc<Semaphore>,
@@ -79,7 +79,7 @@ impl Default for Past {
             shown: recorder::Queue::default(),
             points: Arc::default(),
             rewinding: rewinding::Shared::default(),
-            layout_turns: Semaphore::new(LAYOUT_TURNS).into(),
+            layout_turns: Turns::new(LAYOUT_TURNS),
             making_turns: Semaphore::new(MAKING_TURNS),
             history_turn: Semaphore::new(1).into(),
             vault_turns: Semaphore::new(VAULT_TURNS).into(),

@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
 use loft_access::Role;
-use loft_api::{Call, Download, Problem, ProblemListing, take_export_options};
+use loft_api::{Call, Download, Problem, ProblemListing, Turn, take_export_options};
 use loft_exchange::{ExportOptions, Format};
 use loft_layout::Layout;
 use loft_query::Query;
@@ -20,7 +20,6 @@ use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_not
 use loft_server::{Register, RegisterError, Write};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::making::{make, register_problem};
 use super::{aside, cabinet, catch_up, unknown};
@@ -113,8 +112,8 @@ impl Snapshot {
     }
 }
 
-pub(super) async fn layout_turn(node: &Node) -> OwnedSemaphorePermit {
-    node.past.layout_turns.clone().acquire_owned().await.expect("it is never closed")
+pub(super) async fn layout_turn(node: &Node) -> Turn {
+    node.past.layout_turns.take().await
 }
 
 /// Does long work on a state that some server has stored.

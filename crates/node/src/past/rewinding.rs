@@ -57,7 +57,7 @@ pub(super) async fn with_past<T: Send + 'static>(
     scope: Scope,
     work: impl FnOnce(&mut Past) -> Result<T, Error> + Send + 'static,
 ) -> Result<(T, Extent), Problem> {
-    let turn = node.past.layout_turns.clone().acquire_owned().await;
+    let turn = node.past.layout_turns.take().await;
     let ((_, stacks), node, request) = (last_record(node).await?, node.clone(), Arc::new(()));
     let mut library = WhileAsked { stacks, request: Arc::downgrade(&request) };
     let (visible, _) = inspect(&node, Server::extent).await?;
