@@ -1053,7 +1053,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The user's name.
+          description: The user's name, or `user N` unless the user has a role on this layout or the writer has edited it.
           content:
             application/json:
               schema: { type: object, required: [user], properties: { user: { type: string } } }

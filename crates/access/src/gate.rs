@@ -10,7 +10,7 @@ use loft_wire::{Author, Claims, Role};
 use tokio::sync::watch;
 
 use crate::quota::Quota;
-use crate::users::{Ended, id_text};
+use crate::users::{Account, Ended, id_text};
 use crate::{Denied, Guarded, NewToken, Pass, Scope, User, Users};
 
 /// The name of whoever holds the cluster's secret.
@@ -260,9 +260,18 @@ impl Gate {
 
     /// The name of the user who made a writer's edits.
     pub fn name_of_writer(&self, writer: u64) -> String {
+        self.name_if(writer, |_| true)
+    }
+
+    /// The same, but a user who has no role on this layout looks like one that there is not.
+    pub fn name_of_member(&self, writer: u64) -> String {
+        self.name_if(writer, |account| account.role_on(&self.guarded().scope).is_some())
+    }
+
+    fn name_if(&self, writer: u64, is_named: impl Fn(&&Account) -> bool) -> String {
         match Author::of_writer(writer) {
             Some(Author::SECRET) => SECRET_NAME.into(),
-            Some(author) => match self.directory().accounts.get(&author) {
+            Some(author) => match self.directory().accounts.get(&author).filter(is_named) {
                 Some(account) => account.name.clone(),
                 None => format!("user {}", author.0),
             },

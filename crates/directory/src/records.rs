@@ -79,8 +79,13 @@ pub struct Wanted {
 #[serde(untagged, deny_unknown_fields, expecting = "a layout and one of its releases")]
 #[expect(missing_docs, reason = "the fields are described with their variants")]
 pub enum Source {
-    /// A release of another layout.
-    Release { layout: String, release: String },
+    /// A release of another layout. If it `is_bare`, its founders leave out all that it does not show.
+    Release {
+        layout: String,
+        release: String,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_bare: bool,
+    },
     /// The backup with this checksum, which its founders wait to be given.
     Backup { checksum: String },
 }

@@ -13,10 +13,12 @@ mod loader;
 mod oversized;
 #[cfg(test)]
 mod tests;
+mod unposted;
 mod write;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::unposted::without_posts;
 use crate::writers::Progress;
 use crate::{Id, Layout, Priority, Rejection, Writer};
 

@@ -159,5 +159,5 @@ async fn list(cluster: &ClusterFile, json: bool) -> Result<ExitCode> {
 
 fn parse_source(text: &str) -> Result<Source> {
     let (layout, release) = text.split_once('@').context("expected LAYOUT@RELEASE")?;
-    Ok(Source::Release { layout: parse_name(layout)?, release: release.into() })
+    Ok(Source::Release { layout: parse_name(layout)?, release: release.into(), is_bare: false })
 }

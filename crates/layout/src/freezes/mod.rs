@@ -18,7 +18,7 @@ mod barring;
 mod blueprint;
 mod breach;
 mod op;
-mod stored;
+pub(crate) mod stored;
 mod survey;
 mod verdict;
 mod view;

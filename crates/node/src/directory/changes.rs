@@ -158,7 +158,7 @@ async fn check_no_twin(node: &Node, name: &str, site: &str, address: &str) -> Re
 
 /// Checks that a release is there to start from, and puts its layout's id in place of the name.
 async fn check_source(node: &Node, source: &mut Source) -> Result<(), Problem> {
-    let Source::Release { layout, release } = source else {
+    let Source::Release { layout, release, is_bare } = source else {
         return Err(malformed("a backup is restored by `loft backup restore`"));
     };
     loft_release::check_name(release).map_err(malformed)?;
@@ -177,6 +177,7 @@ async fn check_source(node: &Node, source: &mut Source) -> Result<(), Problem> {
     };
     look.await.map_err(|error| refused(Refusal::Rule(format!("{error:#}"))))?;
     *layout = file.layout;
+    *is_bare = node.register.level() >= Some(loft_wire::Level::BARE_SISTERS);
     Ok(())
 }
 

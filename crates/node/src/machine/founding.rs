@@ -18,7 +18,7 @@ use crate::directory::{file_of, release_path};
 
 enum Contents {
     Nothing,
-    Snapshot(Bytes),
+    Release { snapshot: Bytes, is_bare: bool },
     Backup(std::path::PathBuf),
 }
 
@@ -26,8 +26,9 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
     let (folder, name) = (machine.folder_of(id), machine.name().to_owned());
     if !machine.has_founded(id) {
         let contents = match source {
-            Some(Source::Release { layout, release }) => {
-                Contents::Snapshot(fetch(machine, layout, release).await.context("cannot fetch the release")?)
+            Some(Source::Release { layout, release, is_bare }) => {
+                let snapshot = fetch(machine, layout, release).await.context("cannot fetch the release")?;
+                Contents::Release { snapshot, is_bare: *is_bare }
             }
             Some(Source::Backup { .. }) => match machine.until_backup(id, roster).await? {
                 Some(path) => Contents::Backup(path),
@@ -49,8 +50,8 @@ pub async fn found(machine: &Arc<Machine>, id: &str, roster: &Roster, source: Op
                 Contents::Backup(path) => {
                     crate::Restore::read_as_later(&path)?.create_folder(&file, &name, &draft)?
                 }
-                Contents::Snapshot(snapshot) => {
-                    crate::past::create_folder_from(&snapshot, &file, &name, &draft)?
+                Contents::Release { snapshot, is_bare } => {
+                    crate::past::create_folder_from(&snapshot, is_bare, &file, &name, &draft)?
                 }
                 Contents::Nothing => crate::create_folder(&file, &name, &draft)?,
             }

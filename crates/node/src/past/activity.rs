@@ -11,7 +11,6 @@ use loft_activity::{Change, ChangeId, Cursor, Effect, Event, Page, Question, Shi
 use loft_api::{Call, Json, Problem, settle};
 use loft_formats::ObjectWriter;
 use loft_layout::{Id, Layout, Role};
-use loft_server::Calendar;
 use tokio::time::Instant;
 
 use super::POLL_INTERVAL;
@@ -35,10 +34,6 @@ pub(super) fn routes() -> Router<Arc<Node>> {
         .route("/layouts/{layout}/activity", get(activity))
         .route("/layouts/{layout}/activity/{change}", get(one_change))
         .route("/layouts/{layout}/changes", get(changes))
-}
-
-fn stamper(node: &Node) -> Stamper<'_> {
-    Stamper { gate: &node.gate, calendar: Calendar::of(&node.register.read().unwrap_or_default()) }
 }
 
 fn array(items: impl Iterator<Item = ObjectWriter>) -> String {
@@ -88,7 +83,7 @@ fn take_question(node: &Node, call: &mut Call) -> Result<Question, Problem> {
         is_by: call
             .take_text("user")?
             .map(|user| Box::new(move |writer| gate.name_of_writer(writer) == user) as _),
-        since_us: since_date_us.map_or(0, |date_us| stamper(node).calendar.time_us(date_us)),
+        since_us: since_date_us.map_or(0, |date_us| Stamper::of(node).calendar.time_us(date_us)),
         before: call
             .take("before", "a change, such as the `next` of an earlier page", |it| it.parse().ok())?,
         limit: call.take_number("limit", 1..=MAX_CHANGES)?.unwrap_or(DEFAULT_CHANGES) as usize,
@@ -119,7 +114,7 @@ async fn activity(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json,
         .await
     };
     let (listing, settled_us, mut unsettled, doubt) = call.in_time(AWAITED, answer).await?;
-    let (listing, stamper) = (listing.map_err(|it| super::unknown(it.to_string()))?, stamper(&node));
+    let (listing, stamper) = (listing.map_err(|it| super::unknown(it.to_string()))?, Stamper::of(&node));
     let change = |it: &Change| with_shifts(describe(&stamper, it.id, it.role, &it.summary), &it.shifts);
     let mut users = BTreeSet::new();
     unsettled.retain(|edit| users.insert(node.gate.name_of_writer(edit.writer_number())));
@@ -145,7 +140,7 @@ async fn one_change(
     let (effect, _) =
         call.in_time(AWAITED, with_past(&node, Scope::Visible, move |past| past.effect_of(change))).await?;
     let summary = effect.summary();
-    let head = describe(&stamper(&node), change, effect.role, &summary);
+    let head = describe(&Stamper::of(&node), change, effect.role, &summary);
     let shapes = match summary.created + summary.altered + summary.deleted {
         0..=FEW_SHAPES => call.in_time(AWAITED, live.read(move |layout| shapes_of(&effect, layout))).await?,
         _ => call.in_time(AWAITED, live.with_copy(move |layout| shapes_of(&effect, layout))).await?,
@@ -202,7 +197,7 @@ async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
             }
         }
     };
-    let (page, stamper) = (call.in_time(AWAITED, page).await?, stamper(&node));
+    let (page, stamper) = (call.in_time(AWAITED, page).await?, Stamper::of(&node));
     let event = |it: &Event| {
         describe(&stamper, it.change, it.role, &it.summary).field("cursor", &it.cursor.to_string())
     };

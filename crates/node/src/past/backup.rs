@@ -102,7 +102,15 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
             return Err(Problem::unavailable("the server cannot store a release that it lacks"));
         }
     }
-    let areas = [AREA, Calendar::KEY, Seed::KEY, IMPORTS_KEY, upgrade::KEY, crate::open_ends::KEY];
+    let areas = [
+        AREA,
+        Calendar::KEY,
+        Seed::KEY,
+        IMPORTS_KEY,
+        upgrade::KEY,
+        crate::open_ends::KEY,
+        super::sister::KEY,
+    ];
     let deleted = register.under("").filter(|(key, it)| Directory::is_deleted_entry(key, &it.value));
     let records = areas.into_iter().flat_map(|it| register.under(it)).chain(deleted);
     let records = records.map(|(key, stored)| (key.into(), stored.value.clone()));

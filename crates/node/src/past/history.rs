@@ -10,10 +10,11 @@ use loft_access::Gate;
 use loft_api::{Call, Json, Problem};
 use loft_formats::ObjectWriter;
 use loft_history::{Answer, Change, Event, MAX_CHANGES, Question, RETENTION_DAYS, Sighting};
-use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Role, Value};
+use loft_layout::{AttributeView, Field, Id, Layout, MAX_NAME_BYTES, Priority, Role, Value, Writer};
 use loft_release::utc;
 use loft_server::{Calendar, Server};
 
+use super::sister::inherited_us;
 use super::{catch_up, disk_problem, inspect, unknown, upgrade};
 use crate::process::Node;
 
@@ -92,8 +93,8 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let shape = now.as_ref().map(|it| it.id);
     let (visible, _) = inspect(&node, Server::extent).await?;
     let register = node.register.read().unwrap_or_default();
-    let calendar = Calendar::of(&register);
-    let before_us = before_date_us.map_or(before_us, |date_us| before_us.min(calendar.time_us(date_us)));
+    let before_us =
+        before_date_us.map_or(before_us, |date_us| before_us.min(Calendar::of(&register).time_us(date_us)));
     let question = Question { name: name.clone(), shape, before_us, limit, fold };
     let (here, stores) = (node.clone(), node.past.stores()?);
     let asked = node.past.with_history(move || {
@@ -106,7 +107,7 @@ async fn history(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
         stores.history.ask(&question).map(|answer| (now, answer, stores.history.missing(&visible).count()))
     });
     let (now, answer, missing) = asked.await.map_err(disk_problem)?;
-    let stamper = Stamper { gate: &node.gate, calendar };
+    let stamper = Stamper::of(&node);
     if !answer.is_known && missing == 0 {
         let forgotten = |time_us| format!(", but it has forgotten edits up to {}", stamper.date(time_us));
         let forgotten = answer.forgotten_us.map(forgotten).unwrap_or_default();
@@ -206,14 +207,21 @@ fn describe(
 pub(super) struct Stamper<'a> {
     pub gate: &'a Gate,
     pub calendar: Calendar,
+    inherited_us: u64,
 }
 
-impl Stamper<'_> {
+impl<'a> Stamper<'a> {
+    pub fn of(node: &'a Node) -> Self {
+        let register = node.register.read().unwrap_or_default();
+        Self { gate: &node.gate, calendar: Calendar::of(&register), inherited_us: inherited_us(&register) }
+    }
+
     pub fn stamp(&self, at: Priority) -> ObjectWriter {
+        let user = (at.time() > self.inherited_us).then(|| self.gate.name_of_writer(at.writer_number()));
         ObjectWriter::default()
             .field("time", &self.date(at.time()))
             .field("time_us", &at.time())
-            .field("user", &self.gate.name_of_writer(at.writer_number()))
+            .field("user", user.as_deref().unwrap_or("Loft"))
             .field("writer", &format!("{:x}", at.writer_number()))
     }
 
@@ -222,6 +230,7 @@ impl Stamper<'_> {
     }
 }
 
+/// Names only a user who has a role on this layout, or whose writer has edited it.
 async fn writer(
     mut call: Call,
     State(node): State<Arc<Node>>,
@@ -230,5 +239,10 @@ async fn writer(
     catch_up(&node, &mut call).await?;
     let number = u64::from_str_radix(&writer, 16).ok().filter(|&number| number <= Priority::MAX_WRITER);
     let number = number.ok_or_else(|| Problem::malformed("a writer is up to 12 hexadecimal digits"))?;
-    Ok(Json(ObjectWriter::default().field("user", &node.gate.name_of_writer(number))))
+    let last_us = crate::live::of(&node).read(move |it| it.last_time(Writer::from_random(number))).await?;
+    let user = match last_us > Stamper::of(&node).inherited_us {
+        true => node.gate.name_of_writer(number),
+        false => node.gate.name_of_member(number),
+    };
+    Ok(Json(ObjectWriter::default().field("user", &user)))
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use loft_access::Role;
 use loft_api::{Call, Download, Problem, ProblemListing, Turn, take_export_options};
 use loft_exchange::{ExportOptions, Format};
-use loft_layout::Layout;
+use loft_layout::{DecodeError, Layout};
 use loft_query::Query;
 use loft_release::{AREA, Deletion, Digest, Release, Vault, check_name, check_note, check_part, key_of, utc};
 use loft_server::{Register, RegisterError, Write};
@@ -106,10 +106,12 @@ impl Snapshot {
     }
 
     pub(super) fn load(&self) -> Result<Layout, Problem> {
-        let unusable =
-            |error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "unusable", format!("{error}"));
         Layout::load(&self.0).map_err(unusable)
     }
+}
+
+fn unusable(error: DecodeError) -> Problem {
+    Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "unusable", error.to_string())
 }
 
 pub(super) async fn layout_turn(node: &Node) -> Turn {
@@ -209,9 +211,11 @@ async fn delete(call: Call, State(node): Asked, Path((_, name)): Named) -> Resul
     }
 }
 
+/// Comments and branches are no part of a release, and may have been deleted since.
 async fn snapshot(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Bytes, Problem> {
     catch_up(&node, &mut call).await?;
-    Ok(Snapshot::of(&node, find(&node, &name).await?.contents.state).await?.0)
+    let Snapshot(stored) = Snapshot::of(&node, find(&node, &name).await?.contents.state).await?;
+    aside::light(move || loft_layout::without_posts(&stored)).await.map(Bytes::from).map_err(unusable)
 }
 
 async fn export(

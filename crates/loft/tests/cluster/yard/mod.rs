@@ -8,6 +8,7 @@ mod relays;
 pub mod rest;
 mod revoking;
 mod roles;
+mod secrets;
 mod shown;
 mod watching;
 
