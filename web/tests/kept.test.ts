@@ -17,7 +17,7 @@ import { becomes, eventually, PATIENCE_MS } from "./harness/wait";
 const layout = [box("A", 450, 150), box("B", 700, 300)];
 const viewport = { width: 1280, height: 800 };
 
-Tab.expected = /^Presence: the user has/;
+Tab.expected = /^Presence: the user has|image failed: Error: Loft has been upgraded/;
 
 /** The lengths of the values in a table of the kept layout, or `null` if there is neither that nor an image. */
 function kept(tab: Tab, table = "pieces"): Promise<number[] | null> {
@@ -388,6 +388,28 @@ scenario(
     }
   },
 );
+
+scenario("a tab takes no WebAssembly of another edition for its own", { layout }, async ({ ann }) => {
+  await keep(ann);
+  await becomes(async () => (await kept(ann, "notes"))?.length, 3);
+  await becomes(async () => ann.page.workers().length, 1);
+  const edition = await ann.page.evaluate(async () => {
+    const name = Object.keys(localStorage).find((it) => it.startsWith("kept-by-")) ?? "";
+    const [, cluster, layout, user] = name.split("/");
+    const owner = { cluster, layout, user: Number(user), secret: localStorage.getItem("loft/main/secret") };
+    const worker = new Worker("fold.js?older", { type: "module" });
+    worker.postMessage({ kind: "image", owner });
+    await new Promise((onmessage) => Object.assign(worker, { onmessage }));
+    worker.terminate();
+    const opening = indexedDB.open(name);
+    await new Promise((onsuccess) => Object.assign(opening, { onsuccess }));
+    const reading = opening.result.transaction("notes").objectStore("notes").get("image");
+    await new Promise((onsuccess) => Object.assign(reading, { onsuccess }));
+    opening.result.close();
+    return reading.result.edition;
+  });
+  assert.notEqual(edition, "?older");
+});
 
 scenario("an image is used until it is damaged, and is then made again", { layout }, async ({ ann, bob }) => {
   let workers = 0;

@@ -1,4 +1,4 @@
-/** Known issues of signing out and of revocation, with several layouts. Each is expected to fail at its last check. */
+/** Signing out and revocation, with several layouts. */
 
 import assert from "node:assert/strict";
 import type { Cluster } from "./harness/cluster";
@@ -31,29 +31,25 @@ function isKept(tab: Tab, name: string): Promise<boolean> {
   }, `/${name}/`);
 }
 
-scenario(
-  "signing out is expected to fail after a layout is opened in a new tab",
-  { layout },
-  async (scene) => {
-    const { ann, cluster } = scene;
-    await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
-    await ann.choose("layouts");
-    const opened = ann.page.context().waitForEvent("page");
-    await ann.the("layout").click({ modifiers: ["Control"] });
-    await (await opened).close();
-    await ann.press("Escape");
-    const loaded = ann.page.waitForEvent("load");
-    await ann.choose("sign-out");
-    await loaded;
-    const signedIn = ann.the("me").filter({ hasText: "Ann" });
-    await signedIn.or(ann.the("secret")).waitFor();
-    const isSignedIn = await signedIn.isVisible();
-    assert.throws(() => assert.ok(!isSignedIn, "she is signed in again"), /signed in again/);
-    await ann.page.close();
-  },
-);
+scenario("signing out holds after a layout is opened in a new tab", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  await openAs(ann, pageAt(cluster, 0), await addUser(cluster, "Ann", "editor"));
+  await ann.choose("layouts");
+  const opened = ann.page.context().waitForEvent("page");
+  await ann.the("layout").click({ modifiers: ["Control"] });
+  await (await opened).close();
+  await ann.press("Escape");
+  const loaded = ann.page.waitForEvent("load");
+  await ann.choose("sign-out");
+  await loaded;
+  const signedIn = ann.the("me").filter({ hasText: "Ann" });
+  await signedIn.or(ann.the("secret")).waitFor();
+  const isSignedIn = await signedIn.isVisible();
+  assert.ok(!isSignedIn, "she is signed in again");
+  await ann.page.close();
+});
 
-scenario("a revocation is expected to leave another layout's stored copy", { layout }, async (scene) => {
+scenario("a revocation erases every layout's stored copy", { layout }, async (scene) => {
   const { ann, cluster } = scene;
   await openSister(ann, cluster);
   await keep(ann);
@@ -63,12 +59,11 @@ scenario("a revocation is expected to leave another layout's stored copy", { lay
   await loft(cluster, "token", "revoke", "--user", "Ann");
   await ann.says("signed-out", /revoked/);
   await becomes(() => isKept(ann, "main"), false);
-  const isLeft = await isKept(ann, "hull");
-  assert.throws(() => assert.ok(!isLeft, "hull is still stored"), /still stored/);
+  await becomes(() => isKept(ann, "hull"), false);
   await ann.page.close();
 });
 
-scenario("signing out is expected to omit another layout's unsaved edits", { layout }, async (scene) => {
+scenario("signing out mentions another layout's unsaved edits", { layout }, async (scene) => {
   const { ann, cluster } = scene;
   await openSister(ann, cluster);
   await ann.setOnline(false);
@@ -79,7 +74,23 @@ scenario("signing out is expected to omit another layout's unsaved edits", { lay
   await main.says("me", /Ann/);
   await main.choose("sign-out");
   await main.says("cover", /Sign in to main/);
-  const said = await main.the("cover").innerText();
-  assert.throws(() => assert.match(said, /unsaved edit/, "she is not told"), /not told/);
+  await main.says("cover", /Ann has unsaved edits in hull, kept in this browser/);
   await main.page.close();
+});
+
+scenario("opening one layout erases another on which the role has gone", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  await openSister(ann, cluster);
+  await keep(ann);
+  await ann.open(`${pageAt(cluster, 0)}#${VIEW}`);
+  await keep(ann);
+  await loft(cluster, "user", "remove", "Ann", "--layout", "hull");
+  assert.ok(await isKept(ann, "hull"));
+  await becomes(async () => {
+    await ann.page.reload();
+    await ann.opened();
+    return isKept(ann, "hull");
+  }, false);
+  assert.ok(await isKept(ann, "main"));
+  await ann.page.close();
 });

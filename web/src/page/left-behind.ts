@@ -1,4 +1,4 @@
-/** Edits that this browser still holds for another cluster at this address, as after a restore, or from an earlier release. */
+/** Edits that this browser still holds for another layout, for another cluster at this address, as after a restore, or from an earlier release. */
 
 import { result } from "../model/database";
 import { count } from "../model/words";
@@ -7,15 +7,30 @@ import { download } from "./download";
 import { toast } from "./panels/toasts";
 import { SharedValue } from "./shared-value";
 
+async function hasUnsaved(store: string): Promise<boolean> {
+  const database = await result(indexedDB.open(store));
+  const entries = await result(database.transaction("unsaved").objectStore("unsaved").count());
+  database.close();
+  return entries > 0;
+}
+
+/** The other layouts for which a user has unsaved edits. */
+export async function othersWithUnsaved(cluster: string, user: number): Promise<string[]> {
+  const found = [];
+  for (const { name = "" } of await indexedDB.databases()) {
+    const other = name.split("/")[2];
+    if (name === `loft/${cluster}/${other}/${user}` && other !== layout && (await hasUnsaved(name)))
+      found.push(other);
+  }
+  return found;
+}
+
 /** Says so once for each such cluster. `own` is the name of this one's store. */
 export async function mentionLeftBehind(own: string): Promise<void> {
   const scope = (name: string) => name.replace(/^loft\/[^/]*/, "");
   for (const { name = "" } of await indexedDB.databases().catch(() => [])) {
     if (name === own || scope(name) !== scope(own) || localStorage.getItem(`${name}/mentioned`)) continue;
-    const database = await result(indexedDB.open(name));
-    const entries = await result(database.transaction("unsaved").objectStore("unsaved").count());
-    database.close();
-    if (entries === 0) continue;
+    if (!(await hasUnsaved(name))) continue;
     const text =
       "This is another cluster than before, as after a restore from a backup. Edits that this browser had not saved to the earlier one are not carried over.";
     toast({ key: "left-behind", tone: "warning", text });

@@ -1,12 +1,12 @@
 /** A worker that does one long chore on the stored copy and then ends, so that editing does not wait, and the memory is given back. */
 
-import init from "loft-wasm";
 import { keptName, openKept } from "../model/kept";
 import { storeImage } from "./image";
 import { type Chore, change, gather, read } from "./kept";
+import { loadWasm } from "./wasm";
 
 async function work({ kind, owner }: Chore): Promise<void> {
-  const { memory } = await init({ module_or_path: `loft.wasm${location.search}` });
+  const { memory } = await loadWasm();
   const database = await openKept(keptName(owner), false);
   const { pieces, lastKey } = await read(database);
   if (kind === "image") return gather(owner, pieces).build() ? storeImage(database, memory) : undefined;

@@ -1,6 +1,8 @@
 /** The bindings that `crates/wasm` exports, where each is described. */
 declare module "loft-wasm" {
-  export default function init(options: { module_or_path: string }): Promise<{ memory: WebAssembly.Memory }>;
+  export default function init(options: {
+    module_or_path: Response;
+  }): Promise<{ memory: WebAssembly.Memory }>;
 
   export class Journal {
     add(entry: Uint8Array): void;

@@ -1,6 +1,6 @@
 /** The worker: a full copy, the gestures and the canvas, all off the page's main thread. */
 
-import init, { Journal, Session } from "loft-wasm";
+import { Journal, Session } from "loft-wasm";
 import type { Requests, Start, ToPage, ToWorker } from "../model/messages";
 import { Connection } from "./connection";
 import { Minimap } from "./draw/minimap";
@@ -20,8 +20,9 @@ import { tell } from "./page";
 import { requests } from "./requests";
 import { type Context, Stage } from "./stage";
 import { Store } from "./store";
+import { loadWasm } from "./wasm";
 
-const wasm = init({ module_or_path: `loft.wasm${location.search}` });
+const wasm = loadWasm();
 const handlers: Partial<Requests> = { start };
 let askedAfter: (moves?: number) => void = () => {};
 

@@ -18,8 +18,9 @@ const LATEST = `loft/${firstLayout}/secret`;
 const [USER, OFFERED] = [`loft/${firstLayout}/user`, `loft/${firstLayout}/offered`];
 /** The cluster that the secrets are for, and the last sign-out from it before they were stored. */
 const SINCE = `${LATEST}/since`;
+const WELCOMES = `${LATEST}/welcome/`;
 /** With a user's number, the last welcome, and the secret that it was for. */
-const WELCOME = `${LATEST}/welcome/${layout}/`;
+const WELCOME = `${WELCOMES}${layout}/`;
 /** It rises with each change to the items above. */
 const VERSION = `loft/${firstLayout}/sign-in-version`;
 const LOOK_INTERVAL_MS = 500;
@@ -69,6 +70,11 @@ export function offerSecret(offered: string): void {
   sessionStorage.setItem(OFFERED, offered);
 }
 
+/** Lets this tab take its secret to another layout, if the browser has not remembered it, since this layout refused it. */
+export function passSecretOn(): void {
+  if (localStorage.getItem(keyOfUser()) !== chosen) offerSecret(chosen);
+}
+
 export function withdrawOffer(): void {
   sessionStorage.removeItem(OFFERED);
 }
@@ -112,14 +118,27 @@ export function rememberSecret(welcome: Welcome): boolean {
   return true;
 }
 
-export function rememberedWelcome(): Welcome | undefined {
-  const items = Object.entries<string>(localStorage).filter(([key]) => key.startsWith(WELCOME));
-  return items.map(([, item]) => JSON.parse(item)).find(({ secret }) => secret === chosen)?.welcome;
+/** Those for the chosen secret, each with its key. */
+function welcomes(prefix: string): { key: string; welcome: Welcome }[] {
+  const items = Object.entries<string>(localStorage).filter(([key]) => key.startsWith(prefix));
+  return items.map(([key, item]) => ({ key, ...JSON.parse(item) })).filter(({ secret }) => secret === chosen);
 }
 
-export function forgetWelcome(): void {
-  change({ [WELCOME + rememberedWelcome()?.user.number]: null });
+export function rememberedWelcome(): Welcome | undefined {
+  return welcomes(WELCOME)[0]?.welcome;
+}
+
+/** Has the chosen secret open some layouts no more. Gives one of their welcomes, if it did. */
+export function forgetWelcomes(goes: (layout: string) => boolean): Welcome | undefined {
+  const old = welcomes(WELCOMES).filter(({ key }) => goes(key.slice(WELCOMES.length).split("/")[0]));
+  change(Object.fromEntries(old.map(({ key }) => [key, null])));
   void settleSecrets();
+  return old[0]?.welcome;
+}
+
+/** Whether this tab's user has since signed in with another secret. */
+export function isSuperseded(): boolean {
+  return (localStorage.getItem(keyOfUser()) ?? chosen) !== chosen;
 }
 
 /** Every user's, since whoever comes to this browser next must find nobody signed in, and no layout. */
@@ -137,11 +156,16 @@ export function forgetSecretsEverywhere(): void {
 }
 
 /** Calls back when another tab makes the browser forget this one's secret. */
-export function onForgotten(listener: () => void): void {
+export function onForgotten(leave: () => Promise<void>): void {
+  let isLeaving = false;
+  const listener = () => {
+    if (!isLeaving) void leave();
+    isLeaving = true;
+  };
   setInterval(() => followSignOut() && listener(), LOOK_INTERVAL_MS);
   addEventListener("storage", ({ key, newValue }) => {
     // Whoever clears local storage means its duplicate too.
     if (key === null) localStorage.setItem(VERSION, String(Date.now()));
-    if (key === null || (key === keyOfUser() && newValue === null)) listener();
+    if (key === null || ([keyOfUser(), LATEST].includes(key) && newValue === null)) listener();
   });
 }

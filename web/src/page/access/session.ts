@@ -4,11 +4,12 @@ import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
 import { releaseName } from "../address";
 import { erase } from "../keeping";
+import { othersWithUnsaved } from "../left-behind";
 import { forgetOffline } from "../offline";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { latest } from "../worker";
-import { forgetSecretsEverywhere, settleSecrets } from "./secret";
+import { forgetSecretsEverywhere, settleSecrets, withdrawOffer } from "./secret";
 import { settleSignOuts } from "./sign-outs";
 
 const SIGN_OUT_MS = 5000;
@@ -50,6 +51,13 @@ export const me: User = {
   expires_s: null,
 };
 
+let cluster = "";
+
+export function beginSession(welcome: Welcome): void {
+  Object.assign(me, welcome.user);
+  cluster = welcome.cluster;
+}
+
 export function canEdit(): boolean {
   return me.role !== "viewer" && releaseName() === null;
 }
@@ -71,21 +79,36 @@ export function takeFarewell(): string {
   return farewell;
 }
 
+function noteFarewell(unsaved: number, others: string[]): void {
+  const parts = [
+    unsaved > 0 && count(unsaved, "unsaved edit"),
+    others.length > 0 && `unsaved edits in ${others.join(", ")}`,
+  ];
+  const held = parts.filter(Boolean).join(" here and ");
+  if (held)
+    sessionStorage.setItem(
+      FAREWELL,
+      `${me.name} has ${held}, kept in this browser until they sign in again.`,
+    );
+}
+
 /** This tab's part in signing out. */
 export async function leave(): Promise<void> {
+  withdrawOffer();
   const kept = keepEdits();
   document.body.inert = true;
   await kept;
   const { unsaved: own = 0, elsewhere = 0, canStore } = latest.status ?? {};
-  const unsaved = own + elsewhere;
-  const farewell = `${me.name} has ${count(unsaved, "unsaved edit")}, kept in this browser until they sign in again.`;
-  if (unsaved > 0 && canStore) sessionStorage.setItem(FAREWELL, farewell);
+  const unsaved = canStore ? own + elsewhere : 0;
+  noteFarewell(unsaved, []);
+  // A frozen tab can hold up a database, whose work then goes on without this one.
+  const late = new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS));
   await Promise.allSettled([
     request("sign-out", { method: "POST", signal: AbortSignal.timeout(SIGN_OUT_MS) }),
     settleSignOuts(),
     settleSecrets(),
-    // A frozen tab can hold it up, and it then goes on without this one.
-    Promise.race([erase(() => true), new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS))]),
+    Promise.race([erase(() => true), late]),
+    Promise.race([othersWithUnsaved(cluster, me.number).then((it) => noteFarewell(unsaved, it)), late]),
   ]);
   // Edits that are only in this tab make the browser ask first, and its user may stay to download them.
   document.body.inert = false;

@@ -28,8 +28,8 @@ import {
   settleSecrets,
   withdrawOffer,
 } from "./secret";
-import { canEdit, leave, me, takeFarewell, type Welcome } from "./session";
-import { askWelcome, askWhyRefused, welcome } from "./welcome";
+import { beginSession, canEdit, leave, me, takeFarewell, type Welcome } from "./session";
+import { askWelcome, askWhyRefused, eraseWithoutRole, welcome } from "./welcome";
 
 const ASK_AGAIN_MS = 10_000;
 
@@ -108,16 +108,19 @@ export async function signIn(): Promise<Welcome | null> {
     if (secret() && !isInvited()) {
       const answer = await welcome();
       if (!rememberSecret(answer)) throw new Error("you have signed out");
-      Object.assign(me, answer.user);
+      beginSession(answer);
       onForgotten(leave);
       await settleSecrets();
+      void eraseWithoutRole(answer);
       return answer;
     }
   } catch (error) {
     withdrawOffer();
     problem = sentence(error);
-    if (error instanceof Refused && error.status === 404)
+    if (error instanceof Refused && error.status === 404) {
+      onForgotten(leave);
       others = layoutList(await fetchLayouts().catch(() => []));
+    }
   }
   showCover(`Sign in to ${layout}`, others, controls(problem || takeFarewell()));
   cover.querySelector("input")?.focus();

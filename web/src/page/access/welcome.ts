@@ -3,9 +3,9 @@
 import { keptName } from "../../model/kept";
 import type { Node } from "../../model/messages";
 import { layout } from "../address";
-import { erase } from "../keeping";
+import { erase, isChosen } from "../keeping";
 import { Refused, requestJson } from "../server";
-import { forgetWelcome, rememberedWelcome } from "./secret";
+import { forgetWelcomes, isSuperseded, rememberedWelcome } from "./secret";
 import type { Welcome } from "./session";
 
 const RETRY_MS = 500;
@@ -13,20 +13,39 @@ const PATIENCE_MS = 3000;
 
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
-/** A sign-in that is refused no longer opens the layout. If it was ended before its time, the layout is erased too. */
+/** A test for the names of a user's stored copies of some layouts. */
+function copiesOf({ cluster, user }: Welcome, goes: (layout: string) => boolean): (name: string) => boolean {
+  return (name) => {
+    const layout = name.split("/")[2];
+    return name === keptName({ cluster, layout, user: user.number }) && goes(layout);
+  };
+}
+
+/** A sign-in that is refused no longer opens any layout. If it was ended before its time, they are erased too. */
 export async function askWelcome(path = "nodes"): Promise<Welcome> {
   try {
     return await requestJson<Welcome>(path);
   } catch (error) {
-    const old = rememberedWelcome();
-    if (old && error instanceof Refused && [401, 404].includes(error.status)) {
-      forgetWelcome();
-      const hasExpired = old.user.expires_s !== null && old.user.expires_s * 1000 <= Date.now();
-      const name = keptName({ cluster: old.cluster, layout, user: old.user.number });
-      if (!hasExpired) void erase((it) => it === name);
+    if (error instanceof Refused && [401, 404].includes(error.status)) {
+      const isForAll = error.status === 401 && !isSuperseded();
+      const goes = (it: string) => isForAll || it === layout;
+      const old = forgetWelcomes(goes);
+      if (old && (old.user.expires_s ?? Infinity) * 1000 > Date.now()) void erase(copiesOf(old, goes));
     }
     throw error;
   }
+}
+
+/** Erases the user's stored copies of other layouts on which the user no longer has a role. */
+export async function eraseWithoutRole(welcome: Welcome): Promise<void> {
+  const others = Object.keys(localStorage).filter(copiesOf(welcome, (it) => it !== layout));
+  if (!others.some(isChosen)) return;
+  type Listing = { layouts: { names: string[] }[]; complete: boolean };
+  const listing = await requestJson<Listing>("../../layouts").catch(() => null);
+  if (!listing?.complete) return;
+  const goes = (it: string) => !listing.layouts.some(({ names }) => names.includes(it));
+  forgetWelcomes(goes);
+  await erase(copiesOf(welcome, goes));
 }
 
 /** A refused copy has no node, and the one in the page's address may be dead. So this asks them all. */

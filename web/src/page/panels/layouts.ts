@@ -1,6 +1,6 @@
 /** The layouts that the user has a role on, as links. An administrator can change them there. */
 
-import { offerSecret, secret } from "../access/secret";
+import { passSecretOn } from "../access/secret";
 import { h } from "../dom";
 import { requestJson, sentence } from "../server";
 import { button, openSheet } from "./dialog";
@@ -17,13 +17,11 @@ export async function fetchLayouts(): Promise<Listed[]> {
 }
 
 export function layoutList(layouts: Listed[]): HTMLElement {
-  // The browser has not remembered a secret that this page's layout refused.
-  const click = () => offerSecret(secret());
   // What the browser stores for a layout goes by its address, which a new name must not change.
   const links = layouts.map(({ id, name, state, role }) =>
     h(
       "a",
-      { class: "button", testid: "layout", href: `../${id}/`, on: { click } },
+      { class: "button", testid: "layout", href: `../${id}/`, on: { click: passSecretOn } },
       name,
       h("span", { class: "note" }, state === "open" ? role : state),
     ),
