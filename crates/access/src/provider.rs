@@ -106,9 +106,11 @@ impl Provider {
             .add_scope(Scope::new("profile".into()))
             .add_scopes((!self.by_username).then(|| Scope::new("email".into())))
             .set_pkce_challenge(challenge);
-        // Without the prompt, the standard has a provider ignore that scope.
         if let Some(offline) = offline {
-            request = request.add_scope(offline).add_prompt(CoreAuthPrompt::Consent);
+            request = request.add_scope(offline);
+            if needs_consent_prompt(client.auth_uri().url()) {
+                request = request.add_prompt(CoreAuthPrompt::Consent);
+            }
         }
         let (url, state, _) = request.url();
         Ok(Begun { url: url.into(), state: state.into_secret(), verifier: verifier.into_secret() })
@@ -223,6 +225,12 @@ fn auth_type(metadata: &CoreProviderMetadata) -> AuthType {
         true => AuthType::RequestBody,
         false => AuthType::BasicAuth,
     }
+}
+
+/// Without that prompt, the standard has a provider give no refresh token. Microsoft Entra, which has this path in each of its
+/// clouds, gives one anyway, and with the prompt turns away all who may not consent for themselves.
+fn needs_consent_prompt(endpoint: &Url) -> bool {
+    !endpoint.path().ends_with("/oauth2/v2.0/authorize")
 }
 
 fn is_local(url: &Url) -> bool {

@@ -78,12 +78,16 @@ async fn token(
 
 impl Provider {
     fn of(cluster: &Cluster) -> Self {
+        Self::with_page(cluster, "auth")
+    }
+
+    fn with_page(cluster: &Cluster, page: &str) -> Self {
         let runtime = Runtime::new().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let issuer = format!("http://{}", listener.local_addr().unwrap());
         let metadata = json!({
             "issuer": issuer,
-            "authorization_endpoint": format!("{issuer}/auth"),
+            "authorization_endpoint": format!("{issuer}/{page}"),
             "token_endpoint": format!("{issuer}/token"),
             "jwks_uri": format!("{issuer}/keys"),
             "scopes_supported": ["openid", "offline_access"],
@@ -265,4 +269,18 @@ fn a_sign_in_that_came_with_no_refresh_token_ends_too() {
     provider.mind().disabled.extend(["brief".into(), "kari".into()]);
     eventually("the other's sign-in has ended", || is_ended(address, &kari));
     assert!(!works(address, &brief), "the sign-in outlasts the provider's word");
+}
+
+#[test]
+fn entra_is_asked_for_a_refresh_token_without_a_prompt_for_consent() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let provider = Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize");
+    let request = loft_link::Connector::new(&cluster.file)
+        .unwrap()
+        .at(&cluster.node("a-1").address)
+        .post("sign-in/begin");
+    let request = request.json(&json!({"redirect": "http://127.0.0.1/"}));
+    let begun: Value = provider.runtime.block_on(async { request.send().await?.json().await }).unwrap();
+    let url = begun["url"].as_str().unwrap();
+    assert!(url.contains("offline_access") && !url.contains("prompt="), "{url}");
 }
