@@ -21,7 +21,7 @@ pub const COMMENTS: &str = "comments/";
 const OVERHEAD_BYTES: usize = 128;
 
 /// A class of posts, with its own rights and room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Board {
     /// Those under [`COMMENTS`]. Only its [`commenter`] may make one, and only that user or an administrator may end it.
     Comments,
@@ -50,6 +50,22 @@ impl Board {
             Self::Branches => 64 << 20,
         }
     }
+
+    /// What to tell somebody whose post it has no room for.
+    pub fn fullness(self) -> String {
+        format!(
+            "a layout holds at most {} MiB of {}: delete some first",
+            self.max_bytes() >> 20,
+            self.contents()
+        )
+    }
+
+    fn contents(self) -> &'static str {
+        match self {
+            Self::Comments => "comments",
+            Self::Branches => "branches",
+        }
+    }
 }
 
 /// The user whose comment a post is. That is the last part of its name.
@@ -72,7 +88,7 @@ impl Post {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        OVERHEAD_BYTES + self.name.len() + self.body.len()
+        PostView { id: Id::default(), name: &self.name, body: &self.body }.size_bytes()
     }
 }
 
@@ -85,6 +101,13 @@ pub struct PostView<'a> {
     pub name: &'a str,
     /// Its text.
     pub body: &'a str,
+}
+
+impl PostView<'_> {
+    /// What it counts for against its board's limit.
+    pub fn size_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.name.len() + self.body.len()
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -158,17 +181,22 @@ impl Layout {
         self.posts.versions[board as usize]
     }
 
+    /// The size of a board's posts.
+    pub fn board_bytes(&self, board: Board) -> usize {
+        self.posts.size_bytes[board as usize]
+    }
+
     /// Refuses a post that is too long, or for which its board has no room.
     pub fn check_room_for(&self, post: &Post) -> Result<(), Refusal> {
         let board = Board::of(&post.name);
-        let what = if board == Board::Comments { "comments" } else { "branches" };
+        let what = board.contents();
         let message = if post.body.len() > board.max_post_bytes() {
             format!(
                 "one edit can add at most {} KiB to the {what} under one name",
                 board.max_post_bytes() >> 10
             )
-        } else if self.posts.size_bytes[board as usize] + post.size_bytes() > board.max_bytes() {
-            format!("a layout holds at most {} MiB of {what}: delete some first", board.max_bytes() >> 20)
+        } else if self.board_bytes(board) + post.size_bytes() > board.max_bytes() {
+            board.fullness()
         } else {
             return Ok(());
         };

@@ -23,6 +23,7 @@ pub fn router(node: &Arc<Node>, presence: &Arc<Presence>) -> Router {
     let hold_back = from_fn_with_state(node.clone(), open_ends::hold_back);
     let router = Router::new()
         .route(&peers::peer_path("{layout}"), get(peer))
+        .route("/layouts/{layout}/peer/hoards", get(access::hoards::list))
         .merge(access::routes())
         .merge(crate::directory::routes())
         .merge(crate::level::routes())

@@ -118,6 +118,7 @@ pub(crate) struct Node {
     pub ailments: Ailments,
     pub folder: crate::folder::OpenFolder,
     pub cuts: Cuts,
+    pub hoards: crate::access::hoards::Hoards,
     pub next_copy: AtomicU64,
     pub large_turns: Arc<Semaphore>,
     /// Signals that a peer has dialled again, by peer and kind of traffic.
@@ -264,6 +265,7 @@ async fn serve(options: Options) -> Result<Ending> {
         ailments: Ailments::default(),
         folder: Default::default(),
         cuts: Cuts::none(),
+        hoards: Default::default(),
         next_copy: AtomicU64::new(0),
         large_turns: Arc::new(Semaphore::new(LARGE_MESSAGES)),
         redialled: Mutex::default(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use loft_layout::{Layout, Size};
 use prometheus::IntGauge;
 
+use crate::access::hoards::Hoard;
 use crate::process::Node;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -33,9 +34,11 @@ pub fn layout_bytes() -> u64 {
 
 pub async fn measure(node: Arc<Node>) {
     loop {
-        if let Ok((size, hidden)) =
-            crate::live::of(&node).read(|it: &Layout| (it.size(), it.hidden_shape_count())).await
+        if let Ok((size, hidden, hoards)) = crate::live::of(&node)
+            .read(|it: &Layout| (it.size(), it.hidden_shape_count(), Hoard::all_in(it)))
+            .await
         {
+            node.hoards.set(hoards);
             HIDDEN.set(hidden as i64);
             if hidden > 0 {
                 // An import that was left must be swept away first.

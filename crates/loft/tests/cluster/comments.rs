@@ -141,6 +141,33 @@ fn a_draft_is_refused_if_its_thread_has_filled_since() {
     api.post("edits", &first);
 }
 
+#[test]
+fn nodes_take_no_more_from_a_user_who_has_filled_the_comments_twice_over() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1", "--relays", "1"]);
+    let (vic, token) = add(&cluster, "vic", "viewer");
+    let post = |key: usize, user| json!({"op": "post", "name": format!("comments/a/{key}/{user}"), "body": "x".repeat(32_000)});
+    let mut copies = [Copy::open(&vic, "a"), Copy::open(&vic, "a"), cluster.copy("a"), cluster.copy("a")];
+    let work = [("vic", 0..520), ("vic", 520..1040), ("admin", 0..20), ("admin", 20..21)];
+    for (copy, (user, keys)) in copies.iter_mut().zip(work) {
+        copy.ask(json!({"op": "offline"}), "offline");
+        keys.for_each(|key| _ = copy.edit(post(key, user)));
+    }
+    let come_back = |copy: &mut Copy| {
+        copy.ask(json!({"op": "online"}), "online");
+        copy.sync();
+    };
+    copies[..3].iter_mut().for_each(come_back);
+    // It is refused for its name until the node has noticed, and so is never saved.
+    let more = Request::Post { name: "comments/b/b/admin".into(), body: "".into() };
+    for node in &cluster.file.nodes {
+        eventually("vic is refused", || {
+            forge(&node.address, &token, &Layout::new(), &more).contains("at most 16 MiB")
+        });
+    }
+    come_back(&mut copies[3]);
+    copies[0].save(json!({"op": "unpost", "name": "comments/a/0/vic"}));
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "the layout is over its limit")]

@@ -4,6 +4,7 @@ mod body;
 mod changes;
 mod forks;
 mod grants;
+pub mod hoards;
 mod origin;
 mod pacing;
 mod rights;

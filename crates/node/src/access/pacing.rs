@@ -107,6 +107,7 @@ async fn pass_one(
         return Ok(());
     };
     pass.user.require_for_edit(|| only_comment(&edits))?;
+    node.hoards.check(&pass.user, &edits)?;
     let mut rest = edits.into_iter();
     loop {
         let piece: Vec<_> = rest.by_ref().take(EDITS_PER_PIECE).collect();

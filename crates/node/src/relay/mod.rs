@@ -37,6 +37,7 @@ pub fn start(node: &Arc<Node>, inputs: Inputs) -> Result<Router> {
     node.outage.send_replace(None);
     node.engine_thread.runtime.spawn(engine.run(inputs));
     tokio::spawn(side::mirror_register(node.clone(), upstream.clone()));
+    tokio::spawn(access::hoards::follow(node.clone(), upstream.clone()));
     tokio::spawn(crate::listing::follow_register(node.clone()));
     let presence = presence::start(node)?;
     presence.follow(upstream.clone());
