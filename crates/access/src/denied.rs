@@ -4,6 +4,7 @@ use axum::http::StatusCode;
 use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
 use loft_wire::ErrorKind;
+use loft_wire::revocation::NO_ROLE;
 
 /// A refusal, in words for the caller.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,7 +16,7 @@ pub enum Denied {
     #[error("{0}")]
     Forbidden(String),
     /// The user may not know whether there is a layout by this name.
-    #[error("there is no layout {0:.80}, or you have no role on it")]
+    #[error("there is no layout {0:.80}, {NO_ROLE}")]
     Layout(String),
     /// The user is past a limit, for now.
     #[error("{0}")]

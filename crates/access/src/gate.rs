@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use loft_cluster::ClusterFile;
 use loft_link::Caller;
+use loft_wire::revocation::{ENDED_BY_PROVIDER, REVOKED, ROLE_TAKEN, USER_REMOVED};
 use loft_wire::{Author, Claims, Role};
 use tokio::sync::watch;
 
@@ -142,7 +143,7 @@ impl Gate {
     pub fn confirm(&self, user: &User) -> Result<User, Denied> {
         let judged = user.claims.map(|claims| self.judge(claims, self.date_and_doubt_us())).transpose()?;
         let user = self.on_layout(judged.unwrap_or_else(|| user.clone()));
-        self.unless_deaf(user.ok_or(Denied::SignIn("your role on this layout has been taken away"))?)
+        self.unless_deaf(user.ok_or(Denied::SignIn(ROLE_TAKEN))?)
     }
 
     fn unless_deaf(&self, user: User) -> Result<User, Denied> {
@@ -306,15 +307,15 @@ impl Gate {
         if date_us / 1_000_000 >= claims.expires_s {
             return Err(Denied::SignIn("the sign-in has expired"));
         }
-        let role = account.role.ok_or(Denied::SignIn("the user has been removed"))?;
+        let role = account.role.ok_or(Denied::SignIn(USER_REMOVED))?;
         if account.generation > claims.generation
             || directory.tokens.get(&claims.id).is_some_and(|it| it.revoked)
         {
-            return Err(Denied::SignIn("the sign-in has been revoked"));
+            return Err(Denied::SignIn(REVOKED));
         }
         let is_ended = |it: Ended| claims.generation < it.generation && claims.expires_s <= it.until_s;
         if account.ended.is_some_and(is_ended) && !directory.lists(&claims) {
-            return Err(Denied::SignIn("the provider has ended the sign-in"));
+            return Err(Denied::SignIn(ENDED_BY_PROVIDER));
         }
         if (date_us + doubt_us) / 1_000_000 >= claims.expires_s {
             let problem = "the sign-in may have expired: this node has yet to hear the date from other sites";

@@ -294,6 +294,11 @@ impl Client {
         if let Event::Connected { server } = event {
             self.in_use = server;
         }
+        if matches!(&event, Event::Disconnected { cause, .. } if loft_wire::revocation::is_revocation(cause))
+        {
+            self.copy.stop_keeping();
+            self.has_input = true;
+        }
         if matches!(event, Event::Checked { matched: false }) {
             tracing::error!(
                 "this copy's digest differs from its server's; reloading, with unsaved edits kept"

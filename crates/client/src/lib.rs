@@ -64,3 +64,4 @@ async fn free_core() -> SemaphorePermit<'static> {
     static CORES: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(cores()));
     CORES.acquire().await.expect("it is never closed")
 }
+pub use stored::erase_if_revoked;

@@ -9,11 +9,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
+use loft_cluster::ClusterFile;
 use loft_copy::{Keep, Owner, StoredCopy};
 use loft_durable::Replacement;
+use loft_wire::revocation::is_revocation;
 
 use crate::image::Images;
+use crate::journal::Journal;
 
+const FOLDER: &str = "copy";
 /// A feed takes about as long to merge as an image does to read, if its snapshot is so many times its size.
 const SNAPSHOT_TO_FEED: usize = 32;
 
@@ -32,10 +36,22 @@ struct Files {
     images: Images,
 }
 
+/// Erases a user's stored copy of a layout, if a client could not open because that user has been shut out. Unsaved edits stay.
+pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::Error) {
+    let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
+    if is_revocation(&refusal.to_string())
+        && folder.join(FOLDER).exists()
+        && let Ok(_lock) = Journal::open(folder, cluster)
+        && let (stored, Some(_)) = Stored::open(folder, owner)
+    {
+        stored.keep(Keep::Erase);
+    }
+}
+
 impl Stored {
     /// Reads what earlier runs left in a client folder, which must be locked.
     pub(crate) fn open(folder: &Path, owner: Owner) -> (Self, Option<StoredCopy>) {
-        let dir = folder.join("copy");
+        let dir = folder.join(FOLDER);
         let files = Files { images: Images::new(&dir), dir, owner };
         _ = Replacement::remove_abandoned(&files.dir);
         let last_number = files.numbers().last().copied().unwrap_or(0);

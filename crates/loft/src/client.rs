@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use loft_client::{Client, Options};
+use loft_client::{Client, ClusterFile, Options};
 use loft_formats::{FormatError, Lines};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
@@ -46,7 +46,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let cluster = args.cluster.find_now()?;
+    let heed = |refusal: &anyhow::Error| {
+        if let Some((dir, file)) = args.dir.as_ref().zip(ClusterFile::read(&args.cluster.cluster).ok()) {
+            let layout = args.cluster.layout.clone().unwrap_or_else(|| file.layout.clone());
+            loft_client::erase_if_revoked(dir, &ClusterFile { layout, ..file }, refusal);
+        }
+    };
+    let cluster = args.cluster.find_now().inspect_err(heed)?;
     let Ended { unsaved, handed_back, rest } = runtime()?.block_on(async {
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
         let options = Options {
@@ -57,7 +63,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             branch: args.branch.clone(),
             ..Options::default()
         };
-        let client = Client::open(&cluster, &args.site, options).await?;
+        let client = Client::open(&cluster, &args.site, options).await.inspect_err(heed)?;
         let session = Session::new(client, args.dir.is_some());
         session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await
     })?;

@@ -25,6 +25,7 @@ mod pack;
 mod permit;
 mod proof;
 mod relay;
+pub mod revocation;
 mod vector;
 mod writers;
 

@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use serde_json::json;
 
-use super::{api, listed, restart, run};
-use crate::harness::{Api, Cluster, eventually, signal};
+use super::{api, assert_refused, listed, restart, run};
+use crate::harness::{Api, Cluster, Copy, eventually, signal};
 
 fn status(api: &Api) -> u16 {
     api.text("nodes", None).0
@@ -83,4 +84,29 @@ fn a_machine_that_cannot_store_a_removal_does_not_go_back_on_it_at_a_restart() {
     cluster.kill(&hull[0]);
     restart(&mut cluster, &hull[0]);
     assert_eq!(ann.text("placement", None).0, 503);
+}
+
+#[test]
+fn a_revocation_erases_the_layout_from_client_folders_and_leaves_their_unsaved_edits() {
+    let (cluster, _) = yard(&["--servers", "1"]);
+    let (ann, is_kept) =
+        (&cluster.dir().join("ann.json"), |it: &str| cluster.dir().join(it).join("copy").exists());
+    let open = |it| Copy::open_with(ann, "a", &["--dir", cluster.dir().join(it).to_str().unwrap()]);
+    let [mut desk, mut laptop] = ["desk", "laptop"].map(open);
+    desk.save_box("A", 1);
+    eventually("both are stored", || is_kept("desk") && is_kept("laptop"));
+    laptop.sync().ask(json!({"op": "offline"}), "offline");
+    laptop.edit(json!({"op": "set", "values": {"A.x": 2}}));
+    drop(laptop);
+    assert_refused(ann, "client --site a --dir laptop --layout hul", "no layout hul");
+    assert!(is_kept("laptop"));
+
+    run(&cluster.path(), "token revoke --user ann");
+    eventually("the open one is erased", || !is_kept("desk"));
+    assert_refused(ann, "client --site a --dir laptop", "revoked");
+    assert!(!is_kept("laptop"));
+    std::fs::remove_file(ann).unwrap();
+    run(&cluster.path(), "token create ann --layout hull --out ann.json");
+    ann_at(&cluster, "a-1");
+    assert_eq!(open("laptop").sync().get("A.x"), 2);
 }

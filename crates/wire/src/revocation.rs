@@ -1,0 +1,17 @@
+//! The words in which a node says that a user has been shut out. Clients go by them, so they never change.
+
+/// The user has been removed from the cluster.
+pub const USER_REMOVED: &str = "the user has been removed";
+/// The token has been revoked.
+pub const REVOKED: &str = "the sign-in has been revoked";
+/// The provider no longer vouches for the user.
+pub const ENDED_BY_PROVIDER: &str = "the provider has ended the sign-in";
+/// The user has lost the layout while connected to it.
+pub const ROLE_TAKEN: &str = "your role on this layout has been taken away";
+/// The end of what such a user is told from then on.
+pub const NO_ROLE: &str = "or you have no role on it";
+
+/// Whether a refusal is one of those. An expired or mistyped token is not.
+pub fn is_revocation(cause: &str) -> bool {
+    [USER_REMOVED, REVOKED, ENDED_BY_PROVIDER, ROLE_TAKEN, NO_ROLE].iter().any(|it| cause.ends_with(it))
+}
