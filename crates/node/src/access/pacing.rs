@@ -88,9 +88,9 @@ fn flood(pass: &Pass) -> Denied {
     ))
 }
 
-/// No more than a window of them is read here.
+/// No more than a frame of them is read here.
 fn only_comment(edits: &[bytes::Bytes]) -> bool {
-    (1..=MAX_WAITING_BYTES).contains(&edits.iter().map(|it| it.len()).sum())
+    (1..=MAX_FRAME_BYTES).contains(&edits.iter().map(|it| it.len()).sum())
         && edits.iter().all(|it| loft_layout::Edit::decode_new(it).is_ok_and(|edit| edit.only_comments()))
 }
 
