@@ -271,16 +271,28 @@ fn a_sign_in_that_came_with_no_refresh_token_ends_too() {
     assert!(!works(address, &brief), "the sign-in outlasts the provider's word");
 }
 
-#[test]
-fn entra_is_asked_for_a_refresh_token_without_a_prompt_for_consent() {
-    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
-    let provider = Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize");
+/// The address of the provider's page.
+async fn begin(cluster: &Cluster) -> String {
     let request = loft_link::Connector::new(&cluster.file)
         .unwrap()
         .at(&cluster.node("a-1").address)
         .post("sign-in/begin");
-    let request = request.json(&json!({"redirect": "http://127.0.0.1/"}));
-    let begun: Value = provider.runtime.block_on(async { request.send().await?.json().await }).unwrap();
-    let url = begun["url"].as_str().unwrap();
+    let answer = request.json(&json!({"redirect": "http://127.0.0.1/"})).send().await.unwrap();
+    answer.error_for_status().unwrap().json::<Value>().await.unwrap()["url"].as_str().unwrap().into()
+}
+
+#[test]
+fn entra_is_asked_for_a_refresh_token_without_a_prompt_for_consent() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let provider = Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize");
+    let url = provider.runtime.block_on(begin(&cluster));
     assert!(url.contains("offline_access") && !url.contains("prompt="), "{url}");
+}
+
+#[test]
+fn a_whole_office_can_begin_to_sign_in_at_once() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let provider = Provider::of(&cluster);
+    let urls = provider.runtime.block_on(futures_util::future::join_all((0..100).map(|_| begin(&cluster))));
+    assert_eq!(BTreeSet::from_iter(urls).len(), 100);
 }

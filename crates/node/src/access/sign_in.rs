@@ -4,6 +4,7 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,18 +12,30 @@ use axum::{Extension, Json};
 use loft_access::{Begin, Begun, Denied, Finish, Grant, NewToken, Provider, User, Users};
 use loft_link::{Caller, Place, Places};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use super::changes::{Failure, update};
 use crate::process::Node;
 
 /// Each step calls the provider, and a stranger can ask for one.
 const STEPS_PER_ADDRESS: usize = 16;
+/// Further ones wait for a place, since a whole office may have one address.
+const PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-fn provider(node: &Node, caller: &Caller) -> Result<(Provider, Place<IpAddr>), Failure> {
+async fn provider(node: &Node, caller: &Caller) -> Result<(Provider, Place<IpAddr>), Failure> {
     static STEPS: LazyLock<Places<IpAddr>> = LazyLock::new(|| Places::new(STEPS_PER_ADDRESS));
     node.register.read()?;
-    let place = STEPS.take(caller.address.ip());
-    let place = place.ok_or(Denied::TooMany("too many sign-ins from this address at once".into()))?;
+    let waiting = async {
+        loop {
+            match STEPS.take(caller.address.ip()) {
+                Some(place) => return place,
+                None => sleep(LOOK_INTERVAL).await,
+            }
+        }
+    };
+    let crowded = |_| Denied::TooMany("too many sign-ins from this address at once".into());
+    let place = timeout(PATIENCE, waiting).await.map_err(crowded)?;
     let provider = node.gate.directory().provider.clone();
     let unset = || Failure(StatusCode::NOT_FOUND, "this cluster has no provider to sign in through".into());
     Ok((provider.ok_or_else(unset)?, place))
@@ -37,7 +50,7 @@ pub async fn begin(
     Extension(caller): Extension<Caller>,
     Json(request): Json<Begin>,
 ) -> Result<Json<Begun>, Failure> {
-    let (provider, _place) = provider(&node, &caller)?;
+    let (provider, _place) = provider(&node, &caller).await?;
     Ok(Json(provider.begin(request).await?))
 }
 
@@ -46,7 +59,7 @@ pub async fn finish(
     Extension(caller): Extension<Caller>,
     Json(request): Json<Finish>,
 ) -> Result<Json<NewToken>, Failure> {
-    let (provider, _place) = provider(&node, &caller)?;
+    let (provider, _place) = provider(&node, &caller).await?;
     let (identity, renewal) = provider.finish(request).await?;
     let now_s = node.gate.now_s();
     let name = match node.gate.directory().linked(&identity, now_s) {
