@@ -58,3 +58,10 @@ would check nothing. A maintainer therefore runs [the command](../docs/testing.m
 
 reqwest went to 0.13 and tower-http to 0.7. The OpenID library's own HTTP client is tied to reqwest 0.12, so it now calls ours through a small adapter, and only one version is built.
 tokio-tungstenite stays at 0.29, which axum uses: 0.30 would put two WebSocket implementations in every node. `cargo audit` has still not been run, since its database could not be fetched where this was built.
+
+## At 0.5.0
+
+**Neither lock file could be checked.** The package cache refuses `npm audit` with 405, and `cargo audit`'s database is on GitHub, which is out of reach.
+
+What could be seen is how far behind we are. `cargo update --dry-run` offers one patch release each of `bitflags`, `errno`, `fixedbitset`, `http`, `jni-sys` with its macros, `log`, `slab` and `syn`, and none for any crate that does TLS, QUIC or
+compression. It would also add three font crates. We know of no advisory that it would clear, so it was not taken. `npm outdated` in `web/` lists only tools for tests and lints. The lock files of `bench/` and `experiments/` were not looked at.
