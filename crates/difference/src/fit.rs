@@ -28,7 +28,11 @@ pub struct Setting<'a> {
 
 impl Difference {
     /// Works out the edit for a solved layout. Its shapes and ties come back under their own ids, where those are free.
-    pub fn fit(mut self, now: &Layout, mut setting: Setting) -> Plan {
+    pub fn fit(self, now: &Layout, setting: Setting) -> Plan {
+        self.fit_with_result(now, setting).0
+    }
+
+    pub(crate) fn fit_with_result(mut self, now: &Layout, mut setting: Setting) -> (Plan, Layout) {
         loop {
             let (plan, after) = self.attempt(now, &setting);
             let (spoilers, count) = (spoilers(now, &after, &setting.kept), self.tie.len());
@@ -41,7 +45,7 @@ impl Difference {
                 false
             });
             if self.tie.len() == count {
-                return plan;
+                return (plan, after);
             }
         }
     }

@@ -4,6 +4,7 @@
 //! day, which gives one ordinary edit. The [`judge()`] says what that would do to each shape, and what a person must be asked first.
 
 mod between;
+mod carried;
 mod change;
 mod fit;
 mod judge;

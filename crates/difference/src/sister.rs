@@ -6,8 +6,11 @@ use loft_authoring::Refitter;
 use loft_layout::{Handle, Id, Layout, Piece, Request, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::carried::{Carried, print_of};
+use crate::change::ties_only_in;
 use crate::{
-    Change, Difference, Doubt, Kept, Plan, Question, Setting, find_same, in_words, tie_in_words, value_of,
+    Change, Did, Difference, Doubt, Kept, Plan, Question, Setting, find_same, in_words, tie_in_words,
+    value_of,
 };
 
 fn otherwise(own: &Value, released: &Value) -> Option<String> {
@@ -42,15 +45,25 @@ impl Difference {
         questions.extend(absent.map(|message| Question::new(Doubt::Misfit, message)));
 
         let known = self.leave_out_dropped_ties(sister, &mut questions);
+        let carried = Carried::to(sister);
         let work_since = &|change: &Change| match *change {
             Change::Value(shape, field) if going.contains(&shape.id()) => {
                 let was = released.get(&(shape.id(), field.clone())).unwrap_or(&Value::Absent);
                 otherwise(&value_of(shape, field), was)
             }
             Change::Untying(tie, _) if !known.contains(&tie) => Some("is only here".into()),
-            _ => None,
+            _ => carried
+                .has(&print_of(change)?)
+                .then(|| "has been taken away since it was carried here".into()),
         };
-        self.fit(sister, Setting { work_since, kept, questions, whole: FxHashSet::default() })
+        let (mut plan, after) = self
+            .fit_with_result(sister, Setting { work_since, kept, questions, whole: FxHashSet::default() });
+        let shapes =
+            plan.deeds.iter().filter(|it| it.did == Did::Create).filter_map(|it| after.shape_by(it.handle));
+        let ties = ties_only_in(&after, sister);
+        let made = shapes.map(Change::Creation).chain(ties.values().map(Change::Tying));
+        plan.requests.extend(carried.adding(made.filter_map(|it| print_of(&it)).collect()));
+        plan
     }
 
     /// A tie that the sister has removed or changed is not replaced. Returns the sister's ties that are to go.
