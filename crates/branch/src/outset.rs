@@ -5,12 +5,9 @@ use std::collections::BTreeMap;
 use loft_layout::{Layout, Priority};
 use serde::{Deserialize, Serialize};
 
-/// Servers retire a writer that has been idle for this long, and copies then forget it.
-const RETIRED_AFTER_US: u64 = 3_600_000_000;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outset {
-    /// The time of each active writer's last edit.
+    /// The time of each known writer's last edit.
     lasts_us: BTreeMap<u64, u64>,
     /// Other writers' edits count as had up to this time.
     others_us: u64,
@@ -18,10 +15,8 @@ pub(crate) struct Outset {
 
 impl Outset {
     pub fn of(live: &Layout) -> Self {
-        let active = live.last_edits().filter(|it| !live.is_retired(it.0));
-        let lasts_us = BTreeMap::from_iter(active.map(|(writer, _, time_us)| (writer.get(), time_us)));
-        let others_us =
-            lasts_us.values().copied().fold(live.latest_time().saturating_sub(RETIRED_AFTER_US), u64::min);
+        let (lasts_us, others_us) = live.known_writers();
+        let lasts_us = lasts_us.into_iter().map(|(writer, time_us)| (writer.get(), time_us)).collect();
         Self { lasts_us, others_us }
     }
 

@@ -1,6 +1,9 @@
 //! Which of a branch's steps somebody had, in a form whose size does not grow with the branch.
+//!
+//! Whoever had a step had all that its author had. So besides the latest writers, it lists only what that author lacked.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,9 @@ pub(crate) struct Stamp {
 pub(crate) struct Seen {
     /// The last step of each of the latest writers, newest first.
     lasts: Vec<Stamp>,
+    /// For any other writer, the last of its steps that the author of the newest had lacked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    late: Vec<Stamp>,
     /// The [sum](sum_of) of all the steps.
     pub sum: u64,
 }
@@ -36,11 +42,20 @@ impl Seen {
                 lasts.push(stamp);
             }
         }
-        Self { lasts, sum: sum_of(stamps.iter().copied()) }
+        Self { lasts, late: Vec::new(), sum: sum_of(stamps.iter().copied()) }
+    }
+
+    /// The same, given those of its steps that the author of the newest had lacked, oldest first.
+    pub fn with_late(self, late: impl Iterator<Item = Stamp>) -> Self {
+        let late = BTreeMap::from_iter(late.filter(|&it| self.has(it).is_none()).map(|it| (it.writer, it)));
+        Self { late: late.into_values().collect(), ..self }
     }
 
     /// `None` for a step that is too old to be listed.
     pub fn has(&self, stamp: Stamp) -> Option<bool> {
+        if self.late.iter().any(|it| it.writer == stamp.writer && stamp.time_us <= it.time_us) {
+            return Some(true);
+        }
         match (self.lasts.iter().find(|it| it.writer == stamp.writer), self.lasts.get(MOST_WRITERS - 1)) {
             (Some(last), _) => Some(stamp.time_us <= last.time_us),
             (None, Some(oldest)) if stamp.time_us <= oldest.time_us => None,
@@ -55,8 +70,19 @@ impl Seen {
         self.lasts = Self::of(&self.lasts).lasts;
     }
 
-    /// The places of those among some steps that it may lack.
-    pub fn lacking(&self, stamps: &[Stamp]) -> Vec<usize> {
+    /// The places of those among some steps that it may lack, given the same for the author of each.
+    pub fn lacking(&self, stamps: &[Stamp], unseen: &[Arc<[usize]>]) -> Vec<usize> {
+        // The newest may have been undone since, or this may be from release 0.4.0. The sum tells.
+        let inherited = self.lasts.iter().find_map(|last| {
+            let unseen = &unseen[stamps.iter().rposition(|it| it == last)?];
+            let has = |at: &usize| self.has(stamps[*at]).unwrap_or_else(|| unseen.binary_search(at).is_err());
+            let (had, lacking): (Vec<_>, _) = (0..stamps.len()).partition(has);
+            (sum_of(had.into_iter().map(|at| stamps[at])) == self.sum).then_some(lacking)
+        });
+        inherited.unwrap_or_else(|| self.lacking_by_sum(stamps))
+    }
+
+    fn lacking_by_sum(&self, stamps: &[Stamp]) -> Vec<usize> {
         let firsts = self.first_old_ones_lacking(stamps);
         let lacks_old = |stamp: Stamp| {
             firsts.is_none_or(|all| {

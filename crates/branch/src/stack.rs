@@ -1,6 +1,7 @@
 //! Steps that have been laid one on another, and what that has cost each.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use loft_authoring::Refitter;
 use loft_difference::Trial;
@@ -10,7 +11,7 @@ use rustc_hash::FxHashSet;
 use crate::lay::{Notes, lay};
 use crate::mishap::{Mishap, What, Work};
 use crate::posts::stamp_in;
-use crate::seen::{Stamp, sum_of};
+use crate::seen::{Seen, Stamp, sum_of};
 use crate::step::{Part, Step, find};
 
 #[derive(Clone)]
@@ -20,6 +21,8 @@ pub(crate) struct Stack {
     /// The steps' stamps, and the sum of those.
     pub stamps: Vec<Stamp>,
     sum: u64,
+    /// For each step, the places of the earlier ones that its author lacked.
+    unseen: Vec<Arc<[usize]>>,
     /// The lost values, by writer, origin and field. One ends when its loser writes the attribute again.
     lost: BTreeMap<(u64, Id, Field), Mishap>,
     /// The other mishaps.
@@ -30,16 +33,16 @@ pub(crate) struct Stack {
 
 impl Stack {
     pub fn on(live: &Layout, steps: impl IntoIterator<Item = Step>) -> Self {
-        let (stamps, sum, lost, others, gone) = Default::default();
+        let (stamps, sum, unseen, lost, others, gone) = Default::default();
         let mut stack =
-            Self { trial: Trial::on(live, 0), steps: Vec::new(), stamps, sum, lost, others, gone };
+            Self { trial: Trial::on(live, 0), steps: Vec::new(), stamps, sum, unseen, lost, others, gone };
         steps.into_iter().for_each(|step| stack.lay(step));
         stack
     }
 
     pub fn lay(&mut self, step: Step) {
         let seen = step.seen.as_ref().filter(|it| it.sum != self.sum);
-        let unseen = seen.map_or(Vec::new(), |it| it.lacking(&self.stamps));
+        let unseen = seen.map_or(Vec::new(), |it| it.lacking(&self.stamps, &self.unseen));
         let work = unseen.iter().flat_map(|&at| Work::of(&self.steps[at]).map(move |it| (at, it)));
         let exposed = self.where_showing(true, work);
         let (stamp, mut notes) = (Stamp { time_us: step.time_us, ..stamp_in(&step.name) }, Notes::default());
@@ -55,6 +58,13 @@ impl Stack {
         for (winner, work) in self.work_on_deleted(last, &unseen) {
             self.lose(last, work, winner);
         }
+        self.unseen[last] = unseen.into();
+    }
+
+    /// What the author of a new step on top has seen.
+    pub fn seen(&self) -> Seen {
+        let late = self.unseen.last().into_iter().flat_map(|places| places.iter());
+        Seen::of(&self.stamps).with_late(late.map(|&at| self.stamps[at]))
     }
 
     /// Takes a step whose parts are in the trial already.
@@ -65,6 +75,7 @@ impl Stack {
         }
         self.sum = self.sum.wrapping_add(sum_of([stamp]));
         self.stamps.push(stamp);
+        self.unseen.push(Arc::default());
         self.steps.push(step);
     }
 

@@ -8,7 +8,7 @@ use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
 use crate::note::{Asked, check_unfrozen, part_for, pulled, terms_of};
 use crate::outset::Outset;
 use crate::posts::stamp_in;
-use crate::seen::{Seen, Stamp};
+use crate::seen::Stamp;
 use crate::stack::Stack;
 use crate::step::{Part, Step};
 use crate::undo::cancels;
@@ -247,7 +247,7 @@ impl View {
         let last_us = self.stack.steps.last().map_or(0, |it| it.time_us);
         let time_us = now_us.max(live.latest_time().max(laid_us).max(last_us) + 1);
         let outset = self.stack.steps.is_empty().then(|| Outset::of(live));
-        let (seen, live_us) = (Some(Seen::of(&self.stack.stamps)), Some(live.latest_time() + 1));
+        let (seen, live_us) = (Some(self.stack.seen()), Some(live.latest_time() + 1));
         Step { time_us, seen, outset, live_us, ..Step::default() }
     }
 }

@@ -35,6 +35,11 @@ impl Forgotten {
         }
     }
 
+    /// Each one's time, and the time up to which any other writer's edits count as applied.
+    pub fn listed(&self) -> (Vec<(Writer, u64)>, u64) {
+        (self.times.iter().map(|(&writer, &time)| (writer, time)).collect(), self.dropped_us)
+    }
+
     /// Whether the edit was applied, or is too old to tell.
     pub fn includes(&self, edit: Priority) -> bool {
         edit.time() <= self.times.get(&edit.writer()).copied().unwrap_or(self.dropped_us)

@@ -42,6 +42,14 @@ impl Sight {
 }
 
 impl Layout {
+    /// The time of the last edit of each writer that it knows of, retired or not. If those are too many, it leaves out the ones
+    /// that stopped first. It also gives the time by which those had.
+    pub fn known_writers(&self) -> (Vec<(Writer, u64)>, u64) {
+        let mut all = self.forgotten.clone();
+        all.extend(self.writers.iter().map(|(&writer, progress)| (writer, progress.time)));
+        all.listed()
+    }
+
     /// The edits that it has applied by now.
     pub fn sight(&self) -> Sight {
         let times = self.writers.iter().map(|(&writer, progress)| (writer, progress.time)).collect();

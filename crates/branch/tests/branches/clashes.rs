@@ -150,9 +150,11 @@ fn a_block_that_is_frozen_meanwhile_keeps_its_ties() {
 }
 
 /// A laptop that has never been heard of makes some edits, and delivers them after a step that is two hours later.
-fn assert_old_edits_clash(theirs: &str, step: &str) {
+/// So many other `runs` of clients have come between.
+fn assert_old_edits_clash(runs: u64, theirs: &str, step: &str) {
     let mut desk = Desk::new();
     let offline = make(&mut desk.live.clone(), 5, &parse(theirs));
+    (0..runs).for_each(|run| _ = make(&mut desk.live, 100 + run, &Request::Batch(Vec::new())));
     desk.live
         .author(Writer::from_random(2), 7_200_000_000, &parse(r#"{"op":"set","values":{"A.w":1}}"#))
         .unwrap();
@@ -166,17 +168,25 @@ fn assert_old_edits_clash(theirs: &str, step: &str) {
 #[test]
 fn a_tie_clashes_with_an_old_edit_that_comes_late() {
     assert_old_edits_clash(
+        100,
         r#"{"op":"set","values":{"C.x":900}}"#,
         r#"{"op":"define","constraint":"g","eq":"C.x = A.x"}"#,
+    );
+}
+
+#[test]
+fn a_ripple_clashes_with_an_old_edit_that_comes_late() {
+    assert_old_edits_clash(
+        100,
+        r#"{"op":"define","constraint":"g","eq":"C.x = A.x + 9"}"#,
+        r#"{"op":"set","values":{"A.x":5}}"#,
     );
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "nothing is asked")]
-fn a_ripple_clashes_with_an_old_edit_that_comes_late() {
-    assert_old_edits_clash(
-        r#"{"op":"define","constraint":"g","eq":"C.x = A.x + 9"}"#,
-        r#"{"op":"set","values":{"A.x":5}}"#,
-    );
+fn so_it_does_however_many_runs_have_come_between() {
+    let tie = r#"{"op":"define","constraint":"g","eq":"C.x = A.x + 9"}"#;
+    assert_old_edits_clash(17_000, tie, r#"{"op":"set","values":{"A.x":5}}"#);
 }

@@ -219,7 +219,7 @@ fn whatever_two_people_do_apart_both_see_what_is_published_and_hear_of_the_same_
 
 /// The last of 40 writers knowingly replaces the first one's value, and then some laptops deliver old steps on other attributes.
 fn assert_no_loss_beside(laptops: usize) {
-    let [_, mut scripts] = two_people();
+    let [mut last, mut scripts] = two_people();
     let mut laptops = Vec::from_iter((20..).take(laptops).map(|writer| Person::with(&scripts.live, writer)));
     for count in 0..40 {
         scripts.view = View::new(&scripts.live, "b", 100 + count);
@@ -232,6 +232,12 @@ fn assert_no_loss_beside(laptops: usize) {
         scripts.hear(laptop);
     }
     assert!(scripts.questions().is_empty(), "a loss that never was");
+    scripts.step(70, r#"{"op":"set","values":{"A.n20":1}}"#);
+    scripts.step(71, r#"{"op":"set","values":{"A.n21":1,"A.x":9}}"#);
+    assert!(scripts.questions().is_empty(), "late steps that had arrived count as unseen");
+    last.set_x(5, "A", 8);
+    scripts.hear(&mut last);
+    assert_eq!(scripts.questions(), [format!("A.x = 8 {FELL}")]);
 }
 
 #[test]
@@ -239,11 +245,9 @@ fn late_steps_make_no_other_old_step_count_as_unseen() {
     (1..=2).for_each(assert_no_loss_beside);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a loss that never was")]
-fn late_steps_of_three_laptops_make_no_other_old_step_count_as_unseen() {
-    assert_no_loss_beside(3);
+fn late_steps_of_many_laptops_make_no_other_old_step_count_as_unseen() {
+    [3, 30].into_iter().for_each(assert_no_loss_beside);
 }
 
 #[test]
