@@ -83,7 +83,7 @@ scenario("a rejected freeze stays in its owner's inbox", { layout }, async ({ an
   await ann.select("A", "B");
   await ann.the("freeze-open").click();
   await ann.enter("freeze-name", "aft");
-  await bob.select("B");
+  await bob.select("A", "B");
   await bob.press("Delete");
   await bob.sync();
   await ann.setOnline(true);

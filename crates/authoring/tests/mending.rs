@@ -235,8 +235,32 @@ fn an_input_of_a_frozen_shape_is_free_once_its_tie_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "A has gained an attribute")]
 fn a_formula_that_was_defined_unheard_gives_a_frozen_shape_no_attribute() {
     let layout = frozen_unheard(Vec::new(), &["A"], vec![set("A.deck"), define("c", "B.w := A.deck")]);
     assert_eq!(layout.get("A.deck"), None, "A has gained an attribute");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "A has gained an attribute")]
+fn nor_does_a_check() {
+    let check = Request::Check { check: "k".into(), rule: "A.deck >= 1".into() };
+    let layout = frozen_unheard(Vec::new(), &["A"], vec![set("A.deck"), check]);
+    assert_eq!(layout.get("A.deck"), None, "A has gained an attribute");
+}
+
+#[test]
+fn a_deletion_is_a_breach_though_it_comes_before_the_verdict_on_the_freeze() {
+    let mut layout = Layout::new();
+    settle(&mut layout, Request::Batch(vec![create("A"), create("B"), define("c", "B.x = A.x + 5")]));
+    let sign = Sign { name: "aft".into(), ..Sign::default() }.into();
+    let both = Request::Freeze { sign, shapes: vec!["A".into(), "B".into()] };
+    let late = layout.clone().author(Writer::from_random(2), 9, &both).unwrap().edit;
+    settle(&mut layout, delete("B"));
+    layout.apply(&late);
+    judge(&mut layout);
+    assert!(layout.shape("A").unwrap().is_frozen());
+    assert_eq!(layout.freeze("aft").unwrap().breaches().len(), 1);
+    assert_eq!(settle(&mut layout, mend()), [""; 0]);
+    assert_eq!((layout.freeze("aft").unwrap().breaches(), layout.constraints().count()), (vec![], 1));
 }

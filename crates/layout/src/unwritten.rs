@@ -80,8 +80,13 @@ impl Layout {
     /// Whether a constraint or a check names an attribute.
     pub(crate) fn is_named(&self, attr: Attr) -> bool {
         let attr = self.solver.cell(attr).unwrap_or(attr);
+        self.is_constrained(attr) || self.is_checked(attr)
+    }
+
+    /// Whether a check names an attribute, which is given by its cell if it has one.
+    pub(crate) fn is_checked(&self, attr: Attr) -> bool {
         let is_in = |check| self.attrs_in_check(check).any(|it| it == attr);
-        self.is_constrained(attr) || self.checks.on(self.solver.owner(attr)).into_iter().any(is_in)
+        self.checks.on(self.solver.owner(attr)).into_iter().any(is_in)
     }
 
     /// Whether a further attribute has been [taken away](Value::Absent), and nothing names it or keeps it at a value.

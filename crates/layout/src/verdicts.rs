@@ -179,6 +179,7 @@ impl Layout {
         !self.unjudged_freezes().is_empty()
             || self.has_dormant_ties()
             || in_flight.iter().any(|it| it.voids_any())
+            || !self.prying().is_empty()
     }
 
     /// The same where no freeze is pending. Solve first, if any definition is barred.

@@ -2,7 +2,7 @@
 //!
 //! | | is accepted if |
 //! |---|---|
-//! | a freeze | its name is free, its shapes are there, all its pins show, and it pins what is read on the way to them |
+//! | a freeze | its name is free, any of its shapes is there, all its pins show, and it pins what is read on the way to them |
 //! | a part that mends one | its shapes stand for ones that were missing, and with its edit's definitions every freeze is as sound as it was |
 //! | a thaw | the freeze is there, with just the parts that it lists |
 //!
@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_solver::Attr;
+use loft_solver::{ABSENT, Attr, Hold};
 use rustc_hash::FxHashSet;
 
 use super::op::Pinned;
@@ -45,14 +45,39 @@ impl Layout {
         trial.judge_in_turn()
     }
 
+    /// The rejections of the pending definitions that would give a frozen shape an attribute by naming it.
+    pub(crate) fn prying(&self) -> Vec<Rejection> {
+        let Some(last) = self.freezes.last_accepted else { return Vec::new() };
+        let hider = |attr: Attr| {
+            let pin = self.solver.pin(attr).filter(|it| it.value == ABSENT && it.tier <= last)?;
+            let mut ties = self.solver.constraints_at(attr).map(|con| self.solver.priority(con));
+            let shows_anyway = ties.any(|id| !self.is_unjudged(id)) || self.is_checked(attr);
+            self.freeze_holding(Hold::Pinned(pin.tier)).filter(|_| !shows_anyway)
+        };
+        let ids = self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
+        let rejection = |id| {
+            let con = self.find_constraint(id).filter(|_| self.mending_with(id).is_none())?;
+            let freeze = self.solver.terms(con).find_map(hider)?;
+            let name = self.constraints.given_name(con.0).into();
+            Some(Rejection {
+                freeze: Some(freeze.sign().clone().into()),
+                ..Rejection::blameless(id, name, Reason::Conflict)
+            })
+        };
+        ids.filter_map(rejection).collect()
+    }
+
     fn judge_in_turn(&mut self) -> Verdicts {
         // A mending's definitions wait for its turn, and bear on no other's verdict.
         let ids = self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
         let ties =
             Vec::from_iter(ids.filter_map(|id| Some((self.mending_with(id)?, self.find_constraint(id)?))));
         self.set_aside(&Vec::from_iter(ties.iter().map(|it| it.1)));
+        let prying = self.prying();
+        prying.iter().for_each(|rejection| self.remove(rejection.id, None));
         self.solve();
         let mut verdicts = self.judge_definitions(&[]).expect("no verdict is in flight");
+        verdicts.rejected.extend(prying);
         let turns = self.unjudged_freezes();
         for rejection in &verdicts.rejected {
             self.remove(rejection.id, None);
@@ -127,7 +152,8 @@ impl Layout {
     fn check_freeze(&self, id: Id) -> Result<(), Reason> {
         let freeze = &self.freezes.all[&id].freeze;
         let mut shapes = freeze.frozen().iter().map(|it| it.resolve(id.with_part(0)));
-        if shapes.clone().any(|shape| self.shapes.find(shape).is_none()) {
+        let gone = shapes.clone().filter(|&shape| self.shapes.find(shape).is_none()).count();
+        if gone > 0 && (gone == freeze.frozen || freeze.mends().is_some()) {
             return Err(Reason::Missing);
         }
         if let Some(whole) = freeze.mends() {

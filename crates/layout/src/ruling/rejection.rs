@@ -52,7 +52,7 @@ impl Rejection {
             (Subject::Mending, Reason::Duplicate) => "it has been mended already",
             (Subject::Mending, _) => "it, or what is tied to it, was changed at the same time",
             (_, Reason::Duplicate) => "another freeze took that name at the same time",
-            (_, Reason::Missing) => "one of its shapes was deleted at the same time. Freeze them again",
+            (_, Reason::Missing) => "its shapes were deleted at the same time",
             _ => {
                 "a constraint or a freeze that was made at the same time would move its shapes. Freeze them again"
             }
@@ -82,7 +82,7 @@ impl Rejection {
             others += &format!(" and {more} more");
         }
         if let Some(sign) = &self.freeze {
-            return format!("{name} has nothing left to compute: all it could adjust is held by {sign}");
+            return format!("{name} would change what is held by {sign}");
         }
         match self.reason {
             _ if self.subject != Subject::Constraint => self.message_on_freeze(),

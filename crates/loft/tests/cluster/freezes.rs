@@ -160,6 +160,7 @@ fn a_rejected_freeze_is_in_its_owners_inbox() {
     lay_out(&mut desk);
     laptop.sync().ask(json!({"op": "offline"}), "offline");
     laptop.edit(json!({"op": "freeze", "freeze": "aft", "shapes": ["A", "B"]}));
+    desk.save(json!({"op": "delete", "shape": "A"}));
     desk.save(json!({"op": "delete", "shape": "B"}));
     desk.sync();
     laptop.ask(json!({"op": "online"}), "online");

@@ -1,0 +1,16 @@
+# A formula that gave a frozen shape an attribute
+
+**Found by** a tester, with `solver-frozen-shape-gains-an-attribute`. Offline, Ann gave A a `deck` and had a formula read it. Ben had frozen A. It then showed `deck` as 0, and the formula computed from that.
+
+**The cause.** A freeze hides an attribute that was added unheard, but whatever a constraint names shows.
+
+**The fix.** The arbiter rejects a definition that names an attribute which an accepted freeze hides, unless that shows anyway. Its author is told.
+
+| option | why not |
+|---|---|
+| hide it though it is named | An export would have a formula that reads what its file lacks |
+| bar the definition on every copy | That changes the solved result of old edits |
+
+**The test.** `a_formula_that_was_defined_unheard_gives_a_frozen_shape_no_attribute`, which had been expected to fail.
+
+**What stays.** The attribute shows until the verdict. A check has no verdict, and still does it: `nor_does_a_check` is expected to fail.
