@@ -32,8 +32,8 @@ pub struct Draft {
 
 impl Draft {
     pub(crate) fn new(mut authored: Authored, needs: Vector, level: Level) -> Self {
-        if level >= Level::REPLACEMENTS {
-            authored.link_replacements();
+        if level >= Level::FULL_EDITS {
+            authored.state_in_full();
         }
         let Authored { edit, changed, moved, left_out, .. } = authored;
         let id = EditId { writer: edit.writer, seq: edit.seq };

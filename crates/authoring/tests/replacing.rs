@@ -22,7 +22,7 @@ fn freeze(shapes: &[&str]) -> Request {
 
 fn make(layout: &mut Layout, writer: u64, request: Request) -> Edit {
     let mut authored = layout.author(Writer::from_random(writer), 0, &request).unwrap();
-    layout.keep_in_reserve(authored.link_replacements());
+    layout.keep_in_reserve(authored.state_in_full());
     authored.edit
 }
 

@@ -182,8 +182,8 @@ impl LocalCopy {
         let request = &*self.signed(request)?;
         let stamp = (self.writer, self.server_time(now_us));
         let mut authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
-        if self.level >= loft_wire::Level::REPLACEMENTS {
-            self.layout.keep_in_reserve(authored.link_replacements());
+        if self.level >= loft_wire::Level::FULL_EDITS {
+            self.layout.keep_in_reserve(authored.state_in_full());
         }
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());

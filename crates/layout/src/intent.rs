@@ -7,15 +7,27 @@ use crate::{Field, Priority, Request};
 /// Why an edit writes what it does. Without one, its author chose those very values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
-    /// To move things by a distance, from where its author had them.
-    Shift(Outset),
+    /// A [`Shift`](Self::Shift) as it was stated before level 7, with a checksum of 16 bits.
+    RoughShift([u8; 2]),
     /// To take back the change that began with this edit.
     TakeBack(Priority),
+    /// To move things by a distance, from where its author had them. It has the checksum of that [`Outset`].
+    Shift([u8; 8]),
 }
 
-/// A checksum of the values that some attributes had, in any order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outset([u8; 2]);
+impl Intent {
+    /// Whether it is a shift of either form.
+    pub fn is_shift(&self) -> bool {
+        !matches!(self, Self::TakeBack(_))
+    }
+}
+
+/// The checksums of the values that some attributes had, in any order. No two values of one attribute give the same full one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outset {
+    rough: u16,
+    full: u64,
+}
 
 impl Outset {
     /// The same with one more raw value.
@@ -24,8 +36,21 @@ impl Outset {
         const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
         let is_vertical = matches!(field, Field::Y | Field::Y1 | Field::Y2 | Field::H);
         let mixed = ((raw as u64) << 1 | u64::from(is_vertical)).wrapping_mul(ODD);
-        let hash = ((mixed ^ mixed >> 29).wrapping_mul(ODD) >> 48) as u16;
-        Self(u16::from_le_bytes(self.0).wrapping_add(hash).to_le_bytes())
+        let hash = (mixed ^ mixed >> 29).wrapping_mul(ODD);
+        Self {
+            rough: self.rough.wrapping_add((hash >> 48) as u16),
+            full: self.full.wrapping_add(hash ^ hash >> 32),
+        }
+    }
+
+    /// A shift from here.
+    pub fn shift(self) -> Intent {
+        Intent::Shift(self.full.to_le_bytes())
+    }
+
+    /// The same below level 7.
+    pub fn rough_shift(self) -> Intent {
+        Intent::RoughShift(self.rough.to_le_bytes())
     }
 }
 

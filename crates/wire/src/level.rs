@@ -29,10 +29,10 @@ impl Level {
     pub const DEPOSITS: Self = Self(7);
     /// The first at which the ties of a large import are out of force until it shows.
     pub const DORMANT_TIES: Self = Self(7);
-    /// The first at which an edit says which of its removals fall with its definitions.
-    pub const REPLACEMENTS: Self = Self(7);
     /// The first at which a layout that starts from a release gets only what that shows.
     pub const BARE_SISTERS: Self = Self(7);
+    /// The first at which an edit says which of its removals fall with its definitions, and a shift has a checksum of 64 bits.
+    pub const FULL_EDITS: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

@@ -92,15 +92,12 @@ impl<'a> Since<'a> {
         let mut placed = self.among(after, written(after, row).map(|it| it.1).chain(followers));
 
         // A drag goes on from where it began, whatever comes in between.
-        let outset = match row.intent {
-            Some(Intent::Shift(outset)) if row.made().next().is_none() && id.0 > self.inverse.last_edit => {
-                Some(outset)
-            }
-            _ => None,
-        };
+        let shift = row
+            .intent
+            .filter(|it| it.is_shift() && row.made().next().is_none() && id.0 > self.inverse.last_edit);
         let mut distances = Vec::new();
         // Only for what is watched is the layout sure to be as it was.
-        if outset.is_some()
+        if shift.is_some()
             && placed.len() == row.writes.len()
             && !self.undoers.contains(&id.0.writer_number())
         {
@@ -112,12 +109,12 @@ impl<'a> Since<'a> {
             );
             placed.extend(distances.iter().map(|it| it.0));
         }
-        if let Some(outset) = outset {
+        if let Some(shift) = shift {
             let before = rewind.layout();
             let solver = before.raw().solver();
             let found =
                 written(before, row).fold(Outset::default(), |sum, it| sum.with(it.0, solver.value(it.1)));
-            placed = match found == outset {
+            placed = match [found.shift(), found.rough_shift()].contains(&shift) {
                 true => Vec::new(),
                 false => self.among(before, downstream(before, written(before, row).map(|it| it.1))),
             };

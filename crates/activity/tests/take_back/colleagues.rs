@@ -164,17 +164,20 @@ fn a_formula_returns_with_the_attribute_that_it_reads() {
 }
 
 #[test]
-#[should_panic(expected = "it passes unasked")]
 fn an_unaware_nudge_is_asked_about_even_if_its_outset_has_the_same_checksum() {
-    let checksum = |x| loft_layout::Outset::default().with(&Field::X, x);
+    let checksum = |x| loft_layout::Outset::default().with(&Field::X, x).rough_shift();
     let dx = (1..).find(|dx| checksum(dx * 1_000) == checksum(0)).unwrap();
-    let mut yard = Yard::new();
-    yard.play(1, CREATE);
-    let (nudge, mut laptop) =
-        (Request::Move { shapes: vec!["V".into()], dx: 7_000, dy: 0 }, yard.live.clone());
-    let drag = yard.shift(2, "V", dx);
-    let unaware = laptop.author(Writer::from_random(3), yard.tick(), &nudge).unwrap().edit;
-    yard.take(unaware);
-    yard.cut();
-    assert!(!yard.questions(drag).is_empty(), "it passes unasked");
+    for is_aware in [false, true] {
+        let mut yard = Yard::new();
+        yard.play(1, CREATE);
+        let (nudge, before) =
+            (Request::Move { shapes: vec!["V".into()], dx: 7_000, dy: 0 }, yard.live.clone());
+        let drag = yard.shift(2, "V", dx);
+        let mut laptop = if is_aware { yard.live.clone() } else { before };
+        let mut authored = laptop.author(Writer::from_random(3), yard.tick(), &nudge).unwrap();
+        authored.state_in_full();
+        yard.take(authored.edit);
+        yard.cut();
+        assert_eq!(yard.questions(drag).is_empty(), is_aware);
+    }
 }

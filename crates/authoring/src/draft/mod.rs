@@ -42,19 +42,32 @@ pub struct Authored {
     /// In words, each tie that a mending could not bring back, or had to remove.
     pub left_out: Vec<String>,
     replacements: Replacements,
+    outset: Option<Outset>,
 }
 
 impl From<Edit> for Authored {
     /// For one that changes nothing that shows.
     fn from(edit: Edit) -> Self {
-        Self { edit, changed: 0, moved: 0, left_out: Vec::new(), replacements: Replacements::default() }
+        Self {
+            edit,
+            changed: 0,
+            moved: 0,
+            left_out: Vec::new(),
+            replacements: Replacements::default(),
+            outset: None,
+        }
     }
 }
 
 impl Authored {
-    /// Has each removal fall with the definition that replaces its constraint, which needs level 7. If the author's copy
-    /// has applied the edit, it must [keep](Layout::keep_in_reserve) the result.
-    pub fn link_replacements(&mut self) -> Reserve {
+    /// Has the edit say what needs level 7: a shift's full checksum, and which removals fall with which definitions. If the
+    /// author's copy has applied it, that must [keep](Layout::keep_in_reserve) the result.
+    pub fn state_in_full(&mut self) -> Reserve {
+        if let Some(outset) = self.outset
+            && let Some(op) = self.edit.ops.iter_mut().rfind(|op| **op == Op::Intent(outset.rough_shift()))
+        {
+            *op = Op::Intent(outset.shift());
+        }
         std::mem::take(&mut self.replacements).state_in(&mut self.edit)
     }
 }
@@ -219,11 +232,11 @@ fn draft(
     } else {
         draft.apply_postponed();
     }
-    let Draft { context, ops, changed, moved, left_out, .. } = draft;
+    let Draft { context, ops, changed, moved, left_out, outset, .. } = draft;
     layout.raw_mut().release_templates(context);
     let changed = changed + layout.solve();
     outcome?;
-    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved, left_out, replacements })
+    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved, left_out, replacements, outset })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
@@ -401,7 +414,7 @@ impl Draft<'_> {
     }
 
     fn note_shift(&mut self) -> Result<(), Refusal> {
-        self.outset.map_or(Ok(()), |outset| self.push(Op::Intent(Intent::Shift(outset))))
+        self.outset.map_or(Ok(()), |outset| self.push(Op::Intent(outset.rough_shift())))
     }
 
     /// Lets the other copies forget the rejections that this writer has had.

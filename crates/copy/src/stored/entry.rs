@@ -28,7 +28,7 @@ pub(super) enum Entry {
 impl Entry {
     /// The one for a level, unless a program that speaks only earlier ones may yet read the store.
     pub fn for_level(level: Option<Level>) -> Option<Self> {
-        level.filter(|&it| it >= Level::REPLACEMENTS).map(Self::Level)
+        level.filter(|&it| it >= Level::FULL_EDITS).map(Self::Level)
     }
 }
 

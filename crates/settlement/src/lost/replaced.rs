@@ -184,7 +184,7 @@ impl Gestures {
                 _ => {}
             }
         }
-        if matches!(row.intent, Some(Intent::Shift(_))) && !row.writes.is_empty() {
+        if row.intent.is_some_and(|it| it.is_shift()) && !row.writes.is_empty() {
             for (shape, field, (attr, (raw, old))) in rewritten {
                 row.writes.push((shape, field.clone(), Some((old, layout.raw().typed(attr, raw)))));
             }

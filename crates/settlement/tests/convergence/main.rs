@@ -132,7 +132,7 @@ impl Run {
         let now = self.clock + self.random.random_range(0..40);
         match copy.layout.author(Writer::from_random(author as u64), now, &request) {
             Ok(mut authored) => {
-                copy.layout.keep_in_reserve(authored.link_replacements());
+                copy.layout.keep_in_reserve(authored.state_in_full());
                 lost::check_names(&authored.edit, &sources, &copy.layout);
                 copy.provisional.note_own(&copy.layout, &authored.edit);
                 self.history.push(Event { change: Change::Edit(authored.edit), after: copy.seen.clone() });
