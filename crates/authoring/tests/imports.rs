@@ -233,3 +233,15 @@ fn below_level_7_ties_are_in_force_at_once_as_on_older_copies() {
     make(&mut layout, 2, &last).unwrap();
     assert_eq!(layout.get("Keel.y"), Some(Value::Number(4_000)));
 }
+
+#[test]
+fn a_layout_that_forgets_what_it_does_not_show_keeps_nothing_of_a_hidden_one() {
+    let mut layout = hull();
+    load(&mut layout, 2, &mut rehearsed(&hull()));
+    let held = |it: &Layout| {
+        ["of A", "inward", "apart"].map(|text| String::from_utf8_lossy(&it.snapshot()).contains(text))
+    };
+    assert_eq!(held(&layout), [true; 3]);
+    layout.forget_unshown();
+    assert_eq!((held(&layout), shown(&layout)), ([false; 3], shown(&hull())));
+}

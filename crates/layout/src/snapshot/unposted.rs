@@ -7,7 +7,7 @@ use crate::columns::{Column, Reader};
 use crate::envelope::{BY_COLUMN, Stored, inflate, pack};
 use crate::freezes::stored::StoredFreezes;
 use crate::verdicts::Definition;
-use crate::{DecodeError, Id, Priority};
+use crate::{DecodeError, Id, Post, Priority};
 
 /// A snapshot of the same layout with no comments or branches.
 pub fn without_posts(snapshot: &[u8]) -> Result<Vec<u8>, DecodeError> {
@@ -22,6 +22,11 @@ pub fn without_posts(snapshot: &[u8]) -> Result<Vec<u8>, DecodeError> {
     new.put(&old.take::<(Counts, BTreeMap<Priority, Vec<Definition>>)>()?);
     if !old.rest.is_empty() {
         new.put(&old.take::<StoredFreezes>()?);
+    }
+    if !old.rest.is_empty() {
+        old.take::<Vec<(Id, Option<Post>)>>()?;
+        new.put(&Vec::<Id>::new());
+        new.bytes.extend(old.rest);
     }
     let mut start = Column::default();
     start.put(&(header, pack(&new)));
