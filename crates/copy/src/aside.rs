@@ -24,6 +24,9 @@ pub(crate) struct Trial {
     makers: Option<BTreeMap<Writer, u64>>,
     /// The cluster has all that the edits rested on.
     has_all: bool,
+    /// What the restored edits rest on, once hellos no longer ask for it. They are set aside only if a node then serves, since
+    /// the stored copy may have it.
+    pub(crate) waived: Option<Vector>,
 }
 
 impl Trial {
@@ -63,7 +66,10 @@ impl LocalCopy {
         self.dialer.forgive();
         if !self.state.is_open() && !self.outbox.edits().is_empty() {
             let needs = std::mem::take(&mut self.needs);
-            self.set_aside(needs);
+            match self.state.stored() {
+                Some(_) => self.trial.waived = Some(needs),
+                None => self.set_aside(needs),
+            }
         } else {
             self.stranding = Some((u64::MAX, round));
             self.events.push_back(Event::Stranded);

@@ -8,6 +8,7 @@
 //! | the layout shows the edit or a later one, or the servers' last edit of that writer has the print of one of those | saved, but after a sync if a twin may be hiding it |
 //! | the journal skips a later one, which its run had been told was saved | saved |
 //! | a sign of a twin: an edit that the layout lacks or the feed has displaced, or a last edit that does not fit | unconfirmed after a sync, with all later ones of that writer |
+//! | a stored copy has the number and time of the last, and no print | open, until a node is asked |
 //! | none of these: its writer has gone on in another run | unconfirmed |
 //!
 //! That an edit would change nothing proves nothing: a server that has yet to mend may lack its shape.
@@ -125,7 +126,10 @@ impl LocalCopy {
             || traces.contains(&Trace::Displaced);
         let is_contested = has_twin || covered.iter().any(|edit| edit.fate == Fate::Displaced);
         let may_have_twin = is_contested || traces.contains(&Trace::Lacking);
-        let is_last = newest.is_saved_by(Evidence::Reached(last)) && (last.print.is_some() || !may_have_twin);
+        let fits = newest.is_saved_by(Evidence::Reached(last));
+        // A stored copy may lack a print that a node has.
+        let awaits_node = fits && last.print.is_none() && self.connection.is_none();
+        let is_last = fits && !awaits_node && (last.print.is_some() || !may_have_twin);
         let found = traces.iter().rposition(|&trace| trace == Trace::Found).map_or(0, |index| index + 1);
         let last_skipped = self.outbox.last_skipped(writer);
         let skipped = covered.partition_point(|edit| edit.seq < last_skipped);
@@ -134,7 +138,11 @@ impl LocalCopy {
         let awaits_mending =
             |trace: &Trace| is_contested && !is_settled && !matches!(trace, Trace::Found | Trace::Outranked);
         let saved = traces[..proven].iter().position(awaits_mending).unwrap_or(proven).max(skipped);
-        let rest = if may_have_twin { Fate::Displaced } else { Fate::Unconfirmed };
+        let rest = match (may_have_twin, awaits_node) {
+            (true, _) => Fate::Displaced,
+            (false, true) => Fate::Open,
+            (false, false) => Fate::Unconfirmed,
+        };
         let fate = |index: usize| if index < saved { Fate::Saved } else { rest };
         let fates = (0..covered.len()).map(|index| (covered[index].ticket, fate(index))).collect();
         Findings { may_have_twin, has_twin, fates }

@@ -106,8 +106,8 @@ impl LocalCopy {
                 reload.layout.apply(&edit);
             }
         }
-        let needs = std::mem::take(&mut self.needs);
-        if self.outbox.aside().is_empty() && beyond > 0 {
+        let needs = self.trial.waived.take().unwrap_or_else(|| std::mem::take(&mut self.needs));
+        if beyond > 0 {
             self.set_first_aside(needs, beyond);
         }
         stored.level.into_iter().for_each(|level| self.hear_level(level));

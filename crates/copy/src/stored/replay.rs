@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use loft_layout::{Layout, Writer};
-use loft_wire::{FeedItem, Last, Level, Position, Vector};
+use loft_layout::{Edit, Layout, Writer};
+use loft_wire::{FeedItem, Last, Level, MAX_HELLO_WRITERS, Position, Vector, Writers};
 
 use super::entry::{Base, Entry, Owner, Receipt, Stretch, receipt};
 use crate::connection::Failure;
@@ -113,11 +113,11 @@ impl StoredCopy {
     /// Works the feed into a new snapshot, which takes about twice as long as opening. It is `None` if this does not load.
     pub fn fold(self) -> Option<Folded> {
         let Reload { mut layout, vector, mended_upto, .. } = self.load().ok()?;
+        let lasts = self.lasts_for(&layout);
         let rest = Stretch { from: vector.clone(), items: Vec::new(), ..self.feed };
         drop((self.base.snapshot, self.feed.items));
         layout.solve();
-        let base =
-            Base { vector, mended_upto, lasts: self.base.lasts, snapshot: layout.live_checkpoint().into() };
+        let base = Base { vector, mended_upto, lasts, snapshot: layout.live_checkpoint().into() };
         let level = Entry::for_level(self.level);
         Some(Folded {
             snapshot: base.snapshot.clone(),
@@ -142,17 +142,27 @@ impl StoredCopy {
 
     /// The last edit of each of these writers, with its print. A layout alone cannot tell that from a clone's of the same time.
     pub(super) fn lasts_of(&self, writers: Vec<Writer>) -> Vec<(Writer, Last)> {
-        let in_base =
-            |writer| self.base.lasts.iter().find(|it| it.0 == writer).map_or(Last::default(), |it| it.1);
-        let mut lasts = Vec::from_iter(writers.iter().map(|&writer| (writer, in_base(writer))));
+        let mut lasts = Writers(self.base.lasts.iter().map(|&(writer, last)| (writer.get(), last)).collect());
         for item in self.feed.items.iter().filter(|_| !writers.is_empty()) {
-            let FeedItem::Batch { edits, .. } = item else { continue };
-            for (edit, bytes) in edits_in(item).into_iter().flatten().zip(edits) {
-                let own = lasts.iter_mut().filter(|(writer, _)| *writer == edit.writer);
-                own.for_each(|(_, last)| _ = last.advance(Last::of(edit.seq, edit.time, bytes)));
+            match item {
+                FeedItem::Batch { edits, .. } => {
+                    for bytes in edits {
+                        let Ok((writer, seq, time_us)) = Edit::heading(bytes) else { continue };
+                        lasts.advance(writer.get(), Last::of(seq, time_us, bytes));
+                    }
+                }
+                FeedItem::Patch { tally, .. } => lasts.merge(&tally.writers),
+                FeedItem::Ruling { .. } => {}
             }
         }
-        lasts
+        writers.into_iter().map(|writer| (writer, lasts.last(writer.get()))).collect()
+    }
+
+    /// Those for a fold: of as many writers as a hello can have named, and of all that are not retired.
+    fn lasts_for(&self, layout: &Layout) -> Vec<(Writer, Last)> {
+        let named = Vec::from_iter(self.base.lasts.iter().take(2 * MAX_HELLO_WRITERS).map(|it| it.0));
+        let others = layout.last_edits().map(|(writer, ..)| writer).filter(|it| !named.contains(it));
+        self.lasts_of(named.iter().copied().chain(others).collect())
     }
 
     pub(super) fn load(&self) -> Result<Reload, Failure> {

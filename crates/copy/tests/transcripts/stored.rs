@@ -1,5 +1,6 @@
 //! Opening from a stored copy.
 
+use loft_copy::{Owner, StoredCopy};
 use loft_layout::{Edit, Op, Request};
 use loft_wire::{Level, Position, ToCopy};
 
@@ -212,4 +213,65 @@ fn none_of_them_shows_without_the_one_before_it_whatever_piece_is_missing() {
         outcomes.insert([script.mm("B.x") == 8, script.mm("B.y") == 8]);
     }
     assert_eq!(outcomes, [[false, false], [true, false]].into());
+}
+
+/// From seed 1700000899.
+#[test]
+fn nodes_that_lack_its_past_and_then_die_take_no_saved_edit_from_a_copy_that_opens_apart() {
+    let mut script = worked();
+    script.set("C.y", 8);
+    script.stored();
+    script.save_and_feed();
+    script.resume("yard", 2);
+    while script.hello.as_ref().unwrap().needs != Default::default() {
+        script.idle_ms(10);
+    }
+    script.wait_ms(10_000);
+    assert!(script.take_transcript().contains(&"opens apart".into()));
+    assert_eq!((script.mm("C.y"), script.copy.edits_aside()), (8, 0));
+}
+
+/// A journal that has an edit of B.x, and a stored copy in which B.x has been written again since. The servers have
+/// that edit, or else a twin's of the same number and time.
+fn overwritten(has_twin: bool) -> Script {
+    let mut script = worked();
+    let mut twin = script.copy.clone();
+    script.set("B.x", 8);
+    script.stored();
+    let journal = script.journal.clone();
+    if has_twin {
+        let request = loft_formats::parse_edit(&set("A.x", 9)).unwrap();
+        script.sent = vec![twin.edit(script.now_us, &request).unwrap().edit];
+    }
+    let feed = [script.save(), script.colleague(&set("B.x", 10))];
+    // Another tab stores all that.
+    script.journal.clear();
+    script.resume("yard", 2);
+    script.receive([&[script.welcome()], &feed[..], &[ToCopy::CaughtUp]].concat());
+    script.journal = journal;
+    script
+}
+
+#[test]
+fn a_fold_still_tells_an_own_edit_from_a_twins_of_the_same_number_and_time() {
+    for has_twin in [false, true] {
+        let mut script = overwritten(has_twin);
+        let stored = StoredCopy::read(Owner::new("yard", "main", "secret"), &script.pieces);
+        script.pieces = vec![stored.unwrap().fold().unwrap().entries];
+        assert_eq!(open_apart(&mut script, 3).contains(&"saved #1".into()), !has_twin);
+    }
+}
+
+#[test]
+fn another_tabs_snapshot_cannot_tell_those_apart_and_leaves_that_to_a_node() {
+    for has_twin in [false, true] {
+        let mut script = overwritten(has_twin);
+        script.receive([script.snapshot(), ToCopy::CaughtUp]);
+        assert_eq!(open_apart(&mut script, 3), ["opens apart", "ready"]);
+        for _ in 0..2 {
+            script.wait_ms(20);
+            script.serve();
+        }
+        assert_eq!(script.take_transcript().contains(&"saved #1".into()), !has_twin);
+    }
 }
