@@ -52,6 +52,8 @@ pub struct Desk {
     pub withdrawn: Edits,
     /// The earliest time for which a node has held an edit of its own for as long as it waits.
     held_from_us: Option<u64>,
+    /// What every server would have taken at the end of the last hold, had none been put right meanwhile.
+    held_due_us: Option<u64>,
     /// Those that it has made, and reported as saved.
     told_saved: Edits,
     /// The edits from its folder, while they are set aside.
@@ -145,6 +147,7 @@ impl World<'_> {
             handed_back: Vec::new(),
             withdrawn: Edits::new(),
             held_from_us: None,
+            held_due_us: None,
             told_saved: Edits::new(),
             aside: Vec::new(),
             is_twin: false,
@@ -188,13 +191,10 @@ impl World<'_> {
             Some(frame) => {
                 note!(self, Messages, "c{copy} < {:?}", Decoder::default().push::<ToCopy>(&frame));
                 self.fingerprint.write(&frame);
-                let desk = &mut self.desks[copy];
-                if let Ok(Some(ToCopy::Early { time_us, waited_us: EARLY_WAIT_US.., .. })) =
-                    Decoder::default().push(&frame)
-                {
-                    desk.held_from_us = desk.held_from_us.into_iter().chain([time_us]).min();
+                if let Ok(Some(ToCopy::Early { time_us, waited_us, .. })) = Decoder::default().push(&frame) {
+                    self.note_hold(copy, time_us, waited_us);
                 }
-                desk.copy().handle_frame(now_us, link, &frame);
+                self.desks[copy].copy().handle_frame(now_us, link, &frame);
             }
             None => self.desks[copy].copy().handle_closed(link, "the connection was closed"),
         }
@@ -342,13 +342,27 @@ impl World<'_> {
         relays.chain(self.scenario.servers_at(site).into_iter().map(Callee::Server)).collect()
     }
 
+    fn note_hold(&mut self, copy: usize, time_us: u64, waited_us: u64) {
+        let due_us = self.due_everywhere_us() + EARLY_WAIT_US.saturating_sub(waited_us);
+        let desk = &mut self.desks[copy];
+        desk.held_due_us = desk.held_due_us.filter(|_| waited_us > 0).into_iter().chain([due_us]).min();
+        if waited_us >= EARLY_WAIT_US {
+            desk.held_from_us = desk.held_from_us.into_iter().chain([time_us]).min();
+        }
+    }
+
+    fn due_everywhere_us(&self) -> u64 {
+        let running = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        running.map(|it| it.server.status().time_us + MAX_AHEAD_US - EARLY_WAIT_US).min().unwrap_or(0)
+    }
+
     /// Finds the own edits that a freshly loaded layout lacks, that a node has held, and that some server's time has yet to come to.
     fn note_withdrawn(&mut self, copy: usize) {
         let Some(held_from_us) = self.desks[copy].held_from_us else { return };
-        let running = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        let due_us = running.map(|it| it.server.status().time_us + MAX_AHEAD_US - EARLY_WAIT_US).min();
-        let desk = &mut self.desks[copy];
-        let shown_us = desk.copy().layout().latest_time().max(due_us.unwrap_or(0)).max(held_from_us - 1);
+        let (due_us, desk) = (self.due_everywhere_us(), &mut self.desks[copy]);
+        // The servers' time can come right before a relay or the copy has heard so.
+        let due_us = desk.held_due_us.take().map_or(due_us, |it| it.min(due_us));
+        let shown_us = desk.copy().layout().latest_time().max(due_us).max(held_from_us - 1);
         for &edit in desk.own.iter().filter(|&&edit| self.history.edits[edit].edit.time > shown_us) {
             desk.withdrawn.grow_and_insert(edit);
             self.history.withdrawn.grow_and_insert(edit);
@@ -535,5 +549,39 @@ impl Desk {
             (Some(Store::Replace(records)), Some(folder)) => *folder = records,
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loft_layout::Request;
+
+    use super::*;
+
+    /// From seed 1700000892.
+    #[test]
+    fn an_edit_is_handed_back_by_a_time_that_the_servers_have_just_left_behind() -> Checked {
+        let (options, hour_us) = (crate::Options::default(), 3_600 * SECOND);
+        let mut worlds = (0..100).map(|seed| World::new(seed, &options));
+        let mut world = worlds.find(|it| it.scenario.servers() == 1).unwrap();
+        (world.storming, world.scenario.work_us) = (false, 300);
+        world.create_server(0)?;
+        let copy = world.open_copy(0, None, None)?;
+        world.run_for(3 * SECOND)?;
+        world.set_online(copy, false)?;
+        world.desks[copy].slept_us = hour_us;
+        world.edit(copy, &Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() })?;
+        world.set_online(copy, true)?;
+        while world.desks[copy].held_from_us.is_none() {
+            world.run_for(10)?;
+        }
+        world.advance_copy(copy)?;
+        // The snapshot is sent by the old time, and read by the new.
+        world.stall(world.connections.len() - 1, Direction::ToCopy, world.now_us() + 18 * MS);
+        world.run_for(4 * MS)?;
+        world.machines[0].clock_error_us = hour_us as i64;
+        world.run_for(SECOND)?;
+        assert_eq!(world.desks[copy].handed_back.len(), 1);
+        Ok(())
     }
 }
