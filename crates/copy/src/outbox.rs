@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use loft_authoring::{Share, weight_of_edit};
 use loft_layout::{DecodeError, Edit, Writer};
-use loft_wire::{Last, MAX_LIST_ITEMS, Vector, WINDOW_BYTES, uncounted_bytes};
+use loft_wire::{Last, MAX_LIST_ITEMS, Sent, Vector, WINDOW_BYTES, uncounted_bytes};
 
 use crate::{Record, Store};
 
@@ -100,7 +100,7 @@ impl Unsaved {
     }
 
     pub(crate) fn clashes_with(&self, last: Last) -> bool {
-        self.forms().all(|bytes| Last::of(self.seq, self.time_us(), bytes).clashes_with(last))
+        self.forms().all(|bytes| Sent { seq: self.seq, time_us: self.time_us(), bytes }.clashes_with(last))
     }
 
     pub(crate) fn decode(&self) -> Edit {

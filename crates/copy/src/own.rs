@@ -110,6 +110,10 @@ impl Own {
         self.twinned.insert(writer);
     }
 
+    pub(crate) fn has_twin(&self, writer: Writer) -> bool {
+        self.twinned.contains(&writer)
+    }
+
     pub(crate) fn hear_of_forks(&mut self, forked: Forked) {
         self.twinned.extend(forked.writers.iter().copied().map(Writer::from_random));
     }

@@ -170,13 +170,7 @@ impl LocalCopy {
             ToCopy::Crowded => self.crowded()?,
             ToCopy::Saved { at, prints } => self.acknowledged(now_us, at, prints),
             ToCopy::Reached { writer, last } => self.reach(now_us, Writer::from_random(writer), last)?,
-            ToCopy::Forked(forked) => {
-                // Twins that keep step with each other are never fed the other's edits.
-                if forked.writers.contains(&self.writer.get()) {
-                    self.become_new_writer(now_us);
-                }
-                self.own.hear_of_forks(forked)
-            }
+            ToCopy::Forked(forked) => self.own.hear_of_forks(forked),
             ToCopy::Heartbeat { cut_off, .. } => self.set_cut_off(cut_off),
             ToCopy::Early { time_us, waited_us, .. } => self.wait_for_time(now_us, time_us, waited_us)?,
             ToCopy::Synced { id: PARTING_SYNC, mended_upto } if self.parting == Parting::Waiting => {

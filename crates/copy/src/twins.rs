@@ -102,7 +102,8 @@ impl LocalCopy {
         }
         self.report_finished(now_us);
         let has_lost = self.outbox.edits().iter().any(|it| it.is_open() && forked.contains(&it.writer));
-        if forked.contains(&self.writer) {
+        // Twins that keep step with each other learn so only from the servers' record.
+        if forked.contains(&self.writer) || self.own.has_twin(self.writer) {
             self.become_new_writer(now_us);
         }
         let was = std::mem::replace(&mut self.parting, Parting::No);

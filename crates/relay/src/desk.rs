@@ -22,6 +22,8 @@ pub(crate) struct Desk {
     pub readings: Readings,
     /// What a server last said of forks.
     pub forked: Forked,
+    /// The highest that a hello has come with.
+    pub level: loft_wire::Level,
     pub wants_snapshot: bool,
     /// Only the counts are kept here.
     pub counts: Status,
@@ -40,6 +42,7 @@ impl Desk {
             syncs: Syncs::default(),
             readings: Readings::default(),
             forked: Forked::default(),
+            level: loft_wire::Level::own().lowest_spoken(),
             wants_snapshot: false,
             counts: Status::default(),
             actions: Vec::new(),
@@ -106,6 +109,10 @@ impl Host for Desk {
 
     fn writers(&self) -> &Writers {
         &self.tally.writers
+    }
+
+    fn level(&self) -> loft_wire::Level {
+        self.level
     }
 
     fn forked(&self) -> Forked {

@@ -111,6 +111,7 @@ impl Relay {
     /// Takes the first message of a copy. The driver has checked its version, secret and layout.
     pub fn handle_hello(&mut self, now_us: u64, copy: CopyId, hello: Hello) {
         self.set_now(now_us);
+        self.desk.level = hello.permit.iter().map(|it| it.level).fold(self.desk.level, Ord::max);
         match &self.problem {
             Some(problem) => self.desk.refuse(copy, ErrorKind::Unavailable, problem.clone()),
             // Its last server may have died with another site's edits that the next one lacks. A copy that was shown

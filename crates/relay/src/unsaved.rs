@@ -108,8 +108,9 @@ impl Unsaved {
     fn is_needed(&self, writer: u64, tally: &Tally) -> bool {
         let (edits, last) = (self.queue.iter().map(|(_, edit)| edit), tally.writers.last(writer));
         let mut own = edits.filter(|edit| edit.writer == writer).take(self.writers[&writer]);
-        let is_displaced =
-            |edit: &Entry| edit.seq == last.seq && NonZero::new(loft_wire::print(&edit.bytes)) != last.print;
+        let is_displaced = |edit: &Entry| {
+            edit.seq == last.seq && loft_wire::prints(&edit.bytes).all(|it| NonZero::new(it) != last.print)
+        };
         own.any(is_displaced) && own.any(|edit| edit.seq > last.seq)
     }
 

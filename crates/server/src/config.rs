@@ -200,7 +200,7 @@ impl Config {
             change_timeout_us: 5 * SECOND,
             grace_us: SECOND,
             cut_interval_us: 250 * MILLISECOND,
-            reload_pause_us: 60 * SECOND,
+            reload_pause_us: 3 * SECOND,
             retire_after_us: 3_600 * SECOND,
             keep_record_us: loft_record::RETENTION_US,
             keep_rejections_us: loft_layout::REJECTIONS_KEPT_US,

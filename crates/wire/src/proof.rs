@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Last, print};
+use crate::{Last, prints};
 
 /// An edit that awaits saving.
 #[derive(Clone, Copy, Debug)]
@@ -42,15 +42,21 @@ pub enum Proof {
 }
 
 impl Sent<'_> {
+    /// Whether no one run of a client could have made both.
+    pub fn clashes_with(self, last: Last) -> bool {
+        let Self { seq, time_us, bytes } = self;
+        prints(bytes).all(|print| last.clashes_with(Last { seq, time_us, print: print.try_into().ok() }))
+    }
+
     /// What the evidence proves.
     pub fn weigh(self, evidence: Evidence) -> Proof {
-        let Self { seq, time_us, bytes } = self;
+        let Self { seq, bytes, .. } = self;
         match evidence {
             Evidence::Fed(fed) if fed == bytes => Proof::Saved,
-            Evidence::Acknowledged(prints) if prints.contains(&print(bytes)) => Proof::Saved,
+            Evidence::Acknowledged(told) if prints(bytes).any(|it| told.contains(&it)) => Proof::Saved,
             Evidence::Fed(_) | Evidence::Acknowledged(_) => Proof::Nothing,
             Evidence::Reached(last) if last.seq < seq => Proof::Nothing,
-            Evidence::Reached(last) if last.clashes_with(Last::of(seq, time_us, bytes)) => Proof::Displaced,
+            Evidence::Reached(last) if self.clashes_with(last) => Proof::Displaced,
             Evidence::Reached(last) if last.seq == seq => Proof::Saved,
             Evidence::Reached(_) => Proof::Passed,
         }
@@ -60,6 +66,19 @@ impl Sent<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Level, print, print_at};
+
+    #[test]
+    fn a_large_edit_is_known_by_the_print_of_either_level() {
+        let sent = Sent { seq: 2, time_us: 20, bytes: &[7; 1 << 17] };
+        for level in [Level(6), Level(7)] {
+            let (told, last) = ([print_at(level, sent.bytes)].into(), Last::at(level, 2, 20, sent.bytes));
+            assert_eq!(
+                [Evidence::Acknowledged(&told), Evidence::Reached(last)].map(|it| sent.weigh(it)),
+                [Proof::Saved; 2]
+            );
+        }
+    }
 
     #[test]
     fn only_an_edits_own_contents_prove_it_saved() {

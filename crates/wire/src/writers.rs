@@ -5,13 +5,33 @@ use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
-/// Hashing more of an edit would hold up others.
-const PRINTED_BYTES: usize = 64 << 10;
+use crate::Level;
+
+const SHORT_PRINT_BYTES: usize = 64 << 10;
 
 /// Tells an encoded edit from others, even under the same writer and number.
 pub fn print(edit: &[u8]) -> u64 {
+    print_of_first(edit.len(), edit)
+}
+
+/// The [`print`] of level 6, which covers only the length and the beginning. It is the same for a small edit.
+pub fn short_print(edit: &[u8]) -> u64 {
+    print_of_first(edit.len().min(SHORT_PRINT_BYTES), edit)
+}
+
+/// The one of those that nodes make at a level.
+pub fn print_at(level: Level, edit: &[u8]) -> u64 {
+    if level < Level::WHOLE_PRINTS { short_print(edit) } else { print(edit) }
+}
+
+/// All that a node may have made of an edit.
+pub fn prints(edit: &[u8]) -> impl Iterator<Item = u64> {
+    std::iter::once(print(edit)).chain((edit.len() > SHORT_PRINT_BYTES).then(|| short_print(edit)))
+}
+
+fn print_of_first(size_bytes: usize, edit: &[u8]) -> u64 {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(&(edit.len() as u64).to_le_bytes()).update(&edit[..edit.len().min(PRINTED_BYTES)]);
+    hasher.update(&(edit.len() as u64).to_le_bytes()).update(&edit[..size_bytes]);
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
 }
 
@@ -51,6 +71,11 @@ impl Last {
     /// An encoded edit with this number and time.
     pub fn of(seq: u64, time_us: u64, edit: &[u8]) -> Self {
         Self { seq, time_us, print: NonZeroU64::new(print(edit)) }
+    }
+
+    /// The same, as nodes note it at a level.
+    pub fn at(level: Level, seq: u64, time_us: u64, edit: &[u8]) -> Self {
+        Self { seq, time_us, print: NonZeroU64::new(print_at(level, edit)) }
     }
 
     /// Moves on to an edit, and returns whether that is new.

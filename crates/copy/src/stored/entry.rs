@@ -36,7 +36,7 @@ impl Entry {
 pub(super) type Receipt = (Position, u64);
 
 pub(super) fn receipt((at, edit): &(Position, Bytes)) -> Receipt {
-    (*at, loft_wire::print(edit))
+    (*at, loft_wire::short_print(edit))
 }
 
 /// A snapshot, with what a server says beside it.

@@ -563,3 +563,20 @@ fn an_author_who_was_away_until_layouts_forgot_a_rejection_still_hears_the_reaso
     script.rule(Ruling { forgets_before_us, ..Ruling::default() });
     assert_eq!(verdicts_after_a_sync(&mut script, &[]), ["own c: cycle"]);
 }
+
+#[test]
+fn a_copy_that_is_told_of_its_writers_fork_takes_another() {
+    let mut script = Script::open(|_| {});
+    let forker = script.copy.writer();
+    script.set("A.x", 5);
+    script.save_and_feed();
+    script.take_transcript();
+    script.receive([
+        script.snapshot(),
+        ToCopy::Forked(Forked { writers: vec![forker.get()] }),
+        ToCopy::CaughtUp,
+    ]);
+    script.set("A.y", 6);
+    assert_eq!(serve_until_saved(&mut script), ["saved #2"]);
+    assert_eq!(script.saved.last_seq(forker), 1);
+}

@@ -79,6 +79,10 @@ impl Host for Desk<'_> {
         &self.cx.replica.ledger().writers
     }
 
+    fn level(&self) -> loft_wire::Level {
+        self.cx.replica.ledger().level()
+    }
+
     fn forked(&self) -> loft_wire::Forked {
         Forks::of(&self.cx.replica.ledger().rulings.register).for_copies()
     }

@@ -37,6 +37,8 @@ pub trait Host {
     fn expand(&self, vector: &Vector) -> Vector;
     /// Each writer's last visible edit.
     fn writers(&self) -> &Writers;
+    /// A level that the cluster has reached.
+    fn level(&self) -> loft_wire::Level;
     /// The cluster's record of forks.
     fn forked(&self) -> Forked;
     /// Whether so much waits to be saved that no more is taken.

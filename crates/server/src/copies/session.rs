@@ -230,6 +230,7 @@ impl Session {
             self.owed = self.named_writers();
             self.pay(host);
         }
+        self.tell_of_forks(host);
         self.send(host, &ToCopy::CaughtUp);
         (self.stage, self.is_open) = (Stage::Live, true);
         host.note(News::CaughtUp { by_snapshot: !snapshot.is_empty() });
@@ -255,18 +256,22 @@ impl Session {
 
     /// The feed must be sent first.
     pub fn answer_sync(&mut self, host: &mut impl Host, id: u64, mended_upto: u64) {
+        self.tell_of_forks(host);
+        self.send(host, &ToCopy::Synced { id, mended_upto });
+    }
+
+    fn tell_of_forks(&mut self, host: &mut impl Host) {
         let mut forked = host.forked();
         forked.writers.retain(|it| self.is_relay || self.names(*it));
         if forked != Forked::default() {
             self.send(host, &ToCopy::Forked(forked));
         }
-        self.send(host, &ToCopy::Synced { id, mended_upto });
     }
 
     /// Acknowledges its edits in a batch that is now visible, without waiting for the feed.
     pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
         let own = edits.iter().filter(|edit| self.taken.contains_key(&edit.writer));
-        let prints: Vec<u64> = own.map(|edit| loft_wire::print(&edit.bytes)).collect();
+        let prints: Vec<u64> = own.map(|edit| loft_wire::print_at(host.level(), &edit.bytes)).collect();
         for prints in prints.chunks(MAX_LIST_ITEMS) {
             self.send(host, &ToCopy::Saved { at, prints: prints.to_vec() });
         }
@@ -393,7 +398,7 @@ impl Session {
             previous.is_some_and(|it| it.seq == last.seq && it.print != last.print && it.clashes_with(last))
         };
         let follows = is_displaced(entry.writer) || named.iter().any(|(it, _)| is_displaced(it.get()));
-        self.previous.insert(entry.writer, Last::of(entry.seq, *time_us, &entry.bytes));
+        self.previous.insert(entry.writer, Last::at(host.level(), entry.seq, *time_us, &entry.bytes));
         follows
     }
 

@@ -30,6 +30,8 @@ use crate::workers::LiveTask;
 const AHEAD_SILENCES: u64 = 3;
 /// How many silences a server waits for its peers' audits.
 const PATIENCE_SILENCES: u64 = 10;
+/// For so long, further signs against a recorded writer are of the same fork.
+const ONE_FORK_US: u64 = 60_000_000;
 
 /// What peers are told of an audit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -294,12 +296,12 @@ impl Audit {
         Some(Change { id, writes: vec![forks.with(&register, time_us, &new)] })
     }
 
-    /// The proven forks that the record lacks. Servers see different numbers of one forked run of edits, so a
-    /// writer that has been recorded during this audit is not recorded again.
+    /// The proven forks that the record lacks. Twins go on until they have reloaded, and then send what they made
+    /// meanwhile. So a writer that has been recorded during this audit, or just before, is not recorded again.
     fn unrecorded(&self, forks: &Forks, suspects: &BTreeMap<u64, Sign>) -> Vec<(u64, u64)> {
         let is_recorded = |writer, seq| {
             let mut own = forks.latest.iter().filter(|fork| fork.writer == writer);
-            own.any(|fork| fork.seq >= seq || fork.time_us >= self.began_us)
+            own.any(|fork| fork.seq >= seq || fork.time_us + ONE_FORK_US >= self.began_us)
         };
         let new = suspects.iter().filter(|&(&writer, sign)| sign.is_proof && !is_recorded(writer, sign.seq));
         new.map(|(&writer, sign)| (writer, sign.seq)).collect()

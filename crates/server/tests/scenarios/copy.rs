@@ -51,6 +51,7 @@ pub struct Copy {
     /// The answer to its `Has`.
     pub has: Option<bool>,
     pub forked: Vec<u64>,
+    pub reached: loft_wire::Last,
     pub is_cut_off: bool,
     pub time_us: u64,
     /// The time of the last edit that was called early.
@@ -86,6 +87,7 @@ impl Copy {
             synced: 0,
             has: None,
             forked: Vec::new(),
+            reached: Default::default(),
             is_cut_off: false,
             time_us: 0,
             early_us: None,
@@ -175,7 +177,10 @@ impl Copy {
             ToCopy::Saved { prints, .. } => {
                 self.unsaved.retain(|edit| !prints.contains(&loft_wire::print(&edit.encode())))
             }
-            ToCopy::Reached { last, .. } => self.unsaved.retain(|edit| edit.seq > last.seq),
+            ToCopy::Reached { last, .. } => {
+                self.unsaved.retain(|edit| edit.seq > last.seq);
+                self.reached = last;
+            }
             ToCopy::Heartbeat { time_us, cut_off } => (self.time_us, self.is_cut_off) = (time_us, cut_off),
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,

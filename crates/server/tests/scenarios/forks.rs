@@ -1,9 +1,9 @@
 //! Different edits under one writer and number, through two servers.
 
 use loft_authoring::Authoring;
-use loft_layout::{Request, Writer};
+use loft_layout::{Edit, Op, Request, Writer};
 use loft_server::{Checkup, Config, Lane, Notice};
-use loft_wire::ToServer;
+use loft_wire::{Evidence, Proof, Sent, ToServer};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{Copy, create, define, set};
@@ -277,11 +277,7 @@ fn a_forked_suffix_across_a_partition_that_heals_by_patches() {
 
 #[test]
 fn a_side_is_read_from_a_server_that_lacked_it_when_first_asked() {
-    let (mut cluster, honest, twins) = start(|config| {
-        by_patches(config);
-        // Servers that mend one after another can use up the free reloads, and the usual pause outlasts any wait here.
-        config.reload_pause_us = 10 * SECOND;
-    });
+    let (mut cluster, honest, twins) = start(by_patches);
     let gone = usize::from(cluster.arbiter() == Some(0));
     cluster.isolate(&[gone]);
     cluster.save(twins[0], create("West", 1));
@@ -694,4 +690,61 @@ fn a_rebuild_takes_a_sealed_stream_before_the_batches_that_rest_on_it() {
     cluster.edit(twins[1], create("East", 2));
     cluster.until("it has both sides", |it| it.copies[honest].layout.shapes().count() == 3);
     assert_eq!(cluster.copies[honest].get("A.y"), Some(2));
+}
+
+#[test]
+fn twins_that_go_on_editing_are_one_fork_and_are_told_so() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    for step in 0..200 {
+        cluster.edit(twins[0], set("A.x", step));
+        cluster.edit(twins[1], set("B.x", step));
+        cluster.run(SECOND / 20);
+    }
+    cluster.assert_agreed(&honest);
+    assert_eq!(forkers(&cluster, 0), [FORKER]);
+    assert_eq!(twins.map(|twin| cluster.copies[twin].forked.clone()), [[FORKER]; 2]);
+}
+
+#[test]
+fn each_of_many_forks_is_mended_within_seconds() {
+    let (mut cluster, honest, twins) = start(|_| {});
+    for round in 1..=6 {
+        for (side, twin) in twins.into_iter().enumerate() {
+            cluster.copies[twin].writer = Writer::from_random(1_000 + round as u64);
+            cluster.connect(twin, side);
+        }
+        cluster.until("they are back", |it| twins.iter().all(|&twin| it.copies[twin].is_caught_up));
+        cluster.edit(twins[0], set("A.x", round));
+        cluster.edit(twins[1], set("B.x", round));
+        cluster.run(5 * SECOND);
+        let shown = honest.map(|copy| ["A.x", "B.x"].map(|it| cluster.copies[copy].get(it)));
+        assert_eq!(shown, [[Some(round); 2]; 2]);
+    }
+}
+
+/// Two edits of one number, time, place and length, which differ only at their ends.
+fn large_twins(cluster: &mut Cluster, twins: [usize; 2]) -> [Edit; 2] {
+    let mut requests = Vec::from_iter((0..2_000).map(|nth| create(&format!("S{nth:040}"), nth)));
+    requests.push(create("West", 1));
+    let Copy { layout, writer, .. } = &cluster.copies[twins[0]];
+    let west = layout.clone().author(*writer, cluster.time_us(), &Request::Batch(requests)).unwrap().edit;
+    let mut east = west.clone();
+    let Some(Op::Create { name, .. }) = east.ops.iter_mut().rfind(|op| op.makes_something()) else {
+        panic!()
+    };
+    *name = "East".into();
+    [west, east]
+}
+
+#[test]
+fn a_large_edit_is_not_proven_saved_by_a_twins_that_begins_alike() {
+    let (mut cluster, _, twins) = start(|_| {});
+    let [west, east] =
+        large_twins(&mut cluster, twins).map(|edit| (edit.time, postcard::to_stdvec(&edit).unwrap()));
+    cluster.send(twins[0], ToServer::Edits(vec![west.1.clone().into()]));
+    cluster.run(SECOND);
+    let next_run = twin(&mut cluster, 1);
+    let evidence = Evidence::Reached(cluster.copies[next_run].reached);
+    let proofs = [west, east].map(|(time_us, bytes)| Sent { seq: 1, time_us, bytes: &bytes }.weigh(evidence));
+    assert_eq!(proofs, [Proof::Saved, Proof::Displaced]);
 }
