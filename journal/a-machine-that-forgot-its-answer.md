@@ -12,7 +12,7 @@ The relay forgot its vector after 60 s, in case that was lost for good. A cut of
 
 **A wrong guess.** Only nodes were allowed the header. But a machine passes requests on without its certificate, on purpose. So any user of the layout may send it. It delays only that request.
 
-**Left.** The vector is in memory. An address that restarts while its servers are cut off from each other can answer from the other side. A relay has no disk, and a machine would need an `fsync` for each answer.
+The vector was in memory, so [a restart lost it](an-address-that-restarted-and-forgot.md).
 
 **Test.** `a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved`. **Cost:** two more messages to the server's thread for each request to a layout other than the first, and 503 where the answer would have been stale.
 

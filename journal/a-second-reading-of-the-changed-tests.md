@@ -46,7 +46,8 @@ A model that wrote none of the changes compared the older tests, checkers and in
 ## What came of it
 
 - Done: the limit of 200 ms stands in a test that is expected to fail, and the default slope is back in the pairs of moves and the ties.
-- Not done: an `unseen` edit is still called saved, and any deposit satisfies the simulator. Level 7's gates have no test. The chaos injector still writes off whenever `cluster wait` fails.
+- Not done: Level 7's gates have no test. The chaos injector still writes off whenever `cluster wait` fails.
+- Done since: an `unseen` edit [is never dropped](a-deposit-that-was-dropped.md), the simulator [tells it from a plain one](a-proxy-that-lacked-the-grounds.md), and `proxy.rs` again demands just the survivor and one proxy.
 - The breach for a lost tie was taken out again, and its allowances with it.
 
 Three tests then failed in the full run, at a load of 700. Somebody who had not written the changes mended them.

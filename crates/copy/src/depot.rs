@@ -47,7 +47,7 @@ impl Connection {
 
 impl LocalCopy {
     /// Whether a server takes its deposits.
-    pub(crate) fn is_depositing(&self) -> bool {
+    pub fn is_depositing(&self) -> bool {
         self.depot.iter().flat_map(|it| &it.connection).any(|it| it.phase == Phase::Live)
     }
 
@@ -147,14 +147,14 @@ impl LocalCopy {
             if let ToCopy::Early { .. } = message {
                 self.holdup.note(crate::early::CAUSE, true);
             }
-            let ToCopy::Deposited { lasts, within, by_proxy } = message else { continue };
+            let ToCopy::Deposited { lasts, within, by_proxy, is_unseen } = message else { continue };
             for (writer, last) in lasts {
                 self.note_deposited(connection, Writer::from_random(writer), last)?;
             }
             (connection.phase, connection.progress_us) = (Phase::Live, now_us);
             self.receipts.within.join(&within);
             let is_elsewhere = by_proxy || self.dialer.is_at_another_site(connection.node);
-            self.report_deposited(connection, is_elsewhere, !by_proxy);
+            self.report_deposited(connection, is_elsewhere, is_unseen);
         }
         let outdated = (!connection.names(self.writer)).then(|| "the copy has a new writer".into());
         connection.own.failure.clone().or(outdated).map_or(Ok(()), Err)

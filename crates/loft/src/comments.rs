@@ -109,7 +109,7 @@ pub async fn run(Args { target, command }: Args) -> Result<ExitCode> {
         Command::Delete { comment } => ("deleted a comment of", Act::Delete { comment }),
     };
     let drafted: Value = remote.call(|node| node.post("comments").json(&act)).await?.json().await?;
-    remote.call(|node| node.post("edits").json(&drafted)).await?;
+    remote.save(&drafted, &[]).await?;
     print(format!("{done} thread {}", printable(&text(&drafted["thread"]))))
 }
 

@@ -102,9 +102,7 @@ impl Inbox {
             self.remote.call(|node| node.post(&path).query(&[("sync", self.syncs)]).json(&body)).await;
         let drafted: Value = answer.map_err(advise)?.json().await?;
         let draft = json!({ "draft": drafted["draft"] });
-        self.remote
-            .call(|node| node.post("edits").query(&[("timeout_ms", PATIENCE_MS)]).json(&draft))
-            .await?;
+        self.remote.save(&draft, &[("timeout_ms", PATIENCE_MS)]).await?;
         Ok(drafted)
     }
 }

@@ -120,8 +120,8 @@ async fn carry_out(options: Options, route: &str, body: String) -> Result<ExitCo
     let draft = plan.as_object_mut().and_then(|it| it.remove("draft")).map(|draft| json!({"draft": draft}));
     if let Some(draft) = &draft {
         let query = [("verdicts", &*sync.to_string()), ("timeout_ms", TIMEOUT_MS)];
-        let saving = remote.call(|node| node.post("edits").query(&query).json(draft)).await;
-        let saved: Value = saving.context("the edit may have been saved: run this again")?.json().await?;
+        let saved =
+            remote.save(draft, &query).await.context("the edit may have been saved: run this again")?;
         let rejected = each(&saved["verdicts"]).iter().filter(|it| it["event"] == "rejected");
         (plan["edit"], plan["rejected"]) = (saved["edit"].clone(), rejected.cloned().collect());
     }

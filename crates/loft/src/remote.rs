@@ -110,6 +110,16 @@ impl Remote {
         outcome.inspect_err(complain).is_ok()
     }
 
+    /// Saves a draft, and says so if nobody can see it yet.
+    pub async fn save(&self, draft: &Value, query: &[(&str, &str)]) -> Result<Value> {
+        let saved: Value =
+            self.call(|node| node.post("edits").query(query).json(draft)).await?.json().await?;
+        if saved["event"] == "deposited" {
+            eprintln!("loft: the edit is saved unseen, and shows once a site that is out of reach is back");
+        }
+        Ok(saved)
+    }
+
     pub async fn call(&self, request: impl Fn(Endpoint) -> RequestBuilder) -> Result<Response> {
         self.connector.call(self.site.as_deref(), request).await
     }

@@ -319,7 +319,8 @@ async fn serve(options: Options) -> Result<Ending> {
                 rest_after,
                 cuts,
             };
-            let (machine, router) = Machine::start(options, Some(Resident { node: node.clone(), router }))?;
+            let (machine, router) =
+                Machine::start(options, Some(Resident { node: node.clone(), router }), create)?;
             (Some(machine), router)
         }
         None => (None, router),

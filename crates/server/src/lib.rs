@@ -71,6 +71,7 @@ pub use calendar::Calendar;
 pub use config::Config;
 #[cfg(feature = "planted")]
 pub use config::Planted;
+pub use copies::{Inquiry, Panel};
 pub use deposits::{Custody, Deposit, edits_in_order};
 pub use driver::{Action, CopyId, Notice, Now};
 pub use files::{Agreement, Cabinet, FileKind, Finding, Lacks, Look, short_sites};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::deposits::{Deposit, Slip};
+use crate::deposits::Deposit;
 use crate::fetch::{Goods, Piece, Purpose, Receipt, Ticket, Want};
 use crate::files::Finding;
 use crate::forks::Auditing;
@@ -134,10 +134,7 @@ pub(crate) enum Message {
         deposit: Arc<Deposit>,
     },
     /// That is saved.
-    Deposited {
-        number: u64,
-        slip: Slip,
-    },
+    Deposited(crate::copies::Receipt),
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.

@@ -372,6 +372,10 @@ impl World<'_> {
 
     /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
     fn take_stock(&mut self, copy: usize, has_met_twin: bool, events: &[CopyEvent]) -> Checked {
+        let has_deposits = !self.history.deposited.is_subset(&self.history.saved);
+        if has_deposits && events.iter().any(|it| matches!(it, CopyEvent::Saved { .. })) {
+            (0..self.machines.len()).for_each(|server| self.observe_disk(server));
+        }
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
         let shelf = desk.shelf.iter().filter(|_| desk.has_opened_apart);
@@ -469,14 +473,17 @@ impl World<'_> {
                     // A new run starts from what its server has, if that cannot prove the fork.
                     desk.told_saved.extend((!desk.restored.contains(edit)).then_some(edit));
                 }
-                if !is_twin && !desk.withdrawn.contains(edit) || matches!(event, CopyEvent::Saved { .. }) {
-                    durability::acknowledged_is_saved(&self.history, copy, edit)?;
-                }
-                if !self.history.saved.contains(edit) && self.history.deposited.contains(edit) {
-                    self.tally.path(match event {
-                        CopyEvent::Saved { is_unseen: true, .. } => "an edit was saved unseen",
-                        _ => "an edit was saved by proxy",
+                if let CopyEvent::Saved { is_unseen, .. } = event
+                    && !self.history.saved.contains(edit)
+                {
+                    durability::acknowledged_is_deposited(&self.history, copy, edit, is_unseen)?;
+                    self.tally.path(if is_unseen {
+                        "an edit was saved unseen"
+                    } else {
+                        "an edit was saved by proxy"
                     });
+                } else if !is_twin && !desk.withdrawn.contains(edit) {
+                    durability::acknowledged_is_saved(&self.history, copy, edit)?;
                 }
                 let server = match desk.nodes[desk.node] {
                     Callee::Server(server) => server,

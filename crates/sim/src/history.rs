@@ -73,6 +73,10 @@ pub struct History {
     pub saved: Edits,
     /// Those that some server has had in a visible deposit.
     pub deposited: Edits,
+    /// Each of those, with each batch that holds it.
+    pub deposits: BTreeSet<(usize, loft_wire::Position)>,
+    /// All that each server has been seen to show, and so to know that most of its site holds.
+    pub shown_at: BTreeMap<usize, Vector>,
     /// For each saved edit, the earliest time of a batch that has it. A cut takes batches in by that.
     pub batched_us: BTreeMap<usize, u64>,
     /// The edits that a copy has said are in its folder.
@@ -238,6 +242,10 @@ impl History {
 
     pub fn saw_held(&mut self, site: usize, held: &Vector) {
         self.held_at.entry(site).or_default().join(&self.seals.expand(held));
+    }
+
+    pub fn saw_shown(&mut self, server: usize, visible: &Vector) {
+        self.shown_at.entry(server).or_default().join(&self.seals.expand(visible));
     }
 
     /// What a vector covers, leaving out batches that no server has shown.

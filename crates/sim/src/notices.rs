@@ -107,6 +107,7 @@ impl World<'_> {
     pub fn observe_disk(&mut self, server: usize) {
         if let Some(status) = self.status(server) {
             self.history.saw_held(self.scenario.site_of(server), &status.held);
+            self.history.saw_shown(server, &status.visible);
         }
     }
 
@@ -118,6 +119,8 @@ impl World<'_> {
                     for entry in &deposit.edits {
                         let edit = self.history.index_of(&entry.bytes)?;
                         self.history.deposited.grow_and_insert(edit);
+                        let at = loft_wire::Position { stream: batch.stream, seq: batch.seq };
+                        self.history.deposits.insert((edit, at));
                     }
                 }
                 if let Some(edits) = self.history.saw_batch(server, batch, &mut self.tally)? {
@@ -175,7 +178,7 @@ fn path(notice: &Notice) -> Option<&'static str> {
         Notice::Trimmed { forced: false } => "trimmed the log",
         Notice::Trimmed { forced: true } => "trimmed the log early for the disk budget",
         Notice::EditEarly(_) => "held an edit from the future",
-        Notice::DepositsOrphaned(_) => "dropped deposited edits",
+        Notice::DepositsOrphaned(_) => "released an orphan",
         Notice::Overdue(_) => "reported overdue edits",
         Notice::Hurried(_) => "cut at once for a sync",
         Notice::VerdictsWait => "held verdicts back while in doubt",

@@ -118,6 +118,12 @@ impl Session {
         })
     }
 
+    /// Whether a server saves its edits though none feeds it.
+    #[wasm_bindgen(js_name = isDepositing)]
+    pub fn is_depositing(&self) -> bool {
+        self.copy.copy.is_depositing()
+    }
+
     fn translate(&mut self, event: Event) -> Option<Json> {
         let layout = self.copy.layout();
         Some(match event {

@@ -256,6 +256,8 @@ pub enum ToCopy {
         within: Vector,
         /// Whether another site than the server's has saved them.
         by_proxy: bool,
+        /// Whether the site that has saved them may lack what they rest on.
+        is_unseen: bool,
     },
 }
 

@@ -64,7 +64,7 @@ export type Start = {
 };
 
 export type Status = {
-  state: "opening" | "saved" | "saving" | "offline" | "cut-off" | "refused" | "stranded";
+  state: "opening" | "saved" | "saving" | "offline" | "unfed" | "cut-off" | "refused" | "stranded";
   unsaved: number;
   /** How many of those are set aside until every site has been heard from. */
   aside: number;

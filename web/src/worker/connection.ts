@@ -269,6 +269,7 @@ export class Connection {
     if (this.refused) state = "refused";
     else if (this.stranded && !this.paused) state = "stranded";
     else if (!this.ready) state = "opening";
+    else if (lost && this.session.isDepositing()) state = "unfed";
     else if (this.paused || lost) state = "offline";
     else if (this.cutOff) state = "cut-off";
     const canStore =

@@ -47,6 +47,7 @@ use tokio::sync::{Notify, watch};
 
 pub use self::clearing::has_servers;
 pub use self::keeper::create_first_folder;
+pub(crate) use self::keeper::layouts_in;
 pub use self::layouts::{ListedLayout, ListedLayouts};
 pub use self::restart::MachineRun;
 pub use self::service::{Joining, run_machine};
@@ -110,7 +111,15 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// Starts its tasks, and gives the routes of its port.
-    pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
+    pub fn start(
+        options: MachineOptions,
+        resident: Option<Resident>,
+        is_new: bool,
+    ) -> Result<(Arc<Self>, Router)> {
+        let notebook = crate::shown::Notebook::of(&options.dir);
+        if is_new {
+            notebook.begin()?;
+        }
         let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
         let view = View::new(&options.cluster, &mirror, None, &gate)?;
         let machine = Arc::new(Self {
@@ -130,7 +139,7 @@ impl Machine {
             is_out_of_touch: Notify::new(),
             restart_now: Notify::new(),
             run: rand::random(),
-            answered: Default::default(),
+            answered: crate::shown::Answered::new(&options.own.site, Some(notebook)),
             gate,
             options,
             resident,

@@ -32,6 +32,7 @@ use crate::socket::{self, HELLO_TIMEOUT, Refusal};
 /// Starts the path of what another machine has passed on, which goes no further.
 pub const PASSED_ON: &str = "/passed-on";
 const SILENCE: Duration = Duration::from_secs(5);
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Which servers may answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,8 +51,7 @@ impl Reach {
 
 enum Way {
     Child(Inward),
-    /// Another's address.
-    Machine(String),
+    Machine(loft_roster::Node),
 }
 
 fn path_of(head: &Parts) -> &str {
@@ -60,6 +60,12 @@ fn path_of(head: &Parts) -> &str {
 
 fn no_answer() -> Problem {
     let problem = "the layout's server did not answer, and may have acted on the request";
+    Problem::new(StatusCode::BAD_GATEWAY, "unavailable", problem)
+}
+
+fn unnoted(error: std::io::Error) -> Problem {
+    let problem =
+        format!("the server may have acted on the request, but this machine cannot use its disk: {error}");
     Problem::new(StatusCode::BAD_GATEWAY, "unavailable", problem)
 }
 
@@ -90,7 +96,7 @@ impl Machine {
         let calls = others.map(|server| async move {
             let request =
                 self.connector.bare_request(Method::GET, &server.address, "/machine").timeout(SILENCE);
-            ask::<String>(&self.options.cluster, request).await.map(|_| Way::Machine(server.address))
+            ask::<String>(&self.options.cluster, request).await.map(|_| Way::Machine(server))
         });
         let unreached = |_| Denied::Unavailable(format!("{} reaches no server of this layout", self.name()));
         first_answer(calls.collect()).await.map_err(unreached)
@@ -136,14 +142,18 @@ impl Machine {
         head.headers.remove(EXPECT);
         let asked = (reach == Reach::AnyMachine && is_about_edits(head.uri.path()))
             .then(|| self.answered.ask(id, &mut head.headers));
+        let asked = future::OptionFuture::from(asked).await;
         let way =
             self.way_to(id, reach, caller_of(&head), asked.as_ref().and_then(|it| it.last_from())).await?;
-        let from = if let Way::Machine(address) = &way { Some(address.clone()) } else { None };
+        let (from, is_abroad) = match &way {
+            Way::Machine(other) => (Some(other.address.clone()), other.site != self.options.own.site),
+            Way::Child(_) => (None, false),
+        };
         let mut answer = match way {
             Way::Child(inward) => {
                 inward.send(Request::from_parts(head, body)).await.map_err(|_| no_answer())?
             }
-            Way::Machine(address) => {
+            Way::Machine(loft_roster::Node { address, .. }) => {
                 if head.headers.get(HOST).is_some_and(|host| *host == self.options.own.address) {
                     head.headers.insert(crate::access::DETOUR, 1.into());
                 }
@@ -165,7 +175,12 @@ impl Machine {
                 asked.note_failure(from.as_deref())
             }
             (Some(asked), status) => {
-                asked.note(from.filter(|_| !status.is_server_error()), answer.headers_mut())
+                let noting =
+                    asked.note(from.filter(|_| !status.is_server_error()), is_abroad, answer.headers_mut());
+                timeout(DISK_PATIENCE, noting)
+                    .await
+                    .unwrap_or_else(|late| Err(late.into()))
+                    .map_err(unnoted)?
             }
             (None, _) => {}
         }
@@ -207,7 +222,7 @@ impl Machine {
                     join(outer, hello, inner).await;
                 }
             }
-            Ok(Way::Machine(address)) => {
+            Ok(Way::Machine(loft_roster::Node { address, .. })) => {
                 if let Ok(inner) = self.connector.dial(&address, &format!("{PASSED_ON}{path}"), config).await
                 {
                     let mut views = self.view.subscribe();

@@ -46,7 +46,8 @@ struct Limit {
 }
 
 pub fn router(node: &Arc<Node>, upstream: Upstream) -> Router {
-    let (node, places, answered) = (node.clone(), Places::new(MAX_UNDER_WAY), Arc::default());
+    let answered = Arc::new(Answered::new(&node.own().site, None));
+    let (node, places) = (node.clone(), Places::new(MAX_UNDER_WAY));
     Router::new().fallback(forward).with_state(Forwarder { node, upstream, places, answered })
 }
 
@@ -96,6 +97,7 @@ impl Forwarder {
         }
         let asked = shown::is_about_edits(head.uri.path())
             .then(|| self.answered.ask(other.unwrap_or(&self.node.cluster.layout), &mut head.headers));
+        let asked = OptionFuture::from(asked).await;
         let path = head.uri.path_and_query().map_or("/", |it| it.as_str());
         let request =
             self.node.connector.bare_request(head.method, address, path).headers(end_to_end(head.headers));
@@ -105,7 +107,7 @@ impl Forwarder {
             false => no_answer(),
         })?;
         if let Some(asked) = asked {
-            asked.note(Some(address.into()), answer.headers_mut());
+            asked.note(Some(address.into()), false, answer.headers_mut()).await.map_err(|_| no_answer())?;
         }
         shown::take(answer.headers_mut());
         Ok(answer)

@@ -1,12 +1,15 @@
 //! The end that passes requests on.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use loft_wire::Vector;
+use tokio::task::spawn_blocking;
 
-use super::{put, take};
+use super::notebook::Page;
+use super::{FORGOTTEN, Notebook, put, take};
 
 /// These routes answer for one server, or must work while the server that last answered is gone.
 const OTHER_ROUTES: [&str; 13] = [
@@ -32,8 +35,11 @@ pub fn is_about_edits(path: &str) -> bool {
 }
 
 /// What servers have answered through this address, by layout.
-#[derive(Default)]
-pub struct Answered(Mutex<BTreeMap<String, Answers>>);
+pub struct Answered {
+    site: HeaderValue,
+    notebook: Option<Notebook>,
+    layouts: Mutex<BTreeMap<String, Answers>>,
+}
 
 #[derive(Clone, Default)]
 struct Answers {
@@ -41,6 +47,9 @@ struct Answers {
     count: u64,
     /// The address that gave the last, if it was another's.
     last_from: Option<String>,
+    has_forgotten: bool,
+    /// What the notebook has. It is locked while that is written.
+    page: Arc<tokio::sync::Mutex<Page>>,
 }
 
 /// A request that awaits its answer.
@@ -53,16 +62,36 @@ pub struct Asked<'a> {
 }
 
 impl Answered {
+    pub fn new(site: &str, notebook: Option<Notebook>) -> Self {
+        Self { site: site.parse().expect("a name is plain text"), notebook, layouts: Mutex::default() }
+    }
+
+    /// What an earlier run has left of a layout's answers.
+    async fn recall(&self, layout: &str) -> Answers {
+        let (notebook, layout) = (self.notebook.clone(), layout.to_owned());
+        let page = spawn_blocking(move || notebook?.read(&layout)).await.ok().flatten();
+        let page = page.unwrap_or(Page { abroad: Vector::default(), has_more: true });
+        let (covered, has_forgotten) = (page.abroad.clone(), page.has_more);
+        Answers { covered, has_forgotten, page: Arc::new(page.into()), ..Answers::default() }
+    }
+
     /// Has a request say what its answer must cover, besides what it says already.
-    pub fn ask<'a>(&'a self, layout: &'a str, request: &mut HeaderMap) -> Asked<'a> {
-        let mut before = self.lock().get(layout).cloned().unwrap_or_default();
+    pub async fn ask<'a>(&'a self, layout: &'a str, request: &mut HeaderMap) -> Asked<'a> {
+        let known = self.lock().get(layout).cloned();
+        let mut before = match known {
+            Some(known) => known,
+            None => self.recall(layout).await,
+        };
+        if before.has_forgotten {
+            request.insert(FORGOTTEN, self.site.clone());
+        }
         let is_passed_on = take(request).inspect(|it| before.covered.join(it)).is_some();
         put(request, &before.covered);
         Asked { answered: self, layout, before, is_passed_on }
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Answers>> {
-        self.0.lock().expect("a panic ends the process")
+        self.layouts.lock().expect("a panic ends the process")
     }
 }
 
@@ -79,19 +108,44 @@ impl Asked<'_> {
         }
     }
 
-    /// Call it before the answer is passed back.
-    pub fn note(self, from: Option<String>, answer: &mut HeaderMap) {
-        let Some(mut covered) = take(answer) else { return };
-        if self.is_passed_on {
-            put(answer, &covered);
+    /// Call it before the answer is passed back, which it must not be if this fails.
+    pub async fn note(self, from: Option<String>, is_abroad: bool, answer: &mut HeaderMap) -> io::Result<()> {
+        let Some(covered) = take(answer) else { return Ok(()) };
+        let is_made_up = !answer.contains_key(FORGOTTEN);
+        match self.is_passed_on {
+            true => put(answer, &covered),
+            false => _ = answer.remove(FORGOTTEN),
         }
+        let page = self.remember(covered, from, is_made_up);
+        let Some(notebook) = self.answered.notebook.clone() else { return Ok(()) };
+        let mut page = page.lock_owned().await;
+        let Answers { covered, has_forgotten, .. } = self.answered.lock()[self.layout].clone();
+        let next = match is_abroad {
+            true => Page { abroad: covered, has_more: has_forgotten },
+            false => Page { has_more: true, ..page.clone() },
+        };
+        if next == *page {
+            return Ok(());
+        }
+        let layout = self.layout.to_owned();
+        spawn_blocking(move || notebook.write(&layout, &next).map(|()| *page = next)).await?
+    }
+
+    fn remember(
+        &self,
+        mut covered: Vector,
+        from: Option<String>,
+        is_made_up: bool,
+    ) -> Arc<tokio::sync::Mutex<Page>> {
         let mut layouts = self.answered.lock();
-        let answers = layouts.entry(self.layout.into()).or_default();
+        let answers = layouts.entry(self.layout.into()).or_insert_with(|| self.before.clone());
         // The server had all that is left of what it was told of, but perhaps not what another has answered since.
         if answers.count > self.before.count {
             covered.join(&answers.covered);
         }
-        *answers = Answers { covered, count: answers.count + 1, last_from: from };
+        (answers.covered, answers.count, answers.last_from) = (covered, answers.count + 1, from);
+        answers.has_forgotten &= !is_made_up;
+        answers.page.clone()
     }
 }
 
@@ -99,15 +153,15 @@ impl Asked<'_> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_server_that_fails_a_request_is_no_longer_the_usual_one() {
-        let (answered, mut answer) = (Answered::default(), HeaderMap::new());
-        let ask = || answered.ask("hull", &mut HeaderMap::new());
+    #[tokio::test]
+    async fn a_server_that_fails_a_request_is_no_longer_the_usual_one() {
+        let (answered, mut answer) = (Answered::new("a", None), HeaderMap::new());
+        let ask = async || answered.ask("hull", &mut HeaderMap::new()).await;
         put(&mut answer, &Vector::default());
-        ask().note(Some("a".into()), &mut answer);
+        ask().await.note(Some("a".into()), false, &mut answer).await.unwrap();
         for (failed, usual) in [("b", Some("a")), ("a", None)] {
-            ask().note_failure(Some(failed));
-            assert_eq!(ask().last_from(), usual);
+            ask().await.note_failure(Some(failed));
+            assert_eq!(ask().await.last_from(), usual);
         }
     }
 }

@@ -2,18 +2,25 @@
 //!
 //! A relay or a machine may pass two requests to different servers. So it [remembers](Answered) what the last answer
 //! covered, and the next server [waits](keep_up) until it shows that too.
+//!
+//! An address that has started again has **forgotten**. A machine reads in its [`Notebook`] what other sites had answered.
+//! For the rest, the first server to answer finds out all that its site has saved, or every site if the address is at another.
 
 mod answered;
+mod notebook;
 mod server;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use loft_wire::Vector;
 
 pub use self::answered::{Answered, is_about_edits};
+pub use self::notebook::Notebook;
 pub use self::server::keep_up;
 
 /// A compact vector, on a request and on its answer.
 const SHOWN: HeaderName = HeaderName::from_static("loft-shown");
+/// The site of an address that has forgotten. An answer repeats it, unless its server has made up for that.
+const FORGOTTEN: HeaderName = HeaderName::from_static("loft-forgotten");
 
 pub fn put(headers: &mut HeaderMap, vector: &Vector) {
     let text = serde_json::to_vec(vector).expect("a vector is plain data");

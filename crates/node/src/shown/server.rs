@@ -6,16 +6,17 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::Method;
+use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use loft_access::bearer;
 use loft_api::Problem;
+use loft_server::Panel;
 use loft_wire::Vector;
 use tokio::time::{sleep, timeout};
 
-use super::{put, take};
+use super::{FORGOTTEN, put, take};
 use crate::digest::inspect;
 use crate::http::Caller;
 use crate::process::Node;
@@ -37,7 +38,8 @@ pub async fn keep_up(
     let is_node = caller.node.is_some() || node.cluster.authority().is_none();
     let shown = take(request.headers_mut()).filter(|_| is_node || is_user(request.headers()));
     let Some(shown) = shown else { return next.run(request).await };
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
+    let forgotten = head.headers.remove(FORGOTTEN);
     let is_save = head.method == Method::POST && crate::rest::route_of(head.uri.path()) == "edits";
     let body = Arc::new(Mutex::new(body.into_data_stream()));
     let reader = || {
@@ -47,7 +49,7 @@ pub async fn keep_up(
         })
     };
     let request = Request::from_parts(head, Body::from_stream(reader()));
-    let response = answer(&node, shown, is_save, next.run(request)).await.into_response();
+    let response = answer(&node, shown, forgotten, is_save, next.run(request)).await.into_response();
     // Closing with a body unread resets the connection, and the caller would lose the answer.
     tokio::spawn(timeout(LINGER, reader().take_while(|piece| std::future::ready(piece.is_ok())).count()));
     response
@@ -57,13 +59,16 @@ pub async fn keep_up(
 async fn answer(
     node: &Arc<Node>,
     mut shown: Vector,
+    mut forgotten: Option<HeaderValue>,
     is_save: bool,
     route: impl Future<Output = Response>,
 ) -> Result<Response, Problem> {
     if !is_save {
-        catch_up(node, std::mem::take(&mut shown)).await?;
+        let panel = |site| if site == node.own().site { Panel::OwnSite } else { Panel::EverySite };
+        catch_up(node, std::mem::take(&mut shown), forgotten.take().map(panel)).await?;
     }
     let mut response = route.await;
+    response.headers_mut().extend(forgotten.map(|site| (FORGOTTEN, site)));
     match crate::status::of_server(node).await {
         Ok(status) => {
             shown.join(&status.visible);
@@ -75,14 +80,21 @@ async fn answer(
     Ok(response)
 }
 
-async fn catch_up(node: &Arc<Node>, shown: Vector) -> Result<(), Problem> {
+async fn catch_up(node: &Arc<Node>, shown: Vector, panel: Option<Panel>) -> Result<(), Problem> {
     let stopped = || Problem::unavailable(node.outage().unwrap_or("the server has stopped serving".into()));
     let has_caught_up = async {
+        let mut inquiry = None;
         while node.outage().is_none() {
             let shown = shown.clone();
-            if inspect(node, move |server| server.extent().0.covers(&shown)).await? {
-                return Some(());
-            }
+            let look = inspect(node, move |server| {
+                let has_all =
+                    |panel| server.shows_all_of(inquiry.get_or_insert_with(|| server.inquire(panel)));
+                (panel.is_none_or(has_all) && server.extent().0.covers(&shown), inquiry)
+            });
+            inquiry = match look.await? {
+                (true, _) => return Some(()),
+                (false, unfinished) => unfinished,
+            };
             sleep(LOOK_INTERVAL).await;
         }
         None
@@ -95,7 +107,10 @@ async fn catch_up(node: &Arc<Node>, shown: Vector) -> Result<(), Problem> {
         outcome = has_caught_up => outcome.ok_or_else(stopped)?,
         Ok(()) = has_all_there_is => {}
         () = sleep(PATIENCE) => {
-            return Err(Problem::unavailable("the server lacks edits that this address has shown or saved"));
+            return Err(Problem::unavailable(match panel {
+                Some(_) => "the server may lack edits that this address showed or saved before it last started",
+                None => "the server lacks edits that this address has shown or saved",
+            }));
         }
     }
     Ok(())

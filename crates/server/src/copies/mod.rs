@@ -39,9 +39,11 @@ pub use self::intake::{Vetted, vet};
 use self::proxy::Lookout;
 use self::release::Releaser;
 pub use self::spread::Spread;
+pub use self::sync::{Inquiry, Panel};
+pub(crate) use self::teller::Receipt;
 use crate::CopyId;
 use crate::context::Context;
-use crate::deposits::{Custody, Deposit, Slip};
+use crate::deposits::{Custody, Deposit};
 use crate::item::Item;
 use crate::replica::Merged;
 use crate::settlement::Settlement;
@@ -145,10 +147,12 @@ impl Copies {
             Ok(lasts) => {
                 self.audience.depositor_hello(&mut self.duties.desk(cx), copy, hello, &lasts);
                 let within = cx.replica.ledger().compact(cx.replica.visible());
+                let is_unseen =
+                    lasts.iter().any(|&(writer, last)| last != cx.replica.ledger().writers.last(writer));
                 self.tell_depositor(
                     cx,
                     copy,
-                    &ToCopy::Deposited { lasts, within, by_proxy: self.has_proxy() },
+                    &ToCopy::Deposited { lasts, within, by_proxy: self.has_proxy(), is_unseen },
                 );
             }
             Err(cause) => self.refuse(cx, copy, cause.into()),
@@ -230,8 +234,9 @@ impl Copies {
     }
 
     /// Takes word that a deposit from a copy here is saved.
-    pub fn deposited(&mut self, cx: &mut Context, number: u64, slip @ ((_, copy), _): Slip) {
-        if let Some(receipt) = self.duties.teller.receipt(cx, number, slip) {
+    pub fn deposited(&mut self, cx: &mut Context, receipt: Receipt) {
+        let ((_, copy), _) = receipt.slip;
+        if let Some(receipt) = self.duties.teller.receipt(cx, receipt) {
             self.tell_depositor(cx, copy, &receipt);
         }
     }
@@ -268,9 +273,9 @@ impl Copies {
                 self.duties.intake.pace.count(cx.now_us(), batch.edits.len());
                 let at = Position { stream: batch.stream, seq: batch.seq };
                 if let Some(Custody::Deposit(deposit)) = &batch.custody
-                    && let Some(number) = self.duties.teller.show(cx, (deposit.account, at))
+                    && let Some(receipt) = self.duties.teller.show(cx, at, deposit)
                 {
-                    self.deposited(cx, number, (deposit.account, at));
+                    self.deposited(cx, receipt);
                 }
                 if batch.settles && item.size_bytes() > LARGE_BATCH_BYTES {
                     self.unjudged = Some(at);

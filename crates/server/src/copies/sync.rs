@@ -123,23 +123,39 @@ pub(super) fn mended_upto(cx: &Context) -> u64 {
     if Forks::version(&ledger.rulings.register) > 0 { ledger.doubts.audited_upto } else { 0 }
 }
 
-/// The search for all that any site had saved at one moment.
-pub(super) struct Inquiry {
+/// Whose word an inquiry goes by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Panel {
+    /// Most of each site's witnesses.
+    Witnesses,
+    /// Most of each site's servers.
+    EverySite,
+    /// Most of the servers of the site that asks.
+    OwnSite,
+}
+
+/// The search for all that had been saved at one moment.
+pub struct Inquiry {
     asked_us: u64,
+    panel: Panel,
     /// It covers that, and may name unsaved batches too.
     target: Option<Vector>,
 }
 
 impl Inquiry {
-    pub fn new(asked_us: u64) -> Self {
-        Self { asked_us, target: None }
+    pub(crate) fn new(asked_us: u64) -> Self {
+        Self::before(Panel::Witnesses, asked_us)
+    }
+
+    pub(crate) fn before(panel: Panel, asked_us: u64) -> Self {
+        Self { asked_us, panel, target: None }
     }
 
     /// A vector that covers it, once all of that is visible.
-    pub fn shown(&mut self, cx: &Context) -> Option<&Vector> {
+    pub(crate) fn shown(&mut self, cx: &Context) -> Option<&Vector> {
         let is_shown = |target: &&Vector| cx.replica.visible().covers(target);
         if self.target.as_ref().filter(is_shown).is_none() {
-            saved_by(cx, self.asked_us).iter().for_each(|saved| self.narrow(saved));
+            saved_by(cx, self.asked_us, self.panel).iter().for_each(|saved| self.narrow(saved));
         }
         self.target.as_ref().filter(is_shown)
     }
@@ -157,7 +173,10 @@ impl Inquiry {
 }
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
-pub(super) fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
+pub(super) fn saved_by(cx: &Context, asked_us: u64, panel: Panel) -> Option<Vector> {
+    if panel == Panel::OwnSite {
+        return saved_at(cx, cx.config.site(), asked_us, panel);
+    }
     // A missing server is in no majority. It is retired once it has handed over, or an administrator has written it off.
     if cx.config.roster.missing().next().is_some() {
         return None;
@@ -165,20 +184,24 @@ pub(super) fn saved_by(cx: &Context, asked_us: u64) -> Option<Vector> {
     let mut target = Vector::default();
     // A site that is being added may hear that it can save before any other does.
     for site in (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty()) {
-        target.join(&saved_at(cx, site, asked_us)?);
+        target.join(&saved_at(cx, site, asked_us, panel)?);
     }
     Some(target)
 }
 
 /// Covers all that one site had saved at `asked_us`, or taken over from one that is gone, once a majority there has reported since.
-fn saved_at(cx: &Context, site: usize, asked_us: u64) -> Option<Vector> {
+fn saved_at(cx: &Context, site: usize, asked_us: u64, panel: Panel) -> Option<Vector> {
     let seats = &cx.config.roster.seats;
+    let counts = |is_witness, is_member| if panel == Panel::Witnesses { is_witness } else { is_member };
     let answer = |server: usize| {
         let peer = &cx.peers[server];
         let is_fresh = peer.answered_us > Some(asked_us.max(cx.members.since_us));
         match server == cx.config.me {
-            true => cx.is_witness.then(|| (cx.replica.accepted(), cx.replica.visible())),
-            false => (peer.is_witness && is_fresh).then_some((&peer.accepted, &peer.visible)),
+            true => {
+                counts(cx.is_witness, cx.is_member()).then(|| (cx.replica.accepted(), cx.replica.visible()))
+            }
+            false => (counts(peer.is_witness, peer.is_member()) && is_fresh)
+                .then_some((&peer.accepted, &peer.visible)),
         }
     };
     (cx.majority_at(site, |server| answer(server).is_some().into()) > 0).then(|| {

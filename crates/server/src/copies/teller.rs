@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use loft_wire::{Hello, Last, Level, Position, Suspicion, ToCopy, Vector};
+use serde::{Deserialize, Serialize};
 
 use super::intake::Intake;
-use super::sync::saved_by;
+use super::sync::{Panel, saved_by};
 use crate::context::Context;
 use crate::deposits::{Custody, Deposit, Slip};
 use crate::message::Message;
@@ -48,6 +49,24 @@ pub(super) struct Teller {
     depositors: BTreeMap<CopyId, Depositor>,
     /// For each unsaved deposit in this server's stream: the server that has asked, and its number for it.
     owed: BTreeMap<Position, (usize, u64)>,
+    withheld: Vec<Withheld>,
+}
+
+/// Word that a deposit is saved.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    number: u64,
+    pub slip: Slip,
+    /// Whether the site that has it may lack what it rests on.
+    is_unseen: bool,
+}
+
+/// A proxy's receipt, while what the deposit rests on may be on its way.
+struct Withheld {
+    asker: usize,
+    receipt: Receipt,
+    deposit: Arc<Deposit>,
+    until_us: u64,
 }
 
 fn has_room(cx: &Context) -> bool {
@@ -138,6 +157,7 @@ impl Teller {
 
     /// Sends off each deposit whose turn has come, or that is overdue.
     pub fn poll(&mut self, cx: &mut Context, intake: &mut Intake) {
+        self.send_receipts(cx);
         let mut own = Vec::new();
         for depositor in self.depositors.values_mut() {
             let number = depositor.saved;
@@ -164,17 +184,32 @@ impl Teller {
         }
     }
 
-    /// Takes a deposit that has become visible. Returns its number if it is from a copy here.
-    pub fn show(&mut self, cx: &mut Context, slip: Slip) -> Option<u64> {
-        let (asker, number) = self.owed.remove(&slip.1)?;
+    /// Takes a deposit that has become visible. Returns its receipt if it is from a copy here.
+    pub fn show(&mut self, cx: &mut Context, at: Position, deposit: &Arc<Deposit>) -> Option<Receipt> {
+        let (asker, number) = self.owed.remove(&at)?;
+        let receipt = Receipt { number, slip: (deposit.account, at), is_unseen: true };
         if asker != cx.config.me {
-            cx.send(asker, Message::Deposited { number, slip });
+            let until_us = cx.now_us() + cx.config.request_timeout_us / 3;
+            self.withheld.push(Withheld { asker, receipt, deposit: deposit.clone(), until_us });
+            self.send_receipts(cx);
         }
-        (asker == cx.config.me).then_some(number)
+        (asker == cx.config.me).then_some(receipt)
+    }
+
+    fn send_receipts(&mut self, cx: &mut Context) {
+        self.withheld.retain(|it| {
+            let is_unseen = !cx.replica.visible().covers(&it.deposit.after);
+            let waits = is_unseen && cx.now_us() < it.until_us;
+            if !waits {
+                cx.send(it.asker, Message::Deposited(Receipt { is_unseen, ..it.receipt }));
+            }
+            waits
+        });
     }
 
     /// Takes word that a deposit is saved, and returns what to tell its copy.
-    pub fn receipt(&mut self, cx: &Context, number: u64, slip @ (account, at): Slip) -> Option<ToCopy> {
+    pub fn receipt(&mut self, cx: &Context, receipt: Receipt) -> Option<ToCopy> {
+        let Receipt { number, slip: slip @ (account, at), is_unseen } = receipt;
         let is_awaited = |it: &&mut Depositor| (it.next.account, it.saved) == (account, number);
         let depositor = self.depositors.get_mut(&account.1).filter(is_awaited)?;
         let lasts = depositor.attempt.take()?.deposit.lasts().collect();
@@ -185,13 +220,14 @@ impl Teller {
             lasts,
             within: depositor.next.after.clone(),
             by_proxy: at.stream != cx.stream,
+            is_unseen,
         })
     }
 }
 
 /// Covers all that any site had saved a moment ago, if all have said.
 fn lately_saved(cx: &Context) -> Option<Vector> {
-    saved_by(cx, cx.now_us().saturating_sub(cx.config.silence_us))
+    saved_by(cx, cx.now_us().saturating_sub(cx.config.silence_us), Panel::Witnesses)
 }
 
 impl Depositor {

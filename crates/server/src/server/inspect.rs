@@ -11,7 +11,7 @@ use crate::arbiter::Office;
 use crate::item::BySource;
 use crate::ledger::Reach;
 use crate::shelf::Room;
-use crate::{Forks, Register, Role, Roster, Stage, Status};
+use crate::{Forks, Inquiry, Panel, Register, Role, Roster, Stage, Status};
 
 const OUT_OF_ROOM: &str = "the disk has only the room that settlement will need: end its wait, or add space";
 
@@ -53,6 +53,16 @@ impl Server {
             || self.cx.replica.unshown_edits().any(|edit| edit.writer == writer)
             || self.cx.replica.ledger().deposits.has_edit_by(writer)
             || self.copies.has_unbatched_by(writer)
+    }
+
+    /// Begins to find out all that has been saved so far.
+    pub fn inquire(&self, panel: Panel) -> Inquiry {
+        Inquiry::before(panel, self.cx.now_us())
+    }
+
+    /// Whether it is known to show all of that.
+    pub fn shows_all_of(&self, inquiry: &mut Inquiry) -> bool {
+        inquiry.shown(&self.cx).is_some()
     }
 
     /// The visible deposits that have yet to be released.

@@ -304,7 +304,7 @@ impl Server {
                     self.copies.take_deposit(&mut self.cx, from, number, deposit);
                 }
             }
-            Message::Deposited { number, slip } => self.copies.deposited(cx, number, slip),
+            Message::Deposited(receipt) => self.copies.deposited(cx, receipt),
             Message::Stock(stock) => cx.peers[from].take_stock(stock),
             Message::Patch(patch) => self.take_patch(from, patch, Vec::new()),
         }

@@ -37,6 +37,8 @@ pub struct Copy {
     pub unsaved: Vec<Edit>,
     /// It sends these again on its next connection.
     deposited: Vec<Edit>,
+    /// What was said of the last of those.
+    pub is_unseen: bool,
     sent_seq: u64,
     /// The server, and the connection's id there.
     pub connection: Option<(usize, u64)>,
@@ -75,6 +77,7 @@ impl Copy {
             must_reload: false,
             unsaved: Vec::new(),
             deposited: Vec::new(),
+            is_unseen: false,
             sent_seq: 0,
             connection: None,
             decoder: Decoder::default(),
@@ -161,8 +164,8 @@ impl Copy {
                 self.unpacker.unpack(&packed).unwrap().iter().for_each(|item| self.apply(item))
             }
             ToCopy::Feed(items) => items.iter().for_each(|item| self.apply(item)),
-            ToCopy::Deposited { lasts, .. } => {
-                self.is_caught_up = true;
+            ToCopy::Deposited { lasts, is_unseen, .. } => {
+                (self.is_caught_up, self.is_unseen) = (true, is_unseen);
                 self.deposited.extend(self.unsaved.extract_if(.., |edit| edit.seq <= lasts[0].1.seq));
             }
             ToCopy::CaughtUp => {

@@ -108,5 +108,41 @@ fn an_edit_is_not_said_to_be_nowhere_while_it_is_on_its_way_to_a_proxy_or_waits_
     (3..9).for_each(|it| cluster.nodes[it].stalled = Some(loft_server::Lane::Log));
     cluster.is_lost = |_| false;
     cluster.until("a proxy says that it has it", |it| (3..9).any(|at| it.server(at).has_edit_by(writer)));
+    let holders = Vec::from_iter((3..9).chain([0]).filter(|&it| cluster.server(it).has_edit_by(writer)));
+    assert!(matches!(holders[..], [_, 0]), "{holders:?}");
     assert_eq!(cluster.copies[copy].unsaved.len(), 1);
+}
+
+#[test]
+fn an_edit_is_called_unseen_if_its_proxy_lacks_what_it_rests_on() {
+    for has_seen_more in [false, true] {
+        let mut cluster = Cluster::new(2, 3);
+        let copy = cluster.open(1);
+        cluster.isolate(&[1, 2]);
+        if has_seen_more {
+            cluster.save(copy, create("A", 0));
+        }
+        cluster.run(2 * SECOND);
+        [1, 2].into_iter().for_each(|server| cluster.crash(server));
+        cluster.deposit_at(copy, 0);
+        cluster.save(copy, create("B", 0));
+        assert_eq!(cluster.copies[copy].is_unseen, has_seen_more);
+    }
+}
+
+#[test]
+fn a_server_that_has_just_lost_its_neighbours_does_not_claim_to_show_all_that_its_site_has_saved() {
+    let mut cluster = Cluster::new(2, 3);
+    let copy = cluster.open(1);
+    (3..6).for_each(|server| cluster.crash(server));
+    cluster.isolate(&[0]);
+    cluster.save(copy, create("A", 0));
+    let inquiry = std::cell::RefCell::new(cluster.server(0).inquire(loft_server::Panel::OwnSite));
+    let shows_all = |it: &Cluster| it.server(0).shows_all_of(&mut inquiry.borrow_mut());
+    cluster.run(SECOND / 4);
+    assert!(cluster.status(0).serving && !shows_all(&cluster));
+    cluster.crash(2);
+    cluster.cut.clear();
+    cluster.until("it does", shows_all);
+    assert!(cluster.server(0).has_edit_by(cluster.copies[copy].writer.get()));
 }

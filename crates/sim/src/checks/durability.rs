@@ -5,11 +5,26 @@ use crate::history::{Contents, History, lacking};
 
 /// An acknowledgement never comes before some server counts the edit as saved.
 pub fn acknowledged_is_saved(history: &History, copy: usize, edit: usize) -> Checked {
-    let saved = history.durable().contains(edit);
+    let saved = history.saved.contains(edit);
     ensure!(
         saved,
         Check::Durability,
         "c{copy} was told that edit {edit} is saved, and no server had saved it"
+    );
+    Ok(())
+}
+
+/// A deposit stands for that only at a site that has all that the edit depends on too, unless the edit is called unseen.
+pub fn acknowledged_is_deposited(history: &History, copy: usize, edit: usize, is_unseen: bool) -> Checked {
+    let has_all = |shown: &loft_wire::Vector| {
+        let mut held = history.contents(shown).edits;
+        held.extend(history.deposits.iter().filter(|(_, at)| shown.get(at.stream) >= at.seq).map(|it| it.0));
+        held.contains(edit) && (is_unseen || history.edits[edit].after.edits.is_subset(&held))
+    };
+    ensure!(
+        history.shown_at.values().any(has_all),
+        Check::Durability,
+        "c{copy} was told that edit {edit} is saved, and no site had it with all that it depends on"
     );
     Ok(())
 }

@@ -165,7 +165,7 @@ export function watchSignIn(nodes: Node[]): void {
   // A tab that shows a release has no connection for the cluster to end.
   if (releaseName() !== null) setInterval(askAgain, ASK_AGAIN_MS);
   on("status", ({ state, cause, node }) => {
-    if (node === null) wasAway ||= state === "offline";
+    if (node === null) wasAway ||= state === "offline" || state === "unfed";
     else if (wasAway) {
       wasAway = false;
       void askAgain();

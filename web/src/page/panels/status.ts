@@ -17,6 +17,7 @@ const LABELS: Record<Status["state"], string> = {
   saved: "Saved",
   saving: "Saving",
   offline: "Offline",
+  unfed: "Saving, no news",
   "cut-off": "Site cut off",
   refused: "Signed out",
   stranded: "Not saving",
@@ -37,6 +38,9 @@ function explanation({ state, paused, cause, canStore, elsewhere }: Status): str
   if (state === "refused")
     return `The server refused this tab: ${cause}. ${kept} Sign in again from the main menu.`;
   if (state === "stranded") return `This site’s servers lack changes that this tab has seen. ${kept}`;
+  if (state === "unfed") {
+    return "Your edits are being saved. But no server in reach can feed this tab, so colleagues’ edits do not show here, and yours may not show to them yet.";
+  }
   if (state === "cut-off") {
     return "Your edits are being saved at this site. Other sites get them when the link is back. Until then, new constraints stay pending.";
   }

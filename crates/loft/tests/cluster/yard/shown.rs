@@ -30,7 +30,34 @@ fn a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved() {
     let draft = other.post("drafts", &json!({"op": "create", "shape": "B", "kind": "box"}));
     assert_eq!(passer.post("edits", &draft)["event"], "saved");
     assert_eq!(status_of_read(&passer, "shapes/A"), 503);
+    for loses_its_notes in [false, true] {
+        cluster.kill("c-1");
+        if loses_its_notes {
+            let notes =
+                ["hull.shown", "shown.whole"].map(|it| cluster.folder("c-1").join("layouts").join(it));
+            notes.iter().for_each(|it| std::fs::remove_file(it).unwrap());
+        }
+        restart(&mut cluster, "c-1");
+        eventually("it has asked a server", || {
+            let (status, text) = passer.text("shapes/A", None);
+            assert_ne!(status, 404);
+            text.contains("edits that this address")
+        });
+    }
     cluster.cut(&[]);
     restart(&mut cluster, holder);
     eventually("it shows the edit again", || status_of_read(&passer, "shapes/A") == 200);
+}
+
+#[test]
+fn a_machine_that_restarts_while_its_site_is_cut_off_goes_on_answering() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    run(&cluster.path(), "layout create hull");
+    let a = api(&cluster, "a-1", &cluster.path(), "hull");
+    eventually("it answers", || status_of_read(&a, "digest?sync=true") == 200);
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    a.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    cluster.kill("a-1");
+    restart(&mut cluster, "a-1");
+    eventually("it shows the edit again", || status_of_read(&a, "shapes/A") == 200);
 }
