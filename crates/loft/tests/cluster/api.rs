@@ -65,14 +65,16 @@ fn a_draft_is_applied_once_wherever_and_whenever_it_is_sent() {
 }
 
 /// Only `a-1` gets the first try, and it dies. A colleague then takes the id that the import would have used.
-fn assert_a_repeated_import_is_made_once(keeps_folder: bool) {
+fn assert_a_repeated_import_is_made_once(keeps_folder: bool, has_proxy: bool) {
     let drawing = r#"<mxGraphModel><root>
         <mxCell id="V" vertex="1"><mxGeometry width="100" height="60"/></mxCell></root></mxGraphModel>"#;
     let mut cluster = Cluster::start(&["--allow-faults"]);
     let [a1, b1] = ["a-1", "b-1"].map(|node| Api::at(&cluster, node));
     let import = |api: &Api| api.text("import?again=true&key=1&timeout_ms=3000", Some(drawing.into())).0;
-    cluster.cut(&[("a", "b"), ("a", "c"), ("b", "a"), ("c", "a")]);
-    eventually("it has no proxy", || cluster.status_of("a-1")["server"]["reachable"] == json!([1, 2]));
+    if !has_proxy {
+        cluster.cut(&[("a", "b"), ("a", "c"), ("b", "a"), ("c", "a")]);
+        eventually("it has no proxy", || cluster.status_of("a-1")["server"]["reachable"] == json!([1, 2]));
+    }
     ["a-2", "a-3"].into_iter().for_each(|node| signal(cluster.pid(node), Signal::STOP));
     assert_ne!(import(&a1), 200);
     let site = ["a-1", "a-2", "a-3"];
@@ -91,12 +93,17 @@ fn assert_a_repeated_import_is_made_once(keeps_folder: bool) {
 
 #[test]
 fn an_import_that_only_a_dead_server_has_is_not_made_twice() {
-    assert_a_repeated_import_is_made_once(true);
+    assert_a_repeated_import_is_made_once(true, false);
+}
+
+#[test]
+fn an_import_is_not_made_twice_though_its_server_had_a_proxy() {
+    assert_a_repeated_import_is_made_once(true, true);
 }
 
 #[test]
 fn an_import_that_died_with_its_server_can_be_repeated() {
-    assert_a_repeated_import_is_made_once(false);
+    assert_a_repeated_import_is_made_once(false, false);
 }
 
 #[test]

@@ -99,6 +99,14 @@ fn rolled_back_unseen() -> (Cluster, usize) {
 }
 
 #[test]
+#[should_panic(expected = "its site saved this")]
+fn a_server_that_was_rolled_back_unseen_serves_what_it_had_saved() {
+    let (mut cluster, _) = rolled_back_unseen();
+    let reader = cluster.open(1);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "its site saved this");
+}
+
+#[test]
 fn a_restarted_server_advises_a_replacement_only_while_there_is_an_arbiter_to_make_it() {
     let (mut cluster, _) = rolled_back_unseen();
     assert!(cluster.status(1).awaits.unwrap().ends_with("or replace it and write it off"));

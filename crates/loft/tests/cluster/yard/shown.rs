@@ -33,8 +33,7 @@ fn a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved() {
     for loses_its_notes in [false, true] {
         cluster.kill("c-1");
         if loses_its_notes {
-            let notes =
-                ["hull.shown", "shown.whole"].map(|it| cluster.folder("c-1").join("layouts").join(it));
+            let notes = ["layouts/hull.shown", "shown.whole"].map(|it| cluster.folder("c-1").join(it));
             notes.iter().for_each(|it| std::fs::remove_file(it).unwrap());
         }
         restart(&mut cluster, "c-1");
