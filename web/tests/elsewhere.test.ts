@@ -25,3 +25,23 @@ scenario("a tab saves at another site while its own cannot", setup, async ({ ann
   await ann.move("A", [50, 0]);
   await bob.has({ "A.x": 600 });
 });
+
+scenario(
+  "a tab that saves unseen does not say that it is offline",
+  { layout: setup.layout },
+  async ({ ann, bob, cluster }) => {
+    cluster.cut(["a", "b"], ["b", "a"], ["a", "c"], ["c", "a"]);
+    await ann.is("cut-off");
+    await ann.move("A", [50, 0]);
+    await becomes(() => ann.the("status").getAttribute("data-unsaved"), "0");
+    await cluster.kill("a-1");
+    await ann.move("A", [50, 0]);
+    await ann.is("unfed");
+    await becomes(() => ann.the("status").getAttribute("data-unsaved"), "0");
+
+    cluster.cut();
+    await cluster.restart("a-1");
+    await ann.is("saved");
+    await bob.has({ "A.x": 550 });
+  },
+);

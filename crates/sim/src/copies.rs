@@ -372,10 +372,6 @@ impl World<'_> {
 
     /// Works out what a copy holds now that its vector has moved, and checks that against what it held.
     fn take_stock(&mut self, copy: usize, has_met_twin: bool, events: &[CopyEvent]) -> Checked {
-        let has_deposits = !self.history.deposited.is_subset(&self.history.saved);
-        if has_deposits && events.iter().any(|it| matches!(it, CopyEvent::Saved { .. })) {
-            (0..self.machines.len()).for_each(|server| self.observe_disk(server));
-        }
         let desk = &mut self.desks[copy];
         let mut holds = self.history.contents(&desk.vector);
         let shelf = desk.shelf.iter().filter(|_| desk.has_opened_apart);
@@ -420,6 +416,10 @@ impl World<'_> {
 
     fn copy_event(&mut self, copy: usize, event: CopyEvent) -> Checked {
         note!(self, Story, "c{copy} {event:?}");
+        if matches!(event, CopyEvent::Saved { .. }) && !self.history.deposited.is_subset(&self.history.saved)
+        {
+            (0..self.machines.len()).for_each(|server| self.observe_disk(server));
+        }
         let is_twin = self.is_twin(copy);
         let desk = &mut self.desks[copy];
         match event {

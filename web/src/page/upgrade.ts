@@ -15,7 +15,12 @@ export function followUpgrades(): void {
     const isBusy =
       isHeld || isTyping(document.activeElement) || hasDraft() || document.querySelector("dialog[open]");
     const isTooSoon = Date.now() < Number(sessionStorage.getItem(RELOADED_AT)) + AGAIN_AFTER_MS;
-    if (isBusy || isTooSoon || latest.status?.volatile || ["offline", "unfed"].includes(latest.status?.state ?? ""))
+    if (
+      isBusy ||
+      isTooSoon ||
+      latest.status?.volatile ||
+      ["offline", "unfed"].includes(latest.status?.state ?? "")
+    )
       return awaitPause();
     sessionStorage.setItem(RELOADED_AT, String(Date.now()));
     location.reload();

@@ -65,6 +65,7 @@ declare module "loft-wasm" {
     stored(): void;
     keep(pieces?: Pieces): void;
     hasOwnToKeep(): boolean;
+    isDepositing(): boolean;
     send(now: number): void;
     setNodes(now: number, relays: Uint32Array, servers: Uint32Array, far: Uint32Array): void;
     setOnline(online: boolean): void;

@@ -132,6 +132,11 @@ export class Cluster {
     return this.sites.map((_, site) => this.at(site)[0].name);
   }
 
+  /** Drops all that each pair's first node or site sends to its second. */
+  cut(...pairs: [string, string][]): void {
+    writeFileSync(join(this.folder, "data", "cuts.json"), JSON.stringify(pairs));
+  }
+
   signal(name: string, signal: "SIGSTOP" | "SIGCONT"): void {
     process.kill(this.node(name).pid, signal);
   }

@@ -120,6 +120,29 @@ fn a_run_that_ends_between_sending_and_storing_is_not_repeated() {
     }
 }
 
+/// What the next run says of a shape's making, which was stored and saved. Its deletion was only saved, and others followed.
+fn after_removals(count: usize) -> Vec<String> {
+    let (mut script, delete) = (sending_unstored(), r#"{"op":"delete","shape":"C"}"#);
+    script.edit(CREATE);
+    script.edit(delete);
+    script.save();
+    let mut theirs = script.saved.clone();
+    (0..count).flat_map(|_| [CREATE, delete]).for_each(|edit| _ = script.saved_from(&mut theirs, edit));
+    script.restart(2);
+    script.take_transcript();
+    let (vector, layout) = (script.vector.clone(), script.saved.live_snapshot().into());
+    script.receive([script.welcome(), ToCopy::Snapshot { vector, layout, mended_upto: 0 }]);
+    script.receive(script.reached().into_iter().chain([ToCopy::CaughtUp]));
+    script.take_transcript()
+}
+
+#[test]
+#[should_panic(expected = "it was saved")]
+fn an_edit_is_found_saved_however_much_has_been_removed_since() {
+    assert!(after_removals(10).contains(&"saved #1".into()));
+    assert!(after_removals(5_000).contains(&"saved #1".into()), "it was saved");
+}
+
 #[test]
 fn a_new_run_shows_and_delivers_the_old_runs_edits_first() {
     let mut script = Script::open(|config| config.journal = true);

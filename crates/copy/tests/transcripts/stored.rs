@@ -201,6 +201,19 @@ fn edits_that_were_never_fed_stay_though_another_tab_replaces_the_store() {
 }
 
 #[test]
+#[should_panic(expected = "this tab saved it")]
+fn an_edit_stays_though_the_other_tabs_server_lacks_what_it_rests_on() {
+    let mut script = worked();
+    let others = script.pieces.concat();
+    let feed = script.colleague(&set("A.x", 5));
+    script.receive([feed]);
+    save_unfed(&mut script, "B.x");
+    script.replace_stored(others.into());
+    open_apart(&mut script, 2);
+    assert_eq!(script.mm("B.x"), 8, "this tab saved it");
+}
+
+#[test]
 fn none_of_them_shows_without_the_one_before_it_whatever_piece_is_missing() {
     let mut script = worked();
     save_unfed(&mut script, "B.x");
