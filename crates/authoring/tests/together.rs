@@ -158,7 +158,7 @@ fn compare(seed: u64, random: &mut ChaCha8Rng, edits: &[Edit], is_judged: bool) 
 
 #[test]
 fn large_edits_give_what_their_ops_do_one_by_one() {
-    let (seeds, mut large) = (std::env::var("LOFT_SEEDS").map_or(30, |it| it.parse().unwrap()), 0);
+    let (seeds, mut large) = (std::env::var("LOFT_SEEDS").map_or(60, |it| it.parse().unwrap()), 0);
     for seed in 0..seeds {
         Tuning::draw(seed);
         let random = &mut ChaCha8Rng::seed_from_u64(seed);

@@ -149,6 +149,10 @@ pub enum Planted {
     WholeWithoutFiles,
     /// Servers are retired on the word of members that are not witnesses.
     RetireWithoutWitnesses,
+    /// Copies are told a time that is 15 s ahead.
+    TimeAhead,
+    /// Cuts keep the whole past, whatever the disk budget.
+    KeepWholePast,
 }
 
 /// Whether a deliberate fault is switched on. Without the `planted` feature this is `false`.

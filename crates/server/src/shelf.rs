@@ -130,7 +130,7 @@ impl Shelf {
 
     /// What a cut may keep: the least that any serving server has room for.
     pub fn retention(&self, cx: &Context) -> Retention {
-        let (total_bytes, _) = self.least_room(cx);
+        let total_bytes = if planted!(cx.config, KeepWholePast) { u64::MAX } else { self.least_room(cx).0 };
         Retention { total_bytes, volume_bytes: cx.config.segment_bytes / VOLUMES_IN_A_SEGMENT }
     }
 

@@ -7,13 +7,13 @@ use loft_server::{Lane, Status};
 use loft_wire::MAX_AHEAD_US;
 
 use crate::checks::{
-    Check, Checked, bounded, claims, clocks, convergence, durability, ensure, files, forks, oracle, verdicts,
+    Check, Checked, bounded, claims, convergence, durability, ensure, files, forks, oracle, verdicts,
 };
 use crate::connections::Callee;
 use crate::copies::Desk;
 use crate::network::Network;
 use crate::queue::{MS, SECOND};
-use crate::servers::{EPOCH_US, Stop};
+use crate::servers::Stop;
 use crate::world::{World, note};
 
 /// The longest that a healed cluster may take over any one step. It allows for time-outs that have doubled.
@@ -245,15 +245,6 @@ impl World<'_> {
         })
     }
 
-    /// Whether the wrong clocks, if any, were always outvoted, even at a site that was cut off.
-    fn time_was_sound(&self) -> bool {
-        (0..self.scenario.sites()).all(|site| {
-            let jumped =
-                self.scenario.servers_at(site).into_iter().filter(|&it| self.machines[it].clock_jumped);
-            jumped.count() <= self.minority_at(site)
-        })
-    }
-
     fn why_not_shrunk(&self) -> Option<String> {
         let writers = self.history.edits.iter().filter(|made| made.edit.seq == 1).count();
         let open = self.open_connections();
@@ -275,10 +266,6 @@ impl World<'_> {
             false => Some(self.history.rebuild(&self.history.everything())),
         };
         let (expected, history) = (expected.expect("this lane has a layout"), &self.history);
-        if self.time_was_sound() {
-            self.tally.check("the cluster's time was not dragged ahead");
-            clocks::not_dragged(history, EPOCH_US + self.now_us())?;
-        }
         if self.scenario.is_calm() && history.forkers.is_empty() {
             self.tally.check("without faults, nothing was overdue");
             oracle::nothing_overdue(history)?;

@@ -131,6 +131,7 @@ impl World<'_> {
                         batch.stream,
                         batch.seq
                     );
+                    self.check_not_ahead(&edits)?;
                 }
             }
             Item::Ruling(decision) => {

@@ -97,3 +97,13 @@ fn without_audits_a_fork_leaves_copies_different() {
 fn a_sync_during_a_doubt_hands_out_the_side_that_loses() {
     assert_caught_from(FIRST_FORKING_SEED, Planted::SyncInDoubt, Check::Sync);
 }
+
+#[test]
+fn a_time_that_is_some_seconds_ahead_gets_edits_saved_from_the_future() {
+    assert_caught(Planted::TimeAhead, Check::Time);
+}
+
+#[test]
+fn keeping_the_whole_past_passes_the_disk_budget() {
+    assert_caught(Planted::KeepWholePast, Check::Bounded);
+}

@@ -60,7 +60,7 @@ impl Host for Desk<'_> {
     }
 
     fn time_us(&self) -> u64 {
-        self.duties.time_us
+        self.duties.time_us + 15_000_000 * u64::from(crate::config::planted!(self.cx.config, TimeAhead))
     }
 
     fn latest_us(&self) -> u64 {

@@ -151,7 +151,7 @@ pub fn check_record(run: &Run) -> BTreeMap<Key, Entry> {
 #[test]
 fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arrive() {
     let (mut kinds, mut compared) = ([0; 4], 0);
-    for seed in seeds(300) {
+    for seed in seeds(600) {
         let (mut run, overdue) = converge(seed, Mix::Plain);
         assert!(
             run.rows == play(seed, Mix::Plain, false).0.rows,

@@ -40,8 +40,9 @@ pub fn over_budget(config: &Config, server: Option<&Server>, disk: &SimDisk) -> 
     let mut sizes = server.into_iter().flat_map(Server::footprint);
     let needed = sizes.find(|(name, _)| *name == "bytes of log that settlement needs").map_or(0, |it| it.1);
     // The budget cannot be met by dropping the checkpoints themselves.
+    let checkpoint_bytes = disk.size_bytes("blob.") - disk.size_bytes("blob.past-");
     let limit_bytes =
-        config.disk_budget_bytes.max(disk.size_bytes("blob.")) + needed as u64 + slack_bytes(config, disk);
+        config.disk_budget_bytes.max(checkpoint_bytes) + needed as u64 + slack_bytes(config, disk);
     let size_bytes = disk.size_bytes("log.") + disk.size_bytes("blob.");
     (size_bytes > limit_bytes).then(|| format!("{size_bytes} bytes on disk, over the limit of {limit_bytes}"))
 }
