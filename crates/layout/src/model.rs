@@ -68,8 +68,8 @@ pub fn check_freezes(layout: &Layout) -> Result<(), String> {
     for (id, freeze) in layout.freezes.iter().filter(|it| !layout.is_unjudged(it.0) && it.1.mends().is_none())
     {
         let view = layout.freeze_with(id).expect("it is no part");
-        let (pins, mut unsound) = (freeze.values(), 0);
-        for &shape in freeze.frozen() {
+        let pins = freeze.values();
+        for (index, &shape) in freeze.frozen().iter().enumerate() {
             let is_said = |(field, value): &(Field, Value)| *value != Value::empty(field);
             let pinned = pins
                 .iter()
@@ -83,17 +83,20 @@ pub fn check_freezes(layout: &Layout) -> Result<(), String> {
             let is_mended = |it: &crate::ShapeView| {
                 freeze.frozen().iter().all(|own| own.resolve(id.with_part(0)) != it.id())
             };
-            let is_sound = layout
-                .shape_with(shape.resolve(id.with_part(0)))
-                .map_or_else(|| view.shapes().filter(is_mended).any(shows), shows);
-            unsound += usize::from(!is_sound);
-        }
-        if unsound > view.breaches().len() {
-            return Err(format!(
-                "{unsound} shapes of {} have changed, with the breaches {:?}",
-                freeze.sign,
-                view.breaches()
-            ));
+            let present = layout.shape_with(shape.resolve(id.with_part(0)));
+            if present.map_or_else(|| view.shapes().filter(is_mended).any(shows), shows) {
+                continue;
+            }
+            let recorded = || Some(freeze.blueprint.originals(&[index]).ok()?.pop()?.origin);
+            let origin =
+                present.map(|it| it.origin()).or_else(recorded).unwrap_or(shape.resolve(id.with_part(0)));
+            let breaches = view.breaches();
+            if breaches.iter().all(|it| it.origin != origin) {
+                return Err(format!(
+                    "{origin:?} of {} has changed, with the breaches {breaches:?}",
+                    freeze.sign
+                ));
+            }
         }
     }
     Ok(())

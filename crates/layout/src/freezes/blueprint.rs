@@ -12,7 +12,7 @@ use crate::envelope::{Stored, Unpacked, pack};
 use crate::{DecodeError, Id, Layout, Template, is_reserved};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Blueprint {
+pub(crate) struct Blueprint {
     /// The frozen shapes' origins, ids and kinds.
     shapes: [Vec<u8>; 3],
     /// Their ties' ids, templates, shapes and gaps.

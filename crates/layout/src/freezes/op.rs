@@ -49,7 +49,7 @@ pub struct Freeze {
     pub(super) frozen: usize,
     pub(super) pins: Pins,
     /// See [`super::blueprint`].
-    pub(super) blueprint: super::blueprint::Blueprint,
+    pub(crate) blueprint: super::blueprint::Blueprint,
 }
 
 impl fmt::Debug for Freeze {
