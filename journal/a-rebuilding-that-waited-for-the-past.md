@@ -20,3 +20,11 @@ A power cut just after a change is cancelled stops verdicts until its dead new s
 With two others they could have ruled, and those two could have gone back without a trace, which the four that start [cannot tell](a-sync-after-an-unseen-rollback.md).
 
 Each has a test that is expected to fail: `a_layout_that_loses_five_of_its_nine_servers_is_mended` and `a_cancelled_change_ends_after_a_power_cut_without_its_dead_new_servers`.
+
+## A third
+
+2 of 3,000 seeds from 1,700,000,000 (437 and 2,679) still waited. In the first, the voters could not hand over, which needs two sites to have every ruling in a form that settlement can use.
+One site's trailing copy had passed a ruling that its log lacked, and then stuck in a cut that needed the dead site, so it could write no checkpoint. The other had trimmed that ruling. The second seed looks alike, and also had a doubt about a fork. It was not traced.
+
+My first guess was the slow copying of volumes. Handing over on rulings that are only held would end the wait, but one more lost disk could then lose their order for good, so I left it.
+`a_site_is_rebuilt_though_only_one_other_can_get_the_past_rulings` is expected to fail.

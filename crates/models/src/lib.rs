@@ -10,7 +10,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
-const THREADS: usize = 4;
+const THREADS: usize = 8;
 
 /// Visits every state of a model. Panics with a trace if a property fails or a wanted state is never reached.
 pub fn prove<M>(model: M)

@@ -4,7 +4,7 @@ use loft_roster::{Node, Request, Roster, Stage};
 use loft_wire::ToServer;
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, SECOND, STEP_US};
+use crate::cluster::{Cluster, SECOND, STEP_US, is_a};
 use crate::copy::{create, define};
 use crate::restart::copy_of;
 
@@ -45,6 +45,11 @@ fn give_up(cluster: &mut Cluster) {
     let node = |server| Node { name: format!("s{server}"), site: "2".into(), address: format!("s{server}") };
     let (give_up, add_servers) = (LOST.map(|it| node(it).name).into(), [9, 10].map(node).into());
     change(cluster, &Request { give_up, add_servers, ..Request::default() });
+}
+
+fn give_up_the_last_of_three(cluster: &mut Cluster) {
+    let add_servers = vec![Node { name: "s3".into(), site: "2".into(), address: "s3".into() }];
+    change(cluster, &Request { give_up: vec!["s2".into()], add_servers, ..Request::default() });
 }
 
 fn write_off(cluster: &mut Cluster, servers: &[usize]) {
@@ -150,8 +155,7 @@ fn a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch() {
     cluster.until("the west has the move", |it| it.copies[west].get("A.x") == Some(7));
     cluster.crash(2);
     cluster.run(5 * SECOND);
-    let add_servers = vec![Node { name: "s3".into(), site: "2".into(), address: "s3".into() }];
-    change(&mut cluster, &Request { give_up: vec!["s2".into()], add_servers, ..Request::default() });
+    give_up_the_last_of_three(&mut cluster);
     cluster.until("it serves", |it| it.status(3).serving);
     let newcomer = cluster.open(3);
     cluster.save(newcomer, create("D", 1));
@@ -160,6 +164,24 @@ fn a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch() {
     cluster.until("it is retired", |it| it.server(0).roster().is_retired(2));
     cluster.assert_agreed(&[west, newcomer]);
     assert_eq!((cluster.copies[west].get("B.x"), cluster.status(0).rebases), (Some(7), 0));
+}
+
+/// The lost answers stand for a peer that has trimmed those rulings, and whose trailing copy waits in a cut for the dead.
+#[test]
+#[should_panic(expected = "waited in vain until the change is over")]
+fn a_site_is_rebuilt_though_only_one_other_can_get_the_past_rulings() {
+    let (mut cluster, west, _) = crate::arbiter::linked(crate::waiting::by_patches);
+    cluster.isolate(&[1]);
+    for step in 0..30 {
+        cluster.save(west, create(&format!("S{step}"), 0));
+        cluster.save(west, define(&format!("c{step}"), &format!("S{step}.y = S{step}.x")));
+        cluster.run(SECOND / 2);
+    }
+    cluster.is_lost = |message| is_a("Ask(Spool", message) || is_a("Ask(Trailing", message);
+    cluster.crash(2);
+    cluster.cut.clear();
+    cluster.run(5 * SECOND);
+    give_up_the_last_of_three(&mut cluster);
 }
 
 #[test]
