@@ -10,4 +10,5 @@ Test: `an_identity_that_two_edits_claim_goes_to_neither_however_little_of_the_pa
 
 **3107328029, a site that did not finish joining.** Nothing was stuck. Volumes of the past are asked for one at a time, at 120 ms each over a line of 80, and three sites were added in turn within the simulator's minute.
 In the scenario, 168 volumes took 55 s over a line of 300 ms. It loses nothing and answers rightly.
+By reading the settings, it cannot stall a real cluster for good: a volume has 4 MiB, or a 64th of a disk budget under 256 MiB, so only tests have hundreds of tiny ones.
 Test: `a_distant_site_joins_though_the_past_is_in_many_small_volumes`.
