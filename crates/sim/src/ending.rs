@@ -275,7 +275,7 @@ impl World<'_> {
         forks::all_kept(history, &expected, &mut self.tally)?;
         forks::recorded(history, &status.forks, history.has_mended)?;
         convergence::sound(&expected)?;
-        crate::freezes::hold("rest", &expected, history.has_forked(), &mut self.tally)?;
+        crate::freezes::hold("rest", &expected, false, &mut self.tally)?;
         let placed = claims::placed(history, &expected, &mut self.tally)?;
         let verdicts = verdicts::final_and_complete(history, &placed, &expected, &mut self.tally)?;
         oracle::last_resort_had_cause(history)?;
