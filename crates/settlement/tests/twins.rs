@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_authoring::{Author, Authoring};
-use loft_layout::{Edit, Layout, Rejection, Request, Ruling, Value, Verdicts, Writer, model};
+use loft_layout::{Edit, Layout, Op, Rejection, Request, Ruling, Value, Verdicts, Writer, model};
 use loft_settlement::lost::Row;
 use loft_settlement::{Retention, Trailing};
 
@@ -413,4 +413,22 @@ fn an_identity_that_two_edits_claim_goes_to_neither_however_little_of_the_past_i
     }
     assert_eq!(trailing.layout().shapes().count(), 2);
     assert!(trailing.layout().shape_with(claimed).is_none(), "the first has kept its identity");
+}
+
+/// Two edits that claim one identity, and differ only after so many ops.
+fn alike_for(ops: usize) -> [Edit; 2] {
+    ["West", "East"].map(|name| {
+        let mut edit = Layout::new().author(Writer::from_random(1), 5, &create(name)).unwrap().edit;
+        edit.ops.splice(..0, vec![Op::Incidental; ops]);
+        edit.validate().unwrap();
+        edit
+    })
+}
+
+#[test]
+#[should_panic(expected = "a saved edit is left out")]
+fn edits_that_claim_one_identity_both_take_effect_however_large_they_are() {
+    let mut server = Server::default();
+    server.settle(alike_for(2_000_000), 10);
+    assert_eq!(server.0.layout().shapes().count(), 2, "a saved edit is left out");
 }
