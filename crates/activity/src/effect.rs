@@ -19,7 +19,7 @@ pub struct Shift {
     pub shape: Id,
     /// Which it is.
     pub field: Field,
-    /// Its value before the first step. One that did not exist is empty.
+    /// Its value before the first step. One that did not show is [absent](Value::Absent).
     pub before: Value,
     /// Its value after the last.
     pub after: Value,

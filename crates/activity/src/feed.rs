@@ -2,6 +2,9 @@
 //!
 //! That order only grows at its end, and is the same on every server. An edit that arrives late joins it late, so a reader
 //! misses none, wherever it asks. A step's effect never changes, so neither does an event.
+//!
+//! A page names every shape whose line differs across one of its steps. So a follower may read those from any later settled
+//! layout, and from no other: what a live one shows in passing, no step takes back.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -105,6 +108,7 @@ impl Past<'_> {
             }
             let cursor = Cursor { number: step.number, settled_us: step.cut_us };
             end.get_or_insert(cursor);
+            step.row.raised.iter().for_each(|import| shapes.extend(ids_in(rewind.layout(), import)));
             let effect = rewind.measure(&step);
             if effect.is_empty() {
                 continue;
@@ -117,7 +121,6 @@ impl Past<'_> {
             });
             let (layout, altered) = (rewind.layout(), effect.altered().map(|shifts| shifts[0].shape));
             shapes.extend(altered.filter(|&it| named.insert(it)).filter_map(|it| name_of(layout, it)));
-            effect.imports.iter().for_each(|import| shapes.extend(ids_in(layout, import)));
             shapes.extend(
                 effect.created.into_iter().chain(effect.deleted).map(|it| it.1).chain(effect.renamed),
             );
@@ -131,8 +134,9 @@ impl Past<'_> {
     }
 }
 
-/// The ids that an import is about to show.
+/// The ids of the shapes that an import has shown, and of their namesakes.
 fn ids_in(layout: &Layout, import: &Import) -> impl Iterator<Item = String> {
-    let shapes = layout.raw().hidden_shapes().filter(|&it| import.covers(layout.raw().shape_id(it)));
-    shapes.map(|it| layout.raw().shape_given_name(it).into())
+    let (raw, shapes) = (layout.raw(), layout.shapes().filter(|it| import.covers(it.id())));
+    let namesakes = shapes.flat_map(move |it| raw.shapes_given(raw.shape_given_name(it.slot())));
+    namesakes.filter_map(move |slot| name_of(layout, raw.shape_id(slot)))
 }

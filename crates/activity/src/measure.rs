@@ -16,12 +16,17 @@ pub(crate) fn adjustable(solver: &Solver, con: Con) -> impl Iterator<Item = Attr
 }
 
 /// The layout must be solved, and as the step left it. It ends solved, and as the step found it.
-pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> Effect {
+pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>) -> Effect {
     let mut made = Vec::from_iter(row.made());
     made.reverse();
     let imports = Vec::from_iter(row.raised.clone().filter(|_| !is_behind_curtain(layout, row)));
     let (created, (defined, mut tied)) = (shapes_among(layout, &made), ties_among(layout, &made));
-    let (values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
+    let ended = row.constraints.iter().map(|it| (it.id, &it.shapes[..])).chain(row.checks());
+    let (ended, loosed): (Vec<_>, Vec<_>) = ended.unzip();
+    let mut retied = BTreeSet::from_iter(tied.iter().chain(loosed.into_iter().flatten()).copied());
+    retied.retain(|&shape| name_of(layout, shape).is_some());
+    reach.extend(further_attrs(layout, &retied));
+    let (mut values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
     let set = Vec::from_iter(row.writes.iter().map(|(shape, field, _)| value_of(layout, *shape, field)));
     row.rewind(layout);
     layout.solve();
@@ -32,9 +37,9 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, reach: Vec<Attr>) -> 
         Some((shape, standard.map(|it| (it, value_of(layout, shape, it))).collect()))
     });
     let last_values = last_values.collect();
-    let ended = row.constraints.iter().map(|it| it.id).chain(row.checks().map(|(check, _)| check));
-    let (removed, untied) = ties_among(layout, &Vec::from_iter(ended));
+    let (removed, untied) = ties_among(layout, &ended);
     tied.extend(untied);
+    add_absent(&mut values, layout, further_attrs(layout, &retied));
     let shifts = Vec::from_iter(values.into_iter().filter_map(|it| shift(layout, it)));
     let renamed = ids.into_iter().filter_map(|(shape, after)| Some([name_of(layout, shape)?, after]));
     let renamed = renamed.filter(|[before, after]| before != after).flatten().collect();
@@ -124,8 +129,19 @@ pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
 pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let (raw, solver) = (layout.raw(), layout.raw().solver());
     let constraints = row.made().filter_map(|id| raw.find_constraint(id));
-    let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field));
+    let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field)).chain(strays(layout, row));
     downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
+}
+
+/// The attributes that a thaw lets show: somebody gave them to its shapes unseen by the freeze, and by the thaw too.
+pub(crate) fn strays(layout: &Layout, row: &Replaced) -> Vec<Attr> {
+    let thawed =
+        row.thawed.iter().flat_map(|(id, it)| it.frozen().iter().map(|it| it.resolve(id.with_part(0))));
+    let mut attrs = BTreeSet::from_iter(further_attrs(layout, &thawed.collect()));
+    for attr in places(row).filter_map(|(shape, field)| layout.raw().attr_of(shape, field)) {
+        attrs.remove(&attr);
+    }
+    attrs.into_iter().collect()
 }
 
 /// Some attributes, and all that may be computed from them, also by a waiting constraint that a change to them lets in.
@@ -168,19 +184,30 @@ fn values(layout: &Layout, row: &Replaced, reach: Vec<Attr>) -> Vec<(Id, Field, 
     reached.retain(|(shape, field, _)| !field.is_hidden() && !layout.is_hidden(*shape));
     reached.sort_unstable_by_key(|&(shape, field, _)| (shape, field));
     reached.dedup();
-    reached
-        .into_iter()
-        .map(|(shape, field, attr)| (shape, field.clone(), value(layout, field, attr)))
-        .collect()
+    reached.into_iter().map(|(shape, field, attr)| (shape, field.clone(), value(layout, attr))).collect()
 }
 
-fn value(layout: &Layout, field: &Field, attr: Option<Attr>) -> Value {
-    attr.map_or_else(|| Value::empty(field), |attr| layout.raw().shown(attr))
+/// Such an attribute shows, though nobody has set it, for as long as a constraint or a check names it.
+fn further_attrs(layout: &Layout, shapes: &BTreeSet<Id>) -> impl Iterator<Item = Attr> {
+    let slots = shapes.iter().filter_map(|&shape| layout.raw().find_shape(shape));
+    slots.flat_map(|slot| layout.raw().further_attrs(slot)).filter(|it| !it.0.is_hidden()).map(|it| it.1)
+}
+
+/// Adds to some [`values`] the attributes that they lack.
+fn add_absent(values: &mut Vec<(Id, Field, Value)>, layout: &Layout, attrs: impl Iterator<Item = Attr>) {
+    let places = attrs.map(|attr| layout.raw().place(attr));
+    values.extend(places.map(|(slot, field)| (layout.raw().shape_id(slot), field.clone(), Value::Absent)));
+    values.sort_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
+    values.dedup_by(|a, b| (a.0, &a.1) == (b.0, &b.1));
+}
+
+fn value(layout: &Layout, attr: Option<Attr>) -> Value {
+    attr.filter(|&attr| !layout.raw().is_absent(attr)).map_or(Value::Absent, |attr| layout.raw().shown(attr))
 }
 
 fn shift(layout: &Layout, (shape, field, after): (Id, Field, Value)) -> Option<Shift> {
     let slot = layout.raw().find_shape(shape).filter(|_| !layout.is_hidden(shape))?;
-    let before = value(layout, &field, layout.raw().attr(slot, &field));
+    let before = value(layout, layout.raw().attr(slot, &field));
     let distance = match (&before, &after) {
         (Value::Number(before), Value::Number(after)) => after - before,
         _ => 0,
@@ -189,7 +216,7 @@ fn shift(layout: &Layout, (shape, field, after): (Id, Field, Value)) -> Option<S
 }
 
 fn value_of(layout: &Layout, shape: Id, field: &Field) -> Value {
-    value(layout, field, layout.raw().attr_of(shape, field))
+    value(layout, layout.raw().attr_of(shape, field))
 }
 
 pub(crate) fn takes_nothing_away(row: &Replaced) -> bool {

@@ -1,5 +1,6 @@
 //! Every answer is held to whole layouts, compared before and after each step.
 
+mod following;
 #[path = "../../layout/tests/support/mod.rs"]
 mod support;
 mod take_back;
@@ -134,7 +135,6 @@ impl Yard {
         let layout = if self.forecast.is_some() { &self.live } else { self.trailing.layout() };
         let shapes = layout.shapes().map(|shape| {
             let values = shape.attributes().map(|it| (it.field().clone(), it.value()));
-            let values = values.filter(|(field, value)| *value != Value::empty(field));
             (shape.id(), (shape.name().into(), values.collect()))
         });
         let ties = layout.raw().constraints().map(|it| layout.raw().constraint_id(it));

@@ -9,7 +9,7 @@ use loft_formats::{ObjectWriter, event};
 use loft_layout::{Id, Layout, Refusal, Request};
 
 use crate::call::{Answer, Call};
-use crate::reads::{Named, answer, catch_up, catch_up_by_default, name_in, unknown};
+use crate::reads::{Named, answer, catch_up, catch_up_by, name_in, unknown};
 use crate::{Json, Live, Problem};
 
 pub(crate) fn open<'a>(layout: &'a Layout, name: &'a str) -> Result<Branch<'a>, Problem> {
@@ -73,7 +73,7 @@ pub async fn create(State(live): State<Live>, mut call: Call, path: Named) -> An
 pub async fn discard(State(live): State<Live>, mut call: Call, path: Named) -> Answer {
     call.user.require(Role::Editor)?;
     let (name, is_abandoned) = (name_in(path)?, call.take_flag("abandoned")?);
-    let syncs = catch_up_by_default(&live, &mut call, false).await?;
+    let syncs = catch_up_by(&live, &mut call, false, live.sync()).await?;
     let publication = |branch: Branch| branch.publication().map(|it| it.0);
     let plan = move |layout: &Layout| {
         let branch = open(layout, &name)?;

@@ -27,7 +27,7 @@ use crate::attempts::{IMPORT_WAITS, Intent, Once, Outcome, repeated};
 use crate::call::{Answer, Call};
 use crate::live::Rest;
 use crate::problem::Json;
-use crate::reads::{catch_up, catch_up_by_default};
+use crate::reads::{catch_up, catch_up_settled};
 use crate::{Draft, Live, Problem};
 
 /// The export of a ship with as many shapes as a layout can have takes 3.2 GiB.
@@ -140,13 +140,13 @@ pub async fn export(
     Ok(layout_for_export(&live, &mut call, write).await??.send("layout"))
 }
 
-/// Works on a copy of the layout that has all that any site has saved and is checked, unless the call says not to wait.
+/// Works on a copy of the settled layout that has all that any site has saved and is checked, unless the call says not to wait.
 pub async fn layout_for_export<T: Send + 'static>(
     live: &Live,
     call: &mut Call,
     write: impl FnOnce(&mut Layout) -> T + Clone + Send + 'static,
 ) -> Result<T, Problem> {
-    let is_synced = catch_up_by_default(live, call, true).await?;
+    let is_synced = catch_up_settled(live, call, true).await?;
     call.allow_for_layout(live).await?;
     // The check replays all that is unsettled, which in a partition has no bound.
     let writing =
@@ -157,7 +157,7 @@ pub async fn layout_for_export<T: Send + 'static>(
 /// What `loft export` writes its file from. Only the sync has a time limit, since a layout may have any size.
 pub async fn snapshot(State(live): State<Live>, call: Call) -> Result<Response, Problem> {
     call.finish_query()?;
-    call.in_time("every site to answer and for settlement", live.sync()).await?;
+    call.in_time("every site to answer and for settlement", live.await_record(true)).await?;
     let write = |layout: &mut Layout| {
         let (mut file, snapshot) = (tempfile::tempfile()?, layout.snapshot());
         io::Write::write_all(&mut file, &snapshot)?;

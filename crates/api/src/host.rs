@@ -23,6 +23,9 @@ pub trait Host: Send + Sync {
     /// A visit must leave the layout as it found it. If the server does not serve, `visit` is given the reason.
     fn visit(&self, visit: Visit);
 
+    /// Calls `read` on the thread of the settled layout, between two cuts. If it cannot, it drops it.
+    fn visit_settled(&self, read: Box<dyn FnOnce(&Layout) + Send>);
+
     /// Compares the live layout with what the settled one and the log make it, when the result is first polled. That fails
     /// if it is damaged. It gives false if that cannot be told of all the time since this call.
     fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>>;

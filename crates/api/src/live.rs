@@ -51,13 +51,14 @@ pub struct Live {
     previews: Arc<std::sync::Mutex<Previews>>,
     pub(crate) threads: Arc<std::sync::Mutex<loft_comments::Threads>>,
     visit_turn: Arc<Mutex<()>>,
+    settled_turn: Arc<Mutex<()>>,
     clone_turn: Turns,
 }
 
 impl Live {
     /// Make one for a server, and clone it for each user.
     pub fn new(host: impl Host + 'static) -> Self {
-        let (writers, sending, previews, threads, visit_turn) = Default::default();
+        let (writers, sending, previews, threads, visit_turn, settled_turn) = Default::default();
         Self {
             host: Arc::new(host),
             writers,
@@ -65,6 +66,7 @@ impl Live {
             previews,
             threads,
             visit_turn,
+            settled_turn,
             clone_turn: Turns::new(1),
         }
     }
@@ -85,7 +87,33 @@ impl Live {
         self.visit_clone(|layout, _| work(layout)).await
     }
 
-    /// The same, but the result is given only once the server has [vouched](Host::vouch) for what was cloned.
+    /// Reads from the settled layout, which is one of the states that the feed leads through. Be quick: settlement waits.
+    pub(crate) async fn read_settled<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Layout) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let turn = self.settled_turn.clone().lock_owned().await;
+        let (reply, answer) = oneshot::channel();
+        self.host.visit_settled(Box::new(move |layout| {
+            _ = reply.send(read(layout));
+            drop(turn);
+        }));
+        answer.await.map_err(|_| stopped())
+    }
+
+    /// Does long work on a clone of the settled layout, or else of the live one.
+    pub(crate) async fn with_copy_of<T: Send + 'static>(
+        &self,
+        is_settled: bool,
+        work: impl FnOnce(&mut Layout) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        if !is_settled {
+            return self.with_copy(work).await;
+        }
+        self.on_clone(self.read_settled(|layout| (layout.clone(), ())), |layout, ()| work(layout)).await
+    }
+
+    /// The same for the settled one, but the result is given only once the server has [vouched](Host::vouch) for it.
     pub(crate) async fn with_sound_copy<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Layout) -> T + Clone + Send + 'static,
@@ -93,7 +121,7 @@ impl Live {
         loop {
             let (vouching, (cloned, is_cloned)) = (self.host.vouch(), oneshot::channel());
             let work = work.clone();
-            let working = self.with_copy(move |layout| {
+            let working = self.with_copy_of(true, move |layout| {
                 _ = cloned.send(());
                 work(layout)
             });
@@ -104,7 +132,7 @@ impl Live {
             if let (result, true) = try_join(working, checking).await? {
                 return Ok(result);
             }
-            self.sync().await?;
+            self.await_record(true).await?;
         }
     }
 
@@ -456,8 +484,16 @@ impl Live {
         &self,
         work: impl FnOnce(&mut Layout, Moment) -> T + Send + 'static,
     ) -> Result<T, Problem> {
+        self.on_clone(self.visit(|layout, moment| (layout.clone(), moment)), work).await
+    }
+
+    async fn on_clone<M: Send + 'static, T: Send + 'static>(
+        &self,
+        cloning: impl Future<Output = Result<(Layout, M), Problem>>,
+        work: impl FnOnce(&mut Layout, M) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
         let turn = self.clone_turn.take().await;
-        let (mut layout, moment) = self.visit(|layout, moment| (layout.clone(), moment)).await?;
+        let (mut layout, moment) = cloning.await?;
         let working = tokio::task::spawn_blocking(move || {
             let result = work(&mut layout, moment);
             drop(layout);

@@ -25,11 +25,22 @@ pub(crate) type Named = Result<Path<(String, String)>, PathRejection>;
 
 /// Waits for what `after` and `sync` ask for. It takes the last of the query.
 pub async fn catch_up(live: &Live, call: &mut Call) -> Result<(), Problem> {
-    catch_up_by_default(live, call, false).await.map(drop)
+    catch_up_by(live, call, false, live.sync()).await.map(drop)
 }
 
-/// The same, for a route that `syncs` unless it is told not to.
-pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: bool) -> Result<bool, Problem> {
+/// The same, for a route that reads the settled layout if it has synced, and says whether it has. So a follower of the feed reads
+/// nothing that settlement takes back. The route `syncs` unless it is told not to.
+pub(crate) async fn catch_up_settled(live: &Live, call: &mut Call, syncs: bool) -> Result<bool, Problem> {
+    catch_up_by(live, call, syncs, live.await_record(true)).await
+}
+
+/// Says whether it has waited for `syncing`.
+pub(crate) async fn catch_up_by(
+    live: &Live,
+    call: &mut Call,
+    syncs: bool,
+    syncing: impl Future<Output = Result<(), Problem>>,
+) -> Result<bool, Problem> {
     let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
     let sync = call.take_choice("sync")?.unwrap_or(syncs);
     call.finish_query()?;
@@ -39,7 +50,7 @@ pub(crate) async fn catch_up_by_default(live: &Live, call: &mut Call, syncs: boo
     }
     if sync {
         let awaited = "every site to answer and for settlement. `sync=false` goes by what this server has";
-        call.in_time(awaited, live.sync()).await?;
+        call.in_time(awaited, syncing).await?;
     }
     Ok(sync)
 }
@@ -69,9 +80,10 @@ pub(crate) async fn answer(
     read: impl FnOnce(&Layout) -> Result<ObjectWriter, Problem> + Send + 'static,
 ) -> Answer {
     let branch = call.take_text("branch")?;
-    catch_up(&live, &mut call).await?;
+    let is_settled = catch_up_settled(&live, &mut call, false).await?;
     let reading = async {
         match branch {
+            None if is_settled => live.read_settled(read).await,
             None => live.read(read).await,
             branch => live.with_copy(move |layout| on_branch(layout, branch, read)?).await,
         }
@@ -90,8 +102,9 @@ async fn answer_query(
         return answer(live, call, move |layout| Ok(read(layout, &query))).await;
     }
     let branch = call.take_text("branch")?;
-    catch_up(&live, &mut call).await?;
-    let reading = live.with_copy(move |layout| on_branch(layout, branch, |it| read(it, &query)));
+    let is_settled = catch_up_settled(&live, &mut call, false).await? && branch.is_none();
+    let reading =
+        live.with_copy_of(is_settled, move |layout| on_branch(layout, branch, |it| read(it, &query)));
     call.in_time("the query to be answered", reading).await?.map(Json)
 }
 
@@ -132,7 +145,13 @@ pub async fn digest(State(live): State<Live>, mut call: Call) -> Answer {
 pub async fn shape(State(live): State<Live>, call: Call, path: Named) -> Answer {
     let name = name_in(path)?;
     answer(live, call, move |layout| {
-        Ok(shape_json(&layout.shape(&name).ok_or_else(|| unknown("shape", &name))?))
+        let shape = layout.shape(&name).ok_or_else(|| unknown("shape", &name))?;
+        // Whoever mirrors the layout must not find one shape under two ids.
+        if shape.name() != name {
+            let message = format!("the shape {name:.80} now has the id {}", shape.name());
+            return Err(Problem::new(StatusCode::NOT_FOUND, Reason::Unknown.as_str(), message));
+        }
+        Ok(shape_json(&shape))
     })
     .await
 }

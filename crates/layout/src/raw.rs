@@ -128,6 +128,8 @@ impl<'a> Raw<'a> {
         fn typed(attr: Attr, raw: i64) -> Value = typed;
         /// Whether it exists only because a constraint, a check or a keep names it.
         fn is_unwritten(attr: Attr) -> bool = is_unwritten;
+        /// Whether it has been taken away, and does not show.
+        fn is_absent(attr: Attr) -> bool = is_absent;
         /// Its write, if that makes it a source.
         fn write_in_force(attr: Attr) -> Option<Priority> = write_in_force;
         /// Its keep slot, if that was ever set.

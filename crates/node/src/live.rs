@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use loft_access::{Denied, Role, User};
 use loft_api::{Host, Link, Live, Moment, Problem, Update, Visit};
-use loft_layout::Writer;
+use loft_layout::{Layout, Writer};
 use loft_server::{CopyId, Lane, Register, RegisterError, Status};
 use loft_wire::{Decoder, Hello, ToCopy, ToServer, Vector};
 use tokio::sync::{Semaphore, oneshot};
@@ -92,6 +92,11 @@ impl Host for Server {
                 }
             }),
         ));
+    }
+
+    fn visit_settled(&self, read: Box<dyn FnOnce(&Layout) + Send>) {
+        let watcher = |layout: &Layout, _: &_, _: &_| read(layout);
+        self.0.send(Input::Visit(Lane::Trailing, Box::new(|worker, _| worker.when_settled(0, watcher))));
     }
 
     fn connect(

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_difference::{Aim, Difference, attribute_of, pieces_of, value_of};
-use loft_layout::{Field, Handle, Id, Layout, Piece, Priority, Request, ShapeView, Value, shown_values};
+use loft_difference::{Aim, Difference, attribute_of, pieces_of};
+use loft_layout::{Handle, Id, Layout, Piece, Priority, Request, ShapeView, Value, shown_values};
 use loft_record::Step;
 use loft_settlement::lost::Import;
 
@@ -32,8 +32,6 @@ pub(super) struct Gathering {
     made: BTreeMap<Id, (String, Handle)>,
     /// Those that went, and the ties that came or went.
     pieces: BTreeMap<Id, Piece>,
-    /// What the further attributes that it wrote were left as. An effect does not tell an absent one from an empty one.
-    written: BTreeMap<(Id, Field), Value>,
     last_edit: Priority,
 }
 
@@ -51,11 +49,6 @@ impl Gathering {
                 .extend((!after.is_hidden(shape.id())).then(|| (shape.id(), (shape.name().into(), handle))));
         }
         self.pieces.extend(pieces_of(after, row.made().filter(|&id| !after.is_hidden(id))));
-        for (id, field, _) in row.writes.iter().filter(|it| it.1.can_be_added() && !it.1.is_hidden()) {
-            if let Some(shape) = after.shape_with(*id) {
-                self.written.entry((*id, field.clone())).or_insert_with(|| value_of(shape, field));
-            }
-        }
 
         let (effect, before) = (rewind.measure(step), rewind.layout());
         self.pieces.extend(pieces_of(before, effect.removed.iter().copied()));
@@ -92,7 +85,7 @@ impl Gathering {
 
     /// Takes the layout from before the change.
     pub fn finish(self, before: &Layout) -> Inverse {
-        let Self { mut effect, made, mut pieces, mut written, last_edit } = self;
+        let Self { mut effect, made, mut pieces, last_edit } = self;
         effect.removed.sort_unstable();
         effect.deleted.sort_unstable();
         let mut take = |ids: &[Id]| Vec::from_iter(ids.iter().filter_map(|id| pieces.remove(id)));
@@ -100,30 +93,13 @@ impl Gathering {
         let make = take(&Vec::from_iter(effect.deleted.iter().map(|it| it.0)));
         let identities = made.keys().chain(&effect.defined).copied().collect();
 
-        for shift in &mut effect.shifts {
-            let left = written.remove(&(shift.shape, shift.field.clone()));
-            if let Some(left) = left.filter(|it| it.or_empty(&shift.field) == shift.after) {
-                shift.after = left;
-            }
-        }
-        let unseen =
-            written.into_iter().filter(|((_, field), after)| after.or_empty(field) == Value::empty(field));
-        let unseen = unseen.map(|((shape, field), after)| Shift {
-            shape,
-            before: Value::empty(&field),
-            field,
-            after,
-            distance: 0,
-            is_interrupted: false,
-        });
-        let aim = |Shift { shape, field, before: old, after, distance, .. }| {
+        let aim = |Shift { shape, field, before: to, after, distance, .. }| {
             let shape = before.shape_with(shape)?;
-            let to = Some(value_of(shape, &field)).filter(|it| it.or_empty(&field) == old).unwrap_or(old);
             let is_source = attribute_of(shape, &field).is_none_or(|it| it.is_source());
             (to != after || distance != 0)
                 .then(|| (Aim { shape: named(shape), field, from: after, to, is_source }, distance))
         };
-        let (aims, distances) = effect.shifts.into_iter().chain(unseen).filter_map(aim).unzip();
+        let (aims, distances) = effect.shifts.into_iter().filter_map(aim).unzip();
         let difference = Difference { untie, delete: made.into_values().collect(), make, tie, aims };
         Inverse {
             difference,

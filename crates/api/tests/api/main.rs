@@ -3,5 +3,6 @@
 mod importing;
 mod oversight;
 mod publishing;
+mod reading;
 mod saving;
 mod server;

@@ -33,6 +33,8 @@ pub struct Scripted {
 #[derive(Default)]
 pub struct Script {
     pub layout: Layout,
+    /// The settled layout, if that differs.
+    pub trailing: Option<Layout>,
     pub lines: VecDeque<ToCopy>,
     pub sent: Vec<Edit>,
     /// What settlement has found, and the writer of the last connection.
@@ -118,6 +120,11 @@ impl Host for Scripted {
         let Script { layout, time_us, .. } = &mut *self.script();
         layout.solve();
         visit(Ok((layout, Moment { visible: Vector::default(), time_us: *time_us })));
+    }
+
+    fn visit_settled(&self, read: Box<dyn FnOnce(&Layout) + Send>) {
+        let trailing = self.script().trailing.clone();
+        self.visit(Box::new(move |found| read(trailing.as_ref().unwrap_or(found.unwrap().0))));
     }
 
     fn vouch(&self) -> BoxFuture<'_, Result<bool, Problem>> {

@@ -104,6 +104,23 @@ fn a_follower_misses_nothing_across_a_restart_a_wipe_a_heal_and_an_overdue_edit(
 }
 
 #[test]
+fn a_follower_finds_a_shape_that_has_its_id_back_under_no_other() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (api, mut ann, mut ben) = (Api::at(&cluster, "a-1"), cluster.copy("a"), cluster.copy("a"));
+    ben.ask(json!({"op": "offline"}), "offline");
+    ann.save_box("V1", 1);
+    ben.edit(json!({"op": "create", "shape": "V1", "kind": "box", "x": 2}));
+    ben.ask(json!({"op": "online"}), "online");
+    ben.sync();
+    let cursor = api.get("changes?sync=true")["cursor"].take();
+    ann.save(json!({"op": "delete", "shape": "V1"}));
+    let named = api.get(&format!("changes?sync=true&cursor={}", cursor.as_str().unwrap()))["shapes"].take();
+    assert_eq!((&named[0], &api.get("shapes/V1?sync=true")["x"]), (&json!("V1"), &json!(2)));
+    let refusal = api.expect(404, &format!("shapes/{}?sync=true", named[1].as_str().unwrap()), None);
+    assert!(refusal["message"].as_str().unwrap().ends_with("now has the id V1"));
+}
+
+#[test]
 fn following_goes_on_after_the_only_server_has_been_away() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
     let complaints = beside(&cluster, "complaints");

@@ -1,0 +1,35 @@
+//! Which layout a read is of.
+
+use axum::Router;
+use loft_authoring::Authoring;
+use loft_layout::{Layout, Writer};
+use loft_wire::ToCopy;
+
+use crate::server::{SECRET, Scripted};
+
+/// Edits go on arriving during a sync, and settlement may find that they never gave the value that they show at first.
+#[tokio::test]
+async fn a_read_that_syncs_shows_no_value_that_is_not_settled() {
+    let server = Scripted::default();
+    for edit in [
+        r#"{"op":"create","shape":"A","kind":"box","label":"settled"}"#,
+        r#"{"op":"set","values":{"A.label":"passing"}}"#,
+    ] {
+        let (script, request) = (&mut *server.script(), loft_formats::parse_edit(edit).unwrap());
+        script.trailing = Some(script.layout.clone());
+        script.layout.author(Writer::from_random(1), 1, &request).unwrap();
+    }
+    let read = async |path: &str| {
+        server.script().lines = [ToCopy::CaughtUp].into();
+        let response = server.routes(Router::new()).ask(SECRET, &format!("GET {path}"), "").await;
+        axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap()
+    };
+    for path in ["shapes/A?", "shapes?", "shapes?where=x=0&", "values?attr=A.label&", "export?"] {
+        for (sync, label) in [(true, "settled"), (false, "passing")] {
+            let answer = read(&format!("{path}sync={sync}")).await;
+            assert!(str::from_utf8(&answer).unwrap().contains(label), "{path}sync={sync} gives {answer:?}");
+        }
+    }
+    let snapshot = Layout::load(&read("snapshot").await).unwrap();
+    assert_eq!(Some(snapshot.digest()), server.script().trailing.as_ref().map(Layout::digest));
+}
