@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Id, Layout, Writer, WrittenBy};
-use loft_settlement::lost::{Entry, Grave, Row};
+use loft_settlement::lost::{Entry, Grave, Replaced, Row};
 use loft_settlement::{Library, Trailing};
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +164,21 @@ impl Record {
         Ok(writers)
     }
 
+    /// Takes the first steps of a long cut with this bound, before the rest of its rows.
+    pub fn write_steps(
+        &mut self,
+        rows: &[Replaced],
+        bound_us: u64,
+        terms: Terms,
+        library: &mut dyn Library,
+    ) -> Result<(), Error> {
+        let (mut staged, rows) =
+            (Staged::over(library), rows.iter().map(|row| (key_of(row.change), encode(row))));
+        self.append(Topic::Changes, rows, bound_us, terms, &mut staged)?;
+        self.trim_changes(terms);
+        Ok(staged.store(self.volumes())?)
+    }
+
     /// The graves that it has of some shapes.
     pub fn graves(
         &self,
@@ -209,10 +224,8 @@ impl Record {
         Arc::make_mut(self.topics.entry(topic).or_default()).append(rows, time_us, terms.run_bytes, library)
     }
 
-    fn keep_to(&mut self, terms: Terms) {
-        self.open.forget(terms.forgotten_us);
-        self.topics.values_mut().for_each(|series| Arc::make_mut(series).forget(terms.forgotten_us));
-        // Changes give way first, so that no amount of work costs a grave.
+    /// Changes give way first, so that no amount of work costs a grave.
+    fn trim_changes(&mut self, terms: Terms) {
         let others =
             self.topics.iter().filter(|(topic, _)| ![Topic::Inboxes, Topic::Changes].contains(topic));
         let left_bytes = terms.budget_bytes.saturating_sub(others.map(|(_, it)| it.bound_bytes()).sum());
@@ -221,6 +234,12 @@ impl Record {
                 Arc::make_mut(changes).drop_oldest_run();
             }
         }
+    }
+
+    fn keep_to(&mut self, terms: Terms) {
+        self.open.forget(terms.forgotten_us);
+        self.topics.values_mut().for_each(|series| Arc::make_mut(series).forget(terms.forgotten_us));
+        self.trim_changes(terms);
         let spare = self.topics.iter_mut().filter(|(topic, _)| **topic != Topic::Inboxes);
         let mut spare = Vec::from_iter(spare.map(|(_, series)| series));
         while spare.iter().map(|series| series.bound_bytes()).sum::<u64>() > terms.budget_bytes
@@ -255,7 +274,7 @@ mod tests {
 
     use super::*;
 
-    fn replaced(record: &Record, library: &mut dyn Library) -> Vec<loft_settlement::lost::Replaced> {
+    fn replaced(record: &Record, library: &mut dyn Library) -> Vec<Replaced> {
         let sheaves = record.changes().stretches().into_iter().flatten();
         sheaves.flat_map(|it| it.steps(library).unwrap()).map(|step| step.row).collect()
     }
@@ -312,7 +331,7 @@ mod tests {
     }
 
     #[test]
-    fn a_cut_that_replaces_too_much_for_memory_leaves_the_newest_rows_without_a_gap() {
+    fn a_cut_of_level_6_that_replaces_too_much_leaves_the_newest_rows_without_a_gap() {
         let (mut live, mut trailing, mut record) = (Layout::new(), Trailing::new(), Record::default());
         let terms =
             Terms { forgotten_us: 0, budget_bytes: 1 << 30, changes_bytes: 1 << 30, run_bytes: 1 << 20 };
@@ -323,6 +342,7 @@ mod tests {
             for (time_us, request) in times_us.clone().zip(&mut requests) {
                 trailing.add(live.author(Writer::from_random(1), time_us + 1, &request).unwrap().edit);
             }
+            trailing.limit_replaced();
             let rows = trailing.cut(times_us.end, None, &mut library).unwrap().rows;
             assert!(rows.len() < 1_000);
             record.write(rows, trailing.layout(), times_us, terms, &mut library).unwrap();

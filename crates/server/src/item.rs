@@ -73,6 +73,8 @@ pub struct Cut {
     /// How the record is kept. A cut from before release 0.4.0 has none, and writes nothing there: servers come to that
     /// release at different cuts, and must all begin their record at the same.
     pub terms: Option<loft_record::Terms>,
+    /// Whether the record gets all that its edits replaced. Before level 7, a cut dropped what it had no memory for.
+    pub is_whole: bool,
 }
 
 /// A ruling, with the parts that concern servers and not layouts.

@@ -226,16 +226,21 @@ pub(crate) mod stored_cut {
         OldestFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
         WaitingFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
         Recorded(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
+        Whole(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
         let stored = cut.map_or(
             Stored::None,
-            |Cut { bound_us, step_edits, grace_us, retention, order, terms }| match (retention, order, terms)
-            {
+            |Cut { bound_us, step_edits, grace_us, retention, order, terms, is_whole }| match (
+                retention, order, terms,
+            ) {
                 (None, ..) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
                 (Some(it), OldestFirst, _) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
                 (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
+                (Some(it), WaitingFirst, Some(terms)) if is_whole => {
+                    Stored::Whole(bound_us, step_edits, grace_us, it, terms)
+                }
                 (Some(it), WaitingFirst, Some(terms)) => {
                     Stored::Recorded(bound_us, step_edits, grace_us, it, terms)
                 }
@@ -245,21 +250,21 @@ pub(crate) mod stored_cut {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
-        let (bound_us, step_edits, grace_us, retention, order, terms) =
-            match Stored::deserialize(deserializer)? {
-                Stored::None => return Ok(None),
-                Stored::WithoutRetention(bound, step, grace) => (bound, step, grace, None, OldestFirst, None),
-                Stored::OldestFirst(bound, step, grace, it) => {
-                    (bound, step, grace, Some(it), OldestFirst, None)
-                }
-                Stored::WaitingFirst(bound, step, grace, it) => {
-                    (bound, step, grace, Some(it), WaitingFirst, None)
-                }
-                Stored::Recorded(bound, step, grace, it, terms) => {
-                    (bound, step, grace, Some(it), WaitingFirst, Some(terms))
-                }
-            };
-        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms }))
+        let stored = Stored::deserialize(deserializer)?;
+        let is_whole = matches!(stored, Stored::Whole(..));
+        let (bound_us, step_edits, grace_us, retention, order, terms) = match stored {
+            Stored::None => return Ok(None),
+            Stored::WithoutRetention(bound, step, grace) => (bound, step, grace, None, OldestFirst, None),
+            Stored::OldestFirst(bound, step, grace, it) => (bound, step, grace, Some(it), OldestFirst, None),
+            Stored::WaitingFirst(bound, step, grace, it) => {
+                (bound, step, grace, Some(it), WaitingFirst, None)
+            }
+            Stored::Recorded(bound, step, grace, it, terms)
+            | Stored::Whole(bound, step, grace, it, terms) => {
+                (bound, step, grace, Some(it), WaitingFirst, Some(terms))
+            }
+        };
+        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms, is_whole }))
     }
 
     #[test]
@@ -293,6 +298,7 @@ mod tests {
             retention: None,
             order: Default::default(),
             terms: None,
+            is_whole: false,
         };
         let refusals = [
             is_refused(|it: &mut Ledger| it.rulings.count = MAX),

@@ -172,6 +172,16 @@ impl Trailing {
         }
     }
 
+    /// Has the cut that is about to begin [drop](Row::ReplacedTooMuch) its rows whenever they are too many, as cuts before level 7 did.
+    pub fn limit_replaced(&mut self) {
+        self.watch.recorder().into_iter().for_each(Recorder::limit_replaced);
+    }
+
+    /// Takes out what the [steps](Self::step) of the cut in hand have replaced, if that takes at least so much memory.
+    pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<lost::Replaced>> {
+        self.watch.recorder()?.take_replaced(least_bytes)
+    }
+
     /// States the order for the cut that is about to begin.
     pub fn set_removal_order(&mut self, order: RemovalOrder) {
         self.order = order;

@@ -35,6 +35,10 @@ impl Level {
     pub const BARE_SISTERS: Self = Self(7);
     /// The first at which an edit says which of its removals fall with its definitions, and a shift has a checksum of 64 bits.
     pub const FULL_EDITS: Self = Self(7);
+    /// The first at which an edit says which of its removals fall with its definitions.
+    pub const REPLACEMENTS: Self = Self(7);
+    /// The first at which a cut keeps what its edits replaced, however many they are.
+    pub const WHOLE_CUTS: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

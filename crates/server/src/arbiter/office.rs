@@ -364,6 +364,7 @@ impl Office {
             retention: Some(retention),
             order: Default::default(),
             terms: Some(terms),
+            is_whole: self.rulings.register.level() >= Some(loft_wire::Level::WHOLE_CUTS),
         }
     }
 

@@ -90,6 +90,8 @@ pub(super) struct Shelved {
     /// Those of the record, and of the record in the checkpoint.
     recorded: Vec<String>,
     saved_record: Vec<String>,
+    /// Those of the record that the cut in hand is making.
+    pub drafted: Vec<String>,
     /// Whether it may have volumes that nothing needs.
     is_untidy: bool,
     /// The trailing copy's oldest volume when it was last weeded.
@@ -126,6 +128,7 @@ impl Shelved {
             looked_in: BTreeSet::new(),
             saved_record: recorded.clone(),
             recorded,
+            drafted: Vec::new(),
             is_untidy: true,
             oldest: None,
         }
@@ -146,6 +149,7 @@ impl Shelved {
 
     /// Takes the record, whenever that has changed.
     pub fn follow(&mut self, record: &Record) {
+        self.drafted.clear();
         if !record.volumes().eq(&self.recorded) {
             (self.recorded, self.is_untidy) = (record.volumes().cloned().collect(), true);
         }
@@ -239,7 +243,7 @@ impl Shelved {
         self.oldest = oldest.cloned();
         let saved = self.saved.iter().filter(|name| self.lookups.may_need(self.saved_rulings, name));
         let others = self.expected().chain(saved).chain(&self.recorded).chain(&self.saved_record);
-        let kept: BTreeSet<&String> = self.useful(trailing).chain(others).collect();
+        let kept: BTreeSet<&String> = self.useful(trailing).chain(others).chain(&self.drafted).collect();
         for name in Vec::from_iter(self.names.iter().filter(|name| !kept.contains(name)).cloned()) {
             self.folder.remove_blob(&format!("{PREFIX}{name}"))?;
             self.names.remove(&name);
@@ -291,8 +295,15 @@ mod tests {
             assert_eq!(library.lacked_by_cut(trailing), 0, "at ruling {ruling}");
             let (retention, order) =
                 (Some(Retention { total_bytes: 400, volume_bytes: 1 }), Default::default());
-            let cut =
-                Cut { bound_us: 100 * ruling, step_edits: 1, grace_us: 0, retention, order, terms: None };
+            let cut = Cut {
+                bound_us: 100 * ruling,
+                step_edits: 1,
+                grace_us: 0,
+                retention,
+                order,
+                terms: None,
+                is_whole: false,
+            };
             library.cut(trailing, ruling, &cut).unwrap();
             library.weed(trailing).unwrap();
         }

@@ -28,6 +28,8 @@ use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
 
 const MAX_WATCHERS: usize = 32;
+/// A long cut files what its edits have replaced once that takes so much memory.
+const FILING_BYTES: usize = 32 << 20;
 
 type Watcher = Box<dyn FnOnce(&Trailing, &Place, &Record) + Send>;
 type PointWatcher = Box<dyn FnMut(&Layout, u64) + Send>;
@@ -107,6 +109,8 @@ struct Cutting {
     cut: Cut,
     /// The ruling that made it.
     number: u64,
+    /// The bound that it will leave the trailing copy with.
+    end_us: u64,
     /// What has been read.
     loaded: Vector,
     /// The streams that have more to give.
@@ -114,6 +118,8 @@ struct Cutting {
     /// The time of the last batch taken in, and the edits taken in since the last step.
     time_us: u64,
     step_edits: u64,
+    /// The record with the steps that it has filed so far, if any. Nobody reads it until the cut has ended.
+    draft: Option<Record>,
 }
 
 pub(crate) struct Settler {
@@ -346,13 +352,14 @@ impl Settler {
     fn advance(&mut self, results: &mut Vec<Finished>) -> Result<(), Failure> {
         loop {
             if let Some(cutting) = &mut self.cutting {
-                cutting.take_in(&mut self.trailing, &mut self.library, &self.place.judged)?;
+                cutting.take_in(&mut self.trailing, &self.record, &mut self.library, &self.place.judged)?;
             }
             let can_end =
                 |it: &mut Cutting| it.queues.is_empty() && self.library.lacked_by_cut(&self.trailing) == 0;
-            if let Some(Cutting { cut, number, loaded, .. }) = self.cutting.take_if(can_end) {
+            if let Some(Cutting { cut, number, loaded, draft, .. }) = self.cutting.take_if(can_end) {
                 let Settlement { corrections, overdue, belated, rows } =
                     self.library.cut(&mut self.trailing, number, &cut)?;
+                draft.into_iter().for_each(|draft| self.record = draft);
                 self.write_record(rows, &cut)?;
                 self.place.done = loaded;
                 self.place.done.rulings = number;
@@ -396,6 +403,9 @@ impl Settler {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
                 self.trailing.set_removal_order(cut.order);
+                if !cut.is_whole {
+                    self.trailing.limit_replaced();
+                }
                 let streams = self.place.judged.beyond(&self.place.done);
                 self.cutting = Some(Cutting {
                     cut,
@@ -404,6 +414,8 @@ impl Settler {
                     queues: streams.iter().map(|at| (at.stream, Queue::default())).collect(),
                     time_us: 0,
                     step_edits: 0,
+                    end_us: cut.bound_us.max(self.trailing.bound() + 1),
+                    draft: None,
                 });
             }
         }
@@ -422,10 +434,27 @@ impl Settler {
 }
 
 impl Cutting {
+    fn file_steps(
+        &mut self,
+        trailing: &mut Trailing,
+        record: &Record,
+        library: &mut Shelved,
+    ) -> Result<(), Failure> {
+        if let Some(terms) = self.cut.terms.filter(|_| self.cut.is_whole)
+            && let Some(rows) = trailing.take_replaced(FILING_BYTES)
+        {
+            let draft = self.draft.get_or_insert_with(|| record.clone());
+            draft.write_steps(&rows, self.end_us, terms, library)?;
+            library.drafted = draft.volumes().cloned().collect();
+        }
+        Ok(())
+    }
+
     /// Takes in batches, earliest first, for as long as it is known which is the earliest.
     fn take_in(
         &mut self,
         trailing: &mut Trailing,
+        record: &Record,
         library: &mut Shelved,
         last: &Vector,
     ) -> Result<(), Failure> {
@@ -439,6 +468,7 @@ impl Cutting {
                 let bound_us =
                     self.time_us.saturating_sub(self.cut.grace_us).min(self.cut.bound_us.saturating_sub(1));
                 trailing.step(bound_us, self.cut.retention, library)?;
+                self.file_steps(trailing, record, library)?;
                 self.step_edits = 0;
             }
             let queue = self.queues.get_mut(&stream).expect("it was just found");

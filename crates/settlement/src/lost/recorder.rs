@@ -65,6 +65,7 @@ struct Cut {
     closed: Vec<Row>,
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
+    limits_replaced: bool,
 }
 
 /// What is needed of an edit while its ops are settled.
@@ -119,13 +120,26 @@ impl Recorder {
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
         let Some(row) = self.gestures.row(layout, edit, is_overdue, written) else { return };
-        if self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
+        if self.cut.limits_replaced && self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
             self.rows.retain(|row| !matches!(row, Row::Replaced(_) | Row::ReplacedTooMuch));
             self.rows.push(Row::ReplacedTooMuch);
             self.cut.replaced_bytes = 0;
         }
         self.cut.replaced_bytes += row.size_bytes();
         self.rows.push(Row::Replaced(row.into()));
+    }
+
+    pub fn limit_replaced(&mut self) {
+        self.cut.limits_replaced = true;
+    }
+
+    pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<super::Replaced>> {
+        if self.cut.replaced_bytes < least_bytes {
+            return None;
+        }
+        self.cut.replaced_bytes = 0;
+        let rows = self.rows.extract_if(.., |row| matches!(row, Row::Replaced(_)));
+        rows.map(|row| if let Row::Replaced(row) = row { Some(*row) } else { None }).collect()
     }
 
     /// Notes the keeps that a cut's replay is about to replace.

@@ -20,7 +20,7 @@ use crate::notes::{self, Kept, Place};
 
 /// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
 const MOST_WRITERS: usize = 8_192;
-/// A cut's rows are in memory until it ends, and it may settle a partition of any length. So past this size, they are dropped.
+/// Before level 7, a cut's rows were in memory until it ended. So past this size, it drops them.
 pub(super) const MOST_BYTES_IN_A_CUT: usize = 128 << 20;
 
 type Write = (Priority, Value);
