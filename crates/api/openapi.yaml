@@ -1610,7 +1610,7 @@ components:
           additionalProperties: false
         - title: Gesture
           type: object
-          description: Says which gesture its batch belongs to. Send all its edits through one node, one after another.
+          description: Says which gesture its batch belongs to. Draft all its edits at one node, each with the one before as `after`.
           required: [op, gesture]
           properties:
             op: { const: gesture }

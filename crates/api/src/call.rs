@@ -25,6 +25,8 @@ pub type Answer = Result<Json, Problem>;
 pub struct Call {
     /// Who is asking.
     pub user: User,
+    /// The edit that it has waited for.
+    pub(crate) after: Option<crate::draft::EditId>,
     /// The parameters that have not been taken yet.
     query: Vec<(String, String)>,
     deadline: Instant,
@@ -39,6 +41,7 @@ impl<S: Sync> FromRequestParts<S> for Call {
         let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
         let mut call = Self {
             user,
+            after: None,
             query: query.into_owned().collect(),
             deadline: Instant::now(),
             has_stated_deadline: false,

@@ -56,7 +56,7 @@ impl Draft {
 }
 
 /// Names an edit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EditId {
     pub writer: Writer,
     pub seq: u64,

@@ -53,7 +53,7 @@ pub async fn draft(
             false => request,
         };
         if text.len() <= SHORT_EDIT_BYTES {
-            return live.draft(call.user.author, request).await;
+            return live.draft_after(call.user.author, request, call.after).await;
         }
         Ok(live.draft_with(call.user.author, |_| Ok((request, ()))).await?.0)
     };

@@ -22,6 +22,7 @@ use loft_wire::{
 };
 use tokio::sync::{Mutex, oneshot};
 
+use crate::draft::EditId;
 use crate::previews::Previews;
 use crate::writers::{Writers, new_writer};
 use crate::{Draft, Host, Link, Moment, Problem, Turns, Update};
@@ -138,10 +139,20 @@ impl Live {
 
     /// Works out a small edit, or refuses it as a copy would. Nothing changes.
     pub async fn draft(&self, author: Author, request: Request) -> Result<Draft, Problem> {
+        self.draft_after(author, request, None).await
+    }
+
+    /// The same. It goes on with the gesture of the edit in `after`, if it gives the same number.
+    pub(crate) async fn draft_after(
+        &self,
+        author: Author,
+        request: Request,
+        after: Option<EditId>,
+    ) -> Result<Draft, Problem> {
         let (writers, level) = (self.writers.clone(), self.host.level());
         self.visit(move |layout, Moment { visible, time_us }| {
             let mut writers = writers.lock().expect("a panic ends the process");
-            let authored = writers.rehearse(author, layout, time_us, &request)?;
+            let authored = writers.rehearse(author, layout, time_us, &request, after)?;
             Ok(Draft::new(authored, visible, level))
         })
         .await?

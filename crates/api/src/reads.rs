@@ -41,10 +41,10 @@ pub(crate) async fn catch_up_by(
     syncs: bool,
     syncing: impl Future<Output = Result<(), Problem>>,
 ) -> Result<bool, Problem> {
-    let after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
+    call.after = call.take("after", "the `edit` of a `saved` answer", EditId::read)?;
     let sync = call.take_choice("sync")?.unwrap_or(syncs);
     call.finish_query()?;
-    if let Some(EditId { writer, seq }) = after {
+    if let Some(EditId { writer, seq }) = call.after {
         let arrival = live.wait_until(move |layout| layout.last_seq(writer) >= seq);
         call.in_time("the edit in `after` to reach this server", arrival).await?;
     }
