@@ -1,5 +1,6 @@
 //! Routes for the caller's inbox. Dismissing and restoring are edits, so those two give a draft, and change nothing.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use axum::Extension;
@@ -18,7 +19,7 @@ use crate::call::{Answer, Call};
 use crate::draft::Seal;
 use crate::edits::{MAX_EDIT_BYTES, drafted};
 use crate::problem::Json;
-use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES, take_settling};
+use crate::reads::{DEFAULT_PAGE_ITEMS, MAX_PAGE_ITEMS, PAGE_BYTES, place_text, read_place, take_settling};
 use crate::writers::new_writer;
 use crate::{Live, Problem, comments};
 
@@ -32,58 +33,91 @@ async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
     call.in_time(awaited, live.inbox(call.user.author, sync)).await
 }
 
-/// Where a report is in the list. Edits between pages cannot make another be missed or repeated.
-fn place_of(report: &Report) -> (Id, Key, Side) {
-    (report.keys[0].priority(), report.keys[0], report.side)
+/// Where an entry is in the list. Edits between pages cannot make another be missed or repeated.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Breach(Id),
+    /// By the time of the comment, and its thread.
+    Mention(Reverse<u64>, String),
+    Report(Id, Key, Side),
 }
 
 const SIDES: [(Side, &str); 2] = [(Side::Loser, "-0"), (Side::Winner, "-1")];
 
-fn read_place(text: &str) -> Option<(Id, Key, Side)> {
-    let (side, key) =
-        SIDES.into_iter().find_map(|(side, suffix)| Some((side, text.strip_suffix(suffix)?)))?;
-    key.parse().ok().map(|key: Key| (key.priority(), key, side))
+impl Place {
+    fn text(&self) -> String {
+        match self {
+            Self::Breach(freeze) => place_text(*freeze),
+            Self::Mention(Reverse(time_ms), thread) => format!("mention-{time_ms}-{thread}"),
+            Self::Report(_, key, side) => format!("{key}{}", SIDES[*side as usize].1),
+        }
+    }
+
+    fn read(text: &str) -> Option<Self> {
+        if let Some((time_ms, thread)) = text.strip_prefix("mention-").and_then(|it| it.split_once('-')) {
+            return Some(Self::Mention(Reverse(time_ms.parse().ok()?), thread.into()));
+        }
+        let report = |(side, suffix)| {
+            let key: Key = text.strip_suffix(suffix)?.parse().ok()?;
+            Some(Self::Report(key.priority(), key, side))
+        };
+        SIDES.into_iter().find_map(report).or_else(|| read_place(text).map(Self::Breach))
+    }
+}
+
+/// An entry of the list. A report is written only if it is on the page, since that takes a rehearsal.
+enum Listed {
+    Written(String),
+    Report(Box<Report>),
 }
 
 pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
-    let from = call.take("from", "the `next` of an earlier page", read_place)?;
+    let from = call.take("from", "the `next` of an earlier page", Place::read)?;
     let limit = call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize;
     let (entries, user) = (read(&live, &mut call).await?, call.user.author);
-    let mentions = if from.is_none() { mentions(&live, &call).await? } else { Vec::new() };
+    let mut all = mentions(&live, &call).await?;
     let page = live.rehearsing(entries.len() > FEW_ENTRIES, move |layout| {
         let shown = entries.iter().filter(|it| it.shows(layout)).map(|it| (it, false));
-        let mut reports = Report::gather(shown, layout);
-        reports.retain(|report| Some(place_of(report)) >= from);
-        reports.sort_by_key(place_of);
+        let placed = |it: Report| {
+            (Place::Report(it.keys[0].priority(), it.keys[0], it.side), Listed::Report(it.into()))
+        };
+        all.extend(Report::gather(shown, layout).into_iter().map(placed).chain(breaches(layout, user)));
+        all.retain(|(place, _)| Some(place) >= from.as_ref());
+        all.sort_by(|a, b| a.0.cmp(&b.0));
         let (mut page, mut size_bytes, mut next) = (Vec::new(), 0, None);
-        let own = layout
-            .freezes()
-            .filter(|it| from.is_none() && Author::of_writer(it.id().writer_number()) == Some(user));
-        let breach = |it| loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), it);
-        let breaches = Vec::from_iter(own.filter_map(breach).map(ObjectWriter::finish));
-        for report in reports {
+        for (place, entry) in all {
             if page.len() == limit || size_bytes > PAGE_BYTES {
-                next = Some(format!("{}{}", report.keys[0], SIDES[report.side as usize].1));
+                next = Some(place.text());
                 break;
             }
-            let back = layout.restore(new_writer(user, layout), &report.pieces);
-            page.push(
-                report.write(ObjectWriter::default().field("kind", report.kind()), Some(&back)).finish(),
-            );
+            page.push(match entry {
+                Listed::Written(entry) => entry,
+                Listed::Report(report) => {
+                    let back = layout.restore(new_writer(user, layout), &report.pieces);
+                    report.write(ObjectWriter::default().field("kind", report.kind()), Some(&back)).finish()
+                }
+            });
             size_bytes += page[page.len() - 1].len();
         }
-        ObjectWriter::default()
-            .raw("entries", &format!("[{}]", [breaches, mentions, page].concat().join(",")))
-            .field("next", &next)
+        ObjectWriter::default().raw("entries", &format!("[{}]", page.join(","))).field("next", &next)
     });
     call.in_time(BUSY, page).await.map(Json)
 }
 
-/// The newest of the caller's mentions, as entries.
-async fn mentions(live: &Live, call: &Call) -> Result<Vec<String>, Problem> {
+fn breaches(layout: &Layout, user: Author) -> impl Iterator<Item = (Place, Listed)> {
+    let own = layout.freezes().filter(move |it| Author::of_writer(it.id().writer_number()) == Some(user));
+    own.filter_map(|freeze| {
+        let place = Place::Breach(freeze.id());
+        let entry = loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), freeze)?;
+        Some((place, Listed::Written(entry.finish())))
+    })
+}
+
+async fn mentions(live: &Live, call: &Call) -> Result<Vec<(Place, Listed)>, Problem> {
     let all =
         comments::read(live, call, |layout, threads, user| Ok(threads.mentions(layout, &user.name))).await?;
-    Ok(all.iter().take(DEFAULT_PAGE_ITEMS as usize).map(Mention::entry).collect())
+    let place = |it: &Mention| Place::Mention(Reverse(it.comment.time_ms), it.thread.clone());
+    Ok(all.iter().map(|it| (place(it), Listed::Written(it.entry()))).collect())
 }
 
 /// The keys in a request's body.

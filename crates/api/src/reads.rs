@@ -245,6 +245,17 @@ impl ProblemListing {
     }
 }
 
+/// The `next` of a page that ends before an identity.
+pub(crate) fn place_text(id: Id) -> String {
+    format!("{:x}-{:x}-{:x}", id.time(), id.writer_number(), id.part())
+}
+
+pub(crate) fn read_place(text: &str) -> Option<Id> {
+    let mut numbers = text.splitn(3, '-').map(|number| u64::from_str_radix(number, 16).ok());
+    let mut next = |max| numbers.next().flatten().filter(|&number| number <= max);
+    Some(Id::new(next(Id::MAX_TIME)?, next(Id::MAX_WRITER)?, next(Id::MAX_PART.into())? as u32))
+}
+
 /// Part of a list that is in order of identity. Edits between pages cannot make an item be missed or repeated.
 struct Page {
     from: Id,
@@ -253,13 +264,8 @@ struct Page {
 
 impl Page {
     fn asked_in(call: &mut Call) -> Result<Self, Problem> {
-        let read = |text: &str| {
-            let mut numbers = text.splitn(3, '-').map(|number| u64::from_str_radix(number, 16).ok());
-            let mut next = |max| numbers.next().flatten().filter(|&number| number <= max);
-            Some(Id::new(next(Id::MAX_TIME)?, next(Id::MAX_WRITER)?, next(Id::MAX_PART.into())? as u32))
-        };
         Ok(Self {
-            from: call.take("from", "the `next` of an earlier page", read)?.unwrap_or_default(),
+            from: call.take("from", "the `next` of an earlier page", read_place)?.unwrap_or_default(),
             items: call.take_number("limit", 1..=MAX_PAGE_ITEMS)?.unwrap_or(DEFAULT_PAGE_ITEMS) as usize,
         })
     }
@@ -273,7 +279,7 @@ impl Page {
         let (mut page, mut size_bytes, mut next) = (Vec::new(), 0, None);
         for (id, item) in items.skip_while(|(id, _)| *id < self.from) {
             if page.len() == self.items || size_bytes > PAGE_BYTES {
-                next = Some(format!("{:x}-{:x}-{:x}", id.time(), id.writer_number(), id.part()));
+                next = Some(place_text(id));
                 break;
             }
             let item = write(&item).finish();

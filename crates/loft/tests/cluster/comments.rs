@@ -19,6 +19,24 @@ fn start(file: &Path, args: &[&str]) -> String {
 }
 
 #[test]
+fn the_pages_of_comments_and_of_an_inbox_keep_to_their_limit_and_give_each_mention_once() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (ann, _) = add(&cluster, "ann", "editor");
+    (0..3).for_each(|_| _ = start(&cluster.path(), &["--at", "0,0", "@ann"]));
+    let api = Api { file: loft_cluster::ClusterFile::read(&ann).unwrap(), ..Api::at(&cluster, "a-1") };
+    for (route, list) in [("comments", "threads"), ("inbox", "entries")] {
+        let (mut pages, mut from) = (Vec::new(), Some(String::new()));
+        while let Some(query) = from {
+            let mut page = api.get(&format!("{route}?limit=1{query}"));
+            from = page["next"].as_str().map(|next| format!("&from={next}"));
+            pages.push(page[list].take());
+        }
+        let all = api.get(route)[list].take();
+        assert_eq!(pages, [0, 1, 2].map(|it| json!([all[it]])));
+    }
+}
+
+#[test]
 fn a_viewer_comments_and_is_mentioned_and_no_export_or_activity_shows_it() {
     let mut cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
     let ((ann, _), (vic, _)) = (add(&cluster, "ann", "editor"), add(&cluster, "vic", "viewer"));
