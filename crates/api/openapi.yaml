@@ -440,6 +440,7 @@ paths:
       operationId: draftEdit
       summary: Check an edit and work it out. Nothing changes. For editors
       parameters:
+        - $ref: "#/components/parameters/branch"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
         - $ref: "#/components/parameters/timeout"
@@ -465,7 +466,7 @@ paths:
   /edits:
     post:
       operationId: saveEdit
-      summary: Save a draft, once however often it is sent. For the editor who made it
+      summary: Save a draft, once however often it is sent. For the user who made it
       parameters:
         - name: verdicts
           in: query
@@ -496,7 +497,7 @@ paths:
   /inbox:
     get:
       operationId: listInbox
-      summary: The caller's open entries, oldest work first. Here `after` waits as `sync` does
+      summary: The caller's open entries. Breaches come first, then mentions from the newest, then lost work from the oldest. Here `after` waits as `sync` does
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
@@ -519,7 +520,7 @@ paths:
   /inbox/dismiss:
     post:
       operationId: dismissEntries
-      summary: Draft the edit that closes some of the caller's entries. For editors
+      summary: Draft the edit that closes some of the caller's entries. Viewers may dismiss only mentions
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/sync"
@@ -639,7 +640,7 @@ paths:
   /import:
     post:
       operationId: importFile
-      summary: Import a layout file, a draw.io drawing or a CSV part list as one edit. For editors
+      summary: Import a layout file, a draw.io drawing or a CSV part list, which shows all at once or not at all. For editors
       description: |
         After a 502, 503, 504 or a lost connection, repeat the same request at any node. It takes effect once. A repeat of a
         request that was carried out gets 200 if the layout matches the file, and otherwise 409 `duplicate` with
@@ -910,7 +911,7 @@ paths:
   /activity:
     get:
       operationId: getActivity
-      summary: Settled changes, a gesture each, the newest first
+      summary: Changes, a gesture each, the newest first. Those that are not settled are `provisional`
       parameters:
         - { name: shape, in: query, description: "Only those that altered it, by a ripple too. It may be deleted.", schema: { type: string } }
         - { name: user, in: query, schema: { type: string } }
@@ -1213,7 +1214,7 @@ components:
     sync:
       name: sync
       in: query
-      description: First wait for all that any site has saved, with its verdicts and corrections.
+      description: First wait for all that any site has saved, with its verdicts and corrections. Shapes and values are then settled ones.
       schema: { type: boolean, default: false }
     timeout:
       name: timeout_ms
@@ -1224,7 +1225,7 @@ components:
       name: from
       in: query
       description: The `next` of the page before.
-      schema: { type: string, pattern: "^[0-9a-f]{1,14}-[0-9a-f]{1,12}-[0-9a-f]{1,7}$" }
+      schema: { type: string }
     limit:
       name: limit
       in: query
@@ -1314,7 +1315,7 @@ components:
     Refused:
       description: |
         400 `malformed` or `limit`; 401 `sign_in`; 403 `forbidden`; 404 `unknown`; 405 `malformed`; 409 a request that does
-        not fit the layout or the releases; 410 `deleted`; 413, 414 or 431 `limit`; 429 `busy`; 500 `damaged`, `mismatch` or
+        not fit the layout or the releases; 410 `deleted` or `gap`; 413, 414 or 431 `limit`; 429 `busy`; 500 `damaged`, `mismatch` or
         `unusable`; 502 or 503 `unavailable`; 504 `timeout`. After the last three, send the same request again, here or to
         another node.
       content:
@@ -1327,7 +1328,7 @@ components:
               reason:
                 enum: [malformed, limit, sign_in, forbidden, unknown, duplicate, locked, cycle, conflict, displaced, busy,
                        changed, deleted, exists, problems, error_value, damaged, mismatch, unusable, unavailable, timeout,
-                       frozen, missing]
+                       frozen, missing, early, gap, empty, read_only, cut_off]
               message: { type: string }
               constraint: { type: string, description: The definition at fault. }
               freeze: { type: string, description: The freeze that is in the way. }
@@ -1442,7 +1443,7 @@ components:
         more: { type: integer, description: "How many are responsible beyond the 64 in `with`." }
         message: { type: string }
 
-    EntryKey: { type: string, pattern: "^(work|name)~" }
+    EntryKey: { type: string, pattern: "^(work~|name~|mention-)" }
     Choice:
       type: object
       required: [entries]
@@ -1509,13 +1510,14 @@ components:
         left_out: { type: array, items: { type: string }, description: Why each part that is in neither would be refused. }
     Draft:
       type: object
+      description: Any answer that has a `draft` can be sent to `/edits` as it is.
       required: [draft]
       properties:
         event: { const: drafted }
-        draft: { type: string, description: "Opaque, and at most 4 MiB." }
+        draft: { type: string, description: "Opaque, and at most 4 MiB, or 96 from a route that answers with a plan." }
+        thread: { type: string, description: "From `comments`: the thread that it is about." }
         later: { type: array, items: { $ref: "#/components/schemas/Edit" }, description: "From `inbox/restore`: ties to shapes that are still deleted." }
         left_out: { type: array, items: { type: string }, description: "From `inbox/restore` or a `mend`: why each part that it lacks would be refused." }
-      additionalProperties: false
 
     Edit:
       description: Atomic. No copy shows part of one.
@@ -1799,7 +1801,7 @@ components:
           type: array
           description: The oldest first. A gesture that goes on comes again, with the same `change`.
           items: { $ref: "#/components/schemas/Gesture" }
-        shapes: { type: array, items: { type: string }, description: "Every id that they created, deleted or altered." }
+        shapes: { type: array, items: { type: string }, description: "Every id that they created, deleted, renamed or altered." }
         cursor: { type: string }
         more: { type: boolean }
 

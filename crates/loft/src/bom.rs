@@ -14,6 +14,7 @@ use crate::terminal::exit_status;
 
 /// Write the bill of materials or the cut list as CSV. A pipe's length is less the fittings that sit on it
 #[derive(clap::Args)]
+#[command(mut_arg("region", |it| it.help("Only the shapes whose middles are in this rectangle: two opposite corners, in millimetres")))]
 pub struct Args {
     #[command(flatten)]
     target: Target,

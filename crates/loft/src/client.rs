@@ -31,7 +31,7 @@ pub struct Args {
     /// The site to work at.
     #[arg(long, value_name = "NAME")]
     site: String,
-    /// Keep unsaved edits in this folder, and deliver those that an earlier run left there.
+    /// Keep unsaved edits and the whole layout in this folder, and deliver the edits that an earlier run left there.
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Read and edit this branch, in place of the live layout.

@@ -22,9 +22,12 @@ impl Api {
     pub async fn text(&self, path: &str, body: Option<String>) -> (u16, String) {
         let connector = Connector::new(&self.file).unwrap();
         let node = connector.at(&self.address);
+        let method = if body.is_some() { "post" } else { "get" };
         let request = body.map_or_else(|| node.get(path), |body| node.post(path).body(body));
         let answer = request.timeout(PATIENCE).send().await.unwrap();
-        (answer.status().as_u16(), answer.text().await.unwrap())
+        let (status, text) = (answer.status().as_u16(), answer.text().await.unwrap());
+        super::description::check(method, path, status, &text);
+        (status, text)
     }
 
     #[tokio::main(flavor = "current_thread")]

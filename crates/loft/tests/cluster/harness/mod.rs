@@ -3,6 +3,7 @@
 mod api;
 mod cluster;
 mod copy;
+mod description;
 
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, Command, Stdio};
