@@ -40,3 +40,31 @@ test("two tabs that save by turns leave nothing behind", async ({ name }) => {
   for (const tab of tabs) await tab.saveAll();
   assert.deepEqual((await open(name)).found, []);
 });
+
+/** Has a write fail as on a full disk: at its commit, when its entry has been given a key. */
+async function failing(write: () => Promise<void>): Promise<void> {
+  const { add } = IDBObjectStore.prototype;
+  IDBObjectStore.prototype.add = function (...args) {
+    IDBObjectStore.prototype.add = add;
+    const request = add.apply(this, args);
+    request.addEventListener("success", () => this.transaction.abort());
+    return request;
+  };
+  await assert.rejects(write);
+}
+
+test("a tab whose write has failed leaves the entry that gets its key", async ({ name }) => {
+  const tabs = [await open(name), await open(name)];
+  await failing(() => tabs[0].edit(1));
+  await tabs[1].edit(2);
+  await tabs[0].saveAll();
+  assert.deepEqual((await open(name)).found, [2]);
+});
+
+test("an edit whose write has failed is stored with the next", async ({ name }) => {
+  const tab = await open(name);
+  await tab.edit(1);
+  await failing(() => tab.edit(2));
+  await tab.edit(3);
+  assert.deepEqual((await open(name)).found, [1, 2, 3]);
+});

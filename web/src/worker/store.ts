@@ -32,6 +32,8 @@ export class Store {
   private own: IDBValidKey[] = [];
   /** Every entry that this tab's next edit may rest on. */
   private journal: Uint8Array[] = [];
+  /** The last write failed, so the store lacks some of the journal. */
+  private isBehind = false;
   private readonly range: IDBKeyRange | undefined;
   private readonly tab = `${Date.now()}/${crypto.getRandomValues(new Uint32Array(2))}`;
   private added = 0;
@@ -73,23 +75,33 @@ export class Store {
 
   /** Adds an entry unless it is empty. With `replace`, it takes the place of all the others that this tab holds. */
   async write(entry: Uint8Array, replace: boolean): Promise<void> {
-    const transaction = this.change([ENTRIES]);
-    const entries = transaction.objectStore(ENTRIES);
-    const writing = replace ? this.replace(entries, entry) : this.append(entries, entry);
-    await Promise.all([committed(transaction), writing]);
+    const [found, own] = [[...this.found], [...this.own]];
+    if (replace) this.journal = [];
+    if (entry.length > 0) this.journal.push(entry);
+    try {
+      const transaction = this.change([ENTRIES]);
+      const entries = transaction.objectStore(ENTRIES);
+      await Promise.all([
+        committed(transaction),
+        replace ? this.replace(entries) : this.append(entries, entry),
+      ]);
+      this.isBehind = false;
+    } catch (error) {
+      // The keys that an aborted transaction was given are given again, perhaps to another tab.
+      [this.found, this.own, this.isBehind] = [found, own, true];
+      throw error;
+    }
   }
 
   private async append(entries: IDBObjectStore, entry: Uint8Array): Promise<void> {
-    this.journal.push(entry);
-    const isWhole = this.own.length > 0 && (await result(entries.count(this.own[0]))) > 0;
+    const isWhole = !this.isBehind && this.own.length > 0 && (await result(entries.count(this.own[0]))) > 0;
     if (isWhole) this.own.push(await this.add(entries, entry));
     else await this.rewrite(entries);
   }
 
-  private async replace(entries: IDBObjectStore, entry: Uint8Array): Promise<void> {
+  private async replace(entries: IDBObjectStore): Promise<void> {
     if (this.found.length > 0 && (await this.foreignKeys(entries)).length === 0)
       for (const key of this.found.splice(0)) entries.delete(key);
-    this.journal = entry.length > 0 ? [entry] : [];
     await this.rewrite(entries);
   }
 
