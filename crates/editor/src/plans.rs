@@ -30,7 +30,10 @@ impl Editor {
     ) -> Outcome {
         match serde_json::from_str::<(Request, Found)>(request) {
             Ok((_, found)) if !is_current(host.layout(), &found, deeds) => Outcome::Outdated,
-            Ok((request, _)) if self.commit(host, label, &request) => Outcome::Done,
+            Ok((request, _)) if self.commit(host, label, &request) => {
+                self.history.make_rigid();
+                Outcome::Done
+            }
             Ok(_) => Outcome::Refused,
             Err(_) => {
                 let message = String::from("the server is of another version: reload the page");

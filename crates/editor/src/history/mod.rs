@@ -143,9 +143,10 @@ impl History {
         }
     }
 
-    /// Has the step that is next in line taken back only whole.
-    pub fn make_rigid(&mut self, way: Way) {
-        self.stacks[way as usize].back_mut().into_iter().for_each(|step| step.is_rigid = true);
+    /// Has the step that was just made taken back only whole.
+    pub fn make_rigid(&mut self) {
+        let last = self.stacks.iter_mut().filter_map(VecDeque::back_mut);
+        last.for_each(|step| step.is_rigid |= step.serial == Some(self.serial));
     }
 
     /// Opens the last step again, if it has this label and nothing has been done since.

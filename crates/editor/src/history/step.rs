@@ -84,7 +84,7 @@ pub struct Step {
     pub(super) sight: Sight,
     /// One of its definitions was rejected.
     pub(super) rejected: bool,
-    /// A part of it would bend what it turned, so it is taken back whole or not at all.
+    /// It placed shapes as a group, which a part of it would bend.
     pub(super) is_rigid: bool,
     /// Its author has been told that a colleague's work is in its way.
     pub(super) blocked: bool,
@@ -299,6 +299,11 @@ impl Step {
     pub(super) fn read_fallen(&mut self, layout: &Layout) {
         self.fallen
             .retain(|place, [_, after]| place.attribute(layout).map(|it| *after = it.value()).is_some());
+    }
+
+    /// Whether it put some constraints in the place of others.
+    pub(super) fn is_replacement(&self) -> bool {
+        !self.defined.is_empty() && !self.removed.is_empty()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -29,7 +29,7 @@ impl Editor {
             };
             if self.history.close_onto(opposite, &label) {
                 if self.history.stacks[way as usize].remove(index).is_some_and(|it| it.is_rigid) {
-                    self.history.make_rigid(opposite);
+                    self.history.make_rigid();
                 }
                 self.select_named(host.layout(), &Vec::from_iter(shapes.into_values()));
                 let left =

@@ -2,7 +2,8 @@
 //!
 //! - Which attributes are sources decides all else, rounding included. So if all is as the step left it, the edit makes
 //!   the same ones sources again, with the same values.
-//! - Otherwise it brings back what values it can, unless the step is rigid.
+//! - Otherwise it brings back what values it can, unless the step is rigid. Nor does it take back a part of a replacement,
+//!   which could leave neither the old constraints nor the new.
 //! - Either way it moves no other source, and nothing that a colleague has since chosen or tied.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -195,7 +196,8 @@ impl Editor {
         loop {
             let case = self.case(host, step, &forerunners);
             let mut reversal = case.reversal(&held);
-            if step.is_rigid && !reversal.left.is_empty() {
+            let swaps_ties = step.is_replacement() && !reversal.requests.is_empty();
+            if (step.is_rigid || swaps_ties) && !reversal.left.is_empty() {
                 return Ok((
                     Request::Batch(Vec::new()),
                     Reversal { left: reversal.left, ..Reversal::default() },

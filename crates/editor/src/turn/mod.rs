@@ -14,7 +14,6 @@ use self::plan::{Plan, unstatable};
 use crate::explain::Problem;
 use crate::figure::{Figure, Symbol};
 use crate::geometry::Rect;
-use crate::history::Way;
 use crate::{Editor, Host};
 
 /// The bounds that the last turn left, and what those would be but for rounding. The next goes on from the latter.
@@ -35,7 +34,7 @@ impl Editor {
             Ok(edit) => {
                 let is_done = self.commit(host, label, &Request::Batch(edit));
                 if is_done {
-                    self.history.make_rigid(Way::Undo);
+                    self.history.make_rigid();
                     self.turned =
                         Some(Turned { shown: self.turning_bounds(host.layout()), exact: turn.rect(about) });
                 }

@@ -18,6 +18,7 @@ mod monkey;
 mod namesakes;
 mod piping;
 mod problems;
+mod replacing;
 mod restoring;
 mod scene;
 mod slopes;

@@ -25,13 +25,13 @@ impl Desk {
     }
 
     /// The lines of the layout's export.
-    fn exported(&self) -> BTreeSet<String> {
+    pub fn exported(&self) -> BTreeSet<String> {
         let mut file = Vec::new();
         loft_formats::write_layout(&self.host.layout, &mut file).unwrap();
         String::from_utf8(file).unwrap().lines().map(String::from).collect()
     }
 
-    fn assert_exports(&self, expected: &BTreeSet<String>, case: &str) {
+    pub fn assert_exports(&self, expected: &BTreeSet<String>, case: &str) {
         let found = self.exported();
         assert!(found == *expected, "{case}: {:#?}", Vec::from_iter(found.symmetric_difference(expected)));
     }
