@@ -193,3 +193,52 @@ scenario("a tie that is turned or changed on a branch clashes with work on it", 
   await ann.the("review-publish").click();
   await ann.says("review", /Look again.*has since been removed, and would be made/s);
 });
+
+const many = Array.from({ length: 120 }, (_, at) => box(`Z${at}`, 3000 + 100 * at, 3000));
+
+scenario("a question that a branch's end overtakes deletes nothing", { layout: many }, async (scene) => {
+  const { ann, cluster } = scene;
+  await start(ann, "aft");
+  await ann.sync();
+  await ann.the("canvas").focus();
+  await ann.press("ControlOrMeta+a", "Delete");
+  await ann.the("confirm").waitFor();
+  cluster.command("branch", "discard", "aft");
+  await ann.wasTold(/This is the live layout/);
+  await ann.the("confirm").click();
+  await ann.says("problem", /begun before this tab left the branch/);
+  await ann.has({ "Z0.x": 3000 });
+});
+
+scenario("a run and a selection end with their branch", { layout }, async ({ ann, cluster }) => {
+  for (const name of ["run", "selection"]) {
+    await start(ann, name);
+    await ann.sync();
+    await ann.select("C");
+    if (name === "run") {
+      await ann.press("p");
+      for (const y of [300, 400]) await ann.click([800, y]);
+    }
+    await ann.selection();
+    cluster.command("branch", "discard", name);
+    await ann.wasTold(new RegExp(`This is the live layout.*${name}`));
+    const before = await ann.digest();
+    await ann.press("Delete", "Enter");
+    assert.equal(await ann.digest(), before);
+  }
+});
+
+scenario("a drag that a publication overtakes is cancelled whole", { layout }, async ({ ann, cluster }) => {
+  await start(ann, "aft");
+  await ann.move("A", [50, 0]);
+  await ann.sync();
+  await ann.drag("C", [200, 0], async () => {
+    await ann.has({ "C.x": 650 });
+    cluster.command("branch", "publish", "aft");
+    await ann.wasTold(/Your drag is cancelled/);
+    await ann.pointAt([800, 500], 3);
+  });
+  await ann.sync();
+  await ann.has({ "A.x": 500, "C.x": 450 });
+  assert.deepEqual((await ann.latest("branches")).all, []);
+});

@@ -277,3 +277,24 @@ scenario("the inspector reads a decimal comma", { layout: [box("A", 450, 150)] }
   await ann.says("problem", /decimal comma or a thousands comma/);
   await ann.has({ "A.w": 114.3 });
 });
+
+scenario(
+  "a cut takes what was selected, though another shape is clicked before it ends",
+  { layout: [box("A", 450, 150), box("B", 700, 150)] },
+  async ({ ann, bob }) => {
+    await ann.select("A");
+    // As if the worker were busy: it gets the key's messages only with the click's.
+    await ann.page.evaluate(`{
+      const [post, held] = [Worker.prototype.postMessage, []];
+      Worker.prototype.postMessage = function (message) {
+        held.push(message);
+        if (message.args[0] !== "up") return;
+        Worker.prototype.postMessage = post;
+        for (const it of held) this.postMessage(it);
+      };
+    } 0`);
+    await ann.press("ControlOrMeta+x");
+    await ann.click([740, 180]);
+    await bob.has({ "A.x": null, "B.x": 700 });
+  },
+);

@@ -145,7 +145,12 @@ impl Editor {
     }
 
     pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
-        let shapes = self.selection.shapes(host.layout());
+        let mark = self.selection.mark().mark;
+        self.delete_marked(host, mark)
+    }
+
+    pub(crate) fn delete_marked(&mut self, host: &mut impl Host, mark: u32) -> bool {
+        let shapes = self.selection.marked(host.layout(), mark);
         let requests = Vec::from_iter(in_deleting_order(shapes));
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
     }

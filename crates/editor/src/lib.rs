@@ -137,10 +137,11 @@ impl Editor {
         self.layout_changed(layout);
     }
 
-    /// Says that its user has gone to a branch, or back. Nothing that was done before can be undone there.
+    /// Says that its user has gone to a branch, or back. Nothing that was selected, begun or done before counts there.
     pub fn start_afresh(&mut self, layout: &loft_layout::Layout) {
         (self.drag, self.trouble, self.removals) = Default::default();
         self.history.clear();
+        self.selection.pick(selection::Mode::Replace, []);
         self.scene.outdate();
         self.layout_reloaded(layout);
     }

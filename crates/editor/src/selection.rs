@@ -2,7 +2,7 @@
 
 use loft_layout::{Id, Layout, ShapeView};
 use rustc_hash::FxHashSet;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::figure::{SYSTEM, text};
 
@@ -20,6 +20,14 @@ pub enum Mode {
     Toggle,
 }
 
+/// What stands for the selection as it once was, and how many shapes that had.
+#[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Marked {
+    pub mark: u32,
+    shapes: usize,
+}
+
 #[derive(Default)]
 pub struct Selection {
     /// Each shape's slot as of the last [`revalidate`](Self::revalidate), and its identity.
@@ -27,6 +35,8 @@ pub struct Selection {
     slots: FxHashSet<u32>,
     /// Counts changes.
     pub version: u64,
+    /// The last mark, and the shapes that it had then.
+    marked: (u32, Vec<Id>),
 }
 
 impl Selection {
@@ -64,6 +74,17 @@ impl Selection {
             let shapes = std::mem::take(&mut self.shapes);
             self.pick(Mode::Replace, shapes.into_iter().filter_map(|(_, id)| layout.shape_with(id)));
         }
+    }
+
+    /// Notes its shapes for a command that comes later, when others may be selected. It replaces the last mark.
+    pub fn mark(&mut self) -> Marked {
+        self.marked = (self.marked.0 + 1, self.shapes.iter().map(|&(_, id)| id).collect());
+        Marked { mark: self.marked.0, shapes: self.len() }
+    }
+
+    pub fn marked<'a>(&self, layout: &'a Layout, mark: u32) -> Vec<ShapeView<'a>> {
+        let (last, shapes) = &self.marked;
+        shapes.iter().filter(|_| *last == mark).filter_map(|&id| layout.shape_with(id)).collect()
     }
 
     pub fn len(&self) -> usize {

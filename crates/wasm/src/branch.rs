@@ -81,13 +81,20 @@ impl Session {
     }
 
     fn go_to_branch(&mut self, name: Option<&str>) -> Result<(), Refusal> {
-        self.post_step();
+        if self.ending().is_none() {
+            self.post_step();
+        }
         self.copy.copy.go_to_branch(self.copy.now_us, name)?;
         self.branches.generation = self.copy.copy.branch().map(View::generation);
         self.branches.moves += 1;
         self.editor.start_afresh(self.copy.layout());
         self.branches.news.push(json!({"type": "changed"}));
         Ok(())
+    }
+
+    /// Why the branch that it is on takes no more steps, if that has ended.
+    fn ending(&self) -> Option<Refusal> {
+        self.copy.copy.branch()?.branch(self.copy.copy.layout()).if_open().err()
     }
 
     fn post_step(&mut self) {
@@ -111,13 +118,12 @@ impl Session {
 
     /// Also leaves a branch that has ended.
     pub(crate) fn branch_news(&mut self) -> Vec<Json> {
-        let (copy, is_at_rest) = (&self.copy.copy, !self.editor.is_dragging());
-        let ended = copy.branch().and_then(|it| it.branch(copy.layout()).if_open().err());
-        if let Some(refusal) = ended.filter(|_| is_at_rest) {
+        if let Some(refusal) = self.ending() {
+            let drag = if self.editor.is_dragging() { " Your drag is cancelled." } else { "" };
             self.go_to_branch(None).expect("the live layout is always there");
             self.branches
                 .news
-                .push(json!({"type": "ended", "text": format!("This is the live layout: {refusal}.")}));
+                .push(json!({"type": "ended", "text": format!("This is the live layout: {refusal}.{drag}")}));
         }
         let (live, Told { list, moves, discarded, news, .. }) = (self.copy.copy.layout(), &mut self.branches);
         let state = Some((live.board_version(Board::Branches), *moves));

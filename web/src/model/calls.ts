@@ -57,6 +57,8 @@ export type Link = { from: Point, to: Point, symbol: Kind, name: string, family:
 
 export type Mark = { at: Point, nearest: Point | null, title: string | null, };
 
+export type Marked = { mark: number, shapes: number, };
+
 export type Matches = { found: Array<Found>, total: number, query: string, note: string | null, };
 
 export type Mention = { thread: string, on: Subject, comment: string, user: string, time_ms: number, text: string, };
@@ -185,6 +187,9 @@ export type Calls = {
   setAll: [{ field: string, typed: string, }, boolean];
   setSystem: [{ system: string, }, boolean];
   delete: [Record<symbol, never>, boolean];
+  /** A deletion that waits for the clipboard, or for an answer, takes what was selected when it began. */
+  markSelection: [Record<symbol, never>, Marked];
+  deleteMarked: [{ mark: number, }, boolean];
   copy: [Record<symbol, never>, string | null];
   paste: [{ text: string, at: Point, }, boolean];
   turn: [{ turn: Turn, }, boolean];

@@ -1,9 +1,9 @@
 /** Copy, cut and paste through the system's clipboard. */
 
-import { deleteSelection } from "./deleting";
+import { deleteMarked } from "./deleting";
 import { isCovered, isTyping } from "./dom";
 import { toast } from "./panels/toasts";
-import { call, send } from "./worker";
+import { begunHere, call, send } from "./worker";
 
 /** The asynchronous clipboard exists only on secure pages, and a yard's server is often plain HTTP. */
 export function writeClipboard(text: string): boolean {
@@ -23,8 +23,9 @@ export function copyLink(link: string): void {
 }
 
 export async function copySelection(cut: boolean): Promise<void> {
-  const text = await call("copy", {});
-  if (text && writeClipboard(text) && cut) await deleteSelection();
+  const remove = begunHere(deleteMarked);
+  const [text, marked] = await Promise.all([call("copy", {}), cut && call("markSelection", {})]);
+  if (text && writeClipboard(text) && marked) remove(marked);
 }
 
 export function listenToPaste(): void {

@@ -33,7 +33,22 @@ export function on<Name extends keyof News>(news: Name, listener: (value: News[N
   listeners.set(news, [...(listeners.get(news) ?? []), listener]);
 }
 
-const moves = heldWhileTyping(() => latest.moves ?? 0);
+const movesAtFirstKey = heldWhileTyping(() => latest.moves ?? 0);
+let movesAtBeginning: number | undefined;
+const moves = () => movesAtBeginning ?? movesAtFirstKey();
+
+/** For the end of something that begins now. What it asks for is refused if the tab has gone to a branch since, or left one. */
+export function begunHere<Args extends unknown[], Result>(end: (...args: Args) => Result) {
+  const begun = moves();
+  return (...args: Args): Result => {
+    movesAtBeginning = begun;
+    try {
+      return end(...args);
+    } finally {
+      movesAtBeginning = undefined;
+    }
+  };
+}
 
 /** Asks for something whose answer does not matter. */
 export function send<Name extends keyof Requests>(name: Name, ...args: Parameters<Requests[Name]>): void {

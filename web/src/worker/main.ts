@@ -83,6 +83,7 @@ async function start(setup: Start): Promise<void> {
   connection.onArrival = () => frames.request();
   connection.onEvent = (event) => {
     announce(event);
+    if (event.type === "branches") stage.hearMoves(event.moves);
     if (event.type === "ready") {
       frames.ready = true;
       frames.redraw();

@@ -63,6 +63,7 @@ export class Stage {
   /** Makes the gesture that a tool rests in. */
   restFor = (_tool: Tool): Gesture => this.gesture;
 
+  private moves = 0;
   private flight: { from: Camera; to: Camera; start: number } | null = null;
 
   constructor(
@@ -98,6 +99,12 @@ export class Stage {
     this.call("hover", { at: null });
     this.enter(this.restFor(tool));
     if (this.pointer) this.gesture.move?.(this.pointer);
+  }
+
+  /** A gesture ends where it began, so going to a branch or leaving one ends it. */
+  hearMoves(moves: number): void {
+    if (moves !== this.moves) this.rest("select");
+    this.moves = moves;
   }
 
   look(camera: Camera, animate = false): void {

@@ -21,7 +21,7 @@ use crate::length::{parse_equation, parse_length, parse_number};
 use crate::panel::Panel;
 use crate::recipes::{Preview, Recipe};
 use crate::search::{Completion, Found, Matches, matching, search};
-use crate::selection::Mode;
+use crate::selection::{Marked, Mode};
 use crate::slope::typed_ties;
 use crate::turn::Turn;
 use crate::{Editor, Host, freezes, plans};
@@ -194,6 +194,9 @@ calls! { |editor, host, layout|
     SetAll(field: String, typed: String) -> bool = editor.set_all(host, &field, &typed);
     SetSystem(system: String) -> bool = editor.set_system(host, &system);
     Delete() -> bool = editor.delete(host);
+    /// A deletion that waits for the clipboard, or for an answer, takes what was selected when it began.
+    MarkSelection() -> Marked = editor.selection.mark();
+    DeleteMarked(mark: u32) -> bool = editor.delete_marked(host, mark);
     Copy() -> Option<String> = editor.copy(layout);
     Paste(text: String, at: Point) -> bool = editor.paste(host, &text, at);
     Turn(turn: Turn) -> bool = editor.turn(host, turn);

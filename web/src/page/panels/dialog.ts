@@ -2,6 +2,7 @@
 
 import { type Child, h, type Options } from "../dom";
 import { iconButton } from "../icons";
+import { begunHere } from "../worker";
 
 export function openDialog(options: Options, ...children: Child[]): HTMLDialogElement {
   // A selection that is dragged out of the dialog also ends in a click on it.
@@ -37,9 +38,10 @@ export function openSheet(title: string, options: Options, ...children: Child[])
 
 /** Does something that cannot be undone, once the user has said so again. */
 export function askFirst(question: string, effect: string, verb: string, act: () => unknown): void {
+  const end = begunHere(act);
   const confirm = () => {
     dialog.close();
-    act();
+    end();
   };
   const footer = h(
     "footer",

@@ -9,7 +9,7 @@ import { canEdit } from "../access/session";
 import { isLive } from "../branch";
 import { type Child, fill, h } from "../dom";
 import { Refused, requestJson, sentence } from "../server";
-import { ask, call, latest, send } from "../worker";
+import { ask, begunHere, call, latest, send } from "../worker";
 import { button, openSheet } from "./dialog";
 import { isSynced } from "./export";
 import { type Answer, NOTHING, outcomeOf, previewOf } from "./import-report";
@@ -56,6 +56,7 @@ function asRepeat(error: unknown): Answer {
 }
 
 async function importFile(file: File, options: Record<string, string>): Promise<Answer> {
+  const make = begunHere((text: string) => call("import", { text }));
   await file
     .slice(0, 1)
     .arrayBuffer()
@@ -76,7 +77,7 @@ async function importFile(file: File, options: Record<string, string>): Promise<
   if (file.size <= QUICK_FILE_BYTES) query.set("timeout_ms", LONGEST_WAIT_MS);
   const answer = await requestJson<Answer>(`import?${query}`, { method: "POST", body: file }).catch(asRepeat);
   answer.isUnchecked = sync === "false";
-  if (answer.batch && !(await call("import", { text: JSON.stringify(answer.batch) })))
+  if (answer.batch && !(await make(JSON.stringify(answer.batch))))
     throw new Error("the import was refused, and nothing has changed; close this to see why");
   const [min, max] = answer.report.bounds ?? [];
   if (min && max && !options.preview) send("setView", withMargin(min, max), true);
