@@ -327,3 +327,34 @@ scenario(
     assert.deepEqual(await entries(), []);
   },
 );
+
+scenario(
+  "an undo and a cancelled drag give way to edits that they had not seen",
+  { layout: [box("A", 450, 150), box("B", 450, 300), box("C", 450, 450)] },
+  async ({ ann, bob }) => {
+    await ann.move("A", [50, 0]);
+    await bob.has({ "A.x": 500 });
+    await ann.sync();
+    await ann.setOnline(false);
+    for (const shape of ["A", "B", "C"]) {
+      await bob.select(shape);
+      await bob.enter("attr-x", "800");
+    }
+    await bob.sync();
+    await ann.the("canvas").focus();
+    await ann.undo();
+    await ann.drag("B", [100, 0], async () => {
+      await ann.has({ "B.x": 550 });
+      await ann.press("Escape");
+    });
+    // The first of these two moves stands, and is later than Bob's.
+    for (const _ of [1, 2]) await ann.move("C", [50, 0]);
+    await ann.undo();
+    await ann.has({ "A.x": 450, "B.x": 450, "C.x": 500 });
+    await ann.setOnline(true);
+    await ann.wasTold(/which you had not seen/);
+    await ann.says("losses-open", /^1 lost/);
+    await bob.has({ "A.x": 800, "B.x": 800, "C.x": 500 });
+    await bob.says("losses-open", /^1 lost/);
+  },
+);

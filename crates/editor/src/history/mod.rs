@@ -7,6 +7,7 @@
 
 mod bring_back;
 mod frames;
+mod give_way;
 mod known;
 mod revert;
 mod room;
@@ -39,6 +40,7 @@ pub struct History {
     /// How many steps have made an edit.
     serial: u64,
     known: KnownTies,
+    undone: give_way::Undone,
     /// What had been seen when the user began to type over a value, and the same once they have entered it.
     typing: Option<Sight>,
     typed: Option<Sight>,
@@ -98,7 +100,9 @@ impl History {
     /// Adds an edit, which has just been made, to the open step.
     pub fn record(&mut self, before: Step, request: &Request, layout: &Layout) {
         let open = self.open.get_or_insert_with(|| Step::at(layout));
-        self.serial += u64::from(open.serial.is_none());
+        if open.serial.is_none() {
+            (self.serial, open.latest_us) = (self.serial + 1, before.latest_us);
+        }
         let serial = *open.serial.get_or_insert(self.serial);
         self.known.note_removed(&before, serial);
         open.absorb(before, request, layout);

@@ -73,7 +73,7 @@ pub(super) struct Removed {
 
 #[derive(Default)]
 pub struct Step {
-    /// In the notes on one edit, the layout's latest time before that.
+    /// The layout's latest time before its first edit.
     pub(super) latest_us: u64,
     pub(super) label: String,
     /// Its place among the editor's steps, once it has made an edit.

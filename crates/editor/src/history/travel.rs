@@ -97,7 +97,11 @@ impl Editor {
         let writes = found.into_iter().filter(|&it| !host.layout().has_constraint(it));
         edit.extend(writes.map(|it| Request::Close { key: Key::Work(it), closing: Closing::Restored }));
         let sight = step.sight.clone().widened(&self.writers);
-        self.edit_as(host, &Request::Batch(edit), role, Some(sight), None).map(|()| reversal)
+        self.edit_as(host, &Request::Batch(edit), role, Some(sight), None)?;
+        if matches!(role, Role::Undo | Role::Cancel) {
+            self.history.undone.note(step, host.layout());
+        }
+        Ok(reversal)
     }
 }
 
