@@ -88,7 +88,7 @@ impl Editor {
             Ok((_, left_out)) => {
                 let (named, rest) = left_out.split_at(left_out.len().min(MOST_NAMED));
                 let rest = if rest.is_empty() { String::new() } else { format!("; and {} more", rest.len()) };
-                Some(format!("It is mended, but not with every tie: {}{rest}.", named.join("; ")))
+                Some(format!("It is being mended, but not with every tie: {}{rest}.", named.join("; ")))
             }
         }
     }

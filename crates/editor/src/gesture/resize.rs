@@ -1,14 +1,14 @@
 //! Dragging a box's handle or a pipe's end.
 
-use loft_layout::{Layout, Reach, ShapeView, Value};
+use loft_layout::{AttributeView, Layout, Reach, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
-use super::offset::{ANYWHERE, Room};
+use super::offset::{ANYWHERE, Room, offset_of};
 use super::snap::Held;
 use super::{Port, Target};
 use crate::Editor;
 use crate::figure::{Figure, Symbol, end_field, number};
-use crate::geometry::{AXES, Axis, Point, Rect, Side};
+use crate::geometry::{AXES, Axis, MM, Point, Rect, Side};
 use crate::ties::{Tie, square_check};
 
 /// A handle's place on each axis. `Low` is at `x` or `y`, or a pipe's start.
@@ -50,7 +50,23 @@ struct Lever {
     target: Target,
     axis: Axis,
     start: i64,
-    factor: i64,
+    /// How much it grows for each millimetre.
+    response: i64,
+}
+
+impl Lever {
+    /// The offset that keeps a rider's other edge still, if its position is computed from its size.
+    fn of_rider(position: AttributeView, size: AttributeView, axis: Axis, high: bool) -> Option<Self> {
+        let (offset, (tie, _)) = (offset_of(position)?, position.derivation().next()?);
+        // A fitting rides by its centre, though a pipe's end may be holding it now.
+        let drift = if offset.room == ANYWHERE { tie.response(size, MM)? } else { -MM / 2 };
+        let response = if high { -drift } else { MM + drift } * MM / offset.response;
+        Some(Self { target: Target::of(offset.attribute), axis, start: offset.start, response })
+    }
+
+    fn value(&self, delta: Point) -> i64 {
+        self.start + (i128::from(self.response) * i128::from(delta[self.axis]) / i128::from(MM)) as i64
+    }
 }
 
 pub struct Resize {
@@ -95,12 +111,12 @@ impl Resize {
                 let size = number(shape, size).max(0);
                 plan.room[axis as usize] = if high { [-size, i64::MAX] } else { [i64::MIN, size] };
             }
-            let mut add = |field, factor| {
+            let mut add = |field, factor: i64| {
                 plan.levers.push(Lever {
                     target: Target::new(shape, field),
                     axis,
                     start: number(shape, field),
-                    factor,
+                    response: factor * MM,
                 });
             };
             add(main, if high || figure.symbol == Symbol::Pipe { 1 } else { -1 });
@@ -111,6 +127,8 @@ impl Resize {
                 reach.add(attribute);
                 add(position, i64::from(!high));
             }
+            let computed = shape.attribute(position).filter(|it| it.is_locked() && reach.contains(*it));
+            plan.levers.extend(computed.and_then(|it| Lever::of_rider(it, attribute, axis, high)));
         }
         if figure.symbol == Symbol::Pipe {
             let fields = AXES.map(|axis| end_field(axis, handle.0[0] == Side::High));
@@ -131,9 +149,7 @@ impl Resize {
 
     pub fn writes(&self, layout: &Layout, made: Point, delta: Point) -> Vec<(String, Value)> {
         let moved = self.levers.iter().filter(|lever| delta[lever.axis] != made[lever.axis]);
-        moved
-            .filter_map(|lever| lever.target.write(layout, lever.start + lever.factor * delta[lever.axis]))
-            .collect()
+        moved.filter_map(|lever| lever.target.write(layout, lever.value(delta))).collect()
     }
 
     pub fn stuck(&self, wanted: Point) -> Option<&str> {

@@ -209,6 +209,14 @@ impl<'a> Planner<'a> {
         shapes.iter().any(|shape| tie.shapes().iter().any(|(_, it)| it.origin == shape.origin()))
     }
 
+    /// Whether a colleague has since made a check that says the same as this one, and would outlast it.
+    fn has_twin(&self, id: Id) -> bool {
+        self.layout.check_with(id).is_some_and(|check| {
+            let mut others = check.shapes().take(1).flat_map(|shape| shape.checks());
+            others.any(|it| it.id() != id && self.case.is_news(it.id()) && it.rule() == check.rule())
+        })
+    }
+
     fn find_ties(&mut self) {
         for (&id, piece) in self.step.defined.iter().chain(&self.step.checked) {
             let found = self.tie(id).map(|_| id).or_else(|| self.fitter.find_tie(piece));
@@ -259,6 +267,9 @@ impl<'a> Planner<'a> {
             let fits = |old: Id| step.removed.get(&old).is_none_or(|it| self.still_fits(old, it));
             match self.made_ties.get(id).and_then(|&id| Some((id, self.tie(id)?))) {
                 Some((_, (_, shapes, _))) if self.holds_spared(&shapes) => {}
+                Some((id, (name, ..))) if replaced.is_some() && self.has_twin(id) => {
+                    self.leave(&name, Deed::Changed)
+                }
                 Some((id, (.., removal))) if replaced.is_none_or(fits) => {
                     self.unreplaced.extend(replaced);
                     self.fitter.drop(id);

@@ -30,7 +30,11 @@ impl Editor {
         };
         let about = self.turned.as_ref().filter(|it| it.shown == Some(bounds)).map_or(bounds, |it| it.exact);
         match self.turning(host, turn, about) {
-            Ok(edit) if edit.is_empty() => true,
+            Ok(edit) if edit.is_empty() => {
+                self.trouble.remark =
+                    Some(format!("That is the same when it is {done}, so there is no step to undo."));
+                true
+            }
             Ok(edit) => {
                 let is_done = self.commit(host, label, &Request::Batch(edit));
                 if is_done {

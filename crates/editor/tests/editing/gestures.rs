@@ -188,3 +188,18 @@ fn a_drag_goes_on_when_a_colleague_deletes_part_of_it() {
     ana.run("drop");
     assert_eq!((ana.mm(["B.x"]), ana.selected(), ana.problem()), ([340.0], vec!["B".into()], Json::Null));
 }
+
+#[test]
+fn a_riders_handle_moves_only_its_own_edge() {
+    let mut desk = Desk::new(&crate::desk::RUN);
+    for (shape, handle, edges) in [
+        ("L", "high", [450.0, 570.0]),
+        ("L", "low", [470.0, 570.0]),
+        ("V", "high", [470.0, 550.0]),
+        ("V", "low", [490.0, 550.0]),
+    ] {
+        desk.select(&[shape]);
+        desk.drag_handle(json!([handle, "middle"]), [20.0, 0.0], false);
+        assert_eq!(desk.of(shape, ["x", "right"]), edges);
+    }
+}

@@ -251,3 +251,28 @@ fn a_turn_is_undone_whole_or_not_at_all() {
     ana.run("undo");
     ana.assert_exports(&first, "undone");
 }
+
+#[test]
+fn a_mirror_that_changes_nothing_says_so() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    desk.drag(&["A"], [50.0, 0.0]);
+    assert!(desk.turn("mirror-across"));
+    assert_eq!(desk.run("takeRemark"), "That is the same when it is mirrored, so there is no step to undo.");
+}
+
+#[test]
+fn undo_after_two_concurrent_mirrors_leaves_no_reversed_check() {
+    let mut ana = Desk::boxes(&[(0, 0), (500, 0)], &[]);
+    ana.edit(json!({"op": "check", "check": "k", "rule": "B.x >= A.right"}));
+    let mut ben = ana.colleague();
+    ben.host.now_us += 1_000_000;
+    for desk in [&mut ana, &mut ben] {
+        desk.select(&["A", "B"]);
+        assert!(desk.turn("mirror-across"));
+    }
+    ana.exchange(&mut ben);
+    for mut desk in [ana, ben] {
+        desk.run("undo");
+        assert_eq!(desk.wrongs(), [""; 0]);
+    }
+}

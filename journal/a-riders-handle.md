@@ -1,0 +1,11 @@
+# A rider's handle moved both edges
+
+**Who found it.** A tester, in the browser.
+
+**How it showed.** Dragging a valve's right edge by 20 mm moved each edge by 10.
+
+**The cause.** Its centre is computed, and only its width was written.
+
+**The fix.** The drag also writes its offset. Across the pipe it has none, and stays centred.
+
+**The test.** `a_riders_handle_moves_only_its_own_edge`.
