@@ -72,7 +72,7 @@ scenario(
     await next.move("A", [50, 0]);
     await bob.has({ "A.x": 500, "A.y": 250 });
     assert.equal((await next.latest("status")).shapes, 2);
-    assert.doesNotMatch(await flushedValues(next), /"lines"/);
+    assert.deepEqual((await next.latest("branches")).all, []);
     assert.equal(await next.latest("shelved"), undefined);
   },
 );
@@ -96,7 +96,7 @@ scenario(
 );
 
 scenario(
-  "edits that are handed back stay stored until their list is",
+  "edits that are handed back stay stored until their branch is saved",
   { layout },
   async ({ ann, bob, cluster, openTab }) => {
     await bob.page.close();
@@ -109,15 +109,20 @@ scenario(
     await ann.enter("attr-label", "On a lost shape");
     await ann.stored();
     await goBack();
-    const holder = await stallStorage(ann, "values");
     await ann.page.reload();
     await ann.opened();
+    await ann.page.workers()[0].evaluate(`{
+      const send = WebSocket.prototype.send;
+      WebSocket.prototype.send = function (frame) {
+        if (new TextDecoder().decode(frame).includes("unsaved-")) WebSocket.prototype.send = () => {};
+        else send.call(this, frame);
+      };
+    } 0`);
     await ann.setOnline(true);
-    await ann.sync();
-    // The store is tidied a second after all is saved.
-    await ann.page.waitForTimeout(2000);
+    await ann.wasTold(/kept on the branch unsaved-/);
+    await ann.stored();
     await crash(ann);
-    await holder.close().catch(() => {});
+    assert.doesNotMatch(cluster.command("branch", "list"), /unsaved-/);
 
     const next = await openTab(0);
     await next.choose("branches");
