@@ -10,4 +10,4 @@
 
 **The test.** "the activity of a large selection has no other shape's changes" in `web/tests/activity.test.ts`.
 
-**Still open.** The Person list has only those whose rows have been loaded.
+**The Person list** had only those whose rows had been loaded. The answer now has `people`, from the layout's table of writers. The test is "a person can be chosen whose rows are not loaded".

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { box, scenario, tie } from "./harness/scenario";
 import type { Tab } from "./harness/tab";
+import { addUser, openAs, pageAt } from "./harness/users";
 import { becomes } from "./harness/wait";
 
 const layout = [
@@ -115,3 +116,16 @@ scenario(
     await bob.has({ "A.x": null, "S1199.x": null });
   },
 );
+
+scenario("a person can be chosen whose rows are not loaded", { layout }, async ({ ann, bob, cluster }) => {
+  await openAs(bob, pageAt(cluster, 1), await addUser(cluster, "bob", "editor"));
+  await bob.move("A", [50, 0]);
+  await bob.sync();
+  await ann.sync();
+  await ann.select("A");
+  await ann.press(...Array(25).fill("ArrowDown"));
+  await ann.sync();
+  await ann.press("Shift+A");
+  await ann.the("activity-person").selectOption("bob");
+  await ann.says("activity-row", /bob/);
+});

@@ -242,3 +242,39 @@ scenario("a drag that a publication overtakes is cancelled whole", { layout }, a
   await ann.has({ "A.x": 500, "C.x": 450 });
   assert.deepEqual((await ann.latest("branches")).all, []);
 });
+
+scenario("a thread opens its branch, and can be read beside the review", { layout }, async ({ ann }) => {
+  await start(ann, "aft");
+  await ann.move("A", [200, 0]);
+  await ann.the("branch-comments").click();
+  await ann.enter("comment-text", "Approved");
+  await ann.the("thread-resolve").waitFor();
+  await ann.the("branch-review").click();
+  await ann.says("review", /changes 2 shapes/);
+  await ann.the("canvas").focus();
+  await ann.press("Shift+A");
+  await ann.the("activity-caution").first().waitFor();
+  const room = await ann
+    .the("comments")
+    .locator("ol")
+    .evaluate((it) => it.clientHeight);
+  assert(room >= 55, `the comments have ${room} px`);
+  await ann.the("branch-leave").click();
+  await ann.the("branch-bar").waitFor({ state: "hidden" });
+  await ann.the("thread-title").getByRole("button").click();
+  await ann.the("branch-bar").waitFor();
+});
+
+scenario("a saved view keeps its branch, and is replaced only if asked", { layout }, async ({ ann }) => {
+  await ann.the("filter-open").click();
+  await ann.enter("view-name", "Live");
+  await start(ann, "aft");
+  await ann.enter("view-name", "Aft");
+  await ann.enter("view-name", "Live");
+  await ann.says("question", /Replace the view Live/);
+  await ann.press("Escape");
+  for (const [view, branch] of Object.entries({ Live: null, Aft: "aft" })) {
+    await ann.the("view").filter({ hasText: view }).click();
+    await becomes(async () => (await ann.latest("branches")).current, branch);
+  }
+});

@@ -109,3 +109,11 @@ scenario(
     await bob.has({ "B.w": 60 });
   },
 );
+
+scenario("a deleted thread takes no reply", { layout }, async ({ ann }) => {
+  await comment(ann, "A", "Too low");
+  await ann.the("comment-delete").click();
+  await ann.the("confirm").click();
+  await ann.says("thread-title", /has been deleted/);
+  await ann.the("comment-text").waitFor({ state: "hidden" });
+});

@@ -70,7 +70,7 @@ scenario("a laptop's deletion is a breach, which one click mends", { layout }, a
 
   await ann.the("losses-open").click();
   await ann.the("losses").getByTestId("freeze-mend").click();
-  await ann.wasTold(/mended, but not with every tie: bc, on C and B, no longer fits/);
+  await ann.wasTold(/being mended, but not with every tie: bc, on C and B, no longer fits/);
   await bob.has({ "B.x": 600, "B.label": "Filter" });
   await ann.says("problem-count", /No problems/);
   await bob.choose("freezes");

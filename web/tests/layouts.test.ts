@@ -10,6 +10,7 @@ import { LOFT } from "./harness/cluster";
 import { CLIENT, logIn, startProvider } from "./harness/provider";
 import { box, scenario } from "./harness/scenario";
 import { Tab } from "./harness/tab";
+import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150)];
 const VIEW = "#view=0,0,1280,800";
@@ -124,3 +125,26 @@ scenario(
     await ann.page.close();
   },
 );
+
+scenario("the bare address takes a supplier to the one layout", { layout }, async ({ ann, cluster }) => {
+  cluster.command("layout", "create", "hull");
+  cluster.command("user", "add", "sam", "--role", "viewer", "--layout", "hull");
+  const token = cluster.command("token", "create", "sam").trim();
+  await ann.page.goto("about:blank");
+  await ann.page.goto(new URL(`/#secret=${token}`, cluster.urlAt(0)).href);
+  await ann.page.waitForURL(/layouts\/hull\//);
+  await ann.opened();
+  await ann.page.close();
+});
+
+scenario("the list of layouts leads past a dead node", { layout }, async ({ ann, cluster }) => {
+  const [{ name }] = cluster.at(0);
+  await cluster.kill(name);
+  await becomes(async () => [null, name].includes((await ann.latest("status")).node), false);
+  const { host } = new URL(ann.page.url());
+  await ann.choose("layouts");
+  await ann.the("layout").click();
+  await ann.page.waitForURL((url) => url.protocol === "http:" && url.host !== host);
+  await ann.opened();
+  await cluster.restart(name);
+});

@@ -388,3 +388,19 @@ scenario(
     await counts(bob, 0);
   },
 );
+
+scenario("a reload announces no loss again", { layout: [box("A", 450, 150)] }, async ({ ann, bob }) => {
+  await ann.setOnline(false);
+  await ann.move("A", [50, 0]);
+  await ann.stored();
+  await bob.move("A", [100, 0]);
+  await ann.setOnline(true);
+  await ann.wasTold(/their change stands/);
+  await ann.sync();
+  await ann.page.reload();
+  await ann.opened();
+  await becomes(async () => Boolean(await ann.latest("arrival")), true);
+  await ann.sync();
+  assert.deepEqual(await ann.page.evaluate("notices"), []);
+  await ann.says("losses-open", /1 lost/);
+});

@@ -371,3 +371,22 @@ scenario(
     await ann.page.getByText("Set x on 1 shape, and left out 1 shape").first().waitFor();
   },
 );
+
+scenario(
+  "typing goes on in its box when a colleague deletes the shape, and is then quoted",
+  { layout: [box("A", 450, 150)] },
+  async ({ ann, bob }) => {
+    await ann.select("A");
+    await ann.the("attr-label").click();
+    await ann.page.keyboard.type("Sea ");
+    await bob.select("A");
+    await bob.press("Delete");
+    await ann.has({ "A.x": null });
+    await ann.selection();
+    await ann.page.keyboard.type("pump");
+    await ann.press("Enter");
+    await ann.says("problem", /deleted A while you were typing “Sea pump”/);
+    assert.equal(await ann.latest("tool"), "select");
+    assert.deepEqual(await ann.selection(), []);
+  },
+);

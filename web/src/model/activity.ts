@@ -22,6 +22,8 @@ export type Activity = {
   settled_until: string | null;
   /** Each person's last edit of those that are saved and in no list yet. */
   unsettled: Stamp[];
+  /** Those who have edited the layout. A server of 0.4.0 does not say. */
+  people?: string[];
   forgotten_until: string | null;
 };
 

@@ -13,9 +13,21 @@ let lastId = 0;
 export const latest: Partial<News> = {};
 
 function hear<Name extends keyof News>(news: Name, value: News[Name]): void {
+  if (news === "panel" && waitsForTyping(value as News["panel"])) return;
   latest[news] = value;
   for (const listener of listeners.get(news) ?? []) listener(value as never);
 }
+
+let withheld: News["panel"] | undefined;
+
+/** A box that is typed in outlasts its shape. Otherwise its text would vanish, and the next keys would be shortcuts. */
+function waitsForTyping(panel: News["panel"]): boolean {
+  const isTyping = document.activeElement?.matches(".inspector .sections :is([data-edited], form input)");
+  withheld = isTyping && panel.selected === 0 && !panel.problem ? panel : undefined;
+  return withheld !== undefined;
+}
+
+addEventListener("focusout", () => setTimeout(() => withheld && hear("panel", withheld)));
 
 worker.onerror = (event) => {
   if (!latest.status) hear("crash", event.message ?? "The editor’s worker could not be loaded.");

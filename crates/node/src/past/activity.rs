@@ -109,13 +109,16 @@ async fn activity(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json,
                 Some(extent.settled_us).filter(|&it| it > 0),
                 extent.listed.lacks(layout, shape.as_deref()),
                 place.and_then(|it| it.doubt(layout)),
+                layout.known_writers().0,
             )
         })
         .await
     };
-    let (listing, settled_us, mut unsettled, doubt) = call.in_time(AWAITED, answer).await?;
+    let (listing, settled_us, mut unsettled, doubt, writers) = call.in_time(AWAITED, answer).await?;
     let (listing, stamper) = (listing.map_err(|it| super::unknown(it.to_string()))?, Stamper::of(&node));
     let change = |it: &Change| with_shifts(describe(&stamper, it.id, it.role, &it.summary), &it.shifts);
+    let writers = writers.into_iter().filter(|&(_, last_us)| last_us > stamper.inherited_us);
+    let people = BTreeSet::from_iter(writers.map(|(writer, _)| node.gate.name_of_writer(writer.get())));
     let mut users = BTreeSet::new();
     unsettled.retain(|edit| users.insert(node.gate.name_of_writer(edit.writer_number())));
     Ok(Json(
@@ -125,6 +128,7 @@ async fn activity(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json,
             .field("settled_until", &settled_us.map(|it| stamper.date(it)))
             .raw("unsettled", &array(unsettled.into_iter().map(|edit| stamper.stamp(edit))))
             .field("forgotten_until", &listing.forgotten_us.map(|it| stamper.date(it)))
+            .field("people", &people)
             .optional("doubt", doubt),
     ))
 }

@@ -207,7 +207,7 @@ fn describe(
 pub(super) struct Stamper<'a> {
     pub gate: &'a Gate,
     pub calendar: Calendar,
-    inherited_us: u64,
+    pub inherited_us: u64,
 }
 
 impl<'a> Stamper<'a> {

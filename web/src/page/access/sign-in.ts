@@ -6,7 +6,7 @@ import { layout, releaseName, takeFromAddress } from "../address";
 import { fill, h, whenChanged } from "../dom";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
-import { fetchLayouts, layoutList } from "../panels/layouts";
+import { fetchLayouts, type Listed, layoutList } from "../panels/layouts";
 import { Refused, sentence } from "../server";
 import { finishTyping, hasDraft, keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
@@ -23,6 +23,7 @@ import {
   chooseSecret,
   offerSecret,
   onForgotten,
+  passSecretOn,
   rememberSecret,
   secret,
   settleSecrets,
@@ -91,6 +92,16 @@ function controls(problem: string): HTMLElement {
   return element;
 }
 
+/** For a user who came by the cluster's bare address, and has no role on its first layout. */
+function leadTo(layouts: Listed[]): null {
+  showCover("Layouts", layoutList(layouts));
+  if (layouts.length === 1) {
+    passSecretOn();
+    location.replace(`../${layouts[0].id}/`);
+  }
+  return null;
+}
+
 /** What this node tells a signed-in user. Anybody else is asked to sign in, and gets `null`. */
 export async function signIn(): Promise<Welcome | null> {
   let problem = "";
@@ -119,7 +130,9 @@ export async function signIn(): Promise<Welcome | null> {
     problem = sentence(error);
     if (error instanceof Refused && error.status === 404) {
       onForgotten(leave);
-      others = layoutList(await fetchLayouts().catch(() => []));
+      const layouts = await fetchLayouts().catch(() => []);
+      if (location.search === "?layouts" && layouts.length > 0) return leadTo(layouts);
+      others = layoutList(layouts);
     }
   }
   showCover(`Sign in to ${layout}`, others, controls(problem || takeFarewell()));

@@ -4,6 +4,7 @@ import type { Comment, Subject, Thread, ThreadState } from "../../model/calls";
 import { count, when } from "../../model/words";
 import { canComment, me } from "../access/session";
 import { releaseName } from "../address";
+import { currentBranch, runErrand } from "../branch";
 import { type Child, fill, h, whenChanged } from "../dom";
 import { iconButton } from "../icons";
 import { askFirst, button } from "../panels/dialog";
@@ -51,6 +52,8 @@ function heading(...children: Child[]): HTMLElement {
 
 function goTo({ on, at, gone }: Thread): void {
   if ("shape" in on && !gone) send("goTo", on.shape, true);
+  else if ("branch" in on && !gone && currentBranch()?.name !== on.branch)
+    void runErrand({ verb: "open", name: on.branch });
   else if (at)
     send(
       "show",
@@ -123,6 +126,8 @@ export function showThread(thread: string): void {
   const showRows = whenChanged(rows, (comments: Comment[]) => comments.map(commentRow));
   const update = async () => {
     const now = await call("thread", { thread });
+    // What has been typed stays, to be copied.
+    if (box) box.hidden = !now && !box.querySelector("textarea")?.value;
     if (!now) {
       fill(title, h("h2", { testid: "thread-title" }, "This thread has been deleted"));
       return showRows([]);
@@ -135,7 +140,8 @@ export function showThread(thread: string): void {
   };
   const reply = async (text: string) => (await act({ op: "reply", thread, text })) !== null;
   const back = iconButton("back", "All threads", showList, { testid: "comments-back" });
-  present({ thread }, update, heading(back, title), rows, canComment() && composer(thread, "Reply", reply));
+  const box = canComment() && composer(thread, "Reply", reply);
+  present({ thread }, update, heading(back, title), rows, box);
 }
 
 /** Shows the threads on something, with a box for starting another. */

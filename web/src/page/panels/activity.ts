@@ -150,9 +150,10 @@ function unsettled({ settled_until, unsettled }: Activity): string {
   return `Not every site is answering. Changes${since} are provisional, and other sites' may be missing.${known}`;
 }
 
-function show({ changes, next, unsettled, forgotten_until }: Activity): void {
+function show({ changes, next, unsettled, forgotten_until, people = [] }: Activity): void {
   const offered = new Set([...person.options].map(({ value }) => value));
-  const users = new Set([...changes, ...unsettled].map(({ user }) => user).filter((it) => !offered.has(it)));
+  const listed = [...changes, ...unsettled].map(({ user }) => user);
+  const users = new Set([...people, ...listed].filter((it) => !offered.has(it)));
   person.append(...[...users].sort().map((value) => h("option", { value }, value)));
   const earlier = () => {
     limit = Math.min(4 * limit, 10_000);

@@ -16,7 +16,11 @@ const REFRESH_MS = 500;
 export function mendButton(freeze: string): Child {
   const mend = async () => {
     const refusal = await call("mend", { freeze });
-    toast({ key: "freeze", tone: refusal ? "warning" : undefined, text: refusal ?? `Mended ${freeze}.` });
+    toast({
+      key: "freeze",
+      tone: refusal ? "warning" : undefined,
+      text: refusal ?? `${freeze} is being mended. You will be told if that is rejected.`,
+    });
   };
   return canEdit() && button("Mend", mend, { testid: "freeze-mend" });
 }

@@ -8,6 +8,7 @@ import { Mentions } from "../comments/sections";
 import { type Child, fill, h, whenChanged } from "../dom";
 import { icon } from "../icons";
 import { findName } from "../people";
+import { SharedValue } from "../shared-value";
 import { StoredLosses, type StoredReport } from "../stored-losses";
 import { ask, on, send } from "../worker";
 import { button } from "./dialog";
@@ -17,6 +18,10 @@ import { toast } from "./toasts";
 const LISTED = 50;
 /** How often an open list reads the present values. */
 const VALUES_MS = 500;
+/** The browser remembers that it has announced so many reports. */
+const MOST_ANNOUNCED = 500;
+
+const keyOf = ({ kind, entries }: Report) => `${kind} ${entries.toSorted().at(-1)}`;
 
 function lossSentence({ kind, deleted, sure, shape, heldBy }: Loss, who: string): string {
   const name = shape ?? "a shape";
@@ -208,7 +213,15 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
     showBreaches(breached.filter(({ sign }) => sign.owner === me.name));
     if (breaches.childElementCount !== before) render();
   });
-  on("arrival", ({ report, others }) => {
+  const announced = new SharedValue<string[]>(`${scope}/announced`, []);
+  const beforeLoad = announced.change().then(() => new Set(announced.value));
+  on("arrival", async ({ report, others: all }) => {
+    const [listed, old] = [open.reports.map(keyOf), await beforeLoad];
+    await announced.change((keys) => [...new Set([...listed, ...keys])].slice(0, MOST_ANNOUNCED));
+    const isOld = old.has(keyOf(report));
+    // The worker counts each as new just once.
+    const others = all - listed.filter((key) => old.delete(key)).length;
+    if (isOld && others < 0) return;
     const text =
       sentence(report) + (others > 0 ? ` Your inbox has ${count(others, "other new notice")}.` : "");
     toast({ key: "inbox", tone: "warning", text }, ["Review", () => show(true)]);

@@ -1,13 +1,15 @@
 /** The layouts that the user has a role on, as links. An administrator can change them there. */
 
-import { passSecretOn } from "../access/secret";
+import { passSecretOn, secret } from "../access/secret";
 import { h } from "../dom";
 import { requestJson, sentence } from "../server";
+import { latest } from "../worker";
 import { button, openSheet } from "./dialog";
 import { changeLayout, createLayout } from "./manage-layouts";
 
 /** From this many on, there is a box to find one by. */
 const MANY = 9;
+const PATIENCE_MS = 3000;
 
 export type Listed = { id: string; name: string; state: "creating" | "open" | "archived"; role: string };
 
@@ -16,18 +18,43 @@ export async function fetchLayouts(): Promise<Listed[]> {
   return ["open", "archived"].flatMap((wanted) => layouts.filter(({ state }) => state === wanted));
 }
 
-export function layoutList(layouts: Listed[]): HTMLElement {
+/** The page's own origin, which has all that the browser has stored, unless only the copy's node answers. */
+async function livingOrigin(): Promise<string> {
+  const connected = latest.status?.origin?.replace(/^ws/, "http") ?? location.origin;
+  const asking = { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) };
+  return connected === location.origin
+    ? connected
+    : fetch("../../layouts", asking).then(
+        () => location.origin,
+        () => connected,
+      );
+}
+
+export function layoutList(layouts: Listed[], origin = location.origin): HTMLElement {
+  const click = (event: Event) => {
+    if (origin === location.origin) return passSecretOn();
+    // The secret is not in the link, which could be copied.
+    event.preventDefault();
+    location.assign(
+      `${(event.currentTarget as HTMLAnchorElement).href}#${new URLSearchParams({ secret: secret() })}`,
+    );
+  };
   // What the browser stores for a layout goes by its address, which a new name must not change.
   const links = layouts.map(({ id, name, state, role }) =>
     h(
       "a",
-      { class: "button", testid: "layout", href: `../${id}/`, on: { click: passSecretOn } },
+      {
+        class: "button",
+        testid: "layout",
+        href: new URL(`../${id}/`, origin + location.pathname),
+        on: { click },
+      },
       name,
       h("span", { class: "note" }, state === "open" ? role : state),
     ),
   );
   const isAdministrator = layouts.some(({ role }) => role === "administrator");
-  const refresh = async () => list.replaceWith(layoutList(await fetchLayouts()));
+  const refresh = async () => list.replaceWith(layoutList(await fetchLayouts(), origin));
   const rows = layouts.map((layout, index) => {
     const options = { testid: "layout-change", "aria-label": `Change ${layout.name}` };
     return h(
@@ -54,6 +81,9 @@ export function layoutList(layouts: Listed[]): HTMLElement {
 }
 
 export async function showLayouts(): Promise<void> {
-  const list = await fetchLayouts().then(layoutList, (cause) => h("p", { class: "error" }, sentence(cause)));
+  const list = await Promise.all([fetchLayouts(), livingOrigin()]).then(
+    (found) => layoutList(...found),
+    (cause) => h("p", { class: "error" }, sentence(cause)),
+  );
   openSheet("Layouts", { testid: "layouts" }, list);
 }

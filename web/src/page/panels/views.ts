@@ -1,27 +1,40 @@
-/** Saved views: a filter and a place, under a name. This browser keeps them, and a link shares one. */
+/** Saved views: a filter, a place and a branch, under a name. This browser keeps them, and a link shares one. */
 
 import type { Camera } from "../../model/camera";
-import { viewLink } from "../address";
+import { releaseName, viewLink } from "../address";
+import { runErrand } from "../branch";
 import { copyLink } from "../clipboard";
 import { fill, h } from "../dom";
 import { iconButton } from "../icons";
 import { SharedValue } from "../shared-value";
 import { latest } from "../worker";
+import { askFirst } from "./dialog";
 import { toast } from "./toasts";
 
-/** `hash` is the fragment of its address. */
-type View = { name: string; hash: string };
+/** `hash` is the fragment of its address. One of the live layout has no branch. */
+type View = { name: string; hash: string; branch?: string };
+
+const branchOnShow = () => latest.branches?.current ?? undefined;
 
 export function savedViews(prefix: string): HTMLElement {
   const [views, list] = [new SharedValue<View[]>(`${prefix}/views`, []), h("ul")];
   const without = (name: string) => (all: View[]) => all.filter((view) => view.name !== name);
-  const row = ({ name, hash }: View) => {
-    const link = () => new URL(hash, location.href).href;
+  const row = ({ name, hash, branch }: View) => {
+    const search = branch === undefined ? "" : `?${new URLSearchParams({ branch })}`;
+    const isHere = () => branch === branchOnShow();
+    const link = () => new URL(isHere() ? hash : location.pathname + search + hash, location.href).href;
+    const click = (event: Event) => {
+      if (isHere()) return;
+      if (releaseName() === null)
+        return void runErrand(branch === undefined ? { verb: "leave" } : { verb: "open", name: branch });
+      event.preventDefault();
+      location.assign(link());
+    };
     const remove = () => views.change(without(name));
     return h(
       "li",
       {},
-      h("a", { href: hash, testid: "view", title: name }, name),
+      h("a", { href: hash, testid: "view", title: name, on: { click } }, name),
       iconButton("link", "Copy a link", () => copyLink(link()), { testid: "view-link" }),
       iconButton("delete", "Delete", remove, { testid: "view-delete" }),
     );
@@ -36,9 +49,17 @@ export function savedViews(prefix: string): HTMLElement {
     pattern: ".*\\S.*",
     maxlength: 80,
   });
-  const submit = async (event: Event) => {
+  const submit = (event: Event) => {
     event.preventDefault();
-    const view = { name: name.value.trim(), hash: new URL(viewLink(latest.camera as Camera)).hash };
+    const { hash } = new URL(viewLink(latest.camera as Camera));
+    const view = { name: name.value.trim(), hash, branch: branchOnShow() };
+    if (views.value.every((it) => it.name !== view.name)) void store(view);
+    else
+      askFirst(`Replace the view ${view.name}?`, "The one of that name is lost.", "Replace", () =>
+        store(view),
+      );
+  };
+  const store = async (view: View) => {
     name.value = "";
     await views.change((all) =>
       [...without(view.name)(all), view].sort((a, b) => a.name.localeCompare(b.name)),
