@@ -13,3 +13,5 @@
 **The cost.** One change by a colleague holds back the undo of a whole take-back or restore. **Take back** still works, and asks.
 
 **Not built.** Undo through the judge in `crates/difference`. That compares whole clones, and the fault was not in judging: undo found each clash, and then made half of the edit. A first rule also held back the values of a gap whose constraint a colleague had removed, which an older test caught.
+
+**Struck off.** Undo after taking back a bulkhead's move was listed as refused on the full layout. It works in Chromium, for both rippling bulkheads of 250,000 shapes, with none of these changes.

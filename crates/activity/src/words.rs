@@ -11,7 +11,11 @@ impl Summary {
             [] => "changed".into(),
             attributes => format!("set {} of", attributes.join(", ")),
         };
-        let altered = if self.moved > 0 { ("moved", self.moved) } else { (&*set, self.altered) };
+        // A text grows about its centre to hold its label.
+        let is_relabelling = self.attributes.iter().any(|it| it == "label")
+            && (1..=self.subjects.len()).contains(&self.altered);
+        let altered =
+            if self.moved > 0 && !is_relabelling { ("moved", self.moved) } else { (&*set, self.altered) };
         let mut names = &self.subjects[..];
         let mut parts = Vec::from_iter(self.freezes.iter().map(|(deed, name)| match deed {
             Subject::Thaw => format!("thawed {name}"),
@@ -67,6 +71,16 @@ mod tests {
                 "moved V1 and 30,069 more",
             ),
             (Summary { altered: 1, ..of_v1.clone() }, Role::Undo, "undo: set label of V1"),
+            (
+                Summary {
+                    moved: 1,
+                    altered: 1,
+                    attributes: ["x", "w", "label"].map(Into::into).into(),
+                    ..of_v1.clone()
+                },
+                Role::Do,
+                "set x, w, label of V1",
+            ),
             (
                 Summary { deleted: 1, moved: 1, removed: 2, ..of_v1.clone() },
                 Role::Do,

@@ -98,7 +98,7 @@ impl Threads {
                 held.check_room()?;
                 let reply = Name { thread, key, user }.post(&said(held.anchor.clone(), text)?);
                 let read = held
-                    .mention(layout, thread, user)
+                    .mention(layout, thread, user, &self.authors())
                     .map(|_| Name { thread, key: READ, user }.post(&held.ids()));
                 (Request::Batch([reply].into_iter().chain(read).collect()), thread)
             }

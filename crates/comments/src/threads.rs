@@ -158,9 +158,16 @@ impl Held {
             || matches!(self.anchor.subject(layout), Subject::Shape(name) | Subject::Branch(name) if folded(&name).contains(word))
     }
 
-    pub fn mention(&self, layout: &Layout, thread: &str, user: &str) -> Option<&Comment> {
+    pub fn mention(
+        &self,
+        layout: &Layout,
+        thread: &str,
+        user: &str,
+        others: &BTreeSet<&str>,
+    ) -> Option<&Comment> {
         let name = folded(user);
-        let mut all = self.comments.iter().rev().filter(|(_, [_, text])| mentions(text, &name)).peekable();
+        let mut all =
+            self.comments.iter().rev().filter(|(_, [_, text])| mentions(text, &name, others)).peekable();
         all.peek().filter(|_| self.state == State::Open)?;
         let read = BTreeSet::from_iter(
             layout.posts_named(&Name { thread, key: READ, user }.text()).flat_map(listed_in),
@@ -233,10 +240,16 @@ impl Threads {
         Some((held.anchor.place(layout)?, held.comments.len()))
     }
 
+    /// The folded names of those who have commented. A copy knows of no other users.
+    pub(crate) fn authors(&self) -> BTreeSet<&str> {
+        self.all.values().flat_map(|it| &it.comments).map(|(_, [user, _])| user.as_str()).collect()
+    }
+
     /// A user's mentions, newest first.
     pub fn mentions(&self, layout: &Layout, user: &str) -> Vec<Mention> {
+        let authors = self.authors();
         let mention = |(thread, held): (&String, &Held)| {
-            let comment = held.mention(layout, thread, user)?.clone();
+            let comment = held.mention(layout, thread, user, &authors)?.clone();
             Some(Mention { thread: thread.clone(), on: held.anchor.subject(layout), comment })
         };
         let mut all = Vec::from_iter(self.all.iter().filter_map(mention));

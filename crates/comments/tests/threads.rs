@@ -145,6 +145,29 @@ fn a_mention_stays_until_it_is_answered_dismissed_or_resolved() {
     assert_eq!(bob.inbox(), ["unseen @bob"]);
 }
 
+fn assert_bob_is_not_told_for_bob_berg(has_commented: bool) {
+    let [mut ann, mut bob] = desks();
+    if has_commented {
+        let name = std::mem::replace(&mut ann.user.name, "Bob Berg".into());
+        ann.start("Too low");
+        ann.user.name = name;
+    }
+    ann.start("@bob berg, is this yours?");
+    ann.meet(&mut bob);
+    assert!(bob.inbox().is_empty(), "that was for Bob Berg");
+}
+
+#[test]
+fn a_mention_of_a_longer_name_is_not_for_its_first_word() {
+    assert_bob_is_not_told_for_bob_berg(true);
+}
+
+#[test]
+#[should_panic(expected = "that was for Bob Berg")]
+fn nor_is_a_mention_of_somebody_who_has_never_commented() {
+    assert_bob_is_not_told_for_bob_berg(false);
+}
+
 #[test]
 fn every_word_must_be_in_a_text_a_user_or_the_subject() {
     let [mut ann, _] = desks();

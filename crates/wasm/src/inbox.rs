@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_copy::{LocalCopy, Matter, Memo, Report, Side};
+use loft_copy::{LocalCopy, Matter, Memo, Report};
 use loft_editor::Host;
 use loft_layout::{Handle, Piece, Request, Value, attribute_name, format_mm, parse_identity};
 use loft_settlement::lost::Key;
@@ -178,11 +178,11 @@ impl Session {
     /// The shape of a report, if its user did not mean to beat any of its values.
     fn unmeant_loss<'a>(&self, report: &'a Report) -> Option<&'a str> {
         let Matter::Lost { shape, values, deleted: false, .. } = &report.matter else { return None };
-        let (layout, op) =
-            (self.copy.layout(), report.own_op.filter(|_| report.side == Side::Winner && report.sure)?);
-        let view = layout.shape(shape)?;
+        let layout = self.copy.layout();
+        let view = layout.shape(shape).filter(|_| report.kind() == "overwrote" && report.sure)?;
+        let Key::Work(first) = *report.keys.iter().min()? else { return None };
         let is_unmeant =
-            |field| view.attribute(field).is_some_and(|it| self.editor.ran_over_unmeant(layout, op, it));
+            |field| view.attribute(field).is_some_and(|it| self.editor.ran_over_unmeant(layout, first, it));
         (!values.is_empty() && values.iter().all(|(field, _)| is_unmeant(field))).then_some(shape)
     }
 

@@ -1,36 +1,40 @@
 //! Undo spares a colleague's edit that it has seen. One that was still on its way is put back when the loss is known.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
-use loft_layout::{AttributeView, Layout, Priority, WrittenBy, takes_back};
+use loft_layout::{AttributeView, Layout, Priority, Writer, WrittenBy};
 
 use super::{MOST_STEPS, Step};
 use crate::Editor;
 
-/// The times from the first edit of each step that was undone or cancelled, to the edit that did that.
+/// The time of each own undo or cancelling, and the latest at which a value that it brought back was chosen.
 #[derive(Default)]
-pub struct Undone(VecDeque<RangeInclusive<u64>>);
+pub struct Undone(VecDeque<(u64, u64)>);
 
 impl Undone {
-    pub fn note(&mut self, step: &Step, layout: &Layout) {
-        self.0.push_front(step.latest_us + 1..=layout.latest_time());
+    /// Notes the edit that has just taken a step back.
+    pub fn note(&mut self, step: &Step, layout: &Layout, own: &[Writer]) {
+        let writes = step.beneath.iter().chain(step.values.values().flat_map(|it| &it.interrupters));
+        let chosen_us = writes.map(|&it| self.chosen_us(it, own).unwrap_or(it.time())).max();
+        self.0.push_front((layout.latest_time(), chosen_us.unwrap_or(0)));
         self.0.truncate(MOST_STEPS);
+    }
+
+    /// `None` unless the write is part of an own undo.
+    fn chosen_us(&self, write: Priority, own: &[Writer]) -> Option<u64> {
+        own.contains(&write.writer()).then_some(())?;
+        self.0.iter().find(|&&(time_us, _)| time_us == write.time()).map(|&(_, chosen_us)| chosen_us)
     }
 }
 
 impl Editor {
-    /// Whether an own op that beat a colleague's value is part of a step that was taken back, or of that undo, and nobody
-    /// has chosen another value since.
-    pub fn ran_over_unmeant(&self, layout: &Layout, op: Priority, lost: AttributeView) -> bool {
-        let is_undone = |op: Priority| {
-            self.writers.contains(&op.writer())
-                && self.history.undone.0.iter().any(|it| it.contains(&op.time()))
-        };
-        let last_write = || {
+    /// Whether a colleague's write is hidden only by an own undo, which brought back something older.
+    pub fn ran_over_unmeant(&self, layout: &Layout, write: Priority, lost: AttributeView) -> bool {
+        let undone = &self.history.undone;
+        let chosen_us = || {
             let sources = layout.sources_behind(std::iter::once(lost));
-            sources.iter().chain([&lost]).map(|it| it.written()).max()
+            undone.chosen_us(sources.iter().chain([&lost]).map(|it| it.written()).max()?, &self.writers)
         };
-        is_undone(op) && last_write().is_some_and(|it| takes_back(it) && is_undone(it))
+        !undone.0.is_empty() && chosen_us().is_some_and(|it| it < write.time())
     }
 }

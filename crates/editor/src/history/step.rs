@@ -1,6 +1,6 @@
 //! What one gesture changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{
     AttributeView, CheckView, ConstraintView, Handle, Id, Layout, Piece, Request, ShapeView, Sight, Value,
@@ -91,6 +91,8 @@ pub struct Step {
     pub(super) values: BTreeMap<Place, Change>,
     /// The other sources that gave way to it, with their values before and after. In the notes on one edit, all that may.
     pub(super) fallen: BTreeMap<Place, [Value; 2]>,
+    /// The edits that had written those values and sources before it.
+    pub(super) beneath: BTreeSet<Id>,
     /// The shapes that it made, as it left them, and those that it deleted.
     pub(super) created: BTreeMap<Handle, Piece>,
     pub(super) deleted: BTreeMap<Handle, Piece>,
@@ -170,6 +172,7 @@ impl Step {
         if items(request).iter().any(|item| matches!(item, Request::Set { .. } | Request::Define { .. })) {
             let followers = step.values.iter().filter(|(_, change)| !change.was_source);
             let sources = layout.sources_behind(followers.filter_map(|(place, _)| place.attribute(layout)));
+            step.beneath.extend(sources.iter().map(|it| it.written().with_part(0)));
             let sources = sources.into_iter().map(|it| (Place::of(it), [it.value(), it.value()]));
             step.fallen = sources.filter(|(place, _)| !step.values.contains_key(place)).collect();
         }
@@ -184,6 +187,7 @@ impl Step {
     fn watch(&mut self, shape: ShapeView, field: &str) -> Place {
         let (place, attribute) =
             (Place { shape: shape.handle(), field: field.into() }, shape.attribute(field));
+        self.beneath.extend(attribute.map(|it| it.written().with_part(0)));
         self.values.entry(place.clone()).or_insert_with(|| Change::of(shape, attribute));
         place
     }
@@ -242,6 +246,7 @@ impl Step {
         if edit.values.values().any(|change| !change.interrupters.is_empty()) {
             self.fallen.clear();
         }
+        self.beneath.extend(edit.beneath.iter().filter(|it| it.time() <= self.latest_us));
         // What the step both made and took away is no part of it.
         self.deleted.extend(edit.deleted.into_iter().filter(|(it, _)| self.created.remove(it).is_none()));
         self.removed.extend(edit.removed.into_iter().filter(|(it, _)| self.defined.remove(it).is_none()));

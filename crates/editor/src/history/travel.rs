@@ -99,7 +99,7 @@ impl Editor {
         let sight = step.sight.clone().widened(&self.writers);
         self.edit_as(host, &Request::Batch(edit), role, Some(sight), None)?;
         if matches!(role, Role::Undo | Role::Cancel) {
-            self.history.undone.note(step, host.layout());
+            self.history.undone.note(step, host.layout(), &self.writers);
         }
         Ok(reversal)
     }

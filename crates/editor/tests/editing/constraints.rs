@@ -191,3 +191,13 @@ fn a_gap_that_cannot_be_read_is_refused_and_not_ignored() {
     assert_eq!(desk.call("constrain", json!({"recipe": "right-of", "gap": "12,5"})), true);
     assert_eq!(desk.mm(["B.x"]), [112.5]);
 }
+
+#[test]
+fn a_name_in_another_script_is_refused_with_a_hint_to_quote_it() {
+    let mut desk = Desk::boxes(&[(0, 0)], &[]);
+    for name in ["толщина", "höhe"] {
+        assert!(!desk.define(&format!("A.{name} := A.w")));
+        assert!(desk.problem().to_string().contains("goes in single quotes"), "{}", desk.problem());
+        assert!(desk.define(&format!("A.'{name}' := A.w")), "{}", desk.problem());
+    }
+}

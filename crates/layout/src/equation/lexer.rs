@@ -86,6 +86,17 @@ fn number_length(text: &str) -> usize {
     exponent.filter(|rest| digits(rest) > 0).map_or(mantissa, |rest| text.len() - rest.len() + digits(rest))
 }
 
+/// Why a text does not start with a name.
+fn no_name(text: &str, otherwise: &'static str) -> &'static str {
+    match text.chars().next() {
+        Some('\'') => "this quote is never closed",
+        Some(letter) if letter.is_alphabetic() => {
+            "a name with letters beyond A to Z goes in single quotes, as in A.'größe'"
+        }
+        _ => otherwise,
+    }
+}
+
 fn token(rest: &str, at: usize) -> Result<(Kind<'_>, usize), &'static str> {
     match rest.as_bytes()[0] {
         b'0'..=b'9' | b'.' => {
@@ -105,14 +116,13 @@ fn token(rest: &str, at: usize) -> Result<(Kind<'_>, usize), &'static str> {
         _ if rest.starts_with('≤') => Ok((Kind::Symbol("<="), '≤'.len_utf8())),
         _ if rest.starts_with('≥') => Ok((Kind::Symbol(">="), '≥'.len_utf8())),
         b'=' | b'+' | b'-' | b'*' | b'/' | b'&' | b'(' | b')' | b',' => Ok((Kind::Symbol(&rest[..1]), 1)),
-        first => {
-            let problem =
-                if first == b'\'' { "this quote is never closed" } else { "this character cannot be here" };
-            let (shape, length) = name(rest).ok_or(problem)?;
+        _ => {
+            let (shape, length) = name(rest).ok_or_else(|| no_name(rest, "this character cannot be here"))?;
             let Some(after) = rest[length..].strip_prefix('.') else {
                 return Ok((Kind::Word(&rest[..length]), length));
             };
-            let (field, more) = name(after).ok_or("an attribute's name must follow the dot")?;
+            let (field, more) =
+                name(after).ok_or_else(|| no_name(after, "an attribute's name must follow the dot"))?;
             Ok((Kind::Attribute { shape, shape_end: at + length, field }, length + 1 + more))
         }
     }
