@@ -111,6 +111,7 @@ scenario(
     await ann.press("Enter");
     await ann.says("problem", /begun before this tab left the branch/);
     await ann.has({ "C.x": 550, "C.y": 400 });
+    await ann.select("C");
     await ann.enter("attr-y", "450");
     await ann.has({ "C.y": 450 });
   },
