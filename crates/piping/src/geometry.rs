@@ -179,6 +179,13 @@ impl Body {
             && (from == to || sides.contains(&1) && sides.contains(&-1))
     }
 
+    /// No line cuts a body with no area, so its place along a pipe is only a guess. It covers nothing beyond its bounds.
+    pub fn may_cover(self, other: Self) -> bool {
+        let ([low, high], [from, to]) = (self.bounds, other.bounds);
+        [self, other].iter().all(|it| !it.size().contains(&0))
+            || (0..2).all(|axis| from[axis] < high[axis] && to[axis] > low[axis])
+    }
+
     /// How far its middle is to one side of a line.
     pub fn offset_from(self, line: Line) -> i64 {
         line.place(self.middle())[1].abs()

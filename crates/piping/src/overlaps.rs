@@ -109,6 +109,7 @@ impl Plant<'_> {
             body.map(|it| grown(it.bounds, if is_slanted { it.size()[0].max(it.size()[1]) } else { 0 }));
         let near = area.into_iter().flat_map(move |area| self.within(index, area, Sort::Fitting));
         near.filter(move |&other| other != fitting).filter_map(move |other| {
+            body?.may_cover(self.body(other)?).then_some(())?;
             let clashes = |&(pipe, theirs): &(u32, Contact)| {
                 let place = contacts.binary_search_by_key(&self.raw().shape_id(pipe), |it| self.raw().shape_id(it.0));
                 matches!((place.map(|it| contacts[it].1), theirs), (Ok(Contact::Joint(own)), Contact::Joint(theirs))
