@@ -1774,6 +1774,7 @@ components:
           description: Each user's last edit that is saved and could not be listed yet. With `shape`, only writes that it now follows count.
           items: { $ref: "#/components/schemas/Stamp" }
         forgotten_until: { type: [string, "null"], description: Changes up to this time may be missing. }
+        people: { type: array, items: { type: string }, description: Those who have edited the layout. }
         doubt: { type: string, description: A name in the query that the layout lacks. }
 
     Deeds:
