@@ -54,9 +54,9 @@ pub struct LocalCopy {
     pub(crate) syncs: Syncs,
     pub(crate) parting: Parting,
     pub(crate) trial: Trial,
-    /// The edits that were reported as unconfirmed, each with the last ticket by then. So is one up to that which names
-    /// what they make. A later one can name only what the layout has.
-    pub(crate) unconfirmed: BTreeMap<Priority, u64>,
+    /// The edits that were reported as unconfirmed, each with its span and the last ticket by then. So is one up to that
+    /// which names what they make. A later one can name only what the layout has.
+    pub(crate) unconfirmed: BTreeMap<Priority, (std::ops::Range<Priority>, u64)>,
     pub(crate) dialer: Dialer,
     pub(crate) connection: Option<Connection>,
     /// There is one only beside a first that is live.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use loft_layout::Writer;
+use loft_layout::{Id, Writer};
 use loft_wire::{Evidence, Last, Position, Proof, Sent};
 
 use crate::connection::Failure;
@@ -84,7 +84,8 @@ impl LocalCopy {
                 continue;
             }
             if edit.fate == Fate::Unconfirmed || self.names_unconfirmed(&edit) {
-                self.unconfirmed.insert(edit.decode().priority(), self.outbox.last_ticket());
+                let span = edit.decode().span();
+                self.unconfirmed.insert(span.start.with_part(0), (span, self.outbox.last_ticket()));
                 edit.decode().definitions().for_each(|id| _ = self.own.forget(id));
                 self.note_handed_back(edit.decode());
                 self.events
@@ -100,7 +101,10 @@ impl LocalCopy {
 
     /// Whether an edit names what one makes that has been handed back.
     pub(crate) fn names_unconfirmed(&self, edit: &Unsaved) -> bool {
-        let is_unconfirmed = |named| self.unconfirmed.get(&named).is_some_and(|&last| edit.ticket <= last);
+        let is_unconfirmed = |named: Id| {
+            let maker = self.unconfirmed.get(&named.with_part(0));
+            maker.is_some_and(|(span, last)| span.contains(&named) && edit.ticket <= *last)
+        };
         !self.unconfirmed.is_empty() && edit.decode().names_any(is_unconfirmed)
     }
 

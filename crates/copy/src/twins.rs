@@ -17,7 +17,7 @@
 //! that never left may have been sent by a twin. So one is handed back only if it is still lacking after a sync, and
 //! nothing is sent meanwhile. It is never made again under another writer, since the original may yet turn up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_layout::{Edit, Layout, Priority, Trace, Writer};
 use loft_wire::{Evidence, Last};
@@ -168,15 +168,17 @@ impl LocalCopy {
     ) {
         let open = self.outbox.edits().iter().filter(|edit| edit.is_open());
         let open: Vec<_> = open.map(|edit| (edit.ticket, edit.decode())).collect();
-        let (mut writers, mut given_up, mut queued) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut writers, mut given_up, mut queued) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
         for (ticket, edit) in open {
             if writers.contains(&edit.writer)
-                || edit.names_any(|named| given_up.contains(&named))
+                || edit.names_any(|named| {
+                    given_up.range(..=named).next_back().is_some_and(|(_, &end)| named < end)
+                })
                 || is_hopeless(self, &edit, &|named| queued.contains(&named))
             {
                 self.outbox.set_fate(ticket, Fate::Unconfirmed);
                 writers.insert(edit.writer);
-                given_up.insert(edit.priority());
+                given_up.insert(edit.span().start, edit.span().end);
             } else {
                 queued.insert(edit.priority());
             }

@@ -247,11 +247,11 @@ impl Edit {
         self.ops.iter().any(Op::makes_something)
     }
 
-    /// Whether it names anything of another edit whose priority passes a test.
-    pub fn names_any(&self, is_wanted: impl Fn(Priority) -> bool) -> bool {
+    /// Whether it names anything whose identity passes a test.
+    pub fn names_any(&self, is_wanted: impl Fn(Id) -> bool) -> bool {
         let mut is_named = false;
         self.clone().rename(|id| {
-            is_named |= is_wanted(id.with_part(0));
+            is_named |= is_wanted(id);
             id
         });
         is_named

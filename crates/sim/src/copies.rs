@@ -448,7 +448,7 @@ impl World<'_> {
                     let rests_on = |&(earlier, tickets): &(usize, usize)| {
                         ticket as usize <= tickets
                             && (made(edit).writer == made(earlier).writer && is_twin
-                                || made(edit).names_any(|it| it == made(earlier).priority()))
+                                || made(edit).names_any(|it| made(earlier).span().contains(&it)))
                     };
                     let is_twins =
                         |other: usize| made(other).writer == made(edit).writer && !desk.own.contains(&other);

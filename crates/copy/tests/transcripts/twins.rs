@@ -580,3 +580,20 @@ fn a_copy_that_is_told_of_its_writers_fork_takes_another() {
     assert_eq!(serve_until_saved(&mut script), ["saved #2"]);
     assert_eq!(script.saved.last_seq(forker), 1);
 }
+
+/// From seed 2300003805.
+#[test]
+fn an_edit_of_a_twins_shape_is_not_handed_back_with_an_own_one_of_the_same_time() {
+    let mut script = Script::open(|config| config.journal = true);
+    let mut twin = script.copy.clone();
+    script.edit(&create("Own"));
+    script.stored();
+    script.sent = vec![twin.edit(script.now_us, &parse_edit(&create("Twins")).unwrap()).unwrap().edit];
+    script.save_and_feed();
+    script.serve();
+    script.serve();
+    assert_eq!(script.take_transcript().last().unwrap(), "send sync 0");
+    script.set("Twins.x", 1);
+    script.receive([ToCopy::Synced { id: 0, mended_upto: 0 }]);
+    assert_eq!(serve_until_saved(&mut script), ["unconfirmed #1", "saved #2"]);
+}

@@ -37,8 +37,8 @@ pub fn all_kept(history: &History, at_rest: &Layout, tally: &mut Tally) -> Check
     let unsaved = BTreeSet::from_iter(unsaved.map(|edit| history.edits[edit].edit.priority()));
     // A twin may have put its mark on a receipt that was never saved. It is then not told that the edit is.
     let is_owed = |&(&edit, mark): &(&usize, &String)| {
-        let has_no_receipt =
-            mark.starts_with('T') && history.edits[edit].edit.names_any(|it| unsaved.contains(&it));
+        let has_no_receipt = mark.starts_with('T')
+            && history.edits[edit].edit.names_any(|it| unsaved.contains(&it.with_part(0)));
         history.saved.contains(edit) && !has_no_receipt
     };
     for mark in history.marks.iter().filter(is_owed).map(|it| it.1).chain(&history.marks_saved) {

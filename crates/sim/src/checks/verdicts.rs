@@ -19,7 +19,8 @@ pub type Verdicts<'a> = BTreeMap<Id, Option<&'a Rejection>>;
 /// The priorities at which an identity stayed with the first edit to claim it, and those of the edits that name what was
 /// made there. The arbiter cannot tell which side these mean.
 fn ambiguous(placed: &Placed) -> BTreeSet<Id> {
-    let naming = placed.edits.iter().filter(|edit| edit.names_any(|id| placed.fixed.contains(&id)));
+    let naming =
+        placed.edits.iter().filter(|edit| edit.names_any(|id| placed.fixed.contains(&id.with_part(0))));
     naming.map(Edit::priority).chain(placed.fixed.iter().copied()).collect()
 }
 
