@@ -278,7 +278,8 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
 fn shows(layout: &Layout, shape: Handle, field: &Field, value: &Value) -> bool {
     layout.shape_by(shape).is_some_and(|shape| {
         let shown = shape.attributes().find(|it| it.field() == field).map(|it| it.value());
-        shown.unwrap_or(Value::empty(field)) == value.or_empty(field).shown()
+        let may_lack = *value == Value::Absent || matches!(field, Field::Number(_) | Field::Text(_));
+        shown.or(may_lack.then(|| Value::empty(field))) == Some(value.or_empty(field).shown())
     })
 }
 
