@@ -16,3 +16,9 @@
 **Test.** `a_large_edit_is_not_proven_saved_by_a_twins_that_begins_alike`, which fails with `LOFT_LEVEL=6`.
 
 **Cost.** A node hashes a large edit two or three times on its main thread. That is about 1 ms for each MiB by BLAKE3's usual speed, and not measured.
+
+## The same in settlement
+
+A trailing copy's print covered 1,024 ops. It took the second of two such twins for a resend, so a saved edit was lost. Cuts of level 7 print every op, and place an edit that must move by that. A print that an earlier cut noted still counts.
+
+`large_edits_that_begin_alike_both_take_effect_once` has one shape for two with the short print. It costs one more encoding and hash of each large edit that makes something, on the trailing copy's thread.

@@ -26,6 +26,14 @@ The judge's understudy reads the same volumes, and only when two edits that make
 **What stays.** If the first edit has left the annals, it cannot be applied again, and keeps its identities. A colleague can have seen the second under them only through a server that had not had the first in all that time,
 which is over two hours by default. The simulator excuses that case only where the past had filled its budget between the two. An edit that has moved 32 times is left out: that takes edits of one microsecond with millions of ops.
 
+Three fixes were later worked through on paper, and none was built.
+
+| option | why not |
+|---|---|
+| Keep edits that make something beside their prints, once the annals drop them | A client that waits longer passes any bound |
+| An arbiter in doubt states no limit on the past for its cuts | It mends only two edits in one cut, and whoever kept raising doubts could fill every disk |
+| Let an edit that has moved often start anywhere below the last op | That is four times the room, so edits four times as large are still left out. `edits_that_claim_one_identity_both_take_effect_however_large_they_are` shows the loss |
+
 ## A clone's own edits
 
 A clone lost sight of its saved edits when it loaded a snapshot, or merged a patch, from a server that had its twin's side alone.

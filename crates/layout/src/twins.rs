@@ -19,8 +19,7 @@ use crate::{Edit, Id, Layout, MAX_OPS, Op, Priority, Ref, Request, Value, Writer
 pub const STARTS: Range<u32> = 1 << 10..1 << 22;
 /// An edit that has moved so often is left out. That takes edits of one microsecond with millions of ops between them.
 pub const MOST_MOVES: usize = 32;
-/// A print covers this many ops.
-const PRINTED_OPS: usize = 1 << 10;
+const SHORT_PRINT_OPS: usize = 1 << 10;
 
 /// A hash of all that a copy has been asked to do. Twins' differ once they have been asked different things.
 #[derive(Clone, Copy, Default)]
@@ -237,7 +236,16 @@ fn is_stored_as(value: &Value, stored: &Value) -> bool {
 impl Edit {
     /// Tells edits of one priority apart.
     pub fn print(&self) -> u64 {
-        let start = (self.seq, self.ops.len(), &self.ops[..self.ops.len().min(PRINTED_OPS)]);
+        self.print_of_first(self.ops.len())
+    }
+
+    /// The [print](Self::print) of level 6, which covers only the beginning. It is the same for a small edit.
+    pub fn short_print(&self) -> u64 {
+        self.print_of_first(self.ops.len().min(SHORT_PRINT_OPS))
+    }
+
+    fn print_of_first(&self, ops: usize) -> u64 {
+        let start = (self.seq, self.ops.len(), &self.ops[..ops]);
         let hash = blake3::hash(&postcard::to_stdvec(&start).expect("an edit can always be encoded"));
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
     }
@@ -288,8 +296,14 @@ impl Edit {
     }
 
     /// The same edit with another start, where its parts are clear of a twin's with the same time.
-    pub fn set_aside(mut self) -> Self {
-        let (edit, old, print) = (self.priority(), self.span(), self.print());
+    pub fn set_aside(self) -> Self {
+        let print = self.print();
+        self.set_aside_by(print)
+    }
+
+    /// The same, at the place that a print gives.
+    pub fn set_aside_by(mut self, print: u64) -> Self {
+        let (edit, old) = (self.priority(), self.span());
         let had_start = matches!(self.ops.first(), Some(Op::Start { .. }));
         let Some(last) = (MAX_OPS - self.ops.len()).checked_sub(1) else { return self };
         let at = start_for(print).min(last as u32);

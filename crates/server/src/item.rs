@@ -74,6 +74,7 @@ pub struct Cut {
     /// release at different cuts, and must all begin their record at the same.
     pub terms: Option<loft_record::Terms>,
     /// Whether the record gets all that its edits replaced. Before level 7, a cut dropped what it had no memory for.
+    /// Twins are then told apart by [all of their ops](loft_settlement::Printing), too.
     pub is_whole: bool,
 }
 

@@ -22,6 +22,30 @@ pub(crate) enum Step {
     Vacate(Edit),
 }
 
+/// How much of an edit tells it from its twins. It affects the result, so each cut states it.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Printing {
+    /// All of it.
+    #[default]
+    Whole,
+    /// Its [beginning](Edit::short_print), in cuts before level 7.
+    Short,
+}
+
+impl Printing {
+    pub(crate) fn of(self, edit: &Edit) -> u64 {
+        match self {
+            Self::Whole => edit.print(),
+            Self::Short => edit.short_print(),
+        }
+    }
+
+    pub(crate) fn set_aside(self, edit: Edit) -> Edit {
+        let print = self.of(&edit);
+        edit.set_aside_by(print)
+    }
+}
+
 /// The vacated claims, each end by its start. None overlaps another.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Vacated(BTreeMap<Priority, Priority>);
@@ -43,9 +67,16 @@ impl Vacated {
     }
 
     /// Finds a place for an edit that makes something. `holders` are the others of its priority, in their places.
-    pub fn place(&mut self, layout: &Layout, edit: Edit, holders: &mut Vec<Edit>) -> Vec<Step> {
-        let places =
-            std::iter::successors(Some(edit), |it| self.meets(&it.claim()).then(|| it.clone().set_aside()));
+    pub fn place(
+        &mut self,
+        layout: &Layout,
+        edit: Edit,
+        holders: &mut Vec<Edit>,
+        printing: Printing,
+    ) -> Vec<Step> {
+        let places = std::iter::successors(Some(edit), |it| {
+            self.meets(&it.claim()).then(|| printing.set_aside(it.clone()))
+        });
         let mut places = places.take(MOST_MOVES + 1);
         let edit = places.next().expect("it has a first place");
         if places.any(|it| holders.contains(&it)) {
@@ -64,20 +95,20 @@ impl Vacated {
                 for rival in rivals {
                     self.add(rival.claim());
                     steps.push(Step::Vacate(rival.clone()));
-                    moving.push_back((rival.set_aside(), moves + 1));
+                    moving.push_back((printing.set_aside(rival), moves + 1));
                 }
                 self.add(claim);
                 if may_show {
                     // Somebody may have seen it there, and needs the graves of its shapes.
                     steps.extend([Step::Apply(edit.clone()), Step::Vacate(edit.clone())]);
                 }
-                moving.push_back((edit.set_aside(), moves + 1));
+                moving.push_back((printing.set_aside(edit), moves + 1));
             } else if !layout.raw().has_identity_of(&edit) {
                 holders.push(edit.clone());
                 steps.push(Step::Apply(edit));
             } else if moves == 0 {
                 // The holder has left the annals, and so cannot be made again.
-                moving.push_back((edit.set_aside(), 1));
+                moving.push_back((printing.set_aside(edit), 1));
             }
         }
         steps

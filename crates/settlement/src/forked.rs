@@ -15,7 +15,7 @@ use loft_layout::{Edit, Id, Layout, Priority, Trace, Writer, WrittenBy};
 use serde::{Deserialize, Serialize};
 
 use crate::annals::{Annals, AnnalsError, Library};
-use crate::claims::{Step, Vacated};
+use crate::claims::{Printing, Step, Vacated};
 
 const MAX_WRITERS: usize = 64;
 /// One generation is dropped when a cut ends and the next has this many writers and edits. Cuts wait for every site, so
@@ -65,6 +65,9 @@ pub(crate) struct Forked {
     /// A checkpoint has them apart, since earlier formats lack them.
     #[serde(skip)]
     pub vacated: Vacated,
+    /// That of the cut in hand.
+    #[serde(skip)]
+    pub printing: Printing,
     /// The priority and print of each edit in hand that the annals do not have. It is empty between cuts.
     #[serde(skip)]
     unrecorded: BTreeSet<(Id, u64)>,
@@ -83,12 +86,15 @@ impl Forked {
     pub fn is_new(&self, layout: &Layout, edit: &Edit) -> bool {
         let last = layout.raw().progress(edit.writer);
         if edit.time > last.time
-            || !self.unrecorded.is_empty() && self.unrecorded.contains(&(edit.priority(), edit.print()))
+            || !self.unrecorded.is_empty()
+                && self.unrecorded.contains(&(edit.priority(), self.printing.of(edit)))
         {
             return true;
         }
         if let Some(mut prints) = self.prints_at(edit.priority()).filter(|_| edit.makes_something()) {
-            return prints.all(|print| print != edit.print());
+            // An earlier cut may have noted it.
+            let own = [self.printing.of(edit), edit.short_print()];
+            return prints.all(|print| !own.contains(&print));
         }
         match layout.raw().trace_in_contents(edit) {
             Trace::Outranked | Trace::Found => false,
@@ -132,11 +138,11 @@ impl Forked {
         let forgotten: Vec<_> =
             edits.extract_if(.., |edit| self.has_forgotten(layout, annals, edit)).collect();
         let mut unrecorded: BTreeMap<_, _> =
-            forgotten.into_iter().map(|edit| ((edit.priority(), edit.print()), edit)).collect();
+            forgotten.into_iter().map(|edit| ((edit.priority(), self.printing.of(&edit)), edit)).collect();
         let Some(&(first, _)) = unrecorded.keys().next() else { return Ok(()) };
         annals.read_edits(first.time(), library, |edit| {
             if edit.makes_something() {
-                unrecorded.remove(&(edit.priority(), edit.print()));
+                unrecorded.remove(&(edit.priority(), self.printing.of(&edit)));
             }
         })?;
         self.unrecorded = unrecorded.keys().copied().collect();
@@ -162,7 +168,7 @@ impl Forked {
         let (last, here) = (layout.raw().progress(edit.writer), edit.priority());
         if edit.seq <= last.seq || edit.time <= last.time {
             self.note(&edit);
-            self.unrecorded.remove(&(here, edit.print()));
+            self.unrecorded.remove(&(here, self.printing.of(&edit)));
         }
         let is_first_maker = || {
             edit.makes_something() && self.prints_at(here).is_none_or(|mut prints| prints.next().is_none())
@@ -174,10 +180,12 @@ impl Forked {
             Rivals::Among(holders) => {
                 let has_moved = self.vacated.meets(&(here..here.with_part(Priority::MAX_PART)));
                 if edit.time > last.time || is_first_maker || has_moved || !holders.is_empty() {
-                    return self.vacated.place(layout, edit, holders);
+                    return self.vacated.place(layout, edit, holders, self.printing);
                 }
             }
-            Rivals::None if is_first_maker => return self.vacated.place(layout, edit, &mut Vec::new()),
+            Rivals::None if is_first_maker => {
+                return self.vacated.place(layout, edit, &mut Vec::new(), self.printing);
+            }
             _ => {}
         }
         // Nothing that is in the layout can move, so this edit does if it may be in the way.
@@ -190,7 +198,8 @@ impl Forked {
                 && !layout.raw().has_identity_of(edit)
         };
         Vec::from_iter(
-            if stays { Some(edit) } else { Some(edit.set_aside()).filter(is_free) }.map(Step::Apply),
+            if stays { Some(edit) } else { Some(self.printing.set_aside(edit)).filter(is_free) }
+                .map(Step::Apply),
         )
     }
 
@@ -215,7 +224,7 @@ impl Forked {
             Makers { after_us: last_us, edits: Vec::new() }
         });
         if edit.makes_something() {
-            makers.edits.push((edit.time, edit.print()));
+            makers.edits.push((edit.time, self.printing.of(edit)));
             self.newer_entries += 1;
         }
     }

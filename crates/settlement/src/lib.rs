@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::annals::{Annals, OpenChapter};
 pub use self::annals::{AnnalsError, Library, Retention, Volume};
+pub use self::claims::Printing;
 use self::claims::Step;
 use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
@@ -180,6 +181,11 @@ impl Trailing {
     /// Takes out what the [steps](Self::step) of the cut in hand have replaced, if that takes at least so much memory.
     pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<lost::Replaced>> {
         self.watch.recorder()?.take_replaced(least_bytes)
+    }
+
+    /// States how the cut that is about to begin tells twins' edits apart.
+    pub fn set_printing(&mut self, printing: Printing) {
+        self.forked.printing = printing;
     }
 
     /// States the order for the cut that is about to begin.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use loft_authoring::{Author, Authoring};
 use loft_layout::{Edit, Layout, Op, Rejection, Request, Ruling, Value, Verdicts, Writer, model};
 use loft_settlement::lost::Row;
-use loft_settlement::{Retention, Trailing};
+use loft_settlement::{Printing, Retention, Trailing};
 
 #[derive(Clone, Default)]
 struct Copy(Layout, Author);
@@ -423,6 +423,28 @@ fn alike_for(ops: usize) -> [Edit; 2] {
         edit.validate().unwrap();
         edit
     })
+}
+
+#[test]
+fn large_edits_that_begin_alike_both_take_effect_once() {
+    for is_overdue in [false, true] {
+        let ([west, east], mut server) = (alike_for(2_000), Server::default());
+        server.settle([west.clone()], if is_overdue { 10 } else { 1 });
+        server.settle([east.clone()], 20);
+        server.settle([west, east], 30);
+        assert_eq!(server.0.layout().shapes().count(), 2);
+        assert!(server.shows("West.x").and(server.shows("East.x")).is_some());
+    }
+}
+
+#[test]
+fn a_large_edit_that_was_settled_at_level_6_is_known_when_it_is_sent_again() {
+    let ([west, _], mut server) = (alike_for(2_000), Server::default());
+    server.0.set_printing(Printing::Short);
+    server.settle([west.clone()], 10);
+    let digest = server.0.layout().digest();
+    server.settle([west], 20);
+    assert_eq!(server.0.layout().digest(), digest);
 }
 
 #[test]

@@ -290,7 +290,7 @@ impl World<'_> {
             crate::freezes::hold(
                 &format!("c{copy}"),
                 running.layout(),
-                self.history.has_forked() || self.has_met_twin(copy),
+                self.history.is_fork(&self.desks[copy].holds.edits) || self.has_met_twin(copy),
                 &mut self.tally,
             )?;
         }

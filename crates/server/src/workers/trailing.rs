@@ -14,7 +14,7 @@ use bytes::Bytes;
 use loft_layout::{Edit, Layout, Ruling};
 use loft_record::{Inboxes, Record};
 use loft_settlement::lost::Row;
-use loft_settlement::{Settlement, Trailing};
+use loft_settlement::{Printing, Settlement, Trailing};
 use loft_store::Handle;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
@@ -403,6 +403,7 @@ impl Settler {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
                 self.trailing.set_removal_order(cut.order);
+                self.trailing.set_printing(if cut.is_whole { Printing::Whole } else { Printing::Short });
                 if !cut.is_whole {
                     self.trailing.limit_replaced();
                 }
