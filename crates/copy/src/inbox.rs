@@ -337,5 +337,6 @@ impl Inbox {
 fn is_written_again(entry: &Entry, layout: &Layout) -> bool {
     let Work::Write { shape, field, .. } = &entry.work else { return false };
     let attribute = layout.shape_with(shape.identity()).and_then(|shape| shape.attribute(field.name()));
-    attribute.is_some_and(|it| it.written() > entry.id && it.written().writer() == entry.loser())
+    let write = attribute.map(|it| it.written()).filter(|&it| !loft_layout::is_thawed(it));
+    write.is_some_and(|it| it > entry.id && it.writer() == entry.loser())
 }

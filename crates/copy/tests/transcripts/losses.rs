@@ -552,3 +552,17 @@ fn old_work_is_left_to_the_record_unless_the_copy_has_been_cut_off_since() {
         assert_eq!([provisional.len(), settled.len()], [was_cut_off, !was_cut_off].map(usize::from));
     }
 }
+
+#[test]
+fn a_loss_stays_in_the_inbox_when_its_loser_thaws_the_shape() {
+    let mut script = overridden(Script::open(|_| {}));
+    assert_eq!(losses(&mut script), ["overridden #1 A.x"]);
+    let (author, level) = (loft_wire::Author::SECRET, loft_wire::Level::NEWEST);
+    let permit = loft_wire::Permit { author, name: "admin".into(), is_administrator: true, level };
+    let feeds = [script.colleague(r#"{"op":"freeze","freeze":"aft","shapes":["A"]}"#), script.judge()];
+    script.receive(feeds.into_iter().chain([ToCopy::Permit(permit)]));
+    script.edit(r#"{"op":"thaw","freeze":"aft"}"#);
+    script.save_and_feed();
+    script.settle_and_feed();
+    assert_eq!((script.copy.layout().has_freezes(), script.copy.inbox().len()), (false, 1));
+}
