@@ -66,3 +66,15 @@ Reading 400 writes at a look and not 2,000 gave 1.09 to 1.37, and 0.99 to 1.24 f
 
 The list of the 4,096 newest removed identities lived among the lists of lost work, but serves something else: it shows a reopened copy that an edit was saved although nothing of it is left.
 It takes no solve and makes no text. It is all that snapshots and patches still carry beside the state.
+
+## The silent ones, again
+
+We tried in the model to close the last column of the first table, by letting only a colleague's names lapse, and never an author's own. Of the 572, the write's own author had moved 488, which leaves 84.
+
+| a colleague's name lapses | of the 84, told | told, though a knowing edit did displace it |
+|---|--:|--:|
+| if its definition is rejected | 61 | 265 |
+| if the write is still a source after that edit, in the settled order | 84 | 0 |
+
+The first gives four false notices for each true one. The second is exact in the model, but asks for a solve after each edit that names a write, and an overdue edit can change the answer, so a named write could never be forgotten.
+Neither was built. `a_write_that_only_a_rejected_definition_had_displaced_can_still_be_lost` is expected to fail.

@@ -71,3 +71,8 @@ impl Closing {
         }
     }
 }
+
+/// Whether some ops bring back the work of an entry.
+pub fn restores_work(ops: &[crate::Op]) -> bool {
+    ops.iter().rev().any(|op| matches!(op, crate::Op::Close { closing: Closing::Restored, .. }))
+}

@@ -72,7 +72,7 @@ mod writers;
 use std::collections::BTreeMap;
 
 pub use bounds::MAX_NEW_OPS;
-pub use closing::{Closing, Key, NotAKey};
+pub use closing::{Closing, Key, NotAKey, restores_work};
 pub use curtains::{Curtain, Hanging, is_reserved};
 pub use edit::{CarriedKeep, DecodeError, Edit, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_OPS, Op, Ref};
 pub use equation::{

@@ -12,6 +12,7 @@ use loft_layout::{Id, Priority};
 use loft_settlement::lost::{Entry, Grave};
 
 use crate::encode;
+use crate::untied::Untied;
 
 /// The priorities in the keys of all entries that are for the same op as one.
 pub(crate) fn readings_of(id: Priority) -> RangeInclusive<Priority> {
@@ -38,6 +39,10 @@ impl Graves {
     pub fn vacated(&self) -> impl Iterator<Item = Id> {
         let is_vacated = |it: &Arc<Grave>| it.deletion.with_part(0) == it.shape.identity().with_part(0);
         self.0.iter().filter(move |(_, all)| all.iter().any(is_vacated)).map(|(&shape, _)| shape)
+    }
+
+    pub fn take_out(&mut self, untied: &Untied) {
+        self.0.values_mut().flatten().for_each(|grave| _ = untied.take_from(grave));
     }
 
     pub fn encoded(&self) -> impl Iterator<Item = (Id, Bytes)> {

@@ -18,6 +18,7 @@ mod record;
 mod report;
 mod series;
 mod staged;
+mod untied;
 
 pub use changes::{Changes, Sheaf, Step};
 pub use entries::{OpenEntry, Side};

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Field, Id, Priority, Writer, WrittenBy};
+use loft_layout::{Field, Handle, Id, Priority, Writer, WrittenBy};
 use loft_settlement::lost::{Closing, Entry, Key, Work};
 use loft_wire::Author;
 use serde::{Deserialize, Serialize};
@@ -43,8 +43,16 @@ struct Opening {
     winner: Option<Writer>,
     /// The sides that have yet to close it.
     is_open_for: [bool; 2],
-    attribute: Option<(Id, Field)>,
+    attribute: Attribute,
     time_us: u64,
+}
+
+/// What its loser must write to close an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Attribute {
+    None,
+    OfShape(Id, Field),
+    OfLine(Handle, Field),
 }
 
 impl Opening {
@@ -55,15 +63,16 @@ impl Opening {
 
 /// The writers who are told of an entry. One who has displaced their own work is told once, and one who keeps an id not at all.
 pub(crate) fn people_of(entry: &Entry) -> impl Iterator<Item = (Writer, Side)> + use<> {
-    Opening::of(entry, 0).people()
+    Opening::of(entry, false, 0).people()
 }
 
 impl Opening {
-    fn of(entry: &Entry, time_us: u64) -> Self {
+    fn of(entry: &Entry, is_on_line: bool, time_us: u64) -> Self {
         let winner = entry.shape().and(entry.winner).map(|it| it.writer()).filter(|&it| it != entry.loser());
         let attribute = match &entry.work {
-            Work::Write { shape, field, .. } => Some((shape.identity(), field.clone())),
-            _ => None,
+            Work::Write { shape, field, .. } if is_on_line => Attribute::OfLine(shape.handle, field.clone()),
+            Work::Write { shape, field, .. } => Attribute::OfShape(shape.identity(), field.clone()),
+            _ => Attribute::None,
         };
         Self { loser: entry.loser(), winner, is_open_for: [true, winner.is_some()], attribute, time_us }
     }
@@ -87,7 +96,7 @@ pub(crate) struct Open {
 
 impl From<Stored> for Open {
     fn from(stored: Stored) -> Self {
-        let writes = stored.entries.iter().filter_map(|(&(id, _), opening)| write_of(id, opening)).collect();
+        let writes = stored.entries.iter().flat_map(|(&(id, _), opening)| write_of(id, opening)).collect();
         Self { stored, writes }
     }
 }
@@ -98,14 +107,19 @@ impl Serialize for Open {
     }
 }
 
-fn write_of(id: Priority, opening: &Opening) -> Option<(Id, Field, Person, Priority)> {
-    opening.attribute.clone().map(|(shape, field)| (shape, field, Person::of(opening.loser), id))
+fn write_of(id: Priority, opening: &Opening) -> Vec<(Id, Field, Person, Priority)> {
+    let under = |shape, field: &Field| (shape, field.clone(), Person::of(opening.loser), id);
+    match &opening.attribute {
+        Attribute::None => Vec::new(),
+        Attribute::OfShape(shape, field) => vec![under(*shape, field)],
+        Attribute::OfLine(handle, field) => vec![under(handle.shape, field), under(handle.origin, field)],
+    }
 }
 
 impl Open {
     /// Returns the entries of an earlier entry with its key, which it takes the place of.
-    pub fn open(&mut self, entry: &Entry, time_us: u64) -> Vec<Closed> {
-        let (replaced, opening) = (self.close(entry.key()), Opening::of(entry, time_us));
+    pub fn open(&mut self, entry: &Entry, is_on_line: bool, time_us: u64) -> Vec<Closed> {
+        let (replaced, opening) = (self.close(entry.key()), Opening::of(entry, is_on_line, time_us));
         self.writes.extend(write_of(entry.id, &opening));
         self.stored.entries.insert((entry.id, entry.key()), opening);
         replaced
@@ -118,6 +132,19 @@ impl Open {
 
     pub fn writes(&self) -> impl Iterator<Item = (Id, Field, Priority)> {
         self.writes.iter().map(|(shape, field, _, write)| (*shape, field.clone(), *write))
+    }
+
+    /// Those who have lost a write to a shape.
+    pub fn losers_on(&self, shape: Id) -> impl Iterator<Item = Writer> {
+        let middle = (shape, Field::X, Person::User(Author::SECRET), Priority::default());
+        let is_on = move |it: &&(Id, _, _, _)| it.0 == shape;
+        let earlier = self.writes.range(..middle.clone()).rev().take_while(is_on);
+        earlier.chain(self.writes.range(middle..).take_while(is_on)).map(|it| it.3.writer())
+    }
+
+    /// Whether an entry is open for one of its people.
+    pub fn is_open(&self, key: Key, side: Side) -> bool {
+        self.stored.entries.get(&(key.priority(), key)).is_some_and(|it| it.is_open_for[side as usize])
     }
 
     pub fn named(&mut self, first: Priority, last: Priority) -> Vec<Closed> {
@@ -172,7 +199,7 @@ impl Open {
 
     fn close(&mut self, key: Key) -> Vec<Closed> {
         let Some(opening) = self.stored.entries.remove(&(key.priority(), key)) else { return Vec::new() };
-        write_of(key.priority(), &opening).map(|write| self.writes.remove(&write));
+        write_of(key.priority(), &opening).iter().for_each(|write| _ = self.writes.remove(write));
         let open = opening.people().filter(|&(_, side)| opening.is_open_for[side as usize]);
         open.map(|(writer, side)| (writer, key, side)).collect()
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use loft_layout::{Id, Layout, Writer, WrittenBy};
-use loft_settlement::lost::{Entry, Grave, Replaced, Row};
+use loft_settlement::lost::{BuriedTie, Entry, Grave, Replaced, Row};
 use loft_settlement::{Library, Trailing};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ use crate::graves::Graves;
 use crate::open::{Closed, Open, people_of};
 use crate::series::Series;
 use crate::staged::Staged;
+use crate::untied::Untied;
 use crate::{Changes, Error, Inboxes, encode};
 
 /// What the arbiter states with each cut, so that all servers keep the same.
@@ -39,6 +40,10 @@ enum Topic {
     Graves,
     /// What each gesture [replaced](Changes), by the priority of its first edit.
     Changes,
+    /// [`BuriedTie`]s, by their identity.
+    Tied,
+    /// Those of them that were [removed](Untied) as well, by their shape's.
+    Untied,
 }
 
 /// The record, without its volumes' contents. Whoever has one must have all of those.
@@ -120,7 +125,8 @@ impl Record {
         let library = &mut staged;
         self.whole_after_us.get_or_insert(if times_us.start == 0 { 0 } else { bound_us });
         let (mut entries, mut graves, mut closings) = (Vec::new(), Graves::default(), Vec::new());
-        let mut changes = Vec::new();
+        let (mut changes, mut tied) = (Vec::new(), Vec::new());
+        let (mut removers, mut on_lines) = (BTreeMap::new(), BTreeSet::new());
         for row in rows {
             match row {
                 Row::Replaced(row) => changes.push((key_of(row.change), encode(&row))),
@@ -129,6 +135,9 @@ impl Record {
                 }
                 Row::Lost(entry) => entries.push(*entry),
                 Row::Buried(grave) => graves.add(*grave),
+                Row::Tied(tie) => tied.push((key_of(tie.id), encode(&tie))),
+                Row::Untied { tie, by } => _ = removers.insert(tie, by),
+                Row::OnLine(key) => _ = on_lines.insert(key),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
                 Row::Named { .. } | Row::Wrote { .. } | Row::Closed { .. } => closings.push(row),
             }
@@ -140,15 +149,26 @@ impl Record {
         let is_unknown = |shape: &Id| graves.of(*shape).is_empty() && layout.shape_with(*shape).is_none();
         let earlier = self.graves(entries.iter().flat_map(Entry::shapes).filter(is_unknown), library)?;
         earlier.into_iter().for_each(|grave| graves.add(grave));
+        self.append_any(Topic::Tied, tied, bound_us, terms, library)?;
+        let untied: Vec<BuriedTie> =
+            self.find_all(Topic::Tied, removers.keys().map(|&it| key_of(it)), library)?;
+        let rows = untied.iter().map(|tie| (key_of(tie.shape), encode(tie))).collect();
+        self.append_any(Topic::Untied, rows, bound_us, terms, library)?;
+        let amended = self.amended_lots(&untied, &removers, library)?;
+        let buried = entries.iter().flat_map(Entry::shapes).filter(|&it| !graves.of(it).is_empty());
+        graves.take_out(&Untied::of(&self.find_all(Topic::Untied, buried.map(key_of), library)?));
 
         let (mut replaced, mut opened) = (Vec::new(), BTreeMap::new());
         for (entry, grave) in entries.into_iter().flat_map(|entry| graves.readings(entry)) {
-            replaced.extend(self.open.open(&entry, bound_us));
+            replaced.extend(self.open.open(&entry, on_lines.contains(&entry.key()), bound_us));
             opened.insert(entry.key(), (entry, grave));
         }
         let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row)));
         let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
-        let lots = lots(opened.into_values()).map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
+        let lots = amended
+            .into_iter()
+            .chain(lots(opened.into_values()))
+            .map(|(writer, lot)| (writer, InboxRow::Opened(lot)));
         let mut writers = BTreeSet::new();
         let rows = replaced
             .into_iter()
@@ -202,6 +222,55 @@ impl Record {
     pub fn changes(&self) -> Changes {
         let series = self.topics.get(&Topic::Changes).cloned().unwrap_or_default();
         Changes { settled: series.count, series, unshelved: BTreeMap::new() }
+    }
+
+    fn find_all<T: serde::de::DeserializeOwned>(
+        &self,
+        topic: Topic,
+        keys: impl Iterator<Item = u128>,
+        library: &mut dyn Library,
+    ) -> Result<Vec<T>, Error> {
+        let keys = BTreeSet::from_iter(keys);
+        let series = self.topics.get(&topic).filter(|_| !keys.is_empty());
+        series.map_or(Ok(Vec::new()), |series| series.find_all(&keys, library))
+    }
+
+    /// The open entries whose graves have some ties, without those. They are sought among the removers' own, and among those
+    /// of everybody who has lost a write to such a shape.
+    fn amended_lots(
+        &self,
+        ties: &[BuriedTie],
+        removers: &BTreeMap<Id, Writer>,
+        library: &mut dyn Library,
+    ) -> Result<Vec<(Writer, Lot)>, Error> {
+        let writers = ties.iter().flat_map(|tie| self.open.losers_on(tie.shape).chain([removers[&tie.id]]));
+        let (untied, mut amended) = (Untied::of(ties), BTreeMap::new());
+        for row in self.find_all(Topic::Inboxes, writers.map(|it| it.get().into()), library)? {
+            if let InboxRow::Opened(Lot { entries, grave: Some(mut grave), .. }) = row
+                && untied.take_from(&mut grave)
+            {
+                amended.extend(entries.into_iter().map(|entry| (entry.key(), (entry, grave.clone()))));
+            }
+        }
+        let mut lots =
+            Vec::from_iter(lots(amended.values().map(|(entry, grave)| (entry.clone(), Some(grave)))));
+        lots.retain_mut(|(_, Lot { side, entries, .. })| {
+            entries.retain(|entry| self.open.is_open(entry.key(), *side));
+            !entries.is_empty()
+        });
+        Ok(lots)
+    }
+
+    /// It begins no topic for nothing, since release 0.4.0 could not read the record then.
+    fn append_any(
+        &mut self,
+        topic: Topic,
+        rows: Vec<(u128, Bytes)>,
+        time_us: u64,
+        terms: Terms,
+        library: &mut dyn Library,
+    ) -> Result<(), Error> {
+        if rows.is_empty() { Ok(()) } else { self.append(topic, rows.into_iter(), time_us, terms, library) }
     }
 
     fn close(&mut self, row: Row) -> Vec<Closed> {
@@ -342,7 +411,7 @@ mod tests {
             for (time_us, request) in times_us.clone().zip(&mut requests) {
                 trailing.add(live.author(Writer::from_random(1), time_us + 1, &request).unwrap().edit);
             }
-            trailing.limit_replaced();
+            trailing.record_as_at_level_6();
             let rows = trailing.cut(times_us.end, None, &mut library).unwrap().rows;
             assert!(rows.len() < 1_000);
             record.write(rows, trailing.layout(), times_us, terms, &mut library).unwrap();

@@ -175,6 +175,20 @@ impl Series {
         Ok(ControlFlow::Continue(()))
     }
 
+    /// All the rows with some keys, decoded, oldest first.
+    pub fn find_all<T: serde::de::DeserializeOwned>(
+        &self,
+        keys: &BTreeSet<u128>,
+        library: &mut dyn Library,
+    ) -> Result<Vec<T>, Error> {
+        let (mut found, is_wanted) = (Vec::new(), |range| keys.range(range).next().is_some());
+        _ = self.read_after(0, is_wanted, library, |row| {
+            found.push(postcard::from_bytes(&row.body)?);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(found)
+    }
+
     /// The body of one row for each of some keys that has any. It reads from the newest back, and no further than it must.
     pub fn find(&self, mut keys: BTreeSet<u128>, library: &mut dyn Library) -> Result<Vec<Bytes>, Error> {
         let mut found = Vec::new();

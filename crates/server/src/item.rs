@@ -75,6 +75,7 @@ pub struct Cut {
     pub terms: Option<loft_record::Terms>,
     /// Whether the record gets all that its edits replaced. Before level 7, a cut dropped what it had no memory for.
     /// Twins are then told apart by [all of their ops](loft_settlement::Printing), too.
+    /// And lost work is followed onto a shape that has come back.
     pub is_whole: bool,
 }
 

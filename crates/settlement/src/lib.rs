@@ -173,9 +173,10 @@ impl Trailing {
         }
     }
 
-    /// Has the cut that is about to begin [drop](Row::ReplacedTooMuch) its rows whenever they are too many, as cuts before level 7 did.
-    pub fn limit_replaced(&mut self) {
-        self.watch.recorder().into_iter().for_each(Recorder::limit_replaced);
+    /// Has the cut that is about to begin give the rows that release 0.4.0 would. It [drops](Row::ReplacedTooMuch) them whenever
+    /// they are too many, and follows no work onto a shape that comes back.
+    pub fn record_as_at_level_6(&mut self) {
+        self.watch.recorder().into_iter().for_each(Recorder::record_as_at_level_6);
     }
 
     /// Takes out what the [steps](Self::step) of the cut in hand have replaced, if that takes at least so much memory.

@@ -133,7 +133,7 @@ impl Office {
                 let is_there = matches!(&it.work, Work::Write { shape: on, field: at, .. } if on.identity() == *shape && at == field);
                 !(is_there && it.loser() == write.writer() && it.id < *write)
             }),
-            Row::Rejected(_) => {}
+            Row::Rejected(_) | Row::Tied(_) | Row::Untied { .. } | Row::OnLine(_) => {}
             Row::Closed { key, .. } => _ = self.open.remove(key),
         }
     }
@@ -319,6 +319,34 @@ fn the_earlier_of_two_equal_writes_is_unnamed_and_so_is_lost_once_its_value_goes
         change
     });
     assert_eq!(with, without);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a false notice")]
+fn it_is_not_lost_to_somebody_who_had_both() {
+    let mut office = Office::with(&[]);
+    [ANA, BEN].into_iter().for_each(|who| drop(office.edit(who, "A.x 1")));
+    office.settle();
+    office.edit(CY, "A.x 2");
+    assert_eq!(office.recorded(), NONE, "a false notice");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn a_write_that_only_a_rejected_definition_had_displaced_can_still_be_lost() {
+    let mut office = Office::with(&[]);
+    office.people[CY].is_away = true;
+    office.edit(ANA, "A.x 1");
+    office.settle();
+    office.edit(ANA, "delete B");
+    office.edit(BEN, "c: A.x = B.x + 50");
+    office.settle();
+    assert_eq!(office.trailing.layout().get("A.x"), Some(Value::Number(1_000)));
+    office.edit(CY, "A.x 2");
+    office.people[CY].is_away = false;
+    assert!(office.recorded().contains(&"Ana's A.x 1 to Cy".into()), "nobody is told");
 }
 
 #[test]

@@ -29,8 +29,17 @@ pub(super) struct Exposed {
 #[inline]
 pub(super) fn nameable(layout: &Layout, attr: Attr) -> Option<Priority> {
     let raw = layout.raw();
-    raw.write_in_force(attr)
-        .filter(|write| write.with_part(0) != raw.shape_id(raw.solver().owner(attr)).with_part(0))
+    let shape = raw.solver().owner(attr);
+    raw.write_in_force(attr).filter(|&write| {
+        write.with_part(0) != raw.shape_id(shape).with_part(0) || follows_origin(layout, shape, write)
+    })
+}
+
+/// Whether a write came after its shape had been given an origin, as a restored value does.
+fn follows_origin(layout: &Layout, shape: u32, write: Priority) -> bool {
+    let (raw, id) = (layout.raw(), layout.raw().shape_id(shape));
+    raw.origin_of(id) != id
+        && raw.attr(shape, &Field::origin()).is_some_and(|it| raw.solver().written(it).1 < write)
 }
 
 impl Exposed {
@@ -117,13 +126,15 @@ impl Draft<'_> {
         let find = |shape: Id, field: &Field| {
             raw.attr(raw.find_shape(shape).filter(|it| !self.doomed.shapes.contains(it))?, field)
         };
+        let restores = loft_layout::restores_work(&self.ops);
         let mut known = raw.solver().fetching(&exposed.own, |it| Some(it.1)).peekable();
         let own = self.ops.iter().enumerate().filter_map(move |(index, op)| {
             let Op::Write { shape, field, .. } = op else { return None };
             let (write, shape) = (super::op_priority(edit, start + index), shape.resolve(edit));
             let attr = known.next_if(|it| it.0 as usize == index).map(|it| it.1);
-            (shape.with_part(0) != edit && has_fallen(write, attr.or_else(|| find(shape, field))))
-                .then_some(write)
+            let is_watched = shape.with_part(0) != edit
+                || restores && raw.find_shape(shape).is_none_or(|it| follows_origin(layout, it, write));
+            (is_watched && has_fallen(write, attr.or_else(|| find(shape, field)))).then_some(write)
         });
         let is_seen = |it: &Priority| {
             it.writer() == edit.writer() || self.sight.is_none_or(|sight| sight.includes(layout, *it))

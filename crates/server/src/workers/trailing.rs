@@ -405,7 +405,7 @@ impl Settler {
                 self.trailing.set_removal_order(cut.order);
                 self.trailing.set_printing(if cut.is_whole { Printing::Whole } else { Printing::Short });
                 if !cut.is_whole {
-                    self.trailing.limit_replaced();
+                    self.trailing.record_as_at_level_6();
                 }
                 let streams = self.place.judged.beyond(&self.place.done);
                 self.cutting = Some(Cutting {

@@ -50,3 +50,16 @@ pub struct Grave {
     /// What would make it again, and then its constraints and checks.
     pub pieces: Vec<Piece>,
 }
+
+/// Where a constraint or a check lies in a grave.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuriedTie {
+    /// Its identity.
+    pub id: Id,
+    /// That of the grave's shape.
+    pub shape: Id,
+    /// Which kind it is.
+    pub thing: super::Thing,
+    /// The id that its piece has.
+    pub name: String,
+}

@@ -4,8 +4,8 @@
 //! write of an attribute is **lost** if the settled layout does not show its value and no edit has named it. A constraint
 //! or check is lost if it was rejected, or went with a deleted shape and no edit has removed or named it.
 //!
-//! That is a function of the set of edits. A shape's first values are not watched. Nor is an edit that has no list of
-//! names, since the release that made it did not name all that it displaced.
+//! That is a function of the set of edits. A shape's first values are not watched, but for the lost ones that are restored with it.
+//! Nor is an edit that has no list of names, since the release that made it did not name all that it displaced.
 
 mod grave;
 mod open;
@@ -20,7 +20,7 @@ mod tracing;
 
 pub use loft_layout::{Closing, Key, NotAKey};
 
-pub use self::grave::{Grave, Shape};
+pub use self::grave::{BuriedTie, Grave, Shape};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::{holder, namesakes};
 pub(crate) use self::recorder::Recorder;

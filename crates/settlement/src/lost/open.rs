@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use loft_layout::raw::FETCHED_OPS;
 use loft_layout::{Edit, Field, Id, Op, Priority, Value, WrittenBy};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -59,21 +59,31 @@ const MOST_SLACK: usize = 16;
 
 /// An edit's writes, but for the first values of the shapes that it makes.
 pub(super) fn writes_in(edit: &Edit) -> impl Iterator<Item = (Priority, Id, &Field, &Value)> {
-    let here = edit.priority();
+    watched_in(edit, false)
+}
+
+/// The same, and if it `restores` lost work, what it writes to a shape after giving that its origin.
+pub(super) fn watched_in(
+    edit: &Edit,
+    restores: bool,
+) -> impl Iterator<Item = (Priority, Id, &Field, &Value)> {
+    let (here, mut returned) = (edit.priority(), FxHashSet::default());
     edit.parts().filter_map(move |(priority, op)| {
         let Op::Write { shape, field, value } = op else { return None };
         let shape = shape.resolve(here);
-        (shape.with_part(0) != here).then_some((priority, shape, field, value))
+        let is_watched = shape.with_part(0) != here || returned.contains(&shape);
+        returned.extend((restores && field.is_origin()).then_some(shape));
+        is_watched.then_some((priority, shape, field, value))
     })
 }
 
 impl Open {
     /// Takes in an edit's writes. Those that it names itself only replace their writer's earlier ones.
-    pub fn take_writes(&mut self, edit: &Edit, sure: bool) {
+    pub fn take_writes(&mut self, edit: &Edit, restores: bool, sure: bool) {
         let (here, is_watched) = (edit.priority(), edit.has_names());
         let mut own = edit.named().filter(|run| run.start().with_part(0) == here).peekable();
-        let mut ahead = writes_in(edit).map(|(_, shape, ..)| shape);
-        for (nth, (priority, shape, field, value)) in writes_in(edit).enumerate() {
+        let mut ahead = watched_in(edit, restores).map(|(_, shape, ..)| shape);
+        for (nth, (priority, shape, field, value)) in watched_in(edit, restores).enumerate() {
             if edit.ops.len() > FETCHED_OPS && nth % FETCHED_OPS == 0 {
                 self.fetch(&SmallVec::<[_; FETCHED_OPS]>::from_iter(ahead.by_ref().take(FETCHED_OPS)));
             }

@@ -9,11 +9,11 @@ use loft_layout::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::open::{Open, Place, writes_in};
+use super::open::{Open, Place, watched_in};
 use super::reading::{self, Ties};
 use super::stirred::Stirred;
 use super::successors::{self, Overdue};
-use super::{Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
+use super::{BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::forked::Forked;
 
@@ -65,7 +65,7 @@ struct Cut {
     closed: Vec<Row>,
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
-    limits_replaced: bool,
+    is_at_level_6: bool,
 }
 
 /// What is needed of an edit while its ops are settled.
@@ -73,6 +73,8 @@ pub(crate) struct Reading<'a> {
     /// What it names of itself, if it deletes anything.
     own_names: Vec<RangeInclusive<Priority>>,
     templates: Vec<&'a Template>,
+    /// Whether its removals are to be noted as meant for their own sake.
+    unties: bool,
     sure: bool,
 }
 
@@ -120,7 +122,7 @@ impl Recorder {
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
         let Some(row) = self.gestures.row(layout, edit, is_overdue, written) else { return };
-        if self.cut.limits_replaced && self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
+        if self.cut.is_at_level_6 && self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
             self.rows.retain(|row| !matches!(row, Row::Replaced(_) | Row::ReplacedTooMuch));
             self.rows.push(Row::ReplacedTooMuch);
             self.cut.replaced_bytes = 0;
@@ -129,8 +131,8 @@ impl Recorder {
         self.rows.push(Row::Replaced(row.into()));
     }
 
-    pub fn limit_replaced(&mut self) {
-        self.cut.limits_replaced = true;
+    pub fn record_as_at_level_6(&mut self) {
+        self.cut.is_at_level_6 = true;
     }
 
     pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<super::Replaced>> {
@@ -154,20 +156,24 @@ impl Recorder {
         for run in edit.named().filter(|run| run.start().with_part(0) != here) {
             self.take_name(layout, run);
         }
-        self.open.take_writes(edit, sure);
+        let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
+        self.open.take_writes(edit, restores, sure);
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
             self.open.take_name(first..=last);
         }
-        let (mut last, mut is_gone) = (None, false);
-        for (write, shape, field, _) in writes_in(edit) {
+        let (mut last, mut origin) = (None, None);
+        for (write, shape, field, _) in watched_in(edit, restores) {
             if last.replace(shape) != Some(shape) {
                 self.stirred.shapes.insert(shape);
-                is_gone = layout.shape_with(shape).is_none();
+                origin = layout.shape_with(shape).map(|it| it.origin());
+            }
+            if let Some(origin) = origin.filter(|&it| it != shape && !self.cut.is_at_level_6) {
+                self.cut.note_write((origin, field.clone()), write);
             }
             let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
                 Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
                 Some(_) => true,
-                None => is_gone,
+                None => origin.is_none(),
             };
             if is_due {
                 self.cut.note_write((shape, field.clone()), write);
@@ -177,7 +183,8 @@ impl Recorder {
         let template = |op: &'a Op| if let Op::Template(it) = op { Some(&**it) } else { None };
         let deletes = edit.deletions().next().is_some();
         let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
-        Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), sure }
+        let unties = !deletes && !self.cut.is_at_level_6;
+        Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), unties, sure }
     }
 
     /// Shows the overdue writes that are open the later ones that were settled before them. Any may be the same user's.
@@ -247,6 +254,11 @@ impl Recorder {
             let is_on_it = |it: &Doomed| it.piece.shapes().iter().any(|(_, on)| on.shape == view.id());
             let doomed = self.doomed.extract_if(.., |_, it| is_on_it(it));
             let lost = Vec::from_iter(unseen.chain(doomed).filter(|(id, _)| accounted.insert(*id)));
+            let buried =
+                ties.iter().filter(|_| !self.cut.is_at_level_6).filter_map(|&(id, thing, ref piece)| {
+                    Some(BuriedTie { id, shape: view.id(), thing, name: piece.request().stated()?.0.into() })
+                });
+            self.rows.extend(buried.map(|tie| Row::Tied(tie.into())));
             let pieces =
                 [view.piece()].into_iter().chain(ties.into_iter().map(|(.., piece)| piece)).collect();
             self.rows.push(Row::Buried(Grave { shape: shape.clone(), deletion, pieces }.into()));
@@ -285,6 +297,7 @@ impl Recorder {
             Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
                 let tie = tie.resolve(edit);
                 let is_here = layout.has_constraint(tie) || layout.check_with(tie).is_some();
+                self.rows.extend((!is_here && reading.unties).then(|| Row::Untied { tie, by: id.writer() }));
                 if !is_here && self.doomed.remove(&tie).is_none() {
                     self.rows.push(Row::Named { first: tie, last: tie });
                 }
@@ -327,6 +340,13 @@ impl Recorder {
                 .chain(latest.filter(|&it| it > priority && !loft_layout::is_thawed(it)));
             later.for_each(|later| cut.note_write(write.place.clone(), later));
         }
+        let may_have_returned = |it: &&Entry| {
+            it.shape().is_some_and(|it| {
+                it.handle.origin != it.identity() || layout.shape_with(it.identity()).is_none()
+            })
+        };
+        let on_lines = entries.iter().filter(|_| !cut.is_at_level_6).filter(may_have_returned);
+        self.rows.extend(on_lines.map(|it| Row::OnLine(it.key())));
         entries.extend(cut.namesakes.into_iter().filter_map(|(id, it)| reading::renaming(layout, it, id)));
         entries.into_iter().for_each(|entry| self.lose(entry));
         let wrote =

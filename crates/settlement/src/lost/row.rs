@@ -21,7 +21,7 @@ pub enum Row {
     },
     /// Closes, for both people, the entries for earlier writes of an attribute by the same user.
     Wrote {
-        /// The shape's identity.
+        /// The shape's identity, or its origin.
         shape: Id,
         /// The attribute.
         field: Field,
@@ -43,6 +43,17 @@ pub enum Row {
     Rejected(Box<Rejection>),
     /// The cut has dropped its first [`Replaced`](Self::Replaced) rows. Without those, no earlier one can be taken back.
     ReplacedTooMuch,
+    /// A grave of this cut has a tie. This and those below need level 7.
+    Tied(Box<super::BuriedTie>),
+    /// A constraint or a check that had gone was removed on purpose.
+    Untied {
+        /// Its identity.
+        tie: Id,
+        /// Who removed it.
+        by: Writer,
+    },
+    /// This cut's entry for a write is also closed by a [`Wrote`](Self::Wrote) that gives its shape's origin.
+    OnLine(Key),
 }
 
 /// One piece of lost work. The loser and the winner read the same entry.

@@ -126,7 +126,7 @@ fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> 
                     if on.identity() == *shape && at == field);
                 !(is_there && entry.id < *write && user(entry.loser()) == user(write.writer()))
             }),
-            Row::Rejected(_) => {}
+            Row::Rejected(_) | Row::Tied(_) | Row::Untied { .. } | Row::OnLine(_) => {}
             Row::Replaced(_) | Row::ReplacedTooMuch => {}
             Row::Closed { .. } => unreachable!("nobody closes an entry here"),
         }

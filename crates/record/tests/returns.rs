@@ -1,0 +1,187 @@
+//! Work on shapes that are deleted and brought back.
+
+use std::collections::BTreeMap;
+
+use loft_authoring::{Authoring, Restoring};
+use loft_layout::{Edit, Layout, Request, Value, Writer};
+use loft_record::{Inbox, OpenEntry, Record, Side, Terms};
+use loft_settlement::lost::Work;
+use loft_settlement::{Retention, Trailing};
+use loft_wire::{Author, Reading, Whose};
+
+const ANN: Author = Author(1);
+const BEN: Author = Author(2);
+const CY: Author = Author(3);
+const DELETE: &str = r#"{"op":"delete","shape":"A"}"#;
+const UNTIE: &str = r#"{"op":"remove","constraint":"gap"}"#;
+
+fn set(attribute: &str, mm: i64) -> String {
+    format!(r#"{{"op":"set","values":{{"{attribute}":{mm}}}}}"#)
+}
+
+#[derive(Default)]
+struct Yard {
+    trailing: Trailing,
+    record: Record,
+    library: BTreeMap<String, Vec<u8>>,
+    now_us: u64,
+    is_at_level_6: bool,
+    keeps_no_past: bool,
+}
+
+impl Yard {
+    /// B is tied to A.
+    fn new() -> Self {
+        let mut yard = Self::default();
+        yard.edit(BEN, r#"{"op":"create","shape":"A","kind":"box"}"#);
+        yard.edit(BEN, r#"{"op":"create","shape":"B","kind":"box"}"#);
+        yard.edit(BEN, r#"{"op":"define","constraint":"gap","eq":"B.x = A.x + 50"}"#);
+        yard
+    }
+
+    fn copy(&self) -> Layout {
+        self.trailing.layout().clone()
+    }
+
+    fn ask(&mut self, copy: &mut Layout, user: Author, request: &Request) -> Edit {
+        self.now_us += 10;
+        copy.author(Writer::from_random(user.writer(self.now_us)), self.now_us, request).unwrap().edit
+    }
+
+    fn make(&mut self, copy: &mut Layout, user: Author, json: &str) -> Edit {
+        self.ask(copy, user, &loft_formats::parse_edit(json).unwrap())
+    }
+
+    fn edit(&mut self, user: Author, json: &str) {
+        let edit = self.make(&mut self.copy(), user, json);
+        self.cut([edit]);
+    }
+
+    fn cut(&mut self, edits: impl IntoIterator<Item = Edit>) {
+        edits.into_iter().for_each(|edit| self.trailing.add(edit));
+        self.now_us += 10;
+        let times_us = self.trailing.bound()..self.now_us;
+        let terms = Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: 0, run_bytes: 200 };
+        if self.is_at_level_6 {
+            self.trailing.record_as_at_level_6();
+        }
+        let retention =
+            if self.keeps_no_past { Retention { total_bytes: 0, volume_bytes: 0 } } else { Retention::ALL };
+        let rows = self.trailing.cut(self.now_us, Some(retention), &mut self.library).unwrap().rows;
+        self.record = Record::decode(&self.record.encode()).unwrap();
+        self.record.write(rows, self.trailing.layout(), times_us, terms, &mut self.library).unwrap();
+    }
+
+    fn inbox(&mut self, user: Author) -> Vec<OpenEntry> {
+        let (mut inbox, whose) = (Inbox::new(Whose::User(user)), Whose::User(user));
+        let reading =
+            Reading { ticket: 0, whose, definers: Vec::new(), after: None, least: Default::default() };
+        inbox.take(0, self.record.inboxes(0).page(0, &reading, 1 << 20, &mut self.library).unwrap()).unwrap();
+        inbox.entries().filter(|it| it.shows(self.trailing.layout())).cloned().collect()
+    }
+
+    fn lost_mm(&mut self, user: Author) -> Vec<i64> {
+        let lost = self.inbox(user).into_iter().filter_map(|it| match (it.side, it.entry.work) {
+            (Side::Loser, Work::Write { value: Value::Number(number), .. }) => Some(number / 1_000),
+            _ => None,
+        });
+        lost.collect()
+    }
+
+    fn restoring(&mut self, user: Author) -> Edit {
+        let (mut copy, OpenEntry { entry, grave, .. }) = (self.copy(), self.inbox(user).remove(0));
+        let pieces = [grave.unwrap().pieces.clone(), vec![entry.piece().unwrap()]].concat();
+        let requests = copy.restore(Writer::from_random(9), &pieces).requests;
+        self.ask(&mut copy, user, &Request::Batch(requests))
+    }
+
+    /// Some users set attributes of A, and Ben deletes it unseen.
+    fn lose(&mut self, writes: &[(Author, &str, i64)]) {
+        let writes = writes.iter().map(|&(user, name, mm)| self.make(&mut self.copy(), user, &set(name, mm)));
+        let writes = Vec::from_iter(writes);
+        self.edit(BEN, DELETE);
+        self.cut(writes);
+    }
+}
+
+#[test]
+fn a_tie_that_was_removed_does_not_come_back_with_its_shape_in_any_order_of_arrival() {
+    let orders: [&[&[usize]]; 5] =
+        [&[&[0, 1, 2]], &[&[0], &[1], &[2]], &[&[2], &[0, 1]], &[&[2], &[0], &[1]], &[&[2], &[1], &[0]]];
+    for (cuts, restorer) in orders.into_iter().flat_map(|it| [(it, ANN), (it, BEN)]) {
+        let mut yard = Yard::new();
+        let edits = [(CY, UNTIE), (ANN, &set("A.x", 500)), (BEN, DELETE)]
+            .map(|(user, json)| yard.make(&mut yard.copy(), user, json));
+        cuts.iter().for_each(|cut| yard.cut(cut.iter().map(|&it| edits[it].clone())));
+        let restoring = yard.restoring(restorer);
+        yard.cut([restoring]);
+        let xs = ["A.x", "B.x"].map(|it| yard.copy().get(it));
+        assert_eq!(xs, [500_000, 50_000].map(|it| Some(Value::Number(it))), "{cuts:?}");
+        assert_eq!([ANN, BEN].map(|user| yard.inbox(user).len()), [0, 0]);
+    }
+}
+
+#[test]
+fn a_second_deletion_unties_nothing() {
+    let mut yard = Yard::new();
+    let second = yard.make(&mut yard.copy(), CY, DELETE);
+    yard.lose(&[(ANN, "A.x", 3)]);
+    yard.cut([second]);
+    let restoring = yard.restoring(ANN);
+    yard.cut([restoring]);
+    assert_eq!(yard.copy().constraint_count(), 1);
+}
+
+#[test]
+fn a_restored_value_is_lost_again_to_an_edit_that_had_not_seen_it_and_to_no_other() {
+    for (is_seen, is_at_level_6, lost) in [(false, false, &[3][..]), (true, false, &[]), (false, true, &[])] {
+        let mut yard = Yard { is_at_level_6, ..Yard::new() };
+        yard.lose(&[(ANN, "A.x", 3)]);
+        let (before, restoring) = (yard.copy(), yard.restoring(ANN));
+        yard.cut([restoring]);
+        let his = yard.make(&mut if is_seen { yard.copy() } else { before }, BEN, &set("B.x", 900));
+        yard.cut([his]);
+        assert_eq!(yard.lost_mm(ANN), lost);
+    }
+}
+
+#[test]
+fn nor_is_it_lost_to_a_knowing_write_or_deletion() {
+    for json in [&set("A.x", 4), DELETE, r#"{"op":"move","shapes":["A","B"],"dx":1}"#] {
+        let mut yard = Yard::new();
+        yard.lose(&[(ANN, "A.x", 3)]);
+        let restoring = yard.restoring(ANN);
+        yard.cut([restoring]);
+        yard.edit(BEN, json);
+        assert_eq!(yard.inbox(ANN), []);
+    }
+}
+
+#[test]
+fn a_loss_closes_when_its_loser_writes_the_returned_shape_however_often_that_has_returned() {
+    let mut yard = Yard::new();
+    for round in 1..4 {
+        yard.lose(&[(ANN, "A.y", round), (CY, "A.w", 300), (CY, "A.h", 200)]);
+        let restoring = yard.restoring(ANN);
+        yard.cut([restoring]);
+        yard.edit(BEN, &set("A.h", 1));
+        yard.edit(CY, &set("A.w", 310));
+        assert_eq!(yard.lost_mm(CY), [200]);
+        yard.edit(CY, &set("A.h", 2));
+        assert_eq!([CY, BEN].map(|user| yard.inbox(user).len()), [0, 0]);
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a false notice")]
+fn a_write_that_its_user_had_replaced_is_not_lost_however_little_of_the_past_is_kept() {
+    for keeps_no_past in [false, true] {
+        let mut yard = Yard { keeps_no_past, ..Yard::new() };
+        let first = yard.make(&mut yard.copy(), ANN, &set("A.y", 5));
+        yard.edit(ANN, &set("A.y", 6));
+        yard.edit(BEN, DELETE);
+        yard.cut([first]);
+        assert!(yard.inbox(ANN).is_empty(), "{}", if keeps_no_past { "a false notice" } else { "in reach" });
+    }
+}
