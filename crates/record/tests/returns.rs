@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use loft_authoring::{Authoring, Restoring};
 use loft_layout::{Edit, Layout, Request, Value, Writer};
 use loft_record::{Inbox, OpenEntry, Record, Side, Terms};
-use loft_settlement::lost::Work;
+use loft_settlement::lost::{Row, Work};
 use loft_settlement::{Retention, Trailing};
 use loft_wire::{Author, Reading, Whose};
 
@@ -184,4 +184,22 @@ fn a_write_that_its_user_had_replaced_is_not_lost_however_little_of_the_past_is_
         yard.cut([first]);
         assert!(yard.inbox(ANN).is_empty(), "{}", if keeps_no_past { "a false notice" } else { "in reach" });
     }
+}
+
+#[test]
+fn the_keep_of_a_late_second_removal_is_put_down_to_no_other_edit() {
+    let mut yard = Yard::new();
+    yard.edit(BEN, r#"{"op":"define","constraint":"lock","eq":"B.y := A.y + 50"}"#);
+    let (mut laptop, unlock) = (yard.copy(), r#"{"op":"remove","constraint":"lock"}"#);
+    yard.edit(BEN, unlock);
+    yard.edit(BEN, &set("B.y", 300));
+    let hers = [&set("A.x", 7), unlock, &set("A.w", 9)].map(|json| yard.make(&mut laptop, ANN, json));
+    yard.edit(BEN, UNTIE);
+    let innocent = hers[2].priority();
+    hers.into_iter().for_each(|edit| yard.trailing.add(edit));
+    let rows = yard.trailing.cut(yard.now_us + 10, Some(Retention::ALL), &mut yard.library).unwrap().rows;
+    let blamed = rows
+        .iter()
+        .find(|row| matches!(row, Row::Replaced(it) if it.edit == innocent && !it.keeps.is_empty()));
+    assert_eq!(blamed, None);
 }

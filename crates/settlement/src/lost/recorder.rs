@@ -146,8 +146,12 @@ impl Recorder {
 
     /// Notes the keeps that a cut's replay is about to replace.
     pub fn note_replayed(&mut self, layout: &Layout, keeps: &BTreeMap<Place, crate::notes::Kept>) {
-        self.rows
-            .extend(self.gestures.end_cut(layout, keeps).into_iter().map(|row| Row::Replaced(row.into())));
+        self.rows.extend(
+            self.gestures
+                .end_cut(layout, keeps, self.cut.is_at_level_6)
+                .into_iter()
+                .map(|row| Row::Replaced(row.into())),
+        );
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.

@@ -207,14 +207,21 @@ impl Gestures {
     }
 
     /// Ends a cut with the rows for the keeps that its overdue edits have changed, before the layout has those. A keep is put
-    /// down to the overdue edit that it ranks at, or else to the last one up to its removal.
-    pub fn end_cut(&mut self, layout: &Layout, keeps: &BTreeMap<Place, Kept>) -> Vec<Replaced> {
+    /// down to the overdue edit that it ranks at, or that carried the one which it replaces, or else to the last one up to its removal.
+    pub fn end_cut(
+        &mut self,
+        layout: &Layout,
+        keeps: &BTreeMap<Place, Kept>,
+        is_at_level_6: bool,
+    ) -> Vec<Replaced> {
         let (overdue, mut rows) = (std::mem::take(&mut self.overdue), BTreeMap::new());
         self.firsts.clear();
         for (place @ (shape, field), new) in keeps {
             let old = notes::kept(layout, place);
             let Some((rank, _)) = new.as_ref().or(old.as_ref()).filter(|_| *new != old) else { continue };
-            let cause = overdue.get_key_value(&rank.wish.with_part(0));
+            let carrier = old.as_ref().filter(|_| !is_at_level_6).map(|(rank, _)| rank.lift);
+            let cause =
+                [rank.wish].into_iter().chain(carrier).find_map(|it| overdue.get_key_value(&it.with_part(0)));
             let cause = cause.or(overdue.range(..=rank.lift).next_back()).or(overdue.last_key_value());
             let Some((&edit, &(change, role))) = cause else { continue };
             let slot = layout.raw().attr_of(*shape, field).and_then(|attr| layout.raw().slot(attr));

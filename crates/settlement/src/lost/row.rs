@@ -132,7 +132,10 @@ impl Entry {
             Work::Write { shape, field, value } => {
                 Piece::write(&shape.name, shape.handle, field.name(), value.clone())
             }
-            Work::Tie { piece, .. } | Work::Rejected { piece, .. } => piece.clone(),
+            Work::Tie { piece, .. } => piece.clone(),
+            Work::Rejected { piece, rejection } => {
+                piece.clone().replacing(rejection.void.iter().map(|it| it.id).collect())
+            }
             Work::Renamed { .. } | Work::Unfrozen(_) => return None,
         };
         Some(piece.for_entry(self.key()))

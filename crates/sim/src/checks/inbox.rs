@@ -171,7 +171,7 @@ pub fn follow_the_rule(
         let mut own = edits.iter().filter(|edit| user_of(edit.writer) == user).flat_map(|edit| &edit.ops);
         own.any(|op| matches!(*op, Op::Close { key: it, closing: how } if (it, how) == (key, closing)))
     };
-    let mut lost = lost_work(&edits, at_rest);
+    let mut lost = lost_work(&edits, at_rest, follows_lines(history));
     let rejections = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected);
     lost.extend(
         rejections.filter(|it| it.subject == loft_layout::Subject::Freeze).map(|it| Key::Work(it.id)),
@@ -232,11 +232,16 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
             && !edit.named().any(|run| run.contains(&entry.id))
     };
     let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
-    lost_work(&kept, at_rest).contains(&entry.key())
+    lost_work(&kept, at_rest, follows_lines(history)).contains(&entry.key())
+}
+
+/// From level 7, a user's write to a shape that has come back replaces theirs to the deleted one.
+fn follows_lines(history: &History) -> bool {
+    history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|cut| cut.is_whole))
 }
 
 /// The keys of all that is lost, dismissed or not.
-fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
+fn lost_work(edits: &[&Edit], at_rest: &Layout, follows_lines: bool) -> BTreeSet<Key> {
     let mut last_writes = BTreeMap::<_, (Priority, &Value, bool)>::new();
     let (mut ties, mut removed, mut lost) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let mut origins = BTreeMap::new();
@@ -264,9 +269,12 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout) -> BTreeSet<Key> {
             }
         }
     }
-    for ((_, shape, field), (id, value, is_watched)) in last_writes {
+    for (&(person, shape, field), &(id, value, is_watched)) in &last_writes {
         let shape = Handle { origin: origins.get(&shape).copied().unwrap_or(shape), shape };
-        lost.extend((is_watched && !shows(at_rest, shape, field, value)).then_some(id));
+        let mut line = origins.iter().filter(|it| follows_lines && *it.1 == shape.origin);
+        let is_replaced = at_rest.shape_with(shape.shape).is_none()
+            && line.any(|(&other, _)| last_writes.get(&(person, other, field)).is_some_and(|it| it.0 > id));
+        lost.extend((is_watched && !is_replaced && !shows(at_rest, shape, field, value)).then_some(id));
     }
     let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
     lost.extend(ties.difference(&removed).copied().filter(is_gone));
@@ -329,7 +337,7 @@ mod tests {
                 _ => None,
             }));
             assert_eq!(told.len(), usize::from(is_lost));
-            assert_eq!(lost_work(&Vec::from_iter(&edits), trailing.layout()), told);
+            assert_eq!(lost_work(&Vec::from_iter(&edits), trailing.layout(), true), told);
         }
     }
 }
