@@ -44,3 +44,18 @@ passed 2,000 seeds of orders, patches and cuts; and one on the level in `crates/
 the mending's ties aside and then dropped the freeze, whose pin was by then all that held an attribute which they named. The two steps have changed places.
 
 **Cost.** About three bytes in the edit for each replacement, and one record in every copy until the verdict. The arbiter clones its layout for a ruling that rejects one. Edits made below level 7 behave as before.
+
+## What a tester of that fix found
+
+| script | cause | fix |
+|---|---|---|
+| `replace-backlog-revives-a-tie-its-author-removed` | A ruling on the first part of a backlog brought the old tie back, and its author's later removal named only the rejected one | Whoever removes a pending constraint removes its forerunners again, and links those to the same definition |
+| `replace-two-in-a-row-to-a-deleted-shape-lose-the-old-tie` | The middle tie never had its shape, so it had no record to be judged by | The arbiter rejects it as `missing` once a later link is rejected |
+| `replace-rejected-gap-cannot-be-restored` | The restore had the definition without the removal | It has both, or neither |
+| `replace-history-lists-a-void-removal` | The history did not read that part of a rejection | It does |
+
+Reading for those showed one more. A trace took the returned constraint for proof that its edit had not been applied. It now passes over a replacement's removal.
+The tests are at the ends of `crates/authoring/tests/replacing.rs` and `crates/history/tests/history.rs`. The *n*th pending replacement in a row costs up to *n* more ops, and at most 33.
+
+**What stays.** With `replace-rejected-turn-leaves-turned-checks`, a turn's checks stay turned. They would need a reserve too, and a ruling would have to take the new ones away, which have no verdict.
+`a_rejected_turn_leaves_a_frozen_blocks_checks_as_they_were` is expected to fail.

@@ -1,7 +1,7 @@
 //! A removal falls with the definition that was to replace its constraint.
 
-use loft_authoring::Authoring;
-use loft_layout::{Edit, Layout, Request, Ruling, Sign, Value, Writer};
+use loft_authoring::{Authoring, Restoring};
+use loft_layout::{Edit, Key, Layout, Piece, Request, Ruling, Sign, Value, Writer};
 
 fn define(constraint: &str, eq: &str) -> Request {
     Request::Define { constraint: constraint.into(), eq: eq.into(), adjust: None, computes: None }
@@ -37,6 +37,10 @@ fn judge(layout: &mut Layout) -> Vec<String> {
 
 /// B is tied to A. Some requests are made and judged, and then a laptop's arrive.
 fn meeting(live: Vec<Request>, offline: Vec<Request>) -> (Layout, Vec<String>) {
+    judged_in_lots_of(offline.len(), live, offline)
+}
+
+fn judged_in_lots_of(count: usize, live: Vec<Request>, offline: Vec<Request>) -> (Layout, Vec<String>) {
     let mut layout = Layout::new();
     for shape in ["A", "B", "C"] {
         make(&mut layout, 1, Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() });
@@ -48,8 +52,11 @@ fn meeting(live: Vec<Request>, offline: Vec<Request>) -> (Layout, Vec<String>) {
         make(&mut layout, 1, request);
         assert_eq!(judge(&mut layout), [""; 0]);
     }
-    offline.into_iter().for_each(|request| _ = layout.apply(&make(&mut laptop, 2, request)));
-    let messages = judge(&mut layout);
+    let mut messages = Vec::new();
+    for lot in offline.chunks(count) {
+        lot.iter().for_each(|request| _ = layout.apply(&make(&mut laptop, 2, request.clone())));
+        messages.extend(judge(&mut layout));
+    }
     (layout, messages)
 }
 
@@ -106,4 +113,59 @@ fn nor_one_that_would_move_what_has_been_frozen_since() {
     let hers = vec![replace("gap", "B.x = C.x"), shift, freeze(&["A", "B"])];
     let (layout, _) = meeting(vec![Request::Delete { shape: "C".into() }], hers);
     assert_eq!((layout.constraints().count(), layout.freeze("aft").unwrap().breaches()), (0, vec![]));
+}
+
+#[test]
+fn a_backlog_ends_alike_wherever_rulings_fall_in_it() {
+    let endings = [
+        (remove("gap"), &[][..]),
+        (replace("gap", "B.x = A.x + 70"), &["B.x = A.x + 70"]),
+        (replace("gap", "B.x = C.x + 3"), &[OLD]),
+    ];
+    for ((last, expected), count) in endings.iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        let hers = vec![replace("gap", "B.x = C.x + 1"), replace("gap", "B.x = C.x + 2"), last.clone()];
+        let (layout, _) = judged_in_lots_of(count, vec![Request::Delete { shape: "C".into() }], hers);
+        assert_eq!(Vec::from_iter(layout.constraints().map(|it| it.eq())), *expected, "in lots of {count}");
+    }
+}
+
+#[test]
+fn replacements_that_are_handed_back_remove_no_forerunner_again() {
+    let (layout, _) = meeting(Vec::new(), vec![replace("gap", OLD)]);
+    let (mut laptop, mut made) = (layout.clone(), Default::default());
+    for eq in ["B.x = C.x + 1", "B.x = C.x + 2"] {
+        let edit = make(&mut laptop, 3, replace("gap", eq));
+        assert_eq!(layout.restate(&edit, &mut made), [Ok(remove("gap")), Ok(define("gap", eq))]);
+    }
+}
+
+#[test]
+fn a_rejected_replacement_is_restored_whole_or_not_at_all() {
+    const NEW: &str = "B.x = A.x + 80";
+    let (mut layout, _) = meeting(vec![freeze(&["A", "B"])], vec![replace("gap", NEW)]);
+    let rejection = layout.all_rejections().remove(0);
+    let piece = Piece::new(define("gap", NEW), |name| Some(layout.shape(name)?.handle())).unwrap();
+    let pieces = [piece.replacing(vec![rejection.void[0].id]).for_entry(Key::Work(rejection.id))];
+    assert_eq!(layout.restore(Writer::from_random(2), &pieces).requests, []);
+    make(&mut layout, 1, Request::Thaw { freeze: "aft".into() });
+    judge(&mut layout);
+    let requests = layout.restore(Writer::from_random(2), &pieces).requests;
+    make(&mut layout, 2, Request::Batch(requests));
+    assert_eq!((layout.constraint("gap").unwrap().eq(), layout.constraint_count()), (NEW.into(), 1));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the check stays turned")]
+fn a_rejected_turn_leaves_a_frozen_blocks_checks_as_they_were() {
+    let check = |rule: &str| Request::Check { check: "k".into(), rule: rule.into() };
+    let turn =
+        vec![Request::Uncheck { check: "k".into() }, replace("gap", "B.y = A.y + 50"), check("B.x = A.x")];
+    let (mut layout, _) = meeting(Vec::new(), vec![check("B.y = A.y")]);
+    let turn = make(&mut layout.clone(), 3, Request::Batch(turn));
+    make(&mut layout, 1, freeze(&["A", "B"]));
+    judge(&mut layout);
+    layout.apply(&turn);
+    judge(&mut layout);
+    assert_eq!(layout.check("k").unwrap().rule(), "B.y = A.y", "the check stays turned");
 }

@@ -50,7 +50,7 @@ impl Shelf<'_> {
         let is_move =
             edit.ops.len() > WIDE_OPS && edit.ops.iter().any(|op| matches!(op, Op::Intent(Intent::Shift(_))));
         let (mut templates, mut parts) = (Vec::new(), Vec::new());
-        for (id, op) in edit.parts() {
+        for (id, op, _) in edit.parts_asked_for().filter(|it| it.2) {
             let shape_of = |it: &Ref| self.shape(it.resolve(edit.priority()));
             let part = match op {
                 Op::Create { name, kind, values } => {

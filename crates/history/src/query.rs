@@ -332,7 +332,7 @@ impl State {
                     let values = Field::standard(&kind).iter().cloned().zip(values).collect();
                     Event::Created { kind: kind.into(), values }
                 }
-                Fact::Removed(_) => Event::Removed { constraint: None },
+                Fact::Removed(id) if !is_void(&related, id, at) => Event::Removed { constraint: None },
                 Fact::Deleted => Event::Deleted,
                 _ => continue,
             };
@@ -357,6 +357,10 @@ impl State {
     }
 }
 
+fn is_void(rows: &[Row], constraint: Id, removal: Priority) -> bool {
+    under(rows, Key::Structure(constraint)).any(|row| row.at == removal && row.fact == Fact::Void)
+}
+
 /// The definition and the ends of a shape's constraint or check. `rows` has those of all that it names, in order.
 fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = (Priority, Event)> {
     let under = |id| under(rows, Key::Structure(id));
@@ -365,7 +369,9 @@ fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = 
     for row in under(id) {
         match &row.fact {
             Fact::Rejected(message) => rejected = Some(message.clone()),
+            _ if is_void(rows, id, row.at) => {}
             Fact::Removed(_) | Fact::Unchecked => ends.push(row.at),
+            Fact::Outlived if ends.is_empty() => ends.push(row.at),
             _ => {}
         }
     }

@@ -74,6 +74,10 @@ pub(crate) enum Fact {
     Returns(Id),
     /// The edit at the row's priority takes back the change that began with this one.
     TakesBack(Priority),
+    /// The removal at the row's priority was void.
+    Void,
+    /// The constraint that had replaced this one was removed. That ends this one too, if it was back.
+    Outlived,
 }
 
 /// The constraint or check made at the row's priority, which names the shape.
@@ -269,6 +273,7 @@ impl Rows {
         for rejection in &verdicts.rejected {
             self.newest_us = self.newest_us.max(rejection.id.time());
             self.push(Key::Structure(rejection.id), rejection.id, &Fact::Rejected(rejection.message()));
+            rejection.void.iter().for_each(|it| self.push(Key::Structure(it.id), it.removal, &Fact::Void));
         }
     }
 
@@ -281,7 +286,7 @@ impl Rows {
             (BTreeMap::from_iter(own.map(|run| run.into_inner())).into_iter().peekable(), None);
         let (mut writes, mut is_incidental) = (Vec::new(), false);
         let mut has_role = gesture.is_some_and(|it| it.role != Role::Do);
-        for (at, op) in edit.parts() {
+        for (at, op, is_asked_for) in edit.parts_asked_for() {
             match op {
                 Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
                     let shape = shape.resolve(here);
@@ -310,6 +315,9 @@ impl Rows {
                 Op::Define { name, shapes, .. } | Op::Check { name, shapes, .. } => {
                     let shapes = shapes.iter().map(|shape| shape.resolve(here));
                     self.add_rule(at, name, shapes, matches!(op, Op::Check { .. }), false);
+                }
+                Op::Remove { constraint, .. } if !is_asked_for => {
+                    self.push(Key::Structure(constraint.resolve(here)), at, &Fact::Outlived)
                 }
                 Op::Remove { constraint, keep } => {
                     // The shape that it frees lists it even when the definition is no longer remembered.

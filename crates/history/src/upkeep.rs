@@ -127,6 +127,9 @@ struct Rewrite {
     taken: Vec<u64>,
     /// The shapes, constraints and checks whose end is being forgotten.
     gone: BTreeSet<Id>,
+    /// The constraint of each removal that is being forgotten, and the removals that were void.
+    removals: Vec<(Id, Id)>,
+    void: BTreeSet<Id>,
 }
 
 impl Rewrite {
@@ -150,8 +153,11 @@ impl Rewrite {
     fn keep_remains(&mut self, row: Row) {
         match (row.key, &row.fact) {
             (Key::Name(_) | Key::Line(_), _) => self.keep(&row),
-            (_, &Fact::Removed(id))
-            | (Key::Structure(id), Fact::Deleted | Fact::Rejected(_) | Fact::Unchecked) => {
+            (_, &Fact::Removed(id)) | (Key::Structure(id), Fact::Outlived) => {
+                self.removals.push((row.at, id))
+            }
+            (_, Fact::Void) => _ = self.void.insert(row.at),
+            (Key::Structure(id), Fact::Deleted | Fact::Rejected(_) | Fact::Unchecked) => {
                 self.gone.insert(id);
             }
             (_, fact) => {
@@ -169,6 +175,7 @@ impl Rewrite {
         if detail == Detail::Remains {
             // A gap that nobody could fill is forgotten with the edits around it.
             self.rows.coverage = self.rows.coverage.with_all_before();
+            self.gone.extend(self.removals.iter().filter(|it| !self.void.contains(&it.0)).map(|it| it.1));
             self.rows.retain(|Row { key, at, fact }| {
                 let own = if let Key::Structure(shape) = key { Some(shape) } else { None };
                 let others = if let Fact::Rule(rule) = fact { &*rule.others } else { &[] };

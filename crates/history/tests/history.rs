@@ -695,3 +695,27 @@ fn what_stored_edits_had_seen_is_still_known() {
     let marked = gestures(&past, "A").into_iter().filter(|it| it.contains("overridden"));
     assert_eq!(Vec::from_iter(marked), ["do 2 set Number(2), overridden by 3"]);
 }
+
+#[test]
+fn a_void_removal_is_not_listed_and_the_one_that_ends_the_constraint_is() {
+    let (mut past, removal) = (Past::default(), Request::Remove { constraint: "gap".into() });
+    past.edit(1, 1, Request::Batch(vec![create("A"), create("B"), create("C"), define("gap", "B.x = A.x")]));
+    past.rule();
+    let mut laptop = past.layout.clone();
+    past.edit(1, 2, Request::Delete { shape: "C".into() });
+    for (request, count) in
+        [(Request::Batch(vec![removal.clone(), define("gap", "B.x = C.x")]), 0), (removal, 1)]
+    {
+        let mut authored = laptop.author(Writer::from_random(2), 3, &request).unwrap();
+        laptop.keep_in_reserve(authored.state_in_full());
+        past.save(&authored.edit);
+        past.rule();
+        let (_folder, history) = recorded(&past.items, ROOMY);
+        let listed = lines(history.ask(&about("A")).unwrap());
+        assert_eq!(
+            listed.iter().filter(|it| it.to_lowercase().contains("removed")).count(),
+            count,
+            "{listed:?}"
+        );
+    }
+}

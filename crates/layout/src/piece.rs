@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeView, CheckView, ConstraintView, Handle, Key, Request, ShapeView, Value, attribute_name,
+    AttributeView, CheckView, ConstraintView, Handle, Id, Key, Request, ShapeView, Value, attribute_name,
     attributes_in, rename_shapes, split_attribute,
 };
 
@@ -16,6 +16,8 @@ pub struct Piece {
     was_in_force: bool,
     #[serde(skip)]
     entry: Option<Key>,
+    #[serde(skip)]
+    replaces: Vec<Id>,
 }
 
 impl Piece {
@@ -47,12 +49,22 @@ impl Piece {
     fn of(request: Request, mut shapes: Vec<(String, Handle)>) -> Self {
         shapes.sort_unstable();
         shapes.dedup();
-        Self { request, shapes, was_in_force: false, entry: None }
+        Self { request, shapes, was_in_force: false, entry: None, replaces: Vec::new() }
     }
 
     /// The same, as the work of an entry in an inbox.
     pub fn for_entry(self, key: Key) -> Self {
         Self { entry: Some(key), ..self }
+    }
+
+    /// The same, in the place of some constraints.
+    pub fn replacing(self, replaces: Vec<Id>) -> Self {
+        Self { replaces, ..self }
+    }
+
+    /// The constraints that go if it comes back.
+    pub fn replaces(&self) -> &[Id] {
+        &self.replaces
     }
 
     /// The entry that its return closes.

@@ -108,7 +108,8 @@ impl Layout {
                 (trace, _) => trace,
             }
         };
-        edit.parts().map(trace).max().unwrap_or(Trace::Outranked)
+        // What a replacement has removed may be back.
+        edit.voiding(|_| true).parts().map(trace).max().unwrap_or(Trace::Outranked)
     }
 
     /// Whether an edit has nothing left to give: each of its values has been replaced here, or its shape is known to be deleted.
@@ -127,6 +128,7 @@ impl Layout {
 
     /// A [trace](Self::trace), but for rejections. Settlement may be told of one before it is given the edit.
     pub(crate) fn trace_in_contents(&self, edit: &Edit) -> Trace {
+        let edit = edit.voiding(|_| true);
         let traces = edit.parts().map(|(priority, op)| self.trace_op(priority, op));
         traces.max().unwrap_or(Trace::Outranked)
     }

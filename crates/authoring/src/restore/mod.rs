@@ -50,7 +50,22 @@ pub trait Restoring {
 impl Restoring for Layout {
     fn restore(&mut self, writer: Writer, pieces: &[Piece]) -> Restoration {
         self.solve();
-        restore_without(self, writer, &[], pieces)
+        let mut replacing = Vec::from_iter(pieces.iter().filter(|it| !it.replaces().is_empty()));
+        // A constraint goes only if the one in its place does come back.
+        loop {
+            let (count, old) =
+                (replacing.len(), BTreeSet::from_iter(replacing.iter().flat_map(|it| it.replaces())));
+            let back = restore_without(self, writer, &Vec::from_iter(old.into_iter().copied()), pieces);
+            let closed = back
+                .requests
+                .iter()
+                .map(|it| if let Request::Close { key, .. } = it { Some(*key) } else { None });
+            let closed = BTreeSet::from_iter(closed.flatten());
+            replacing.retain(|it| it.entry().is_some_and(|key| closed.contains(&key)));
+            if replacing.len() == count {
+                return back;
+            }
+        }
     }
 
     fn merge_doubles(&mut self, writer: Writer, doubles: &[Handle]) -> Restoration {
@@ -72,9 +87,13 @@ impl Restoring for Layout {
     }
 }
 
-/// The edit that deletes some shapes, in their order, and then brings some pieces back.
+/// The edit that takes away some constraints and shapes, in their order, and then brings some pieces back.
 fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[Piece]) -> Restoration {
     let (mut fitter, mut back) = (Refitter::new(layout), Restoration::default());
+    for tie in gone.iter().rev().filter_map(|&id| layout.constraint_with(id)) {
+        fitter.drop(tie.id());
+        back.requests.push(Request::Remove { constraint: tie.name().into() });
+    }
     for shape in gone.iter().filter_map(|&id| layout.shape_with(id)) {
         let ties = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));
         ties.chain([shape.id()]).for_each(|id| fitter.drop(id));

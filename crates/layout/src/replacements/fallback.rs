@@ -4,10 +4,10 @@
 //! leaves every freeze as sound as it is. One that has had no verdict itself may be rejected in its turn, so that the one
 //! which it had replaced comes back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Reserved, VoidRemoval};
-use crate::verdicts::Definition;
+use crate::verdicts::{Definition, EarlyEnd};
 use crate::{Id, Layout, Reason, Rejection, Verdicts};
 
 impl Reserved {
@@ -29,8 +29,17 @@ impl Layout {
         let pending =
             BTreeSet::from_iter(reserve.iter().map(|it| it.record.id).filter(|&id| trial.is_unjudged(id)));
         let replacing = BTreeSet::from_iter(reserve.iter().flat_map(|it| it.removals.values().copied()));
+        let mut shapeless = trial.shapeless_among(&replacing - &pending);
         trial.apply_verdicts(&verdicts, |_, _| true);
         loop {
+            let let_down = reserve
+                .iter()
+                .filter(|old| old.removals.values().any(|&it| verdicts.rejection(it).is_some()));
+            let between = Vec::from_iter(
+                let_down.flat_map(|old| old.removals.values()).filter_map(|it| shapeless.remove(it)),
+            );
+            verdicts.rejected.extend(between);
+            verdicts.rejected.sort_by_key(|it| it.id);
             let due = Vec::from_iter(reserve.extract_if(.., |old| old.is_let_down_by(&verdicts)));
             if due.is_empty() {
                 return verdicts;
@@ -42,6 +51,15 @@ impl Layout {
             verdicts.rejected.extend(misfits.into_iter().filter(|it| replacing.contains(&it.id)));
             verdicts.rejected.sort_by_key(|it| it.id);
         }
+    }
+
+    /// Rejections for those of some definitions that were replaced in their turn, and have no record since they lack a shape.
+    fn shapeless_among(&mut self, unreserved: BTreeSet<Id>) -> BTreeMap<Id, Rejection> {
+        let rejection = |id| match self.unjudged_definition(id)?.ended.as_deref()? {
+            (EarlyEnd::Removed, name) => Some((id, Rejection::blameless(id, name.clone(), Reason::Missing))),
+            (EarlyEnd::Missing, _) => None,
+        };
+        unreserved.into_iter().filter_map(rejection).collect()
     }
 
     /// Puts back those of some constraints that may come back, and says why each other may not.
@@ -89,7 +107,11 @@ impl Verdicts {
     fn declare_void(&mut self, old: &Reserved) {
         for (&removal, definition) in &old.removals {
             let index = self.rejected.binary_search_by_key(definition, |it| it.id).expect("it is rejected");
-            self.rejected[index].void.push(VoidRemoval { removal, constraint: old.record.name.clone() });
+            self.rejected[index].void.push(VoidRemoval {
+                removal,
+                id: old.record.id,
+                constraint: old.record.name.clone(),
+            });
         }
     }
 

@@ -33,7 +33,9 @@ pub struct Replacement {
 pub struct VoidRemoval {
     /// The priority of its op.
     pub removal: Priority,
-    /// The id that was given to the constraint which stays.
+    /// The identity of the constraint that stays.
+    pub id: Id,
+    /// The id that was given to that.
     pub constraint: String,
 }
 
@@ -62,6 +64,15 @@ impl Reserve {
 }
 
 impl Edit {
+    /// Its [parts](Self::parts), each with whether its author asked for it, and it does not just remove a forerunner again.
+    pub fn parts_asked_for(&self) -> impl Iterator<Item = (Priority, &Op, bool)> {
+        let mut has_ended = false;
+        self.parts().map(move |(priority, op)| {
+            has_ended |= matches!(op, Op::Names(_));
+            (priority, op, !(has_ended && matches!(op, Op::Remove { .. })))
+        })
+    }
+
     /// The same, where the void removals name no constraint. They still have their keeps, which copies have taken.
     pub fn voiding(&self, mut is_void: impl FnMut(Priority) -> bool) -> Cow<'_, Self> {
         let mut edit = Cow::Borrowed(self);
@@ -105,9 +116,12 @@ impl Layout {
         replaced
     }
 
-    /// Keeps what the edit that it has just applied has replaced, until that has its verdicts.
+    /// Keeps what the edit that it has just applied has replaced, until that has its verdicts. It lets go of the
+    /// forerunners that nothing replaces.
     pub fn keep_in_reserve(&mut self, replaced: Reserve) {
-        replaced.0.into_values().for_each(|old| self.reserve.add(old));
+        for (id, old) in replaced.0 {
+            if old.removals.is_empty() { self.reserve.forget(id) } else { self.reserve.add(old) }
+        }
     }
 
     /// Follows up some verdicts, once their definitions are off the record and the rejected ones are dropped.

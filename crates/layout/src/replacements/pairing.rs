@@ -2,6 +2,9 @@
 //!
 //! A definition replaces the constraint whose id it takes. Failing that, it replaces one with its follower, or one that
 //! adjusts just the same attributes.
+//!
+//! Whoever removes a pending constraint means its **forerunners**, which that had replaced, to stay away too. A ruling may
+//! be bringing them back meanwhile, so the edit removes them again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,19 +15,42 @@ use super::{Replacement, Reserve, Reserved};
 use crate::edit::{op_priority, start_of};
 use crate::equation::compile;
 use crate::records::ConstraintRecord;
-use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op};
+use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Ref};
 
-/// The replacements in an edit that does not state them yet.
+/// Of a longer row of pending replacements, a removal names the first constraint and the latest ones.
+const MOST_FORERUNNERS: usize = 32;
+
+/// The replacements in an edit that does not state them yet. Ops are given by their indices.
 #[derive(Clone, Debug, Default)]
-pub struct Replacements(Vec<(Replacement, ConstraintRecord)>);
+pub struct Replacements {
+    /// Each removal, its definition, and its constraint.
+    pairs: Vec<(usize, usize, ConstraintRecord)>,
+    /// What the pending constraints that it removes had replaced, each with the definition that replaces those, if any does.
+    forerunners: Vec<(Option<usize>, ConstraintRecord)>,
+}
 
 impl Replacements {
     /// Ends their edit with them. A layout that has applied it without them must [keep](Layout::keep_in_reserve) the result.
-    pub fn state_in(self, edit: &mut Edit) -> Reserve {
+    pub fn state_in(mut self, edit: &mut Edit) -> Reserve {
         let mut reserve = Reserve::default();
-        if !self.0.is_empty() && edit.ops.len() < MAX_NEW_OPS {
-            edit.ops.push(Op::Replaces(self.0.iter().map(|it| it.0).collect()));
-            for ((_, removal, definition), (_, record)) in edit.replacements().zip(self.0) {
+        if edit.ops.len() + self.forerunners.len() >= MAX_NEW_OPS {
+            return reserve;
+        }
+        self.forerunners.sort_by_key(|(definition, record)| (record.id, *definition));
+        self.forerunners.dedup_by_key(|(_, record)| record.id);
+        for (definition, record) in self.forerunners {
+            self.pairs.extend(definition.map(|definition| (edit.ops.len(), definition, record.clone())));
+            edit.ops.push(Op::Remove { constraint: Ref::new(record.id, edit.priority()), keep: None });
+            reserve.add(Reserved { record, removals: BTreeMap::new() });
+        }
+        if !self.pairs.is_empty() {
+            let distance = |index: usize| (edit.ops.len() - index) as u32;
+            let pairs = self
+                .pairs
+                .iter()
+                .map(|it| Replacement { removal: distance(it.0), definition: distance(it.1) });
+            edit.ops.push(Op::Replaces(pairs.collect()));
+            for ((_, removal, definition), (.., record)) in edit.replacements().zip(self.pairs) {
                 reserve.add(Reserved { record, removals: BTreeMap::from([(removal, definition)]) });
             }
         }
@@ -46,19 +72,19 @@ impl Layout {
         removed: impl Iterator<Item = &'a ConstraintRecord>,
     ) -> Replacements {
         let mut removed = removed.filter(|it| it.id.with_part(0) != edit).peekable();
-        if !self.unjudged.contains_key(&edit) || removed.peek().is_none() {
+        if removed.peek().is_none() || !self.unjudged.contains_key(&edit) && self.reserve.0.is_empty() {
             return Replacements::default();
         }
         let removed = FxHashMap::from_iter(removed.map(|it| (it.id, it)));
-        let (mut old, mut new) = (Vec::new(), BTreeMap::<&str, (u32, Con)>::new());
+        let (mut old, mut new) = (Vec::new(), BTreeMap::<&str, (usize, Con)>::new());
         for (index, op) in ops.iter().enumerate() {
-            let (id, distance) = (op_priority(edit, start_of(ops) + index), (ops.len() - index) as u32);
+            let id = op_priority(edit, start_of(ops) + index);
             match op {
                 Op::Remove { constraint, .. } => {
-                    old.extend(removed.get(&constraint.resolve(edit)).map(|&record| (distance, record)))
+                    old.extend(removed.get(&constraint.resolve(edit)).map(|&record| (index, record)))
                 }
                 Op::Define { name, .. } => {
-                    new.extend(self.find_constraint(id).map(|con| (&**name, (distance, con))))
+                    new.extend(self.find_constraint(id).map(|con| (&**name, (index, con))))
                 }
                 _ => {}
             }
@@ -74,13 +100,27 @@ impl Layout {
             let roles = roles(terms.map(|(slot, field)| (record.shapes[*slot], field.clone())));
             roles.iter().find_map(|role| by_role.get(role).copied())
         };
-        let pairs = old.into_iter().zip(namesakes).filter_map(|((removal, record), namesake)| {
-            Some((
-                Replacement { removal, definition: namesake.or_else(|| successor(record))? },
-                record.clone(),
-            ))
-        });
-        Replacements(pairs.collect())
+        let (mut found, mut forerunners) =
+            (Replacements::default(), self.forerunners(|id| removed.contains_key(id)));
+        for ((removal, record), namesake) in old.into_iter().zip(namesakes) {
+            let definition = namesake.or_else(|| (!new.is_empty()).then(|| successor(record))?);
+            found.pairs.extend(definition.map(|definition| (removal, definition, record.clone())));
+            let mut earlier = forerunners.remove(&record.id).unwrap_or_default().into_iter();
+            let earlier = earlier.next().into_iter().chain(earlier.rev().take(MOST_FORERUNNERS));
+            found.forerunners.extend(earlier.map(|record| (definition, record.clone())));
+        }
+        found
+    }
+
+    /// What each of some pending definitions replaces, oldest first.
+    fn forerunners(&self, is_wanted: impl Fn(&Id) -> bool) -> FxHashMap<Id, Vec<&ConstraintRecord>> {
+        let mut forerunners = FxHashMap::<Id, Vec<_>>::default();
+        for old in self.reserved() {
+            for &definition in old.removals.values().filter(|it| is_wanted(it)) {
+                forerunners.entry(definition).or_default().push(&old.record);
+            }
+        }
+        forerunners
     }
 
     fn roles_of(&self, con: Con) -> [BTreeSet<(Id, Field)>; 2] {

@@ -6,7 +6,7 @@ use crate::edit::{is_name, require};
 use crate::{DecodeError, Id, Layout};
 
 impl Layout {
-    fn reserved(&self) -> impl Iterator<Item = &Reserved> {
+    pub(super) fn reserved(&self) -> impl Iterator<Item = &Reserved> {
         self.reserve
             .0
             .values()

@@ -55,7 +55,7 @@ impl Layout {
     /// what is not here needs no request.
     pub fn restate(&self, edit: &Edit, made: &mut BTreeMap<Id, String>) -> Vec<Result<Request, String>> {
         let (mut templates, mut requests) = (Vec::new(), Vec::new());
-        for (id, op) in edit.parts() {
+        for (id, op, _) in edit.parts_asked_for().filter(|it| it.2) {
             let name_of = |target: &Ref| {
                 let id = target.resolve(edit.priority());
                 let shape = || Some(self.shape_with(id)?.name().into());
