@@ -13,4 +13,6 @@
 
 **The tests.** `a_repeated_apply_asks_before_it_brings_back_what_the_sister_has_deleted_since`, which had been expected to fail, and the one after it.
 
-**Cost.** 13 bytes for ever in every copy, for each thing carried. What 0.4.0 carried is not listed.
+**The rest of it.** A tester's `clones-repeated-apply-deletes-what-the-sister-restored` showed the same for deletions and values. The post now has the last state of all that an apply asked for and met, so a release that undoes an earlier one asks nothing.
+
+**Cost.** 19 bytes in every copy for each thing carried, up to 16 MiB. What 0.4.0 carried is not listed.

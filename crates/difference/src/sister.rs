@@ -1,16 +1,14 @@
 //! Carrying a difference to another layout. Where that has gone its own way, its own values stay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Refitter;
 use loft_layout::{Handle, Id, Layout, Piece, Request, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::carried::{Carried, print_of};
-use crate::change::ties_only_in;
+use crate::carried::{Carried, Print};
 use crate::{
-    Change, Did, Difference, Doubt, Kept, Plan, Question, Setting, find_same, in_words, tie_in_words,
-    value_of,
+    Change, Difference, Doubt, Kept, Plan, Question, Setting, find_same, in_words, tie_in_words, value_of,
 };
 
 fn otherwise(own: &Value, released: &Value) -> Option<String> {
@@ -46,24 +44,49 @@ impl Difference {
 
         let known = self.leave_out_dropped_ties(sister, &mut questions);
         let carried = Carried::to(sister);
+        let sources = self.aims.iter().filter(|it| it.is_source && !whole.contains(&it.shape.1));
+        let values = BTreeMap::from_iter(sources.map(|it| ((it.shape.1.origin, &it.field), &it.to)));
+        let print_of = |change: &Change| match *change {
+            Change::Value(shape, field) => {
+                values.get(&(shape.origin(), field)).map(|to| Print::of_value(shape.origin(), field, to))
+            }
+            Change::Creation(shape) => Some(Print::of_shape(shape.origin(), true)),
+            Change::Deletion(shape) => Some(Print::of_shape(shape.origin(), false)),
+            Change::Tying(tie) => Some(Print::of_tie(tie, true)),
+            Change::Untying(_, tie) => Some(Print::of_tie(tie, false)),
+        };
         let work_since = &|change: &Change| match *change {
             Change::Value(shape, field) if going.contains(&shape.id()) => {
                 let was = released.get(&(shape.id(), field.clone())).unwrap_or(&Value::Absent);
                 otherwise(&value_of(shape, field), was)
             }
             Change::Untying(tie, _) if !known.contains(&tie) => Some("is only here".into()),
-            _ => carried
-                .has(&print_of(change)?)
-                .then(|| "has been taken away since it was carried here".into()),
+            _ => {
+                carried.has(&print_of(change)?).then(|| "has been changed back since an earlier apply".into())
+            }
         };
-        let (mut plan, after) = self
-            .fit_with_result(sister, Setting { work_since, kept, questions, whole: FxHashSet::default() });
-        let shapes =
-            plan.deeds.iter().filter(|it| it.did == Did::Create).filter_map(|it| after.shape_by(it.handle));
-        let ties = ties_only_in(&after, sister);
-        let made = shapes.map(Change::Creation).chain(ties.values().map(Change::Tying));
-        plan.requests.extend(carried.adding(made.filter_map(|it| print_of(&it)).collect()));
+        let setting = Setting { work_since, kept, questions, whole: FxHashSet::default() };
+        let (mut plan, after) = self.clone().fit_with_result(sister, setting);
+        if !plan.requests.is_empty() {
+            let met = values.iter().filter(|&(&(origin, field), to)| {
+                after.shape_of_origin(origin).is_some_and(|it| value_of(it, field) == **to)
+            });
+            let met = met.map(|(&(origin, field), to)| Print::of_value(origin, field, to));
+            plan.requests.extend(carried.adding(self.things_met_in(&after).into_iter().chain(met)));
+        }
         plan
+    }
+
+    /// The prints of those of its shapes and ties that a layout has, or lacks, as it should.
+    fn things_met_in(&self, layout: &Layout) -> Vec<Print> {
+        let made = self.make.iter().flat_map(|it| it.shapes()).map(|it| (it.1, true));
+        let shapes = made.chain(self.delete.iter().map(|it| (it.1, false)));
+        let shapes = shapes.filter(|&(shape, is_there)| layout.shape_by(shape).is_some() == is_there);
+        let mut fitter = Refitter::new(layout);
+        let ties = self.untie.iter().map(|it| (it, false)).chain(self.tie.iter().map(|it| (it, true)));
+        let ties = ties.filter(|&(tie, is_there)| find_same(&mut fitter, layout, tie).is_some() == is_there);
+        let shapes = shapes.map(|(shape, is_there)| Print::of_shape(shape.origin, is_there));
+        shapes.chain(ties.map(|(tie, is_there)| Print::of_tie(tie, is_there))).collect()
     }
 
     /// A tie that the sister has removed or changed is not replaced. Returns the sister's ties that are to go.
