@@ -8,4 +8,6 @@
 
 **The test.** `an_unaware_nudge_is_asked_about_even_if_its_outset_has_the_same_checksum`, which had been expected to fail. It now has the knowing nudge as its control.
 
+**A wrong guess.** At first it hashed only each value and its axis, as the short one does. A tester's `clones-take-back-misses-an-unaware-move-of-swapped-shapes` passed every time, since a swap has the same sum. It now hashes the shape and the attribute too.
+
 **Cost.** Six more bytes in each shift.

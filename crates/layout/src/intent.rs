@@ -32,15 +32,18 @@ pub struct Outset {
 impl Outset {
     /// The same with one more raw value.
     #[inline]
-    pub fn with(self, field: &Field, raw: i64) -> Self {
+    pub fn with(self, shape: Priority, field: &Field, raw: i64) -> Self {
         const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
         let is_vertical = matches!(field, Field::Y | Field::Y1 | Field::Y2 | Field::H);
-        let mixed = ((raw as u64) << 1 | u64::from(is_vertical)).wrapping_mul(ODD);
-        let hash = (mixed ^ mixed >> 29).wrapping_mul(ODD);
-        Self {
-            rough: self.rough.wrapping_add((hash >> 48) as u16),
-            full: self.full.wrapping_add(hash ^ hash >> 32),
-        }
+        let mix = |bits: u64| {
+            let mixed = bits.wrapping_mul(ODD);
+            (mixed ^ mixed >> 29).wrapping_mul(ODD)
+        };
+        let rough = mix((raw as u64) << 1 | u64::from(is_vertical)) >> 48;
+        let name = field.name().bytes().fold(0, |name: u64, byte| name.rotate_left(8) ^ u64::from(byte));
+        let words = [shape.time(), shape.writer_number(), shape.part().into(), name, raw as u64];
+        let full = words.into_iter().fold(0, |hash, word| mix(hash ^ word));
+        Self { rough: self.rough.wrapping_add(rough as u16), full: self.full.wrapping_add(full ^ full >> 32) }
     }
 
     /// A shift from here.

@@ -112,8 +112,9 @@ impl<'a> Since<'a> {
         if let Some(shift) = shift {
             let before = rewind.layout();
             let solver = before.raw().solver();
-            let found =
-                written(before, row).fold(Outset::default(), |sum, it| sum.with(it.0, solver.value(it.1)));
+            let found = written(before, row).fold(Outset::default(), |sum, (field, attr)| {
+                sum.with(before.raw().shape_id(solver.owner(attr)), field, solver.value(attr))
+            });
             placed = match [found.shift(), found.rough_shift()].contains(&shift) {
                 true => Vec::new(),
                 false => self.among(before, downstream(before, written(before, row).map(|it| it.1))),

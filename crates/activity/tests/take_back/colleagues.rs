@@ -165,7 +165,7 @@ fn a_formula_returns_with_the_attribute_that_it_reads() {
 
 #[test]
 fn an_unaware_nudge_is_asked_about_even_if_its_outset_has_the_same_checksum() {
-    let checksum = |x| loft_layout::Outset::default().with(&Field::X, x).rough_shift();
+    let checksum = |x| loft_layout::Outset::default().with(Default::default(), &Field::X, x).rough_shift();
     let dx = (1..).find(|dx| checksum(dx * 1_000) == checksum(0)).unwrap();
     for is_aware in [false, true] {
         let mut yard = Yard::new();
@@ -180,4 +180,18 @@ fn an_unaware_nudge_is_asked_about_even_if_its_outset_has_the_same_checksum() {
         yard.cut();
         assert_eq!(yard.questions(drag).is_empty(), is_aware);
     }
+}
+
+#[test]
+fn so_is_one_of_a_pipe_whose_ends_have_changed_places() {
+    let mut yard = Yard::with_pipes();
+    yard.set(1, r#""P.x1":0,"P.x2":1000"#);
+    let (nudge, mut laptop) =
+        (Request::Move { shapes: vec!["P".into()], dx: 5_000, dy: 0 }, yard.live.clone());
+    let reversal = yard.set(2, r#""P.x1":1000,"P.x2":0"#);
+    let mut authored = laptop.author(Writer::from_random(3), yard.tick(), &nudge).unwrap();
+    authored.state_in_full();
+    yard.take(authored.edit);
+    yard.cut();
+    assert!(!yard.questions(reversal).is_empty());
 }

@@ -257,7 +257,8 @@ impl Draft<'_> {
             let is_source = write.attr.is_none_or(|attr| solver.is_source(attr));
             if is_source { &mut survey.sources } else { &mut survey.followers }.push(index);
             let Some(attr) = write.attr else { continue };
-            self.outset = self.outset.map(|outset| outset.with(&write.field, solver.value(attr)));
+            let shape = || self.layout.raw().shape_id(solver.owner(attr));
+            self.outset = self.outset.map(|outset| outset.with(shape(), &write.field, solver.value(attr)));
             survey.groups.add(self.layout, attr);
             match solver.source_in_body(attr) {
                 // A writer's own earlier write needs no name.
