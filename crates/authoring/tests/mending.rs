@@ -264,3 +264,14 @@ fn a_deletion_is_a_breach_though_it_comes_before_the_verdict_on_the_freeze() {
     assert_eq!(settle(&mut layout, mend()), [""; 0]);
     assert_eq!((layout.freeze("aft").unwrap().breaches(), layout.constraints().count()), (vec![], 1));
 }
+
+#[test]
+fn a_freeze_that_would_hide_what_an_accepted_formula_reads_is_rejected() {
+    let mut layout = Layout::new();
+    settle(&mut layout, Request::Batch(vec![create("A"), create("B")]));
+    let late = layout.clone().author(Writer::from_random(2), 9, &freeze("aft", "A")).unwrap().edit;
+    settle(&mut layout, Request::Batch(vec![set("A.deck"), define("c", "B.w := A.deck")]));
+    layout.apply(&late);
+    judge(&mut layout);
+    assert_eq!((layout.has_freezes(), layout.get("B.w")), (false, Some(Value::Number(5_000))));
+}

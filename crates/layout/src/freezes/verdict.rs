@@ -166,7 +166,14 @@ impl Layout {
         if self.freezes().any(|other| !other.is_pending() && other.sign().name == freeze.sign.name) {
             return Err(Reason::Duplicate);
         }
-        self.is_sound_alone(id).then_some(()).ok_or(Reason::Conflict)
+        let mut cells = shapes.filter_map(|it| self.shapes.find(it)).flat_map(|shape| self.cells(shape));
+        // It would take away what a constraint that it had not heard of reads.
+        let hides_a_term = cells.any(|attr| {
+            self.solver.pin(attr).is_some_and(|pin| pin.value == ABSENT)
+                && !self.is_pinned_for_good(attr)
+                && self.is_constrained(attr)
+        });
+        (!hides_a_term && self.is_sound_alone(id)).then_some(()).ok_or(Reason::Conflict)
     }
 
     fn is_sound_alone(&self, id: Id) -> bool {
