@@ -13,7 +13,7 @@ const layout = [box("A", 450, 150)];
 Tab.expected = /^Presence: (the sign-in has|the user has)/;
 
 /** Signs a tab in as an editor of `main` and of its sister `hull`, and opens `hull`. */
-async function openSister(tab: Tab, cluster: Cluster): Promise<void> {
+async function openSister(tab: Tab, cluster: Cluster): Promise<string> {
   await loft(cluster, "release", "create", "first");
   await loft(cluster, "layout", "create", "hull", "--from", "main@first");
   const token = await addUser(cluster, "Ann", "editor");
@@ -22,6 +22,7 @@ async function openSister(tab: Tab, cluster: Cluster): Promise<void> {
   const headers = { authorization: `Bearer ${token}` };
   await becomes(async () => (await fetch(`${hull}nodes`, { headers })).status, 200);
   await openAs(tab, hull, token);
+  return token;
 }
 
 function isKept(tab: Tab, name: string): Promise<boolean> {
@@ -92,5 +93,26 @@ scenario("opening one layout erases another on which the role has gone", { layou
     return isKept(ann, "hull");
   }, false);
   assert.ok(await isKept(ann, "main"));
+  await ann.page.close();
+});
+
+scenario("a new sign-in opens every kept layout, and outlasts the old", { layout }, async (scene) => {
+  const { ann, cluster } = scene;
+  const old = await openSister(ann, cluster);
+  const hull = new URL("../hull/", pageAt(cluster, 0)).href;
+  await keep(ann);
+  const [id = ""] = (await loft(cluster, "token", "list")).match(/[0-9a-f]{16}/) ?? [];
+  await openAs(ann, pageAt(cluster, 0), (await loft(cluster, "token", "create", "Ann")).trim());
+  await loft(cluster, "token", "revoke", id);
+  const bookmark = await ann.page.context().newPage();
+  await bookmark.goto(`${hull}#secret=${old}`);
+  await bookmark
+    .getByText(/revoked/)
+    .first()
+    .waitFor();
+  await bookmark.close();
+  await ann.page.route("**/hull/nodes", (route) => route.abort());
+  await ann.open(`${hull}#${VIEW}`);
+  assert.ok(await isKept(ann, "hull"));
   await ann.page.close();
 });

@@ -303,10 +303,6 @@ impl Gate {
         let account =
             directory.accounts.get(&claims.author).filter(|it| it.newest_generation() >= claims.generation);
         let account = account.ok_or(Denied::Unavailable("this node has not heard of the user yet".into()))?;
-        // A node that has heard of users has learnt the date too.
-        if date_us / 1_000_000 >= claims.expires_s {
-            return Err(Denied::SignIn("the sign-in has expired"));
-        }
         let role = account.role.ok_or(Denied::SignIn(USER_REMOVED))?;
         if account.generation > claims.generation
             || directory.tokens.get(&claims.id).is_some_and(|it| it.revoked)
@@ -316,6 +312,10 @@ impl Gate {
         let is_ended = |it: Ended| claims.generation < it.generation && claims.expires_s <= it.until_s;
         if account.ended.is_some_and(is_ended) && !directory.lists(&claims) {
             return Err(Denied::SignIn(ENDED_BY_PROVIDER));
+        }
+        // A node that has heard of users has learnt the date too.
+        if date_us / 1_000_000 >= claims.expires_s {
+            return Err(Denied::SignIn("the sign-in has expired"));
         }
         if (date_us + doubt_us) / 1_000_000 >= claims.expires_s {
             let problem = "the sign-in may have expired: this node has yet to hear the date from other sites";
@@ -346,7 +346,7 @@ mod tests {
         let (gate, mut directory) = (Gate::new(&serde_json::from_str(cluster).unwrap()), Users::default());
         directory.add("ann", Role::Viewer).unwrap();
         let token = gate.issue(&directory.claims("ann", None, 0, 100_000, 1).unwrap()).token;
-        gate.learn(1, directory);
+        gate.learn(1, directory.clone());
         let status = |date_s: u64, doubt_s: u64, jump_s: u64| {
             gate.set_date(date_s * 1_000_000, doubt_s * 1_000_000);
             gate.told().as_mut().unwrap().at -= Duration::from_secs(jump_s);
@@ -355,5 +355,13 @@ mod tests {
         assert_eq!([status(10, 10, 0), status(10, 200_000, 0), status(200_000, 0, 0)], [200, 503, 401]);
         assert_eq!([status(10, 0, 1_000), status(10, 0, 200_000)], [200, 503], "after its own clock jumps");
         assert!(gate.recognise(&token, "main").is_err(), "nor does it do for the status");
+
+        directory.accounts.values_mut().for_each(|it| it.role = None);
+        gate.learn(2, directory);
+        gate.set_date(200_000_000_000, 0);
+        assert!(
+            matches!(gate.admit(&token, "main"), Err(Denied::SignIn(USER_REMOVED))),
+            "expiry hides a removal"
+        );
     }
 }

@@ -294,7 +294,8 @@ impl Client {
         if let Event::Connected { server } = event {
             self.in_use = server;
         }
-        if matches!(&event, Event::Disconnected { cause, .. } if loft_wire::revocation::is_revocation(cause))
+        if let Event::Disconnected { cause, .. } = &event
+            && loft_wire::revocation::erases_copy(cause, self.copy.unsaved() > 0)
         {
             self.copy.stop_keeping();
             self.has_input = true;

@@ -12,7 +12,7 @@ use std::thread::JoinHandle;
 use loft_cluster::ClusterFile;
 use loft_copy::{Keep, Owner, StoredCopy};
 use loft_durable::Replacement;
-use loft_wire::revocation::is_revocation;
+use loft_wire::revocation::erases_copy;
 
 use crate::image::Images;
 use crate::journal::Journal;
@@ -39,9 +39,9 @@ struct Files {
 /// Erases a user's stored copy of a layout, if a client could not open because that user has been shut out. Unsaved edits stay.
 pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::Error) {
     let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
-    if is_revocation(&refusal.to_string())
-        && folder.join(FOLDER).exists()
-        && let Ok(_lock) = Journal::open(folder, cluster)
+    if folder.join(FOLDER).exists()
+        && let Ok((_lock, records)) = Journal::open(folder, cluster)
+        && erases_copy(&refusal.to_string(), !records.is_empty())
         && let (stored, Some(_)) = Stored::open(folder, owner)
     {
         stored.keep(Keep::Erase);
@@ -71,7 +71,7 @@ impl Stored {
             }
             Keep::Flush => self.open.iter().try_for_each(File::sync_data),
             Keep::Fold => self.fold(),
-            Keep::Erase => return self.erase("an administrator has forbidden that"),
+            Keep::Erase => return self.erase("the cluster no longer allows that"),
         };
         match outcome {
             Ok(()) => Some(self),

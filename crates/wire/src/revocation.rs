@@ -11,7 +11,10 @@ pub const ROLE_TAKEN: &str = "your role on this layout has been taken away";
 /// The end of what such a user is told from then on.
 pub const NO_ROLE: &str = "or you have no role on it";
 
-/// Whether a refusal is one of those. An expired or mistyped token is not.
-pub fn is_revocation(cause: &str) -> bool {
-    [USER_REMOVED, REVOKED, ENDED_BY_PROVIDER, ROLE_TAKEN, NO_ROLE].iter().any(|it| cause.ends_with(it))
+/// Whether a refusal erases a stored copy. An expired or mistyped token does not.
+///
+/// A deleted layout, or a node that has yet to hear of a role, sounds like a lost role. Unsaved edits can be read only with their copy.
+pub fn erases_copy(cause: &str, has_unsaved: bool) -> bool {
+    let is_among = |words: &[&str]| words.iter().any(|it| cause.ends_with(it));
+    is_among(&[USER_REMOVED, REVOKED, ENDED_BY_PROVIDER]) || is_among(&[ROLE_TAKEN, NO_ROLE]) && !has_unsaved
 }

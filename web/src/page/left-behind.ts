@@ -14,13 +14,12 @@ async function hasUnsaved(store: string): Promise<boolean> {
   return entries > 0;
 }
 
-/** The other layouts for which a user has unsaved edits. */
-export async function othersWithUnsaved(cluster: string, user: number): Promise<string[]> {
+/** The layouts for which a user has unsaved edits. */
+export async function layoutsWithUnsaved(cluster: string, user: number): Promise<string[]> {
   const found = [];
   for (const { name = "" } of await indexedDB.databases()) {
     const other = name.split("/")[2];
-    if (name === `loft/${cluster}/${other}/${user}` && other !== layout && (await hasUnsaved(name)))
-      found.push(other);
+    if (name === `loft/${cluster}/${other}/${user}` && (await hasUnsaved(name))) found.push(other);
   }
   return found;
 }

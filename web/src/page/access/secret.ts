@@ -26,6 +26,7 @@ const VERSION = `loft/${firstLayout}/sign-in-version`;
 const LOOK_INTERVAL_MS = 500;
 
 type Items = Record<string, string>;
+type Remembered = { key: string; secret: string; welcome: Welcome };
 type Duplicate = { version: number; items: Items };
 
 let chosen = "";
@@ -114,14 +115,26 @@ export function rememberSecret(welcome: Welcome): boolean {
   if (sessionStorage.getItem(OFFERED) !== null) change({ [LATEST]: chosen });
   withdrawOffer();
   sessionStorage.setItem(USER, String(user));
+  renewWelcomes(welcome);
   change({ [keyOfUser()]: chosen, [WELCOME + user]: JSON.stringify({ secret: chosen, welcome }) });
   return true;
 }
 
-/** Those for the chosen secret, each with its key. */
-function welcomes(prefix: string): { key: string; welcome: Welcome }[] {
+function allWelcomes(prefix: string): Remembered[] {
   const items = Object.entries<string>(localStorage).filter(([key]) => key.startsWith(prefix));
-  return items.map(([key, item]) => ({ key, ...JSON.parse(item) })).filter(({ secret }) => secret === chosen);
+  return items.map(([key, item]) => ({ key, ...JSON.parse(item) }));
+}
+
+const welcomes = (prefix: string): Remembered[] =>
+  allWelcomes(prefix).filter(({ secret }) => secret === chosen);
+
+/** The chosen secret takes over from its user's last in every layout. So the end of that one shuts none. */
+function renewWelcomes({ cluster, user: { number, token, expires_s } }: Welcome): void {
+  for (const { key, welcome } of allWelcomes(WELCOMES)) {
+    if (welcome.cluster !== cluster || welcome.user.number !== number) continue;
+    Object.assign(welcome.user, { token, expires_s });
+    change({ [key]: JSON.stringify({ secret: chosen, welcome }) });
+  }
 }
 
 export function rememberedWelcome(): Welcome | undefined {
@@ -134,11 +147,6 @@ export function forgetWelcomes(goes: (layout: string) => boolean): Welcome | und
   change(Object.fromEntries(old.map(({ key }) => [key, null])));
   void settleSecrets();
   return old[0]?.welcome;
-}
-
-/** Whether this tab's user has since signed in with another secret. */
-export function isSuperseded(): boolean {
-  return (localStorage.getItem(keyOfUser()) ?? chosen) !== chosen;
 }
 
 /** Every user's, since whoever comes to this browser next must find nobody signed in, and no layout. */

@@ -2,9 +2,9 @@
 
 import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
-import { releaseName } from "../address";
+import { layout, releaseName } from "../address";
 import { erase } from "../keeping";
-import { othersWithUnsaved } from "../left-behind";
+import { layoutsWithUnsaved } from "../left-behind";
 import { forgetOffline } from "../offline";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
@@ -79,7 +79,8 @@ export function takeFarewell(): string {
   return farewell;
 }
 
-function noteFarewell(unsaved: number, others: string[]): void {
+function noteFarewell(unsaved: number, layouts: string[]): void {
+  const others = layouts.filter((it) => it !== layout);
   const parts = [
     unsaved > 0 && count(unsaved, "unsaved edit"),
     others.length > 0 && `unsaved edits in ${others.join(", ")}`,
@@ -108,7 +109,7 @@ export async function leave(): Promise<void> {
     settleSignOuts(),
     settleSecrets(),
     Promise.race([erase(() => true), late]),
-    Promise.race([othersWithUnsaved(cluster, me.number).then((it) => noteFarewell(unsaved, it)), late]),
+    Promise.race([layoutsWithUnsaved(cluster, me.number).then((it) => noteFarewell(unsaved, it)), late]),
   ]);
   // Edits that are only in this tab make the browser ask first, and its user may stay to download them.
   document.body.inert = false;

@@ -4,8 +4,9 @@ import { keptName } from "../../model/kept";
 import type { Node } from "../../model/messages";
 import { layout } from "../address";
 import { erase, isChosen } from "../keeping";
+import { layoutsWithUnsaved } from "../left-behind";
 import { Refused, requestJson } from "../server";
-import { forgetWelcomes, isSuperseded, rememberedWelcome } from "./secret";
+import { forgetWelcomes, rememberedWelcome } from "./secret";
 import type { Welcome } from "./session";
 
 const RETRY_MS = 500;
@@ -26,12 +27,12 @@ export async function askWelcome(path = "nodes"): Promise<Welcome> {
   try {
     return await requestJson<Welcome>(path);
   } catch (error) {
-    if (error instanceof Refused && [401, 404].includes(error.status)) {
-      const isForAll = error.status === 401 && !isSuperseded();
-      const goes = (it: string) => isForAll || it === layout;
-      const old = forgetWelcomes(goes);
-      if (old && (old.user.expires_s ?? Infinity) * 1000 > Date.now()) void erase(copiesOf(old, goes));
+    if (error instanceof Refused && error.status === 401) {
+      const old = forgetWelcomes(() => true);
+      if (old && !error.message.includes("has expired")) void erase(copiesOf(old, () => true));
     }
+    const old = error instanceof Refused && error.status === 404 && rememberedWelcome();
+    if (old) void eraseIfSaved(old, (it) => it === layout);
     throw error;
   }
 }
@@ -43,7 +44,13 @@ export async function eraseWithoutRole(welcome: Welcome): Promise<void> {
   type Listing = { layouts: { names: string[] }[]; complete: boolean };
   const listing = await requestJson<Listing>("../../layouts").catch(() => null);
   if (!listing?.complete) return;
-  const goes = (it: string) => !listing.layouts.some(({ names }) => names.includes(it));
+  await eraseIfSaved(welcome, (it) => !listing.layouts.some(({ names }) => names.includes(it)));
+}
+
+/** A layout on which the user has no role may have been deleted. Unsaved edits can then be read only with its copy. */
+async function eraseIfSaved(welcome: Welcome, isLost: (layout: string) => boolean): Promise<void> {
+  const unsaved = await layoutsWithUnsaved(welcome.cluster, welcome.user.number);
+  const goes = (it: string) => isLost(it) && !unsaved.includes(it);
   forgetWelcomes(goes);
   await erase(copiesOf(welcome, goes));
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::json;
 
-use super::{api, assert_refused, listed, restart, run};
+use super::{api, assert_refused, command, listed, restart, run};
 use crate::harness::{Api, Cluster, Copy, eventually, signal};
 
 fn status(api: &Api) -> u16 {
@@ -86,12 +86,20 @@ fn a_machine_that_cannot_store_a_removal_does_not_go_back_on_it_at_a_restart() {
     assert_eq!(ann.text("placement", None).0, 503);
 }
 
+fn open_in(cluster: &Cluster, folder: &str) -> Copy {
+    let [file, folder] = ["ann.json", folder].map(|it| cluster.dir().join(it));
+    Copy::open_with(&file, "a", &["--dir", folder.to_str().unwrap()])
+}
+
+fn is_kept(cluster: &Cluster, folder: &str) -> bool {
+    cluster.dir().join(folder).join("copy").exists()
+}
+
 #[test]
 fn a_revocation_erases_the_layout_from_client_folders_and_leaves_their_unsaved_edits() {
     let (cluster, _) = yard(&["--servers", "1"]);
-    let (ann, is_kept) =
-        (&cluster.dir().join("ann.json"), |it: &str| cluster.dir().join(it).join("copy").exists());
-    let open = |it| Copy::open_with(ann, "a", &["--dir", cluster.dir().join(it).to_str().unwrap()]);
+    let ann = &cluster.dir().join("ann.json");
+    let (open, is_kept) = (|it| open_in(&cluster, it), |it| is_kept(&cluster, it));
     let [mut desk, mut laptop] = ["desk", "laptop"].map(open);
     desk.save_box("A", 1);
     eventually("both are stored", || is_kept("desk") && is_kept("laptop"));
@@ -109,4 +117,26 @@ fn a_revocation_erases_the_layout_from_client_folders_and_leaves_their_unsaved_e
     run(&cluster.path(), "token create ann --layout hull --out ann.json");
     ann_at(&cluster, "a-1");
     assert_eq!(open("laptop").sync().get("A.x"), 2);
+}
+
+#[test]
+fn a_deleted_layout_is_erased_from_client_folders_unless_they_have_unsaved_edits() {
+    let (cluster, _) = yard(&["--servers", "1"]);
+    let ann = &cluster.dir().join("ann.json");
+    let [mut desk, mut laptop] = ["desk", "laptop"].map(|it| open_in(&cluster, it));
+    desk.sync();
+    eventually("both are stored", || is_kept(&cluster, "desk") && is_kept(&cluster, "laptop"));
+    laptop.sync().ask(json!({"op": "offline"}), "offline");
+    laptop.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    drop((desk, laptop));
+    run(&cluster.path(), "layout archive hull");
+    run(&cluster.path(), "layout delete hull --yes");
+    for (folder, stays) in [("desk", false), ("laptop", true)] {
+        eventually("it is refused", || {
+            let output =
+                command(ann, &format!("client --site a --linger-ms 1 --dir {folder}")).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains("no layout hull")
+        });
+        assert_eq!(is_kept(&cluster, folder), stays, "{folder}");
+    }
 }
