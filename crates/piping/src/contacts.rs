@@ -189,16 +189,16 @@ impl Plant<'_> {
         bore.filter(|&bore| in_range(bore)).map_or(0, |bore| bore.abs() / 2)
     }
 
-    /// A fitting with no deck is on that of its pipes, and so is a branch of those where it joins them.
+    /// A fitting with no deck is on that of its pipes, and so is any pipe that is joined to those inside it.
     fn is_on_another_deck(self, pipe: u32, fitting: u32, tied: &[u32]) -> bool {
         let differs = self.decks_differ(pipe, fitting)
             || !tied.is_empty()
                 && self.deck(fitting).is_none()
                 && tied.iter().all(|&it| self.decks_differ(pipe, it));
-        differs
-            && !self
-                .parts_of(pipe)
-                .any(|end| self.is_on(end, fitting) && self.hosts(end).any(|it| tied.contains(&it)))
+        let ends_on = |one, other| {
+            self.parts_of(one).any(|end| self.is_on(end, fitting) && self.is_joined_to(end, other))
+        };
+        differs && !tied.iter().any(|&own| ends_on(pipe, own) || ends_on(own, pipe))
     }
 
     fn decks_differ(self, one: u32, other: u32) -> bool {

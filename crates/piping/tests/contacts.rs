@@ -234,3 +234,11 @@ fn a_pile_has_one_problem_for_each_shape() {
     let yard = (0..99).fold(Yard::with_main(), |yard, index| yard.pipe(&format!("P{index}"), MAIN));
     assert_eq!(yard.wrongs().len(), 100);
 }
+
+#[test]
+fn a_tee_on_the_foot_of_a_riser_comes_off_the_main_on_the_deck_below() {
+    let yard = Yard::with_main().pipe("B", BRANCH).tie("B.y1 = M.y1").say("M.deck", "3").say("B.deck", "4");
+    let yard = yard.put("T", "tee", [2400, 0], TEE).tie("T.cx = B.x1").tie("T.cy = B.y1");
+    assert_eq!([yard.cuts("M"), yard.cuts("B")], ["2335 T, T 2335", "T 2935"]);
+    assert_eq!(yard.pipe("N", MAIN).say("N.deck", "2").cuts("N"), "4800");
+}
