@@ -1,14 +1,15 @@
 //! Restating the [slopes of earlier releases](loft_authoring::old_slopes), once no node of those can make more.
 //!
-//! Only the arbiter does it, so that it is not done twice. Nothing records that it is done, since the layout shows that: a slope
-//! that an old client delivers later is restated after the next start.
+//! Only the arbiter does it, so that it is not done twice. Nothing records that it is done, since the layout shows that.
+//! It keeps looking, because an old client's folder can deliver one at any time.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use loft_api::{Live, Problem};
 use loft_authoring::{old_slopes, restating_old_slopes};
+use loft_layout::{Id, Layout};
 use loft_wire::Level;
 
 use crate::digest::inspect;
@@ -17,26 +18,34 @@ use crate::process::Node;
 
 const WRITERS: Range<u64> = 0x7ffe_0010_0000..0x7ffe_0020_0000;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// A look reads every constraint, so the pause after it is at least so many times as long.
+const PAUSE_PER_LOOK: u32 = 200;
 
-/// Runs from a server's start until its layout has none, or it has been the arbiter and no freeze is left to wait for.
+/// Runs as long as its server.
 pub(crate) async fn restate(node: Arc<Node>) {
     _ = node.register.watch_level().wait_for(|level| *level >= Some(Level::STEADY_SLOPES)).await;
     _ = node.is_upgrading.subscribe().wait_for(|it| !it).await;
     let live = crate::live::of(&node);
-    let freezes = || until_ok(|| live.read(|layout| Vec::from_iter(layout.freezes().map(|it| it.id()))));
-    while until_ok(|| live.read(|layout| old_slopes(layout).next().is_some())).await {
-        while inspect(&node, |server| server.status().arbiter).await.flatten() != Some(node.seat()) {
-            tokio::time::sleep(LOOK_INTERVAL).await;
+    let mut tried = None;
+    loop {
+        let mut pause = LOOK_INTERVAL;
+        if inspect(&node, |server| server.status().arbiter).await.flatten() == Some(node.seat()) {
+            let (found, took) = until_ok(|| live.read(look)).await;
+            if found.is_some() && found != tried {
+                until_ok(|| attempt(&live)).await;
+            }
+            (tried, pause) = (found, pause.max(took * PAUSE_PER_LOOK));
         }
-        let standing = freezes().await;
-        until_ok(|| attempt(&live)).await;
-        if standing.is_empty() {
-            return;
-        }
-        while freezes().await == standing {
-            tokio::time::sleep(LOOK_INTERVAL).await;
-        }
+        tokio::time::sleep(pause).await;
     }
+}
+
+/// The old slopes, if there are any, with the freezes that may hold them, and how long it took to find them.
+fn look(layout: &Layout) -> (Option<[Vec<Id>; 2]>, Duration) {
+    let began = Instant::now();
+    let slopes = Vec::from_iter(old_slopes(layout).map(|it| it.id()));
+    let found = (!slopes.is_empty()).then(|| [slopes, layout.freezes().map(|it| it.id()).collect()]);
+    (found, began.elapsed())
 }
 
 async fn attempt(live: &Live) -> Result<(), Problem> {
