@@ -62,7 +62,7 @@ impl Typed {
         let is_meant = |&length: &i64| match self.fixed_as_text(shape) {
             Some(true) => false,
             _ if text.ends_with("mm") || is_own_text(&self.name).is_some() => true,
-            Some(false) => digits(text) == digits(&format_mm(length)),
+            Some(false) => digits(text) == digits(&format_mm(length)) && !has_fourth_decimal(text),
             None if self.has_numbers == Some(true) => unmarked(&format_mm(length)) == unmarked(text),
             None => {
                 self.has_numbers.is_none() && format_mm(length) == text.replace(',', ".").replace('−', "-")
@@ -111,6 +111,13 @@ fn digits(number: &str) -> String {
     let lacks_zero = number.trim_start_matches(['+', '-', '−']).starts_with(['.', ',']);
     let digits = lacks_zero.then_some('0').into_iter().chain(number.chars().filter(char::is_ascii_digit));
     String::from_iter(digits).trim_end_matches('0').into()
+}
+
+/// No length has one, so even a zero there is part of a code, as in `1.4410`.
+fn has_fourth_decimal(number: &str) -> bool {
+    number
+        .rsplit_once(['.', ','])
+        .is_some_and(|(_, it)| it.len() > 3 && it.bytes().all(|it| it.is_ascii_digit()))
 }
 
 /// Whether an attribute holds text, if it is one that Loft itself reads.

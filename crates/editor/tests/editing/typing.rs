@@ -142,7 +142,7 @@ fn a_number_refuses_a_code_and_can_be_emptied_and_that_is_undone() {
         assert!(desk.set("A", "material", typed), "{typed}");
         assert_eq!(desk.mm(["A.material"]), [number]);
     }
-    for typed in ["316L", "1.4404", "0316", "12E3"] {
+    for typed in ["316L", "1.4404", "1.4410", "1.4000", "0316", "12E3"] {
         assert!(!desk.set("A", "material", typed), "{typed}");
         assert!(desk.problem().to_string().contains("material holds a number"), "{typed}");
         assert_eq!(desk.mm(["A.material"]), [316.0]);

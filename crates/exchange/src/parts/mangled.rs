@@ -59,7 +59,11 @@ pub fn is_ditto(cell: &str) -> bool {
 pub fn is_mangled(old: &str, cell: &str) -> bool {
     let is_among = |words: &str, text: &str| words.split(' ').any(|word| word == text);
     let is_truth = TRUTHS.iter().any(|words| is_among(words, cell) && is_among(words, &old.to_uppercase()));
-    is_truth || is_renumbered(old, cell) || is_dated(old, cell) || is_timed(old, cell)
+    is_truth
+        || is_renumbered(old, cell)
+        || is_regrouped(old, cell)
+        || is_dated(old, cell)
+        || is_timed(old, cell)
 }
 
 /// Whether `cell` is the bore `old` with its decimal mark dropped, or taken for a day and a month.
@@ -80,7 +84,10 @@ pub fn may_be_mangled(cell: &str, was: impl Fn(&str) -> bool) -> bool {
     for zeros in (1..=KEPT_DIGITS).map(|count| "0".repeat(count)) {
         forms.extend([format!("{zeros}{cell}"), format!("{}{zeros}", forms[2]), format!("{cell}.{zeros}")]);
     }
-    let marked = cell.char_indices().skip(1).take(KEPT_DIGITS).map(|(at, _)| cell.split_at(at));
+    let ungrouped = cell.replace(['.', ','], "");
+    let marked = [cell, &ungrouped]
+        .into_iter()
+        .flat_map(|it| it.char_indices().skip(1).take(KEPT_DIGITS).map(|(at, _)| it.split_at(at)));
     forms.extend(
         marked.flat_map(|(whole, fraction)| [".", ",", "E"].map(|mark| [whole, mark, fraction].concat())),
     );
@@ -183,6 +190,17 @@ fn is_renumbered(old: &str, cell: &str) -> bool {
     };
     let is_near = |was: &f64| now.iter().any(|is| (was - is).abs() <= was.abs() * tolerance);
     !is_padded && worths(old).iter().any(is_near)
+}
+
+/// Where a mark sets thousands apart, it may stand before more than three digits: `1.4404` becomes `14.404`.
+fn is_regrouped(old: &str, cell: &str) -> bool {
+    ['.', ','].into_iter().any(|mark| {
+        let whole = |text: &str| text.replace(mark, "").parse::<i64>().ok();
+        let groups = |text: &str| Vec::from_iter(text.split(mark).skip(1).map(str::len));
+        whole(old).is_some_and(|it| whole(cell) == Some(it))
+            && groups(old).iter().any(|&digits| digits > 3)
+            && groups(cell).iter().all(|&digits| digits == 3)
+    })
 }
 
 /// The numbers of a text that could be a date or a time, with a month's name as its number, and whether it has one.

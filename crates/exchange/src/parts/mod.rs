@@ -114,6 +114,7 @@ fn read_row(
     report: &mut Report,
 ) -> Result<Row, String> {
     table.check_width(record)?;
+    table.check_quotes(record)?;
     let at = |column: usize| unwrapped(record.get(column).unwrap_or(""));
     // An id keeps its spaces, which may be part of it.
     let id = record.get(table.id).unwrap_or("");

@@ -8,6 +8,7 @@ use loft_formats::FormatError;
 use loft_layout::Field;
 
 use super::further::Further;
+use super::mangled::is_ditto;
 use super::stamp::{MARKED, STAMP};
 use crate::export::parts::{FIXED, MOST_FURTHER, SOURCE, guarded, unguarded};
 use crate::report::shown;
@@ -50,6 +51,8 @@ pub struct Table<'a> {
     pub fixed: Option<[usize; FIXED.len()]>,
     /// The last row as the file has it.
     raw: &'a str,
+    /// Whether an empty line is above that.
+    follows_gap: bool,
 }
 
 fn reader(text: &str, separator: u8) -> Reader<Take<&[u8]>> {
@@ -58,6 +61,10 @@ fn reader(text: &str, separator: u8) -> Reader<Take<&[u8]>> {
         .flexible(true)
         .delimiter(separator)
         .from_reader(text.as_bytes().take(u64::MAX))
+}
+
+fn quoted(cell: &str) -> String {
+    format!("\"{}\"", cell.replace('"', "\"\""))
 }
 
 /// A heading's letters and digits, and any sign that changes its meaning.
@@ -171,6 +178,7 @@ impl<'a> Table<'a> {
             stamp: None,
             fixed: None,
             raw: "",
+            follows_gap: false,
         };
         let (mut headings, mut line) = (StringRecord::new(), None);
         for _ in 0..=title_rows {
@@ -222,7 +230,31 @@ impl<'a> Table<'a> {
 
     /// Whether a row starts another table, whether or not Loft knows its columns.
     pub fn is_other_headings(&self, row: &StringRecord) -> bool {
-        row.get(self.id).is_some_and(|id| id.trim() == self.headings[self.id].trim()) || is_headings(row)
+        let id = row.get(self.id).unwrap_or("").trim();
+        id.eq_ignore_ascii_case(self.headings[self.id].trim())
+            || (self.follows_gap || self.raw.starts_with('\u{feff}')) && ID.contains(&&*plain(id))
+            || is_headings(row)
+    }
+
+    /// Refuses quotes that may be round a cell or part of it. The library would guess.
+    pub fn check_quotes(&self, row: &StringRecord) -> Result<(), String> {
+        let mut rest = self.raw;
+        for cell in row {
+            let (is_sound, length) = if rest.starts_with('"') {
+                let whole = quoted(cell);
+                (rest.starts_with(&whole) || rest.starts_with(&quoted(cell.trim_end())), whole.len())
+            } else {
+                (!cell.trim_start().starts_with('"'), cell.len())
+            };
+            if !is_sound && !is_ditto(cell.trim()) {
+                return Err(format!(
+                    "the quotes of {} read two ways: put quotes round the whole cell, with no space before them, and double any in it",
+                    shown(cell.trim())
+                ));
+            }
+            rest = rest.get(length + 1..).unwrap_or("");
+        }
+        Ok(())
     }
 
     /// Refuses a row that a stray separator may have shifted. Even an empty cell past the headings is a sign of that.
@@ -272,10 +304,8 @@ impl<'a> Table<'a> {
         let breaks = passed.matches('\n').count().max(passed.matches('\r').count());
         self.counted = (to - raw.len(), self.counted.1 + breaks);
         // The library lets an unclosed quote swallow the rows after it. A sound cell is in the file just as quoted.
-        let swallowed = |cell: &str| {
-            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
-            cell.contains(['\n', '\r']) && !raw.contains(&quoted)
-        };
+        let swallowed = |cell: &str| !raw.contains(&quoted(cell));
+        self.follows_gap = breaks > 1 || !self.raw.contains(char::is_alphanumeric);
         self.raw = raw;
         let cause = if row.iter().filter(|cell| cell.contains(['\n', '\r'])).take(64).any(swallowed) {
             "a cell opens a quote (\") and does not close it"

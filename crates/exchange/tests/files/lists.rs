@@ -52,6 +52,11 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,label,part\nV1,Valve, gate,\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part,\nV1,Valve, gate,KW-7\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part\nV1,A,B\n\nid,part,label\nTag,C,D\n", "line 4: a second table starts here"),
+        ("id,part\nA,K-9\n\nTag,Material\nV1,316L\n", "line 4: a second table starts here"),
+        ("\u{feff}id,part\nA,K-9\n\u{feff}id,material\nV1,316L\n", "line 3: a second table starts here"),
+        ("id, label, part\nV1, \"Sea chest\", \"K-2\"\n", "line 2: the quotes of"),
+        ("id, label, part\nV1, \"Valve, gate\"\n", "line 2: the quotes of"),
+        ("id,label\nV1,\"A\" deck valve\n", "line 2: the quotes of"),
         ("id,label\nV1,A\nid,weight\nTag,12\n", "line 3: a second table starts here"),
         ("id\tbore\nRør 1\t1.200\n", "line 2: the bore 1.200 could have"),
         ("id;bore\nRør 1;1,200\nP2;60.3\n", "line 2: the bore 1,200 could have"),
@@ -280,6 +285,8 @@ fn overwriting_writes_no_cell_that_only_a_spreadsheet_has_changed() {
     let cases = [
         ("00420", "420", "new"),
         ("4711.10", "4711.1", "new"),
+        ("1.4404", "14.404", "new"),
+        ("100.2000", "1.002.000", "new"),
         ("10-12", "46672", "new"),
         ("420", "421", "421"),
     ];
