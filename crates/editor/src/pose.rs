@@ -56,10 +56,14 @@ impl Pose {
 
     /// The pose of a shape of a layout. With no facing, a straight valve or a flange is in line with its pipes.
     pub fn of_shape(shape: ShapeView) -> Pose {
+        Self::in_flow(shape, || shape.is_flow_upright())
+    }
+
+    fn in_flow(shape: ShapeView, is_flow_upright: impl FnOnce() -> Option<bool>) -> Pose {
         let (kind, symbol) = (shape.kind(), Symbol::of(shape.kind()));
         let pose = |size| Pose::of(kind, size, |name| text(shape, name));
         let sized = pose(["w", "h"].map(|field| number(shape, field).saturating_abs()));
-        match sized.is_straight(symbol).then(|| shape.is_flow_upright()).flatten() {
+        match sized.is_straight(symbol).then(is_flow_upright).flatten() {
             Some(is_upright) if is_upright == (symbol == Symbol::Valve) => pose([0, 1]),
             Some(_) => pose([1, 0]),
             None => sized,
@@ -71,9 +75,12 @@ impl Pose {
     }
 
     /// For a fitting that pipes can turn, the facing with which it would stand as it does without them.
-    pub fn facing_by_pipes(shape: ShapeView) -> Option<&'static str> {
+    pub fn facing_by_pipes(
+        shape: ShapeView,
+        is_flow_upright: impl FnOnce() -> Option<bool>,
+    ) -> Option<&'static str> {
         let (symbol, given) = (Symbol::of(shape.kind()), text(shape, FACING).trim());
-        let pose = Self::of_shape(shape);
+        let pose = Self::in_flow(shape, is_flow_upright);
         (pose.is_straight(symbol) && !FACINGS.iter().any(|it| it.eq_ignore_ascii_case(given)))
             .then(|| pose.facing(symbol))
     }

@@ -1,6 +1,6 @@
 //! Bills of materials, cut lists, and the difference between two bills. `docs/papers.md` has the rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 
 use loft_layout::raw::PIPE_KIND;
@@ -52,30 +52,38 @@ pub struct Stock<'a> {
     pub part: Option<&'a Query>,
 }
 
-impl Stock<'_> {
-    /// Why its part is not the same part of a whole layout, as when the query names a freeze that has been thawed there.
-    fn lapse_in(&self, whole: &Stock) -> Option<String> {
-        let part = self.part.filter(|_| whole.part.is_none())?;
-        let mut matcher = Matcher::new(part, whole.layout);
-        let values =
-            |shape: ShapeView| BTreeMap::from_iter(shape.attributes().map(|it| (it.name(), it.value())));
-        let has_dropped_out = |own: &ShapeView| {
-            let other = whole.layout.shape(&own.name()).filter(|it| !matcher.matches(it.slot()));
-            other.is_some_and(|other| other.kind() == own.kind() && values(other) == values(*own))
-        };
-        let dropped = || {
-            part.shapes(self.layout)
-                .find(has_dropped_out)
-                .map(|it| format!("{} is the same, and does not match", it.name()))
-        };
-        let cause = part
-            .missing_from(whole.layout)
-            .filter(|_| part.missing_from(self.layout).is_none())
-            .or_else(dropped)?;
-        Some(format!(
-            "`{part:.MOST_QUOTED$}` means another part on the other side, where {cause}: compare two releases of that part"
-        ))
+/// Why a query does not pick, in the `other` layout, a shape that it picks in a `part` of this one, if that is no change of
+/// the shape's: it names a freeze that has been thawed there, or an outline that is not yet drawn.
+fn lapse(query: &Query, part: Option<&Query>, layout: &Layout, other: &Layout) -> Option<String> {
+    let (mut matcher, mut part) = (Matcher::new(query, other), part.map(|it| Matcher::new(it, layout)));
+    let missing = query.missing_from(other).filter(|_| query.missing_from(layout).is_none());
+    let freezes = query.needs_freezes().then(|| [layout, other].map(freezes_by_slot));
+    let values = |shape: ShapeView| BTreeMap::from_iter(shape.attributes().map(|it| (it.name(), it.value())));
+    let mut picked = query.shapes(layout).filter(|own| part.as_mut().is_none_or(|it| it.matches(own.slot())));
+    let cause = picked.find_map(|own| {
+        let name = own.name();
+        let there = other.shape(&name).filter(|it| it.kind() == own.kind() && !matcher.matches(it.slot()))?;
+        let is_refrozen =
+            freezes.as_ref().is_some_and(|it| it[0].get(&own.slot()) != it[1].get(&there.slot()));
+        (missing.clone())
+            .or_else(|| {
+                (values(there) == values(own)).then(|| format!("{name} is the same, and does not match"))
+            })
+            .or_else(|| is_refrozen.then(|| format!("{name} is not in the same freezes")))
+    })?;
+    Some(format!(
+        "`{query:.MOST_QUOTED$}` means another part on the other side, where {cause}: compare two releases of that part"
+    ))
+}
+
+fn freezes_by_slot(layout: &Layout) -> BTreeMap<u32, BTreeSet<String>> {
+    let mut names = BTreeMap::<_, BTreeSet<_>>::new();
+    for freeze in layout.freezes() {
+        for shape in freeze.shapes() {
+            names.entry(shape.slot()).or_default().insert(String::from(&*freeze.sign().name));
+        }
     }
+    names
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,7 +141,9 @@ impl Bill {
             return refuse(format!("cannot group by {name:.80}, which no shape has"));
         }
         // A whole layout is compared with a released part in that part alone.
-        if let Some(cause) = since.and_then(|since| since.lapse_in(stock).or_else(|| stock.lapse_in(since))) {
+        if let Some(cause) =
+            since.and_then(|since| self.lapse(since, stock).or_else(|| self.lapse(stock, since)))
+        {
             return refuse(cause);
         }
         let part = stock.part.or(since.and_then(|it| it.part));
@@ -172,6 +182,12 @@ impl Bill {
         let shortfall = (unmeasured > 0).then_some(Shortfall::Unmeasured(unmeasured));
         let note = self.query.as_ref().and_then(|query| query.doubt(stock.layout));
         Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall, note })
+    }
+
+    /// Why what is counted of one side is not the same part of the other.
+    fn lapse(&self, one: &Stock, other: &Stock) -> Option<String> {
+        let mut queries = one.part.filter(|_| other.part.is_none()).into_iter().chain(&self.query);
+        queries.find_map(|query| lapse(query, one.part.or(other.part), one.layout, other.layout))
     }
 
     fn shapes<'a>(&self, layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {

@@ -40,7 +40,7 @@ pub use export::imprint::Imprint;
 pub use export::parts::Columns;
 pub use export::pdf::tiles::{Paper, Reduction};
 pub use export::{ExportOptions, Exported, Format, Shortfall, export, export_with};
-pub use facings::state_facings;
+pub use facings::{FacingRule, state_facings};
 pub use import::{ImportOptions, Incoming, Point, Scale};
 pub use parts::choices::{CellName, Cells, Choices};
 pub use parts::stamp::without_origin;

@@ -176,11 +176,12 @@ async fn open(remote: &Remote, name: &str) -> Result<(Layout, Format, Release)> 
     if recorded.is_of_shown_only(&layout) {
         return Ok((layout, Format::ShownJsonl, release));
     }
-    let found = match &release.part {
-        Some(part) => recorded.open_part(&mut layout, part),
-        None => Digest::of_export(&layout),
-    };
-    ensure!(found == recorded, "release {name} comes to the digest {found} here, and not to {recorded}");
+    if let Some(part) = &release.part {
+        recorded.open_part(&mut layout, part).with_context(|| format!("cannot open release {name}"))?;
+    } else {
+        let found = Digest::of_export(&layout);
+        ensure!(found == recorded, "release {name} comes to the digest {found} here, and not to {recorded}");
+    }
     Ok((layout, Format::Jsonl, release))
 }
 

@@ -33,7 +33,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use loft_layout::{Field, Layout, ShapeView};
-use loft_piping::Problem;
+use loft_piping::{Problem, with_their_fittings};
 use serde::{Deserialize, Serialize};
 
 pub use area::Area;
@@ -192,6 +192,13 @@ impl Query {
         let blocks: Vec<u64> = (0..layout.shape_blocks()).map(|block| matcher.block(block)).collect();
         let matches = move |slot: u32| blocks[(slot / u64::BITS) as usize] >> (slot % u64::BITS) & 1 != 0;
         layout.shapes().filter(move |shape| matches(shape.slot()))
+    }
+
+    /// The shapes that its papers depend on: those that match, those that a bill counts, and the fittings of their pipes.
+    pub fn on_papers<'a>(&self, layout: &'a Layout) -> Vec<ShapeView<'a>> {
+        let mut matchers = [Matcher::new(self, layout), Matcher::by_middles(self, layout)];
+        let shapes = layout.shapes().filter(|shape| matchers.iter_mut().any(|it| it.matches(shape.slot())));
+        with_their_fittings(layout, shapes.collect())
     }
 
     /// Keeps the problems that concern a shape which matches, or which a bill of it counts.

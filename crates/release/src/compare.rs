@@ -73,8 +73,9 @@ fn differences(
     is_present: bool,
     limit: usize,
 ) -> String {
-    let [mut before, mut after] = [(from, parts[0]), (to, parts[1])]
-        .map(|(layout, part)| Part(part.map(|part| part.shapes(layout).map(|it| it.slot()).collect())));
+    let [mut before, mut after] = [(from, parts[0]), (to, parts[1])].map(|(layout, part)| {
+        Part(part.map(|part| part.on_papers(layout).iter().map(ShapeView::slot).collect()))
+    });
     let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
     let mut shapes = Vec::new();
     for (old, new) in from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added) {

@@ -6,8 +6,8 @@ use std::fmt;
 use std::io::{self, BufRead, BufWriter};
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
-use loft_exchange::{Format, export};
+use anyhow::{Context, Result, bail};
+use loft_exchange::{FacingRule, Format, export, state_facings};
 use loft_formats::Lines;
 use loft_layout::Layout;
 use loft_query::Query;
@@ -29,13 +29,20 @@ impl Digest {
         Self::of_written(|output| export(layout, Format::Jsonl, Some(part), output).map(drop))
     }
 
-    /// Readies a stored layout for the exports of the part that was released with this digest, and gives the one that it comes to.
-    pub fn open_part(self, layout: &mut Layout, part: &Query) -> Self {
+    /// Readies a stored layout for the exports of the part that was released with this digest. Fails unless it comes to that.
+    pub fn open_part(self, layout: &mut Layout, part: &Query) -> Result<()> {
         if Self::of_part(layout, part) == self {
-            return self;
+            return Ok(());
         }
-        loft_exchange::state_facings(layout, part);
-        Self::of_part(layout, part)
+        for rule in [FacingRule::SeatsFirst, FacingRule::Majority] {
+            let mut stated = layout.clone();
+            state_facings(&mut stated, part, rule);
+            if Self::of_part(&stated, part) == self {
+                *layout = stated;
+                return Ok(());
+            }
+        }
+        bail!("the released part does not come to its digest {self} here")
     }
 
     /// Whether it was taken before 0.3.0, of a layout whose file has since gained its numbers that are out of range.

@@ -235,7 +235,7 @@ fn a_digest_from_before_numbers_out_of_range_were_exported_is_known_for_that() {
 
 #[test]
 fn a_parts_file_gives_its_drawings_though_only_pipes_outside_it_turn_its_fittings() {
-    use loft_exchange::{Format, export, state_facings};
+    use loft_exchange::{FacingRule, Format, export, state_facings};
     for (kind, w, h) in [("valve", 120, 80), ("flange", 80, 120)] {
         let edits = [
             json!({"op": "create", "shape": "V", "kind": kind, "w": w, "h": h}),
@@ -255,7 +255,7 @@ fn a_parts_file_gives_its_drawings_though_only_pipes_outside_it_turn_its_fitting
         };
         let drawn = written(&whole, Format::Svg);
         assert_ne!(written(&alone(&whole), Format::Svg), drawn);
-        state_facings(&mut whole, &part);
+        state_facings(&mut whole, &part, FacingRule::SeatsFirst);
         assert_eq!(written(&whole, Format::Svg), drawn);
         for format in [Format::Svg, Format::Dxf, Format::Drawio] {
             assert_eq!(written(&alone(&whole), format), written(&whole, format));
@@ -309,4 +309,37 @@ fn a_shape_that_only_left_the_part_is_not_removed_from_the_present() {
     assert_eq!(removed(loft_release::compare_with_present(&old, &new, Some(&near), 9)), [0, 0]);
     let new = edited(new, r#"{"op":"delete","shape":"T1"}"#);
     assert_eq!(removed(loft_release::compare_with_present(&old, &new, Some(&near), 9))[0], 1);
+}
+
+#[test]
+fn two_parts_whose_cut_lists_differ_compare_as_different() {
+    let old = edited(
+        Layout::new(),
+        r#"{"op":"create","shape":"P","kind":"pipe","x2":4000,"bore":50}
+        {"op":"create","shape":"V","kind":"valve","x":100,"y":-90,"w":270,"h":180}"#,
+    );
+    for (part, attribute) in [("id = P", "V.x"), ("not touches(0, -9, 500, 9)", "P.x2")] {
+        let new = edited(old.clone(), &json!({"op": "set", "values": {attribute: 3000}}).to_string());
+        let found = loft_release::compare_parts(&old, &new, [Some(&part.parse().unwrap()); 2], 9);
+        assert_eq!(serde_json::from_str::<Value>(&found).unwrap()["shapes"][0]["shape"], attribute[..1]);
+    }
+}
+
+/// One valve has a drain and a vent, and the other's pipe was drawn again. Each rule turns them another way.
+#[test]
+fn a_released_part_keeps_its_bytes_whichever_rule_turned_its_fittings() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../loft/tests/stored/0.4.0/parts");
+    let snapshot = std::fs::read(format!("{folder}/snapshot")).unwrap();
+    for (name, part) in [("drains", "system = ballast"), ("redrawn", "part = KW-7")] {
+        let reopened = |file: &str| {
+            let (mut layout, part) = (Layout::load(&snapshot).unwrap(), part.parse().unwrap());
+            digest_of_file(file.as_bytes()).unwrap().open_part(&mut layout, &part).ok()?;
+            let mut again = Vec::new();
+            loft_exchange::export(&layout, loft_exchange::Format::Jsonl, Some(&part), &mut again).unwrap();
+            String::from_utf8(again).ok()
+        };
+        let older = std::fs::read_to_string(format!("{folder}/{name}.jsonl")).unwrap();
+        let [newer, false_one] = ["right", "up"].map(|it| older.replace("down", it));
+        assert_eq!([&older, &newer, &false_one].map(|it| reopened(it)), [Some(older), Some(newer), None]);
+    }
 }

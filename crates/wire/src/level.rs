@@ -25,6 +25,8 @@ impl Level {
     pub const WHOLE_PRINTS: Self = Self(7);
     /// The first at which the register knows a publication by its branch's mark, and not by the name alone.
     pub const BRANCH_MARKS: Self = Self(7);
+    /// The first at which every node reads a released part's query with all its digits, and turns fittings by their seats.
+    pub const EXACT_PARTS: Self = Self(7);
     /// The first at which no node defines a slope that may change its length unasked.
     pub const STEADY_SLOPES: Self = Self(7);
     /// The first at which servers take [deposits](crate::Dialled::Depositing).

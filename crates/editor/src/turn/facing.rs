@@ -14,7 +14,7 @@ pub fn facing_writes(shape: ShapeView, turn: Turn, size: [i64; 2]) -> Vec<(Strin
     }
     let before = Pose::of_shape(shape);
     let has_two_ways = before.is_straight(symbol) && VALVE_TYPES[before.variant] != "check";
-    if has_two_ways && Pose::facing_by_pipes(shape).is_some() {
+    if has_two_ways && Pose::facing_by_pipes(shape, || None).is_some() {
         return Vec::new();
     }
     let (pose, unasked) = (turn.pose(before), Pose::of(shape.kind(), size.map(i64::abs), |_| ""));

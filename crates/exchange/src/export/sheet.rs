@@ -6,7 +6,6 @@ use std::io::{self, Write};
 use loft_editor::print::{Print, prints};
 use loft_formats::{check_line, constraint_line};
 use loft_layout::{ConstraintView, Crew, Layout, ShapeView};
-use loft_piping::with_their_fittings;
 use loft_query::{Matcher, Query};
 
 use crate::{Area, ExportOptions};
@@ -53,9 +52,9 @@ impl<'a> Sheet<'a> {
         Sheet { layout, options, query, prints: prints(layout).filter(wanted).collect() }
     }
 
-    /// Adds the fittings that come off its pipes, so that no pipe looks bare where it is not.
+    /// Adds what its bill counts, and the fittings that come off its pipes, so that no pipe looks bare where it is not.
     pub fn add_fittings(&mut self) {
-        let shapes = with_their_fittings(self.layout, self.prints.iter().map(|print| print.shape).collect());
+        let Some(shapes) = self.query.map(|query| query.on_papers(self.layout)) else { return };
         let slots = BTreeSet::from_iter(shapes.iter().map(ShapeView::slot));
         self.prints = prints(self.layout).filter(|print| slots.contains(&print.shape.slot())).collect();
     }

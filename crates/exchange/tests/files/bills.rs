@@ -195,3 +195,21 @@ fn a_difference_is_not_refused_for_which_attributes_other_shapes_have() {
     assert_eq!(since(&[own, stranger]).len(), 1);
     assert!(since(&[stranger])[1].starts_with("box,,,-1,"));
 }
+
+#[test]
+fn a_difference_is_refused_if_its_own_query_picks_unchanged_shapes_on_one_side_only() {
+    let outline = r#"{"shape":"O","kind":"frame","x":-9,"y":-900,"w":900,"h":1800}"#;
+    let (bare, outlined) = (open("a.jsonl", SPOOL).0, open("b.jsonl", format!("{SPOOL}{outline}")).0);
+    let bill = Bill::new(r#"inside("O")"#.parse().ok(), "", Listing::Totals, false).unwrap();
+    let is_refused = |old, new| bill.write(&live(new), Some(&live(old)), std::io::sink()).is_err();
+    assert!(is_refused(&bare, &outlined) && is_refused(&outlined, &bare));
+    let empty = Layout::new();
+    assert!(!is_refused(&empty, &outlined), "a block that is new is ordered");
+}
+
+#[test]
+fn the_sheets_of_the_rest_have_each_pipe_that_is_cut_with_it() {
+    let (layout, _) = open("a.jsonl", r#"{"shape":"X","kind":"pipe","x1":4500,"x2":9000}"#);
+    let rest = "not touches(0, -9, 5000, 9)".parse().unwrap();
+    assert_eq!(loft_exchange::export(&layout, Format::Pdf, Some(&rest), std::io::sink()).unwrap().shapes, 1);
+}

@@ -235,7 +235,9 @@ async fn export(
     let written = aside::light(move || {
         let _turn = turn;
         let mut layout = snapshot.load()?;
-        release.part.inspect(|part| _ = digest.open_part(&mut layout, part));
+        if let Some(Err(error)) = release.part.map(|part| digest.open_part(&mut layout, &part)) {
+            return Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "mismatch", error.to_string()));
+        }
         let is_shown_only = format == Format::Jsonl && digest.is_of_shown_only(&layout);
         Download::of(
             &layout,
