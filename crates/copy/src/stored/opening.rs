@@ -8,10 +8,13 @@ use crate::connection::Failure;
 use crate::copy::joined;
 use crate::receive::Reload;
 use crate::state::State;
+use crate::wait::Phase;
 use crate::{Config, Event, LocalCopy, Record};
 
 /// The longest that a copy which could open apart waits for a node to answer.
 const PATIENCE_US: u64 = 3_000_000;
+/// And then for the layout, which a node holds back while it may lack this folder's saved edits.
+const HELD_PATIENCE_US: u64 = 10_000_000;
 
 /// A stored copy, until the layout is open.
 #[derive(Clone)]
@@ -71,11 +74,13 @@ impl LocalCopy {
         Ok(reload)
     }
 
-    /// When to stop waiting for a node that has not answered.
+    /// When to stop waiting for a node that has not answered, or sends no layout.
     pub(crate) fn opening_timer(&self) -> Option<u64> {
-        let is_answered = self.connection.as_ref().is_some_and(|it| it.own.answered_us.is_some());
-        let opening = self.state.stored().filter(|_| !is_answered && self.keeper.is_some())?;
-        Some(opening.unserved_us + PATIENCE_US)
+        let opening = self.state.stored().filter(|_| self.keeper.is_some())?;
+        match self.connection.as_ref().filter(|it| it.own.answered_us.is_some()) {
+            Some(it) => (it.phase == Phase::CatchingUp).then_some(it.progress_us + HELD_PATIENCE_US),
+            None => Some(opening.unserved_us + PATIENCE_US),
+        }
     }
 
     /// Takes the failure of a connection, before the dialer moves on.

@@ -288,3 +288,14 @@ fn another_tabs_snapshot_cannot_tell_those_apart_and_leaves_that_to_a_node() {
         assert_eq!(script.take_transcript().contains(&"saved #1".into()), !has_twin);
     }
 }
+
+#[test]
+fn a_node_that_holds_back_its_layout_is_waited_for_only_so_long() {
+    let mut script = worked();
+    script.resume("yard", 2);
+    script.receive([script.welcome()]);
+    script.idle_ms(9_000);
+    assert!(!script.copy.is_ready());
+    script.idle_ms(1_100);
+    assert_eq!(script.mm("C.x"), 7);
+}

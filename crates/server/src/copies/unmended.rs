@@ -1,8 +1,8 @@
 //! The writers whose saved edits a node's layout may lack, until a fork is mended.
 //!
 //! A clone that took a snapshot or a patch of that layout would lose sight of its own saved work. So a copy that names such a
-//! writer in its hello is given neither. It keeps what it has, and loads a snapshot once the layout is mended. One that has yet
-//! to open can do nothing meanwhile, so it is let in on a suspicion that the server has no way to test.
+//! writer in its hello is given neither. It keeps what it has, and loads a snapshot once the layout is mended. One with no layout,
+//! open or stored, can do nothing meanwhile, so it is let in on a suspicion that the server has no way to test.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ impl Unmended {
     /// Whether a session must wait for its snapshot.
     pub fn holds(&self, session: &Session) -> bool {
         let is_held = |(&writer, &suspicion)| {
-            session.names(writer) && (session.is_open || suspicion == Suspicion::Open)
+            session.names(writer) && (session.is_open || session.has_layout || suspicion == Suspicion::Open)
         };
         self.writers.iter().any(is_held)
     }

@@ -45,7 +45,7 @@ pub struct Copy {
     decoder: Decoder,
     unpacker: Unpacker,
     pub is_caught_up: bool,
-    is_open: bool,
+    pub is_open: bool,
     pub snapshots: usize,
     pub edits_fed: usize,
     pub verdicts: Vec<Verdict>,

@@ -630,6 +630,19 @@ fn so_does_one_whose_server_restarts_with_such_a_patch_in_its_log() {
     watch_the_mending(&mut cluster, twins[0]);
 }
 
+#[test]
+fn a_run_with_a_stored_copy_is_sent_no_layout_that_lacks_its_saved_edit() {
+    let (mut cluster, [run, _]) = fork_by_a_patch();
+    (cluster.copies[run].connection, cluster.copies[run].is_open) = (None, false);
+    cluster.cut.clear();
+    cluster.until("it is patched", |it| it.noticed(0, is_merge));
+    cluster.isolate(&[0]);
+    cluster.connect(run, 0);
+    cluster.run(30 * SECOND);
+    cluster.cut.clear();
+    watch_the_mending(&mut cluster, run);
+}
+
 /// A known issue. That server cannot tell a clone from a writer who sent its edits by two ways.
 #[test]
 #[should_panic(expected = "it lacks its own saved edit")]
