@@ -16,4 +16,6 @@ Without a print, the number and time were taken for proof.
 
 **Tests.** `a_fold_still_tells_an_own_edit_from_a_twins_of_the_same_number_and_time` and the next. Both were told `saved #1`.
 
+**What I had wrong.** I forgot the edits that were acknowledged ahead of the feed. They had no print either, so one stayed open until a node was reached. Seed 3124 showed that, and so does `an_edit_that_was_acknowledged_is_known_to_be_saved_though_it_left_no_trace`.
+
 **Cost.** About 25 bytes in a stored copy for each such writer. Its format is the same.

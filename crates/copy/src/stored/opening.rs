@@ -122,7 +122,7 @@ impl LocalCopy {
         self.keep_loaded(now_us, &mut reload);
         self.keeper.iter_mut().for_each(|keeper| keeper.build_on(&stored));
         self.needs = stored.needs();
-        let writers = stored.lasts_of(self.outbox.writers());
+        let writers = stored.lasts_of(self.outbox.writers(), stored.acknowledged());
         // An error would only end a connection.
         _ = self.take_over(now_us, reload, writers);
     }

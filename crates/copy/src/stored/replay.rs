@@ -141,20 +141,20 @@ impl StoredCopy {
     }
 
     /// The last edit of each of these writers, with its print. A layout alone cannot tell that from a clone's of the same time.
-    pub(super) fn lasts_of(&self, writers: Vec<Writer>) -> Vec<(Writer, Last)> {
+    pub(super) fn lasts_of<'a>(
+        &self,
+        writers: Vec<Writer>,
+        on_top: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Vec<(Writer, Last)> {
         let mut lasts = Writers(self.base.lasts.iter().map(|&(writer, last)| (writer.get(), last)).collect());
         for item in self.feed.items.iter().filter(|_| !writers.is_empty()) {
             match item {
-                FeedItem::Batch { edits, .. } => {
-                    for bytes in edits {
-                        let Ok((writer, seq, time_us)) = Edit::heading(bytes) else { continue };
-                        lasts.advance(writer.get(), Last::of(seq, time_us, bytes));
-                    }
-                }
+                FeedItem::Batch { edits, .. } => edits.iter().for_each(|edit| count(&mut lasts, edit)),
                 FeedItem::Patch { tally, .. } => lasts.merge(&tally.writers),
                 FeedItem::Ruling { .. } => {}
             }
         }
+        on_top.into_iter().for_each(|edit| count(&mut lasts, edit));
         writers.into_iter().map(|writer| (writer, lasts.last(writer.get()))).collect()
     }
 
@@ -162,7 +162,7 @@ impl StoredCopy {
     fn lasts_for(&self, layout: &Layout) -> Vec<(Writer, Last)> {
         let named = Vec::from_iter(self.base.lasts.iter().take(2 * MAX_HELLO_WRITERS).map(|it| it.0));
         let others = layout.last_edits().map(|(writer, ..)| writer).filter(|it| !named.contains(it));
-        self.lasts_of(named.iter().copied().chain(others).collect())
+        self.lasts_of(named.iter().copied().chain(others).collect(), [])
     }
 
     pub(super) fn load(&self) -> Result<Reload, Failure> {
@@ -205,6 +205,12 @@ impl Stretch {
         self.holds.join(&next.holds);
         self.written = std::cmp::max_by_key(self.written, next.written, |it| it.server_us);
         true
+    }
+}
+
+fn count(lasts: &mut Writers, edit: &[u8]) {
+    if let Ok((writer, seq, time_us)) = Edit::heading(edit) {
+        lasts.advance(writer.get(), Last::of(seq, time_us, edit));
     }
 }
 

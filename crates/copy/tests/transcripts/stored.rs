@@ -179,6 +179,10 @@ fn it_is_erased_when_a_node_says_so() {
 fn save_unfed(script: &mut Script, attribute: &str) {
     script.set(attribute, 8);
     script.stored();
+    acknowledge(script);
+}
+
+fn acknowledge(script: &mut Script) {
     let prints = vec![loft_wire::print(&script.sent[0])];
     script.save();
     let at = Position { stream: STREAM, seq: script.vector.get(STREAM) };
@@ -298,4 +302,15 @@ fn a_node_that_holds_back_its_layout_is_waited_for_only_so_long() {
     assert!(!script.copy.is_ready());
     script.idle_ms(1_100);
     assert_eq!(script.mm("C.x"), 7);
+}
+
+#[test]
+fn an_edit_that_was_acknowledged_is_known_to_be_saved_though_it_left_no_trace() {
+    let mut script = worked();
+    script.edit(r#"{"op":"delete","shape":"B"}"#);
+    script.stored();
+    let journal = script.journal.clone();
+    acknowledge(&mut script);
+    script.journal = journal;
+    assert!(open_apart(&mut script, 2).contains(&"saved #1".into()));
 }
