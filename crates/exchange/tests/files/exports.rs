@@ -235,3 +235,14 @@ fn an_import_that_awaits_its_verdict_is_in_no_export_and_no_problem() {
     exports(&layout).iter().zip(&before).for_each(|(now, before)| assert_eq!(now, before));
     assert_eq!(layout.problems().iter().find(|it| it.shapes.contains(&"Q".into())), None);
 }
+
+#[test]
+fn a_sheet_prints_the_ids_that_cut_lists_name() {
+    // No font has this letter, so the export tells when it is printed.
+    let is_printed = |kind: &str| {
+        let shape = format!("{{\"shape\":\"V\u{10fffd}\",\"kind\":\"{kind}\",\"w\":200,\"h\":100}}");
+        let outcome = loft_exchange::export(&open("one.jsonl", shape).0, Format::Pdf, None, std::io::sink());
+        outcome.unwrap().shortfall == Some(loft_exchange::Shortfall::Font('\u{10fffd}'))
+    };
+    assert_eq!(["valve", "flange", "tee", "pump", "box"].map(is_printed), [true, true, true, true, false]);
+}

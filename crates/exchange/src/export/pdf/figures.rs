@@ -88,6 +88,17 @@ impl Figure<'_> {
         }
     }
 
+    /// Gives a fitting's id, by which cut lists name it. That goes above and to the left, clear of its pipe and its label.
+    pub fn tag(&self, pen: &mut Pen, view: View) {
+        if matches!(self.print.symbol(), "valve" | "flange" | "tee" | "pump") {
+            let (id, [one, other]) = (self.print.shape.name(), self.ends(view));
+            let [left, top] = [0, 1].map(|axis| one[axis].min(other[axis]));
+            let centre = [left - pen.width(&id, DIMENSION_FONT) / 2.0, top - DIMENSION_FONT / 2.0];
+            let is_legible = (0..2).any(|axis| (one[axis] - other[axis]).abs() >= DIMENSION_FONT);
+            is_legible.then(|| pen.write(&id, centre, DIMENSION_FONT, DIMENSION_INK));
+        }
+    }
+
     /// Gives a pipe's length between its ends, its id and its bore, as far as they fit along what the frame shows of it.
     /// It takes the nearest place beside the pipe that covers the least.
     pub fn dimension(

@@ -149,6 +149,7 @@ impl Set<'_> {
         pen.within(window, |pen| {
             figures().for_each(|figure| figure.draw(pen, view, weight));
             figures().for_each(|figure| figure.dimension(pen, view, window, &taken));
+            figures().for_each(|figure| figure.tag(pen, view));
             figures().for_each(|figure| figure.label(pen, view, 0.0));
         });
         border::coordinates(pen, paper, view);
