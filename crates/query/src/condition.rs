@@ -136,6 +136,17 @@ impl Test {
         }
     }
 
+    /// The text that it compares with, if it has no number and so passes none.
+    pub fn only_text(&self) -> Option<&String> {
+        match self {
+            Self::Among(list) if list.numbers.is_empty() => {
+                list.texts.iter().filter(|it| !it.is_empty()).min()
+            }
+            Self::Beyond(_, _, Constant { number: None, text, .. }) => Some(text),
+            _ => None,
+        }
+    }
+
     pub fn passes_error(&self) -> bool {
         matches!(self, Self::Has | Self::Error)
     }

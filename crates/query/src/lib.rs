@@ -214,7 +214,10 @@ impl Query {
         names.extend(layout.further_names());
         let known = || names.iter().copied();
         self.condition.find(&|condition| match condition {
-            Condition::Is(Subject::Attribute(name), _) => {
+            Condition::Is(Subject::Attribute(name), test) => {
+                if let Some(text) = test.only_text().filter(|_| !Field::named(name, true).is_text()) {
+                    return Some(format!("{:.80} is not a length, such as 50 or 50mm", quoted(text)));
+                }
                 let stem = name.strip_suffix("~text").unwrap_or(name);
                 let unknown = known().all(|it| it != stem).then(|| {
                     let meant = known().filter(|it| it.eq_ignore_ascii_case(name)).min();

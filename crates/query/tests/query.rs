@@ -192,6 +192,8 @@ fn a_name_that_the_layout_lacks_is_doubted() {
         doubt("not System = a").unwrap(),
         r#"no shape has an attribute "System"; did you mean "system"?"#
     );
+    assert!(doubt("bore = 50 MM").unwrap().contains("is not a length"));
+    assert_eq!(doubt(r#"bore = 50mm or bore = "" or deck = A"#), None);
     assert_eq!(doubt("inside Z").unwrap(), r#"there is no shape "Z""#);
 }
 

@@ -343,3 +343,12 @@ fn a_released_part_keeps_its_bytes_whichever_rule_turned_its_fittings() {
         assert_eq!([&older, &newer, &false_one].map(|it| reopened(it)), [Some(older), Some(newer), None]);
     }
 }
+
+#[test]
+#[should_panic(expected = "one digest for two cut lists")]
+fn a_parts_digest_covers_the_fittings_of_its_pipes() {
+    let bare = edited(Layout::new(), r#"{"op":"create","shape":"P","kind":"pipe","x2":900,"bore":50}"#);
+    let cut = edited(bare.clone(), r#"{"op":"create","shape":"V","kind":"valve","y":-9,"w":27,"h":18}"#);
+    let [one, other] = [bare, cut].map(|it| Digest::of_part(&it, &"id = P".parse().unwrap()));
+    assert_ne!(one, other, "one digest for two cut lists");
+}
