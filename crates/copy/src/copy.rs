@@ -234,7 +234,10 @@ impl LocalCopy {
             return;
         }
         self.relocation.draw(now_us, relays, |relay| !self.dialer.has(relay), &mut self.random);
-        self.depot.iter_mut().for_each(|it| it.dialer.set_nodes(&[], servers, far, &mut self.random));
+        if let Some(depot) = &mut self.depot {
+            depot.dialer.set_nodes(&[], servers, far, &mut self.random);
+            depot.dialer.reserves = relays.to_vec();
+        }
         self.dialer.set_nodes(relays, servers, far, &mut self.random);
         if self.second.as_ref().is_some_and(|it| !self.dialer.has(it.node)) {
             self.close_second();

@@ -117,7 +117,7 @@ impl LocalCopy {
         // One that has no edits finds out too, so that it is called stranded only if it could not save.
         let is_due = self.stranding.is_some() || self.deposits_due_us().is_some_and(|it| now_us >= it);
         let begin = || {
-            let dialer = self.dialer.without_relays(&mut self.random);
+            let dialer = self.dialer.for_deposits(&mut self.random);
             Depot { dialer, connection: None, sent_ticket: 0, in_flight_bytes: 0 }
         };
         let Some(mut depot) = self.depot.take().or_else(|| is_due.then(begin)) else { return };

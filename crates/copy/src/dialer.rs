@@ -47,6 +47,8 @@ pub struct Dialer {
     servers: Vec<usize>,
     /// The servers of other sites.
     far: Vec<usize>,
+    /// Those that only a [widened](Self::widen) round comes to, last of all.
+    pub(crate) reserves: Vec<usize>,
     /// This round.
     order: Vec<usize>,
     /// Its length before it was [widened](Self::widen).
@@ -86,6 +88,7 @@ impl Dialer {
             relays: (0..relays.min(near)).collect(),
             servers: (relays..near).collect(),
             far: (near..nodes).collect(),
+            reserves: Vec::new(),
             order: Vec::new(),
             round: 0,
             rounds: 0,
@@ -147,9 +150,11 @@ impl Dialer {
         !self.servers.is_empty()
     }
 
-    /// A fresh choice among the same servers. It begins at the copy's own site, with the one in use if that is there.
-    pub(crate) fn without_relays(&self, random: &mut impl Rng) -> Self {
-        let mut dialer = Self { order: vec![self.server()], ..Self::new(1, 0, 0, random) };
+    /// A fresh choice among the same servers, with the relays in reserve.
+    /// It begins at the copy's own site, with the one in use if that is there.
+    pub(crate) fn for_deposits(&self, random: &mut impl Rng) -> Self {
+        let mut dialer =
+            Self { order: vec![self.server()], reserves: self.relays.clone(), ..Self::new(1, 0, 0, random) };
         dialer.set_nodes(&[], &self.servers, &[], random);
         dialer.set_nodes(&[], &self.servers, &self.far, random);
         dialer
@@ -234,6 +239,9 @@ impl Dialer {
             self.far.iter().copied().filter(|it| !self.order.contains(it)).collect();
         untried.shuffle(random);
         self.order.extend(untried);
+        if !self.order.iter().any(|it| self.reserves.contains(it)) {
+            self.order.extend(self.reserves.choose(random));
+        }
     }
 
     /// How many rounds have begun.
@@ -393,5 +401,17 @@ mod tests {
             (0..40).filter(is_far).count()
         };
         assert_eq!([0, FAR_AFTER_US].map(&mut far_tries), [0, 10]);
+    }
+
+    #[test]
+    fn deposits_go_to_a_relay_once_every_server_has_failed() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let mut dialer = Dialer::new(7, 1, 3, random).for_deposits(random);
+        for second in 0..6 {
+            assert_ne!(dialer.server(), 0);
+            dialer.widen(random);
+            dialer.fail(second * 1_000_000, random);
+        }
+        assert_eq!(dialer.server(), 0);
     }
 }

@@ -45,6 +45,9 @@ pub async fn serve(node: Arc<Node>, caller: Caller, layout: String, bundles: boo
         Ok(greeted) => greeted,
         Err(refusal) => return socket::turn_away(&caller, socket, refusal).await,
     };
+    if hello.purpose == loft_wire::Dialled::Depositing && node.own().role == loft_cluster::Role::Relay {
+        return crate::relay::pass_depositor(&node, hello, bundles, socket).await;
+    }
     converse(&node, &caller, Guest::Copy { pass, bundles }, hello, socket).await
 }
 

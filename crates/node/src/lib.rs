@@ -51,6 +51,7 @@ mod restart;
 mod shown;
 mod size;
 mod socket;
+mod splice;
 mod status;
 mod strain;
 mod supervisor;

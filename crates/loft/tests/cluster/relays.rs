@@ -6,11 +6,11 @@ use loft_client::{ClusterFile, Presence};
 use loft_link::Connector;
 use loft_link::reqwest::{Method, StatusCode};
 use loft_node::NodeStatus;
-use loft_wire::{Hello, Vector, copy_path};
+use loft_wire::{Decoder, Dialled, Hello, ToCopy, Vector, copy_path};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::door::{connect, dial, http, status_from};
+use crate::door::{connect, dial, hello, http, status_from};
 use crate::harness::{Cluster, Copy, Process, assert_converged, eventually, loft, signal};
 
 fn status_of(cluster: &Cluster, name: &str) -> NodeStatus {
@@ -186,6 +186,25 @@ fn a_copy_that_stops_reading_is_dropped_by_its_relay_while_others_go_on() {
     });
     assert!(!cluster.log("a-1").contains("MiB behind"));
     copy.save_box("B", 2);
+}
+
+#[test]
+fn a_relay_passes_a_depositor_on_to_its_sites_last_server() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--relays", "1"]);
+    eventually("it knows the level", || cluster.status_of("a-3")["level"].is_u64());
+    ["a-1", "a-2"].into_iter().for_each(|it| cluster.kill(it));
+    let hello = Hello {
+        purpose: Dialled::Depositing,
+        ..Hello::decode(&hello(&cluster.file.secret, "main")).unwrap()
+    };
+    eventually("the server takes its deposits", || {
+        let mut socket = dial(&cluster.node("a-r1").address, &copy_path("main"), &[&hello.encode()]);
+        let frames = std::iter::from_fn(|| socket.read().ok().filter(|it| it.is_binary()));
+        let mut decoder = Decoder::default();
+        frames
+            .filter_map(|it| decoder.push(&it.into_data()).unwrap())
+            .any(|it| matches!(it, ToCopy::Deposited { .. }))
+    });
 }
 
 #[test]

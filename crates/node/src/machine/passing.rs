@@ -9,16 +9,14 @@ use axum::http::StatusCode;
 use axum::http::header::{EXPECT, HOST};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, future, stream};
+use futures_util::{StreamExt, future};
 use loft_access::Denied;
 use loft_api::{Problem, stream_until};
 use loft_link::first_answer;
 use loft_link::reqwest::{self, Method};
 use loft_link::{Caller, Inward};
 use loft_wire::{ErrorKind, MAX_FRAME_BYTES};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
-use tokio_tungstenite::{WebSocketStream, tungstenite};
 use tower::ServiceExt;
 
 use super::Machine;
@@ -28,6 +26,7 @@ use crate::relay::end_to_end;
 use crate::rest::{is_use, route_of};
 use crate::shown::is_about_edits;
 use crate::socket::{self, HELLO_TIMEOUT, Refusal};
+use crate::splice::join;
 
 /// Starts the path of what another machine has passed on, which goes no further.
 pub const PASSED_ON: &str = "/passed-on";
@@ -256,35 +255,4 @@ fn secret_in(path: &str, hello: &Message) -> Result<String, Refusal> {
         Message::Binary(frame) => Ok(socket::decode_hello(frame)?),
         _ => Err(Refusal(ErrorKind::Protocol, "no hello".into())),
     }
-}
-
-/// Passes messages both ways until either end closes. Each way reads only as fast as its other end takes them.
-async fn join(outer: WebSocket, hello: Message, inner: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>) {
-    let ((mut to_caller, mut from_caller), (to_server, from_server)) = (outer.split(), inner.split());
-    let inward = |message| match message {
-        Ok(Message::Binary(frame)) => Some(tungstenite::Message::Binary(frame)),
-        Ok(Message::Text(text)) => Some(text.as_str().into()),
-        // These have been answered already, and go on so that the server paces them.
-        Ok(Message::Ping(frame) | Message::Pong(frame)) => Some(tungstenite::Message::Pong(frame)),
-        Ok(Message::Close(_)) | Err(_) => None,
-    };
-    let outward = |message| match message {
-        Ok(tungstenite::Message::Binary(frame)) => Some(Message::Binary(frame)),
-        Ok(tungstenite::Message::Text(text)) => Some(text.as_str().into()),
-        _ => None,
-    };
-    let from_server = from_server.scan((), |(), message| future::ready(outward(message).map(Ok)));
-    let pass_inward = async {
-        let messages = stream::iter([Ok(hello)]).chain(&mut from_caller);
-        let messages = messages.scan((), |(), message| future::ready(inward(message).map(Ok)));
-        // A server that has stopped reading may still have its reason on the way.
-        if messages.forward(to_server).await.is_err() {
-            tokio::time::sleep(SILENCE).await;
-        }
-    };
-    tokio::select! {
-        _ = from_server.forward(&mut to_caller) => {}
-        () = pass_inward => {}
-    }
-    socket::close(to_caller.reunite(from_caller).expect("they are the halves of one socket")).await;
 }

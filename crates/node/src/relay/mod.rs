@@ -9,6 +9,7 @@
 //! A relay checks its callers as a server does, by a mirror of the register. The mirror, presence and forwarded
 //! requests all follow the server that the feed comes from, each on its own connection.
 
+mod deposits;
 pub mod door;
 mod engine;
 mod forward;
@@ -21,6 +22,7 @@ use anyhow::Result;
 use axum::Router;
 use tokio::sync::watch;
 
+pub use self::deposits::pass_depositor;
 pub use self::engine::RelayInput;
 pub use self::forward::{end_to_end, no_answer};
 use crate::inbox::Inputs;
