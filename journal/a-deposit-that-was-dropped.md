@@ -21,7 +21,13 @@ The difficulty is that a lost edit can come back, from a copy that never heard t
 
 Only the last was built. Until the orphan is settled the audit is open, and takes the trailing copy's order. Afterwards the lost edit is overdue, and every layout takes it last.
 
-**Tests.** The last four of `scenarios/deposits.rs`, and `the_last_sites_backup_has_the_edits_that_it_saved_unseen`.
+**Tests.** Those of `scenarios/deposits.rs` that lose a site, and `the_last_sites_backup_has_the_edits_that_it_saved_unseen`.
 
-**Cost.** That audit, and a `sync` waits for it. The inbox cannot name or restore the lost shape, since no server ever had it. If part of a large import was lost and the rest deposited, the rest shows.
+**Cost.** That audit, and a `sync` waits for it. The inbox cannot name or restore the lost shape, since no server ever had it.
 The author of a returning edit may apply the orphan to its own shape, and reloads at the next comparison of digests.
+
+## What a tester then found
+
+- **11 of 17 backups of a quiet layout still lacked the edit** (`depot2-backup-of-a-quiet-layout-omits-deposits`). After a failed `sync`, the settled layout was given no time, and yet could come within the timer's tick. It is no longer asked for.
+- **26,800 of an import's 40,000 shapes showed** (`depot2-backup-shows-part-of-an-import`), since its first loads were lost. This fix caused that. A copy now deposits nothing from behind a curtain, and its later edits wait too.
+- **Open:** if the lost edit is sent again, an orphan's removal does nothing, or its definition stays rejected, and no inbox says so (`depot2-orphans-are-lost-untold-when-the-draft-is-resent`). A layout keeps no mark of a removal, so it would have to keep orphans until their edits come, which may be never. `a_deposited_deletion_holds_though_the_lost_shape_is_sent_again` is expected to fail.

@@ -20,3 +20,6 @@ A machine writes down what other sites have answered before it passes that on. O
 **Cost.** The first read after a start waits for a round of reports. An answer from another site waits for the machine's disk if the layout has changed, as does the first of any layout, and fails with that disk.
 
 **Left.** A machine's folder may be rolled back with no trace. Or its notes may be lost after it has used another site in place of its own, which is back and cut off. Either can still give an older read.
+
+**Two holes that a tester found.** A site's word was taken though it had missing servers (`depot2-restarted-machine-denies-a-missing-servers-edit`), so it now waits for those.
+A relay's request for another layout may have gone abroad (`depot2-restarted-relay-denies-what-it-saved`), so for those it asks every site.

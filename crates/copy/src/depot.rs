@@ -238,7 +238,12 @@ impl LocalCopy {
         }
         let mut edits = Vec::new();
         depot.in_flight_bytes = 0;
-        let is_ready = |it: &&Unsaved| it.ticket <= self.outbox.stored_ticket() && self.is_sound(it);
+        let is_ready = |it: &&Unsaved| {
+            // If a load were lost, the rest of its import would show. Nor can one end without a node.
+            it.ticket <= self.outbox.stored_ticket()
+                && self.is_sound(it)
+                && !self.layout.is_behind_curtain(it.writer)
+        };
         for edit in self.outbox.after(depot.sent_ticket).take_while(is_ready) {
             if depot.in_flight_bytes >= loft_wire::WINDOW_BYTES {
                 break;

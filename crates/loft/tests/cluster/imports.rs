@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use loft_authoring::Next;
-use loft_client::{Client, Options};
+use loft_client::{Client, Event, Options};
 use loft_exchange::{ImportOptions, Incoming};
 use loft_layout::{ImportStep, Request};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, loft};
+use crate::harness::{Cluster, eventually, loft};
 
 const BOXES: usize = 20_000;
 const TIES: usize = 3_000;
@@ -27,14 +27,18 @@ fn write_file(cluster: &Cluster, before: &[Value], after: &[Value]) -> PathBuf {
     path
 }
 
+fn rehearse(client: &Client, path: &Path) -> loft_authoring::Delivery {
+    let file = Incoming::read(path, 0, std::fs::File::open(path).unwrap(), ImportOptions::default()).unwrap();
+    let mut plan = file.plan(client.layout()).unwrap();
+    assert!(plan.is_large());
+    plan.rehearse(&mut client.layout().clone(), |_, _| {}).unwrap()
+}
+
 /// Saves all the loads of a file, and gives them up.
 #[tokio::main]
 async fn import_in_vain(cluster: &Cluster, path: &Path) {
     let mut client = Client::open(&cluster.file, "a", Options::default()).await.unwrap();
-    let file = Incoming::read(path, 0, std::fs::File::open(path).unwrap(), ImportOptions::default()).unwrap();
-    let mut plan = file.plan(client.layout()).unwrap();
-    assert!(plan.is_large());
-    let mut delivery = plan.rehearse(&mut client.layout().clone(), |_, _| {}).unwrap();
+    let mut delivery = rehearse(&client, path);
     for _ in 0..=delivery.progress().1 {
         let Ok(Next::Make(request)) = delivery.next(client.layout(), client.writer()) else { panic!() };
         client.edit_as_shown(&request).unwrap();
@@ -91,4 +95,36 @@ fn up_repeats_its_import_if_that_was_interrupted_and_only_then() {
         assert_eq!(cluster.copy("a").sync().get("B7.x"), 700);
         assert!(!cluster.dir().join("import-unfinished").exists());
     }
+}
+
+#[test]
+fn the_rest_of_an_import_whose_site_has_died_is_not_saved_unseen() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
+    eventually("both know the level", || {
+        ["a-1", "b-1"].iter().all(|it| cluster.status_of(it)["level"].is_u64())
+    });
+    cluster.cut(&[("a", "b"), ("b", "a")]);
+    eventually("the cut holds", || cluster.status_of("b-1")["server"]["reachable"] == json!([]));
+    let (path, runtime) = (write_file(&cluster, &[], &[]), tokio::runtime::Runtime::new().unwrap());
+    let mut client = runtime.block_on(Client::open(&cluster.file, "a", Options::default())).unwrap();
+    let mut delivery = rehearse(&client, &path);
+    let mut deliver = async |client: &mut Client| {
+        let Ok(Next::Make(request)) = delivery.next(client.layout(), client.writer()) else { panic!() };
+        client.edit_as_shown(&request).unwrap();
+    };
+    runtime.block_on(async {
+        deliver(&mut client).await;
+        while !matches!(client.next().await.unwrap(), Event::Saved { .. }) {}
+    });
+    cluster.kill("a-1");
+    runtime.block_on(async {
+        deliver(&mut client).await;
+        loop {
+            match client.next().await.unwrap() {
+                Event::Saved { .. } => panic!("a load was saved without its curtain"),
+                Event::NotSaving { .. } => break,
+                _ => {}
+            }
+        }
+    });
 }

@@ -65,8 +65,10 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let is_synced = timeout(SYNC_PATIENCE, live.sync()).await.ok().transpose()?.is_some();
     let turn = releases::layout_turn(&node).await;
     let extent = inspect(&node, Server::extent).await?;
-    let patience = if is_synced { SETTLING_PATIENCE } else { Duration::ZERO };
-    let settled = timeout(patience, settled_layout(&node, extent.clone())).await.ok().transpose()?;
+    let settled = match is_synced {
+        true => timeout(SETTLING_PATIENCE, settled_layout(&node, extent.clone())).await.ok().transpose()?,
+        false => None,
+    };
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
     let (last_record, mut stacks) = last_record(&node).await?;

@@ -37,7 +37,9 @@ struct Forwarder {
     node: Arc<Node>,
     upstream: Upstream,
     places: Places<Option<Author>>,
-    answered: Arc<Answered>,
+    /// Only its site's servers answer for its own layout. Their machines pass requests for the others on to anywhere.
+    own: Arc<Answered>,
+    others: Arc<Answered>,
 }
 
 #[derive(Deserialize)]
@@ -46,9 +48,9 @@ struct Limit {
 }
 
 pub fn router(node: &Arc<Node>, upstream: Upstream) -> Router {
-    let answered = Arc::new(Answered::new(&node.own().site, None));
+    let [own, others] = [Answered::new(&node.own().site, None), Answered::from_any_site()].map(Arc::new);
     let (node, places) = (node.clone(), Places::new(MAX_UNDER_WAY));
-    Router::new().fallback(forward).with_state(Forwarder { node, upstream, places, answered })
+    Router::new().fallback(forward).with_state(Forwarder { node, upstream, places, own, others })
 }
 
 pub fn no_answer() -> Problem {
@@ -95,8 +97,9 @@ impl Forwarder {
             let fed = crate::status::of_relay(&self.node).await.map(|it| it.visible).unwrap_or_default();
             shown::put(&mut head.headers, &fed);
         }
+        let answered = if other.is_some() { &self.others } else { &self.own };
         let asked = shown::is_about_edits(head.uri.path())
-            .then(|| self.answered.ask(other.unwrap_or(&self.node.cluster.layout), &mut head.headers));
+            .then(|| answered.ask(other.unwrap_or(&self.node.cluster.layout), &mut head.headers));
         let asked = OptionFuture::from(asked).await;
         let path = head.uri.path_and_query().map_or("/", |it| it.as_str());
         let request =

@@ -9,7 +9,7 @@ use loft_wire::Vector;
 use tokio::task::spawn_blocking;
 
 use super::notebook::Page;
-use super::{FORGOTTEN, Notebook, put, take};
+use super::{ANY_SITE, FORGOTTEN, Notebook, put, take};
 
 /// These routes answer for one server, or must work while the server that last answered is gone.
 const OTHER_ROUTES: [&str; 13] = [
@@ -66,6 +66,11 @@ impl Answered {
         Self { site: site.parse().expect("a name is plain text"), notebook, layouts: Mutex::default() }
     }
 
+    /// For an address that cannot know which sites have answered its earlier runs.
+    pub fn from_any_site() -> Self {
+        Self { site: ANY_SITE, notebook: None, layouts: Mutex::default() }
+    }
+
     /// What an earlier run has left of a layout's answers.
     async fn recall(&self, layout: &str) -> Answers {
         let (notebook, layout) = (self.notebook.clone(), layout.to_owned());
@@ -82,7 +87,7 @@ impl Answered {
             Some(known) => known,
             None => self.recall(layout).await,
         };
-        if before.has_forgotten {
+        if before.has_forgotten && request.get(FORGOTTEN) != Some(&ANY_SITE) {
             request.insert(FORGOTTEN, self.site.clone());
         }
         let is_passed_on = take(request).inspect(|it| before.covered.join(it)).is_some();

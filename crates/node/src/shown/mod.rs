@@ -21,6 +21,8 @@ pub use self::server::keep_up;
 const SHOWN: HeaderName = HeaderName::from_static("loft-shown");
 /// The site of an address that has forgotten. An answer repeats it, unless its server has made up for that.
 const FORGOTTEN: HeaderName = HeaderName::from_static("loft-forgotten");
+/// It names no site, so any server asks them all.
+const ANY_SITE: HeaderValue = HeaderValue::from_static("*");
 
 pub fn put(headers: &mut HeaderMap, vector: &Vector) {
     let text = serde_json::to_vec(vector).expect("a vector is plain data");

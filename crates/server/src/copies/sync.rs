@@ -174,16 +174,15 @@ impl Inquiry {
 
 /// Covers all that any site had saved at `asked_us`, once a majority of each has reported since.
 pub(super) fn saved_by(cx: &Context, asked_us: u64, panel: Panel) -> Option<Vector> {
-    if panel == Panel::OwnSite {
-        return saved_at(cx, cx.config.site(), asked_us, panel);
-    }
+    let is_asked = |site| panel != Panel::OwnSite || site == cx.config.site();
     // A missing server is in no majority. It is retired once it has handed over, or an administrator has written it off.
-    if cx.config.roster.missing().next().is_some() {
+    if cx.config.roster.missing().any(|server| is_asked(cx.config.roster.seats[server].site)) {
         return None;
     }
     let mut target = Vector::default();
     // A site that is being added may hear that it can save before any other does.
-    for site in (0..cx.members.sets.len()).filter(|&site| !cx.members.sets[site].is_empty()) {
+    for site in (0..cx.members.sets.len()).filter(|&site| is_asked(site) && !cx.members.sets[site].is_empty())
+    {
         target.join(&saved_at(cx, site, asked_us, panel)?);
     }
     Some(target)

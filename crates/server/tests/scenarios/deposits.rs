@@ -204,3 +204,20 @@ fn all_agree_however_the_return_of_a_lost_edit_races_the_release_of_one_that_nam
     }
     assert_eq!(Vec::from_iter(outcomes), [(Some(1), 1), (Some(3), 0)]);
 }
+
+#[test]
+#[should_panic(expected = "its author is not told")]
+fn a_deposited_deletion_holds_though_the_lost_shape_is_sent_again() {
+    let (mut cluster, colleague) = with_a_colleague_who_still_has_it();
+    cluster.save(0, loft_layout::Request::Delete { shape: "A".into() });
+    refill_the_first_site(&mut cluster);
+    assert_eq!(after_a_sync(&mut cluster, 6), [None, None]);
+    cluster.run(5 * SECOND);
+    cluster.connect(colleague, 8);
+    cluster.until("it is saved", |it| it.copies[colleague].unsaved.is_empty());
+    let is_back = after_a_sync(&mut cluster, 6)[0].is_some();
+    assert!(
+        !is_back || !lost_by(&mut cluster, 0).is_empty(),
+        "the deletion is void, and its author is not told"
+    );
+}

@@ -79,6 +79,17 @@ fn a_sync_has_an_edit_that_reached_any_one_other_server_before_the_two_died() {
 }
 
 #[test]
+fn a_site_with_missing_servers_does_not_claim_to_show_all_that_it_has_saved() {
+    let mut cluster = rebuilt();
+    let inquiries = [0, 6].map(|it| (it, cluster.server(it).inquire(loft_server::Panel::OwnSite)));
+    cluster.run(5 * SECOND);
+    assert_eq!(
+        inquiries.map(|(it, mut inquiry)| cluster.server(it).shows_all_of(&mut inquiry)),
+        [true, false]
+    );
+}
+
+#[test]
 fn a_sync_waits_for_an_edit_that_never_left_the_two() {
     let mut cluster = rebuilt();
     let readers = [0, 6, 9].map(|server| cluster.open(server));

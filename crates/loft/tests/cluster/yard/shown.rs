@@ -60,3 +60,23 @@ fn a_machine_that_restarts_while_its_site_is_cut_off_goes_on_answering() {
     restart(&mut cluster, "a-1");
     eventually("it shows the edit again", || status_of_read(&a, "shapes/A") == 200);
 }
+
+#[test]
+fn a_relay_that_has_forgotten_asks_every_site_about_another_layout_and_only_its_own_about_its_own() {
+    let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--relays", "1"]);
+    run(&cluster.path(), "layout create hull");
+    let a = api(&cluster, "a-1", &cluster.path(), "hull");
+    eventually("it answers", || status_of_read(&a, "digest?sync=true") == 200);
+    cluster.kill("b-1");
+    let [main, hull] = ["main", "hull"].map(|layout| {
+        let mut relay = api(&cluster, "a-1", &cluster.path(), layout);
+        relay.address = cluster.node("a-r1").address.clone();
+        relay
+    });
+    eventually("it answers for its own", || status_of_read(&main, "shapes") == 200);
+    eventually("it has asked a server", || {
+        let (status, text) = hull.text("shapes", None);
+        assert_ne!(status, 200);
+        text.contains("before it last started")
+    });
+}
