@@ -124,12 +124,15 @@ fn ready_lots(cx: &Context) -> Vec<Lot<'_>> {
     ready.map(|queue| first_release(queue, |(_, it)| it.size_bytes()).collect()).collect()
 }
 
-/// All the `complete` deposits, if any rests on something lost. They go together, since one may hold what another lacks.
+/// All the `complete` deposits, if any rests on something lost. They go together, since one may hold what another lacks,
+/// and so wait for any later one that lacks something too.
 fn bereaved_lot<'a>(cx: &'a Context, complete: &Vector) -> Option<Lot<'a>> {
     let (deposits, is_complete) =
         (&cx.replica.ledger().deposits, |at: &Position| complete.get(at.stream) >= at.seq);
     let all = || deposits.queues().flat_map(|queue| queue.take_while(|(at, _)| is_complete(at)));
-    let is_due = all().any(|(_, it)| !cx.replica.visible().covers(&it.after))
+    let lacks = |it: &Deposit| !cx.replica.visible().covers(&it.after);
+    let is_due = all().any(|(_, it)| lacks(it))
+        && deposits.queues().flatten().all(|(at, it)| is_complete(&at) || !lacks(it))
         && all().flat_map(|(_, it)| &it.follows).all(|slip| is_complete(&slip.1) || !deposits.has(slip));
     is_due.then(|| all().collect())
 }

@@ -175,6 +175,11 @@ fn a_deposit_finds_the_lost_shape_that_a_later_deposit_makes() {
     cluster.until("it is saved", |it| it.copies[colleague].unsaved.is_empty());
     refill_the_first_site(&mut cluster);
     assert_eq!(after_a_sync(&mut cluster, 6), [Some(3), None]);
+    assert!(
+        !cluster
+            .servers()
+            .any(|server| cluster.noticed(server, |it| matches!(it, Notice::DepositsOrphaned(_))))
+    );
 }
 
 #[test]
