@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use loft_layout::{Layout, Priority};
 use serde::{Deserialize, Serialize};
 
+/// Each takes about 17 bytes of a step.
+const MOST_WRITERS: usize = 2_000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outset {
     /// The time of each known writer's last edit.
@@ -15,7 +18,7 @@ pub(crate) struct Outset {
 
 impl Outset {
     pub fn of(live: &Layout) -> Self {
-        let (lasts_us, others_us) = live.known_writers();
+        let (lasts_us, others_us) = live.known_writers(MOST_WRITERS);
         let lasts_us = lasts_us.into_iter().map(|(writer, time_us)| (writer.get(), time_us)).collect();
         Self { lasts_us, others_us }
     }

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::forgotten::Forgotten;
 use crate::{Layout, Priority, Writer, WrittenBy, takes_back};
+
+/// Listing so many costs less than reading the layout to see which matter.
+const FEW_WRITERS: usize = 256;
 
 /// The edits that a layout had applied at some moment.
 #[derive(Clone, Debug, Default)]
@@ -42,12 +45,28 @@ impl Sight {
 }
 
 impl Layout {
-    /// The time of the last edit of each writer that it knows of, retired or not. If those are too many, it leaves out the ones
-    /// that stopped first. It also gives the time by which those had.
-    pub fn known_writers(&self) -> (Vec<(Writer, u64)>, u64) {
-        let mut all = self.forgotten.clone();
-        all.extend(self.writers.iter().map(|(&writer, progress)| (writer, progress.time)));
-        all.listed()
+    /// The time of the last edit of up to `most` writers, retired or not, and the time after which it holds no other's work.
+    /// If they are too many, it leaves out those of whom nothing is left, and then those that stopped first.
+    pub fn known_writers(&self, most: usize) -> (Vec<(Writer, u64)>, u64) {
+        let (forgotten, dropped_us) = self.forgotten.listed();
+        let mut lasts = FxHashMap::from_iter(forgotten);
+        lasts.extend(self.writers.iter().map(|(&writer, progress)| (writer, progress.time)));
+        if lasts.len() > FEW_WRITERS {
+            let left = self.writers_with_work();
+            lasts.retain(|writer, _| left.contains(writer));
+        }
+        let mut lasts = Vec::from_iter(lasts);
+        lasts.sort_unstable_by_key(|&(writer, time)| std::cmp::Reverse((time, writer)));
+        let others_us = lasts.get(most).map_or(dropped_us, |it| it.1.max(dropped_us));
+        lasts.truncate(most);
+        (lasts, others_us)
+    }
+
+    fn writers_with_work(&self) -> FxHashSet<Writer> {
+        let attrs = self.shapes.slots().flat_map(|shape| self.attrs(shape));
+        let writes = attrs.map(|(_, attr)| self.solver.written(attr).1);
+        let constraints = self.constraints.slots().map(|slot| self.solver.priority(loft_solver::Con(slot)));
+        writes.chain(constraints).chain(self.checks().map(|it| it.id())).map(|it| it.writer()).collect()
     }
 
     /// The edits that it has applied by now.

@@ -150,11 +150,18 @@ fn a_block_that_is_frozen_meanwhile_keeps_its_ties() {
 }
 
 /// A laptop that has never been heard of makes some edits, and delivers them after a step that is two hours later.
-/// So many other `runs` of clients have come between.
+/// So many other `runs` of clients have left work since, and many more have left none.
 fn assert_old_edits_clash(runs: u64, theirs: &str, step: &str) {
     let mut desk = Desk::new();
     let offline = make(&mut desk.live.clone(), 5, &parse(theirs));
-    (0..runs).for_each(|run| _ = make(&mut desk.live, 100 + run, &Request::Batch(Vec::new())));
+    (0..2_100).for_each(|run| _ = make(&mut desk.live, 10_000 + run, &Request::Batch(Vec::new())));
+    for run in 0..runs {
+        make(
+            &mut desk.live,
+            100 + run,
+            &parse(&format!(r#"{{"op":"create","shape":"S{run}","kind":"box"}}"#)),
+        );
+    }
     desk.live
         .author(Writer::from_random(2), 7_200_000_000, &parse(r#"{"op":"set","values":{"A.w":1}}"#))
         .unwrap();
@@ -188,5 +195,5 @@ fn a_ripple_clashes_with_an_old_edit_that_comes_late() {
 #[should_panic(expected = "nothing is asked")]
 fn so_it_does_however_many_runs_have_come_between() {
     let tie = r#"{"op":"define","constraint":"g","eq":"C.x = A.x + 9"}"#;
-    assert_old_edits_clash(17_000, tie, r#"{"op":"set","values":{"A.x":5}}"#);
+    assert_old_edits_clash(2_100, tie, r#"{"op":"set","values":{"A.x":5}}"#);
 }
