@@ -13,6 +13,6 @@
 
 **The test.** `a_formula_that_was_defined_unheard_gives_a_frozen_shape_no_attribute`, which had been expected to fail.
 
-**The other order.** A tester's `clones-formula-gives-a-frozen-shape-a-zero-in-the-other-order` had the freeze come late. It is now rejected, like any that an accepted constraint contradicts.
+**The other order.** A tester's `clones-formula-gives-a-frozen-shape-a-zero-in-the-other-order` had the freeze come late. It is now rejected, like any that an accepted constraint contradicts. In `clones-corrected-formula-gives-a-frozen-shape-a-zero`, a rejected correction fell back to the first such formula, which is now examined too.
 
 **What stays.** A formula that is removed before its verdict is accepted, so its follower keeps the 0 that it computed. The attribute shows until the verdict. A check has no verdict, and still does it: `nor_does_a_check` is expected to fail.

@@ -275,3 +275,24 @@ fn a_freeze_that_would_hide_what_an_accepted_formula_reads_is_rejected() {
     judge(&mut layout);
     assert_eq!((layout.has_freezes(), layout.get("B.w")), (false, Some(Value::Number(5_000))));
 }
+
+#[test]
+fn work_on_a_shape_that_had_been_made_again_is_not_named_and_so_is_lost() {
+    let mut layout = frozen_unheard(vec![define("c", "B.x = A.x + 5")], &["A", "B"], vec![delete("A")]);
+    let origin = layout.freeze("aft").unwrap().breaches()[0].origin;
+    let tie = Request::Define {
+        constraint: "c".into(),
+        eq: "B.x = A.x + 5".into(),
+        adjust: None,
+        computes: Some("A.x".into()),
+    };
+    settle(
+        &mut layout,
+        Request::Batch(vec![create("A"), Request::Origin { shape: "A".into(), origin }, tie]),
+    );
+    settle(&mut layout, set("A.w"));
+    let mended = layout.author(Writer::from_random(3), 0, &mend()).unwrap();
+    assert_eq!(layout.get("A.w"), Some(Value::Number(0)));
+    assert!(mended.edit.named().all(|run| *run.start() >= mended.edit.priority()));
+    assert_eq!(mended.left_out, [""; 0]);
+}

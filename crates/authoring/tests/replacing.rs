@@ -154,6 +154,13 @@ fn a_rejected_replacement_is_restored_whole_or_not_at_all() {
     assert_eq!((layout.constraint("gap").unwrap().eq(), layout.constraint_count()), (NEW.into(), 1));
 }
 
+#[test]
+fn a_formula_that_reads_what_a_freeze_hides_does_not_come_back() {
+    let deck = Request::Set { values: vec![("A.deck".into(), Value::Number(7_000))] };
+    let corrected = Request::Batch(vec![remove("d"), define("d", "C.w := A.deck + 1")]);
+    assert_eq!(ties_after(vec![freeze(&["A"])], vec![deck, define("d", "C.w := A.deck"), corrected]), [OLD]);
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "the check stays turned")]

@@ -151,7 +151,9 @@ impl Draft<'_> {
         if raw.constraints_on(shape).is_empty() {
             writes.retain(|(field, value)| !self.shows(shape, field, value));
         }
-        self.expose(&Vec::from_iter(writes.iter().filter_map(|it| raw.attr(shape, &it.0))));
+        // What has been written on it since it was made again is not named, and so is lost work.
+        let unchanged = writes.iter().filter(|(field, value)| self.shows(shape, field, value));
+        self.expose(&Vec::from_iter(unchanged.filter_map(|it| raw.attr(shape, &it.0))));
         for (field, value) in writes {
             self.push(Op::Write { shape: self.shape_ref(shape), field, value })?;
         }
@@ -208,7 +210,10 @@ impl Draft<'_> {
         let is_there = attrs.as_ref().is_some_and(|attrs| {
             let mut there = attrs.iter().take(1).flat_map(|&attr| solver.constraints_at(attr));
             there.any(|con| {
-                solver.equation(con) == (relation, gap) && solver.terms(con).eq(attrs.iter().copied())
+                // One that an undo has brought back may have another follower.
+                let has_its_terms = solver.terms(con).count() == attrs.len()
+                    && solver.terms(con).all(|it| attrs.contains(&it));
+                has_its_terms && solver.equation(con).1 == gap
             })
         });
         let fits =

@@ -48,7 +48,10 @@ impl Layout {
             for old in due.iter().filter(|old| trial.has_constraint(old.record.id)) {
                 verdicts.declare_void(old);
             }
-            verdicts.rejected.extend(misfits.into_iter().filter(|it| replacing.contains(&it.id)));
+            let is_due = |it: &Rejection| {
+                replacing.contains(&it.id) || pending.contains(&it.id) && it.freeze.is_some()
+            };
+            verdicts.rejected.extend(misfits.into_iter().filter(is_due));
             verdicts.rejected.sort_by_key(|it| it.id);
         }
     }
@@ -89,6 +92,10 @@ impl Layout {
         }
         let misfit = match self.insert_constraint(record) {
             None => Some(failure(Reason::Missing)),
+            Some(con) if let Some(misfit) = self.prying().pop() => {
+                self.drop_constraint(con, None);
+                Some(misfit)
+            }
             Some(con) if self.solver.is_active(con) && self.waiting.keys().count() == waiting => None,
             Some(con) => {
                 self.solve();

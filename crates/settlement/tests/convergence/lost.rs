@@ -52,7 +52,12 @@ pub fn check_names(edit: &Edit, before: &BTreeMap<Priority, Place>, after: &Layo
         write.writer() == edit.writer && writes(edit).any(|it| it.0 > write && it.1 == *place)
     };
     let named = BTreeSet::from_iter(named(edit));
-    for (write, place) in &fallen {
+    // A mending puts frozen values back over work that nobody has chosen to give up.
+    let mends = edit.ops.iter().any(|op| matches!(op, Op::Freeze(it) if it.mends().is_some()));
+    let is_wiped = |write: &Priority, place: &Place| {
+        mends && *write < edit.priority() && writes(edit).any(|it| it.1 == *place)
+    };
+    for (write, place) in fallen.iter().filter(|(write, place)| !is_wiped(write, place)) {
         assert!(named.contains(write) || is_replaced(*write, place), "{write:?} is not named in {edit:?}");
     }
     let deletes = edit.ops.iter().any(|op| matches!(op, Op::Delete { .. }));
