@@ -18,7 +18,7 @@ pub(crate) struct Outset {
 
 impl Outset {
     pub fn of(live: &Layout) -> Self {
-        let (lasts_us, others_us) = live.known_writers(MOST_WRITERS);
+        let (lasts_us, others_us) = live.latest_writers(MOST_WRITERS);
         let lasts_us = lasts_us.into_iter().map(|(writer, time_us)| (writer.get(), time_us)).collect();
         Self { lasts_us, others_us }
     }

@@ -45,17 +45,22 @@ impl Sight {
 }
 
 impl Layout {
-    /// The time of the last edit of up to `most` writers, retired or not, and the time after which it holds no other's work.
-    /// If they are too many, it leaves out those of whom nothing is left, and then those that stopped first.
-    pub fn known_writers(&self, most: usize) -> (Vec<(Writer, u64)>, u64) {
+    /// The time of the last edit of each writer that it knows of, retired or not. A copy may have let go of the ones
+    /// that stopped first. It also gives the time by which those had.
+    pub fn known_writers(&self) -> (Vec<(Writer, u64)>, u64) {
         let (forgotten, dropped_us) = self.forgotten.listed();
         let mut lasts = FxHashMap::from_iter(forgotten);
         lasts.extend(self.writers.iter().map(|(&writer, progress)| (writer, progress.time)));
+        (lasts.into_iter().filter(|(writer, _)| !writer.is_reserved()).collect(), dropped_us)
+    }
+
+    /// The same for up to `most` writers. It first leaves out those of whom nothing is left.
+    pub fn latest_writers(&self, most: usize) -> (Vec<(Writer, u64)>, u64) {
+        let (mut lasts, dropped_us) = self.known_writers();
         if lasts.len() > FEW_WRITERS {
             let left = self.writers_with_work();
-            lasts.retain(|writer, _| left.contains(writer));
+            lasts.retain(|(writer, _)| left.contains(writer));
         }
-        let mut lasts = Vec::from_iter(lasts);
         lasts.sort_unstable_by_key(|&(writer, time)| std::cmp::Reverse((time, writer)));
         let others_us = lasts.get(most).map_or(dropped_us, |it| it.1.max(dropped_us));
         lasts.truncate(most);

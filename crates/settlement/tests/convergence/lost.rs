@@ -95,6 +95,20 @@ fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64
             picture.values.get(&(*shape, place.1.clone()))
         })
     };
+    // A user's write to a shape that has come back replaces theirs to the deleted one.
+    let origins = BTreeMap::from_iter(edits.iter().flat_map(Edit::parts).filter_map(|(at, op)| match op {
+        Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
+            Some((shape.resolve(at.with_part(0)), loft_layout::parse_identity(origin)?))
+        }
+        _ => None,
+    }));
+    let all = last.clone();
+    last.retain(|(user, (shape, field)), (write, _)| {
+        let mut line = origins.iter().filter(|it| it.1 == origins.get(shape).unwrap_or(shape));
+        picture.values.keys().any(|it| it.0 == *shape)
+            || !line
+                .any(|(&other, _)| all.get(&(*user, (other, field.clone()))).is_some_and(|it| it.0 > *write))
+    });
     last.retain(|(_, place), (_, value)| shown(place) != Some(&value.or_empty(&place.1).shown()));
     ties.retain(|id| !picture.computes.contains_key(id) && !picture.checks.contains_key(id));
     let gone = last.into_values().map(|(write, _)| write).chain(ties);
