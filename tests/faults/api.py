@@ -10,6 +10,7 @@ from urllib.parse import quote, urlencode
 from loft import given
 
 WORTH_REPEATING = 429, 502, 503, 504
+JSON = {"Content-Type": "application/json"}
 
 
 class Api:
@@ -27,7 +28,7 @@ class Api:
                 method or ("GET" if body is None else "POST"),
                 f"/layouts/{self.layout}/{quote(route)}?{query}",
                 json.dumps(body) if isinstance(body, dict) else body,
-                {"Authorization": f"Bearer {self.token}"},
+                {"Authorization": f"Bearer {self.token}"} | (JSON if isinstance(body, dict) else {}),
             )
             response = link.getresponse()
             answer = response.read()
