@@ -118,3 +118,5 @@ A site that is behind hands back only after a minute. A disk that fills needs a 
 
 **Two wrong guesses.** The control of the lone server's script failed at first, which looked like a new bug. I had given it the file that `loft up` keeps for its nodes, which growing does not rewrite.
 And a lone server that starts cut off with its date an hour ahead did not beat a later edit. It takes both of its clocks running fast.
+
+Each of the 22 scripts showed its fault in 20 runs of 20, in at most 40 s. The one with a fast server first could not start in 1 of 20: a killed process had left a semaphore that stopped the `faketime` command. Both scripts on clocks now load its library directly.

@@ -4,22 +4,16 @@ The laptop has no other clock, and an edit's time never changes. --control gives
 """
 
 import json
-import os
-import shutil
-import sys
 import time
 
-from loft import LOFT, Cluster, Copy, given, need, run, sync
+from loft import CONTROL, LOFT, Cluster, Copy, clocks_at, given, need, run, sync
 
-given(shutil.which("faketime"), "no faketime")
 with Cluster("--sites", "1") as cluster:
     colleague = Copy(cluster, "a")
     colleague.edit("create", shape="V", kind="box")
     sync(colleague)
-    preload = run("faketime", "-f", "+0", "printenv", "LD_PRELOAD").strip()
-    os.environ.update(LD_PRELOAD=preload, FAKETIME="+0" if "--control" in sys.argv else "+0 x5")
-    laptop = Copy(cluster, "a")
-    del os.environ["LD_PRELOAD"]
+    with clocks_at(1 if CONTROL else 5):
+        laptop = Copy(cluster, "a")
     laptop.ask("offline"), time.sleep(8)
     laptop.edit("set", values={"V.x": 1}), time.sleep(10)
     given(colleague.saved(colleague.edit("set", values={"V.x": 2})), "not saved")
