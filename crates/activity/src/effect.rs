@@ -168,7 +168,9 @@ impl Effect {
         let worked_on = Vec::from_iter(self.subjects.iter().filter(|it| is_altered(&it.0)).cloned());
         let kinds =
             [&self.created, &self.deleted, if self.shifts.is_empty() { &self.subjects } else { &worked_on }];
-        let subjects = kinds.into_iter().find(|it| !it.is_empty()).into_iter().flatten();
+        let created = self.created.len() + self.imports.iter().map(|it| it.shapes).sum::<usize>();
+        // An import's shapes are not listed, and no others may be named in their place.
+        let subjects = kinds.into_iter().find(|it| created > 0 || !it.is_empty()).into_iter().flatten();
         let mut freezes =
             Vec::from_iter(self.freezes.iter().map(|(deed, _, it)| (*deed, it.sign.name.clone())));
         // A thaw also ends the parts that have mended its freeze.
@@ -176,7 +178,7 @@ impl Effect {
         Summary {
             moved: self.altered().filter(|shifts| shifts.iter().any(Shift::is_movement)).count(),
             altered: self.altered().count(),
-            created: self.created.len() + self.imports.iter().map(|it| it.shapes).sum::<usize>(),
+            created,
             deleted: self.deleted.len(),
             defined: self.defined.len() + self.imports.iter().map(|it| it.ties).sum::<usize>(),
             removed: self.removed.len(),

@@ -81,7 +81,9 @@ pub fn value_of(shape: ShapeView, field: &Field) -> Value {
 fn shows(shape: ShapeView, field: &Field, wanted: &Value) -> bool {
     let (value, raw) = (value_of(shape, field), shape.layout().raw());
     let is_taken_away = |it: AttributeView| {
-        !it.is_source() || raw.is_unwritten(it.attr()) || raw.attr_record(field, it.attr()).written == *wanted
+        !it.is_source()
+            || raw.is_unwritten(it.attr()) && raw.is_named(it.attr())
+            || raw.attr_record(field, it.attr()).written == *wanted
     };
     value == *wanted
         || value == wanted.or_empty(field) && attribute_of(shape, field).is_some_and(is_taken_away)

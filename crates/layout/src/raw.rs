@@ -130,6 +130,8 @@ impl<'a> Raw<'a> {
         fn is_unwritten(attr: Attr) -> bool = is_unwritten;
         /// Whether it has been taken away, and does not show.
         fn is_absent(attr: Attr) -> bool = is_absent;
+        /// Whether a constraint or a check names it.
+        fn is_named(attr: Attr) -> bool = is_named;
         /// Its write, if that makes it a source.
         fn write_in_force(attr: Attr) -> Option<Priority> = write_in_force;
         /// Its keep slot, if that was ever set.

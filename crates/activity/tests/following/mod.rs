@@ -174,3 +174,36 @@ fn a_new_attribute_is_a_change_though_it_is_0_and_taking_that_back_takes_it_away
     yard.edit(2, &Request::Batch(plan.requests)).unwrap();
     assert_eq!(lines(&yard.live), before);
 }
+
+#[test]
+fn taking_a_formula_back_takes_away_the_attribute_that_it_gave_though_that_is_0() {
+    let mut yard = two_boxes();
+    yard.play(2, r#"{"op":"set","values":{"A.deck":0}}"#);
+    let before = lines(&yard.live);
+    let change = yard.play(2, r#"{"op":"define","constraint":"same","eq":"B.deck := A.deck"}"#);
+    let plan = yard.ask(|past| past.take_back(change)).unwrap().plan(&yard.live, None, |_| String::new());
+    yard.edit(2, &Request::Batch(plan.requests)).unwrap();
+    assert_eq!(lines(&yard.live), before);
+}
+
+#[test]
+fn a_large_import_is_not_said_to_create_the_older_shapes_that_it_moves() {
+    let mut yard = two_boxes();
+    let (writer, mut clone) = (Writer::from_random(9), yard.live.clone());
+    let mut rehearsal = Rehearsal::new(&clone, writer);
+    let edits = [
+        r#"{"op":"create","shape":"New","kind":"box","y":700}"#,
+        r#"{"op":"define","constraint":"pull","eq":"A.y := New.y"}"#,
+    ];
+    rehearsal.add(&mut clone, edits.map(|it| loft_formats::parse_edit(it).unwrap()).into()).unwrap();
+    let mut delivery = rehearsal.finish(&clone);
+    loop {
+        match delivery.next(&yard.live, writer) {
+            Ok(Next::Make(request)) => _ = yard.edit(9, &request).unwrap(),
+            Ok(Next::Wait) => yard.cut(),
+            _ => break,
+        }
+    }
+    yard.cut();
+    assert_eq!(words(&yard.changes_to("A"))[0], "created 1 shape; moved 1 shape; added 1 rule");
+}
