@@ -52,10 +52,7 @@ pub async fn draft(
             true => live.read(move |layout| crate::freezes::signed(layout, &request, &permit)).await??,
             false => request,
         };
-        if text.len() <= SHORT_EDIT_BYTES {
-            return live.draft_after(call.user.author, request, call.after).await;
-        }
-        Ok(live.draft_with(call.user.author, |_| Ok((request, ()))).await?.0)
+        live.draft_after(call.user.author, request, call.after, text.len() > SHORT_EDIT_BYTES).await
     };
     let draft = call.in_time("the layout, which is busy", drafting).await?;
     drafted(&seal, &draft).map(Json)

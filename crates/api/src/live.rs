@@ -47,7 +47,7 @@ pub(crate) enum Rest {
 #[derive(Clone)]
 pub struct Live {
     pub(crate) host: Arc<dyn Host>,
-    writers: Arc<std::sync::Mutex<Writers>>,
+    writers: Arc<Writers>,
     sending: Arc<std::sync::Mutex<Vec<Weak<Writer>>>>,
     previews: Arc<std::sync::Mutex<Previews>>,
     pub(crate) threads: Arc<std::sync::Mutex<loft_comments::Threads>>,
@@ -139,23 +139,22 @@ impl Live {
 
     /// Works out a small edit, or refuses it as a copy would. Nothing changes.
     pub async fn draft(&self, author: Author, request: Request) -> Result<Draft, Problem> {
-        self.draft_after(author, request, None).await
+        self.draft_after(author, request, None, false).await
     }
 
-    /// The same. It goes on with the gesture of the edit in `after`, if it gives the same number.
+    /// The same, for any size. It goes on with the gesture of the edit in `after`, if it gives the same number.
     pub(crate) async fn draft_after(
         &self,
         author: Author,
         request: Request,
         after: Option<EditId>,
+        is_large: bool,
     ) -> Result<Draft, Problem> {
         let (writers, level) = (self.writers.clone(), self.host.level());
-        self.visit(move |layout, Moment { visible, time_us }| {
-            let mut writers = writers.lock().expect("a panic ends the process");
-            let authored = writers.rehearse(author, layout, time_us, &request, after)?;
-            Ok(Draft::new(authored, visible, level))
-        })
-        .await?
+        let draft = move |layout: &mut Layout, Moment { visible, time_us }| {
+            Ok(Draft::new(writers.rehearse(author, layout, time_us, &request, after)?, visible, level))
+        };
+        if is_large { self.visit_clone(draft).await? } else { self.visit(draft).await? }
     }
 
     /// Works out an edit of any size on a clone of the layout, from which `plan` first makes the request.

@@ -85,7 +85,7 @@ pub(crate) async fn answer(
         match branch {
             None if is_settled => live.read_settled(read).await,
             None => live.read(read).await,
-            branch => live.with_copy(move |layout| on_branch(layout, branch, read)?).await,
+            branch => live.with_copy_of(is_settled, move |layout| on_branch(layout, branch, read)?).await,
         }
     };
     call.in_time("the layout, which is busy", reading).await?.map(Json)
@@ -102,7 +102,7 @@ async fn answer_query(
         return answer(live, call, move |layout| Ok(read(layout, &query))).await;
     }
     let branch = call.take_text("branch")?;
-    let is_settled = catch_up_settled(&live, &mut call, false).await? && branch.is_none();
+    let is_settled = catch_up_settled(&live, &mut call, false).await?;
     let reading =
         live.with_copy_of(is_settled, move |layout| on_branch(layout, branch, |it| read(it, &query)));
     call.in_time("the query to be answered", reading).await?.map(Json)
@@ -136,9 +136,10 @@ pub async fn values(State(live): State<Live>, mut call: Call) -> Answer {
 }
 
 pub async fn digest(State(live): State<Live>, mut call: Call) -> Answer {
-    catch_up(&live, &mut call).await?;
+    let is_settled = catch_up_settled(&live, &mut call, false).await?;
     call.allow_for_layout(&live).await?;
-    let digest = call.in_time("the layout, which is busy", live.with_copy(|layout| layout.digest())).await?;
+    let reading = live.with_copy_of(is_settled, |layout| layout.digest());
+    let digest = call.in_time("the layout, which is busy", reading).await?;
     Ok(Json(event::digest(&digest, None)))
 }
 
@@ -216,11 +217,11 @@ pub async fn checks(State(live): State<Live>, mut call: Call) -> Answer {
 
 pub async fn problems(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let listing = ProblemListing::asked_in(&mut call)?;
-    catch_up(&live, &mut call).await?;
+    let is_settled = catch_up_settled(&live, &mut call, false).await?;
     call.allow_for_layout(&live).await?;
     call.in_time(
         "the layout, which is busy",
-        live.with_copy(move |layout| listing.of(layout, layout.problems())),
+        live.with_copy_of(is_settled, move |layout| listing.of(layout, layout.problems())),
     )
     .await
 }

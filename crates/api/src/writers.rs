@@ -7,9 +7,10 @@
 //! number of its first edit in their place.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Mutex;
 
 use loft_authoring::{Authored, Authoring};
-use loft_layout::{Layout, Op, Refusal, Request, Writer};
+use loft_layout::{Edit, Layout, Op, Refusal, Request, Role, Writer};
 use loft_wire::Author;
 
 use crate::draft::EditId;
@@ -19,47 +20,86 @@ const MAX_WRITERS_PER_USER: usize = 64;
 
 /// For each user, the last edit drafted under each writer.
 #[derive(Default)]
-pub(crate) struct Writers(HashMap<Author, VecDeque<Last>>);
+pub(crate) struct Writers(Mutex<HashMap<Author, VecDeque<Last>>>);
 
 struct Last {
     id: EditId,
     time_us: u64,
-    /// Its gesture's number, as the caller gave it and as the edit has it.
-    gesture: Option<(u32, u32)>,
+    gesture: Option<Numbered>,
+}
+
+#[derive(Clone, Copy)]
+struct Numbered {
+    /// The gesture's number, as the caller gave it and as its edits have it.
+    given: u32,
+    number: u32,
+    /// It began after an edit that is not known here, which may have been of the caller's same gesture.
+    may_be_a_part: bool,
 }
 
 impl Writers {
+    /// Others may draft meanwhile, on other clones of the layout.
     pub fn rehearse(
-        &mut self,
+        &self,
         author: Author,
         layout: &mut Layout,
         time_us: u64,
         request: &Request,
         after: Option<EditId>,
     ) -> Result<Authored, Refusal> {
-        let own = self.0.entry(author).or_default();
-        let mut free = own.iter().filter(|Last { id, time_us, .. }| {
+        let free = self.take_free(author, layout, after);
+        let writer = free.as_ref().map_or_else(|| new_writer(author, layout), |last| last.id.writer);
+        let followed = free.as_ref().filter(|last| Some(last.id) == after);
+        let mut rehearsed = layout.rehearse(writer, time_us, request);
+        let last = rehearsed.as_mut().ok().map(|Authored { edit, .. }| Last {
+            id: EditId { writer, seq: edit.seq },
+            time_us: edit.time,
+            gesture: renumber(
+                edit,
+                followed.and_then(|it| it.gesture),
+                after.is_some() && followed.is_none(),
+            ),
+        });
+        if let Some(last) = last.or(free) {
+            self.with_own(author, |own| {
+                own.truncate(MAX_WRITERS_PER_USER - 1);
+                own.push_front(last);
+            });
+        }
+        rehearsed
+    }
+
+    /// A writer whose last draft is saved: that of `after`, if it can.
+    fn take_free(&self, author: Author, layout: &Layout, after: Option<EditId>) -> Option<Last> {
+        let is_free = |Last { id, time_us, .. }: &Last| {
             (layout.last_seq(id.writer), layout.last_time(id.writer)) == (id.seq, *time_us)
-        });
-        let followed = free.clone().find(|last| Some(last.id) == after);
-        let writer =
-            followed.or(free.next()).map_or_else(|| new_writer(author, layout), |last| last.id.writer);
-        let mut authored = layout.rehearse(writer, time_us, request)?;
-        let id = EditId { writer, seq: authored.edit.seq };
-        let gesture = authored.edit.gesture().map(|given| {
-            let continued = followed.and_then(|last| last.gesture).filter(|it| it.0 == given.number);
-            continued.unwrap_or((given.number, id.seq as u32))
-        });
-        for op in &mut authored.edit.ops {
-            if let (Op::Gesture(it), Some((_, number))) = (op, gesture) {
-                it.number = number;
+        };
+        self.with_own(author, |own| {
+            let followed = own.iter().position(|last| Some(last.id) == after && is_free(last));
+            own.remove(followed.or_else(|| own.iter().position(is_free))?)
+        })
+    }
+
+    fn with_own<T>(&self, author: Author, work: impl FnOnce(&mut VecDeque<Last>) -> T) -> T {
+        work(self.0.lock().expect("a panic ends the process").entry(author).or_default())
+    }
+}
+
+/// Gives an edit's gesture its number. A cancel hides its gesture from the history, so one that may have put back more
+/// than that becomes an undo.
+fn renumber(edit: &mut Edit, followed: Option<Numbered>, may_be_a_part: bool) -> Option<Numbered> {
+    let given = edit.gesture()?.number;
+    let continued = followed.filter(|it| it.given == given);
+    let numbered = continued.unwrap_or(Numbered { given, number: edit.seq as u32, may_be_a_part });
+    for op in &mut edit.ops {
+        if let Op::Gesture(gesture) = op {
+            gesture.number = numbered.number;
+            if gesture.role == Role::Cancel && continued.is_none_or(|it| it.may_be_a_part) {
+                gesture.role = Role::Undo;
             }
         }
-        own.retain(|last| last.id.writer != writer);
-        own.truncate(MAX_WRITERS_PER_USER - 1);
-        own.push_front(Last { id, time_us: authored.edit.time, gesture });
-        Ok(authored)
     }
+    Some(numbered)
 }
 
 /// A writer of this user's that has made no edit.
@@ -74,7 +114,7 @@ mod tests {
 
     #[test]
     fn a_draft_goes_on_with_a_gesture_only_if_it_has_its_number_and_is_after_its_last_edit() {
-        let (mut writers, mut layout, mut last) = (Writers::default(), Layout::new(), None);
+        let (writers, mut layout, mut last) = (Writers::default(), Layout::new(), None);
         let drafts = [("A", 1, false), ("B", 1, false), ("C", 1, true), ("D", 2, true), ("E", 1, true)];
         let numbers = drafts.map(|(shape, number, is_after)| {
             let request = Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() };
@@ -90,8 +130,8 @@ mod tests {
 
     #[test]
     fn a_writer_is_used_again_only_by_its_user_and_once_its_draft_is_saved() {
-        let (mut writers, mut layout) = (Writers::default(), Layout::new());
-        let mut draft = |author, layout: &mut Layout, shape: &str| {
+        let (writers, mut layout) = (Writers::default(), Layout::new());
+        let draft = |author, layout: &mut Layout, shape: &str| {
             let request = Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() };
             writers.rehearse(Author(author), layout, 1, &request, None).unwrap().edit
         };

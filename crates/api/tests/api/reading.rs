@@ -30,6 +30,7 @@ async fn a_read_that_syncs_shows_no_value_that_is_not_settled() {
             assert!(str::from_utf8(&answer).unwrap().contains(label), "{path}sync={sync} gives {answer:?}");
         }
     }
+    assert_ne!(read("digest?sync=true").await, read("digest").await);
     let snapshot = Layout::load(&read("snapshot").await).unwrap();
     assert_eq!(Some(snapshot.digest()), server.script().trailing.as_ref().map(Layout::digest));
 }
