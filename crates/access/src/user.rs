@@ -38,7 +38,7 @@ impl User {
 
     /// Checks that the layout can be changed at all.
     pub fn require_unarchived(&self) -> Result<(), Denied> {
-        let refusal = "the layout is archived; `loft layout unarchive` lets it be edited";
+        let refusal = loft_wire::revocation::ARCHIVED;
         if self.is_archived { Err(Denied::Forbidden(refusal.into())) } else { Ok(()) }
     }
 

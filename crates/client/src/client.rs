@@ -49,6 +49,7 @@ const PASSING: [StatusCode; 4] = [
 /// How often all servers are asked, each time after a sync, before their refusal stands.
 const FETCH_ROUNDS: usize = 8;
 const BRANCH_PATIENCE: Duration = Duration::from_secs(3);
+const SYNC_PATIENCE: Duration = Duration::from_secs(3);
 const FETCH_PAUSE: Duration = Duration::from_millis(250);
 
 /// How to open a [`Client`].
@@ -115,8 +116,27 @@ pub struct Client {
 
 impl Client {
     /// Connects to a relay or server of `site`, or of another if none there can serve, and returns once the layout is open.
-    /// If no node serves, that is the one in its folder.
+    /// If no node serves, or one lacks edits that the folder's runs have saved, that is the one in its folder.
     pub async fn open(cluster: &ClusterFile, site: &str, options: Options) -> Result<Client> {
+        let mut client = Self::open_live(cluster, site, &options, true).await?;
+        // What the cluster lacks even after a sync, it has lost.
+        if client.copy.opened_ahead() && can_sites_sync(&client.connector, cluster, site).await {
+            client.close().await?;
+            client = Self::open_live(cluster, site, &options, false).await?;
+        }
+        if let Some(name) = &options.branch {
+            client.await_branch(name).await?;
+            client.copy.go_to_branch(client.now_us(), Some(name))?;
+        }
+        Ok(client)
+    }
+
+    async fn open_live(
+        cluster: &ClusterFile,
+        site: &str,
+        options: &Options,
+        insists: bool,
+    ) -> Result<Client> {
         let (mut nodes, relays) = cluster.ways_in(site)?;
         let near = nodes.len();
         nodes.extend(cluster.servers().filter(|server| server.site != site).cloned());
@@ -127,17 +147,19 @@ impl Client {
         config.shelves = options.shelves;
         config.has_users_inbox = options.has_users_inbox;
         config.check_interval_us = options.check_interval.as_micros().try_into().unwrap_or(u64::MAX);
-        let (folder, copy) = match &options.dir {
+        let (folder, memos, copy) = match &options.dir {
             Some(dir) => {
+                let cluster = &crate::names::as_confirmed(dir, cluster).await?;
                 let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
                 let (journal, restored) = heavy(|| Journal::open(dir, cluster)).await?;
                 let (stored, layout) = heavy(|| Stored::open(dir, owner)).await;
-                (
-                    Some(Folder { journal, stored: Some(stored) }),
-                    LocalCopy::resume(config, restored, (owner, layout), 0),
-                )
+                let memos = Memos::open(dir)?;
+                let saved = layout.as_ref().filter(|_| insists).map(|it| it.saved_by(memos.noted()));
+                let mut copy = LocalCopy::resume(config, restored, (owner, layout), 0);
+                copy.iter_mut().zip(saved).for_each(|(copy, saved)| copy.insist_on(saved));
+                (Some(Folder { journal, stored: Some(stored) }), Some(memos), copy)
             }
-            None => (None, LocalCopy::new(config, Vec::new(), 0)),
+            None => (None, None, LocalCopy::new(config, Vec::new(), 0)),
         };
         let epoch = Instant::now();
         let mut client = Client {
@@ -148,7 +170,7 @@ impl Client {
             folder,
             storing: None,
             unstored: Vec::new(),
-            memos: options.dir.as_deref().map(Memos::open).transpose()?,
+            memos,
             upgrade: None,
             given: Given::default(),
             epoch,
@@ -158,16 +180,12 @@ impl Client {
             opened_apart: None,
         };
         client.wait_until_ready(site, options.open_timeout).await?;
-        if let Some((dir, memos)) = options.dir.zip(client.memos.as_mut()) {
-            client.upgrade = Upgrade::read(&dir, client.copy.layout())?;
+        if let Some((dir, memos)) = options.dir.as_ref().zip(client.memos.as_mut()) {
+            client.upgrade = Upgrade::read(dir, client.copy.layout())?;
             client.upgrade.iter().try_for_each(|upgrade| memos.add(&upgrade.memos))?;
             client.copy.recall(memos.noted());
             client.given.recall(memos.noted());
             client.has_input = true;
-        }
-        if let Some(name) = &options.branch {
-            client.await_branch(name).await?;
-            client.copy.go_to_branch(client.now_us(), Some(name))?;
         }
         Ok(client)
     }
@@ -366,16 +384,23 @@ impl Client {
         self.copy.tell_now(self.now_us());
     }
 
+    /// Waits until the stored copy has all that is saved of what this one shows. Events meanwhile are kept.
+    pub async fn store_copy(&mut self) -> Result<()> {
+        self.copy.keep_at_once();
+        self.has_input = true;
+        while self.has_input || self.storing.is_some() {
+            self.step().await?;
+        }
+        Ok(())
+    }
+
     /// Disconnects, and leaves the client folder with every unsaved edit, or empty if there is none. The notices among the
     /// events that have not been taken are left for a later run.
     pub async fn close(mut self) -> Result<()> {
         self.upgrade.take_if(|it| it.untold.is_empty()).map(Upgrade::finish).transpose()?;
         self.copy.set_online(false);
         self.copy.tidy_journal();
-        self.has_input = true;
-        while self.has_input || self.storing.is_some() {
-            self.step().await?;
-        }
+        self.store_copy().await?;
         let outcome = self.memos.take().map_or(Ok(()), |memos| memos.close(&self.copy));
         if let Some(stored) = self.folder.as_mut().and_then(|folder| folder.stored.take()) {
             drop(self.copy);
@@ -590,6 +615,12 @@ impl Client {
     fn now_us(&self) -> u64 {
         self.epoch.elapsed().as_micros() as u64
     }
+}
+
+async fn can_sites_sync(connector: &Connector, cluster: &ClusterFile, site: &str) -> bool {
+    let near = Some(site).filter(|&site| cluster.servers().any(|it| it.site == site));
+    let sync = connector.call(near, |node| node.get("shapes?limit=1&sync=true"));
+    matches!(tokio::time::timeout(SYNC_PATIENCE, sync).await, Ok(Ok(_)))
 }
 
 /// An answer's body. The inner error is one that may pass.

@@ -1,5 +1,6 @@
 //! Finding a layout's nodes through any machine that the cluster file lists.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,11 +16,17 @@ const MAX_ASKED: usize = 40;
 
 /// A layout's own cluster file, by any of its names. If no machine answers, it has this file's servers, which pass calls on once they do.
 pub async fn find_layout(file: ClusterFile, layout: String) -> Result<ClusterFile> {
+    find_layout_for(file, layout, None).await
+}
+
+/// The same for a client, which waits less if its folder has a stored copy to open.
+pub async fn find_layout_for(file: ClusterFile, layout: String, dir: Option<&Path>) -> Result<ClusterFile> {
     if layout == file.layout && file.machines.is_empty() {
         return Ok(file);
     }
     let path = format!("/layouts/{layout}/placement");
-    let patience = if layout == file.layout { REFRESH_TIMEOUT } else { Duration::MAX };
+    let can_go_on = layout == file.layout || dir.is_some_and(crate::stored::is_in);
+    let patience = if can_go_on { REFRESH_TIMEOUT } else { Duration::MAX };
     let answer = tokio::time::timeout(patience, ask_any::<Located>(&file, &path)).await;
     Ok(match answer.map_err(Into::into).flatten() {
         Ok(located) => {

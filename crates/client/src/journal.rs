@@ -71,6 +71,13 @@ impl Journal {
     }
 }
 
+/// The layout of this cluster that a folder's journal was written for.
+pub(crate) fn layout_in(dir: &Path, cluster: &str) -> Option<String> {
+    let bytes = fs::read(dir.join("journal")).ok()?;
+    let owner = str::from_utf8(first_entry(bytes.strip_prefix(VERSION_LINE)?.get(MARK_BYTES..)?)?).ok()?;
+    Some(owner.strip_prefix("layout ")?.strip_suffix(cluster)?.strip_suffix(" of cluster ")?.into())
+}
+
 fn rewrite(dir: &Path, owner: &str, records: &[Record]) -> Result<File> {
     let mut bytes = [VERSION_LINE, &[0; MARK_BYTES], &entry(owner.as_bytes())].concat();
     for record in records {

@@ -24,6 +24,7 @@ mod import;
 mod journal;
 mod memos;
 mod mentions;
+mod names;
 mod nodes;
 mod presence;
 mod socket;
@@ -33,7 +34,7 @@ mod upgrade;
 use std::sync::LazyLock;
 
 pub use client::{Client, Options};
-pub use finding::{ask_any, find_layout};
+pub use finding::{ask_any, find_layout, find_layout_for};
 pub use import::{Import, Imported, Progress};
 pub use loft_authoring::{Authoring, Restoration, Restoring};
 pub use loft_cluster::ClusterFile;

@@ -36,10 +36,16 @@ struct Files {
     images: Images,
 }
 
+/// Whether a client folder has a stored copy, sound or not.
+pub(crate) fn is_in(folder: &Path) -> bool {
+    folder.join(FOLDER).exists()
+}
+
 /// Erases a user's stored copy of a layout, if a client could not open because that user has been shut out. Unsaved edits stay.
 pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::Error) {
+    let cluster = &crate::names::as_noted(folder, cluster);
     let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
-    if folder.join(FOLDER).exists()
+    if is_in(folder)
         && let Ok((_lock, records)) = Journal::open(folder, cluster)
         && erases_copy(&refusal.to_string(), !records.is_empty())
         && let (stored, Some(_)) = Stored::open(folder, owner)

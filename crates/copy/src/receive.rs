@@ -111,7 +111,9 @@ impl LocalCopy {
             }
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
-                self.state.drop_stored();
+                if self.insisted_on().is_empty() {
+                    self.state.drop_stored();
+                }
                 let layout = Layout::load(&snapshot).map_err(|error| format!("bad snapshot: {error}"))?;
                 self.close_second();
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
@@ -307,6 +309,7 @@ impl LocalCopy {
         {
             return Err(self.state.become_stale(Staleness::OldSnapshot));
         }
+        reload.iter().try_for_each(|it| self.open_ahead_of(now_us, it))?;
         if let Some(needs) = self.trial.waived.take() {
             self.set_aside(needs);
         }

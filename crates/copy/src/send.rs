@@ -46,7 +46,11 @@ impl LocalCopy {
         // A node shows it no layout that may lack what these have saved.
         let earlier = self.own.writers().filter(|it| !definers.contains(it));
         let own = definers.iter().copied().chain(earlier).filter(|it| !writers.contains(it));
-        let makers = self.trial.makers().chain(own);
+        let makers = self
+            .trial
+            .makers()
+            .chain(own)
+            .chain(self.insisted_on().iter().map(|it| it.0).filter(|it| !writers.contains(it)));
         let (have, needs) = if self.state.is_following() {
             (Some(self.vector.clone()), self.needs.clone())
         } else {

@@ -1,6 +1,6 @@
 //! Which layout a command is for.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use loft_cluster::ClusterFile;
@@ -18,9 +18,14 @@ pub struct Chosen {
 impl Chosen {
     /// The layout's own cluster file.
     pub async fn find(&self) -> Result<ClusterFile> {
+        self.find_for(None).await
+    }
+
+    /// The same, for a client that may have a folder.
+    pub async fn find_for(&self, dir: Option<&Path>) -> Result<ClusterFile> {
         let file = ClusterFile::read(&self.cluster)?;
         let layout = self.layout.clone().unwrap_or_else(|| file.layout.clone());
-        loft_client::find_layout(file, layout).await
+        loft_client::find_layout_for(file, layout, dir).await
     }
 
     /// The same, outside a runtime.

@@ -52,8 +52,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             loft_client::erase_if_revoked(dir, &ClusterFile { layout, ..file }, refusal);
         }
     };
-    let cluster = args.cluster.find_now().inspect_err(heed)?;
     let Ended { unsaved, handed_back, rest } = runtime()?.block_on(async {
+        let cluster = args.cluster.find_for(args.dir.as_deref()).await.inspect_err(heed)?;
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
         let options = Options {
             dir: args.dir.clone(),

@@ -10,6 +10,8 @@ pub const ENDED_BY_PROVIDER: &str = "the provider has ended the sign-in";
 pub const ROLE_TAKEN: &str = "your role on this layout has been taken away";
 /// The end of what such a user is told from then on.
 pub const NO_ROLE: &str = "or you have no role on it";
+/// Nobody may edit the layout. The user is still signed in.
+pub const ARCHIVED: &str = "the layout is archived; `loft layout unarchive` lets it be edited";
 
 /// Whether a refusal erases a stored copy. An expired or mistyped token does not.
 ///

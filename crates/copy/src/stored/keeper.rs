@@ -20,6 +20,7 @@ pub(crate) struct Keeper {
     owner: Owner,
     /// `None` until the store has a snapshot that the layout follows from.
     tail: Option<Tail>,
+    pub(super) ahead: super::ahead::Ahead,
 }
 
 /// The end of the stored copy.
@@ -58,7 +59,7 @@ impl Keeper {
             feed_bytes: stored.feed_bytes,
             ..Tail::default()
         });
-        Self { owner, tail }
+        Self { owner, tail, ahead: Default::default() }
     }
 
     /// Notes that the layout shows a stored copy's acknowledged edits.
@@ -142,7 +143,7 @@ impl LocalCopy {
     }
 
     /// Has all that is noted made durable at the next chance.
-    pub(crate) fn keep_at_once(&mut self) {
+    pub fn keep_at_once(&mut self) {
         Tail::of(&mut self.keeper).into_iter().for_each(|tail| tail.flush_us = tail.flush_us.map(|_| 0));
     }
 
@@ -203,7 +204,7 @@ impl LocalCopy {
     /// Writes all that is noted, after a snapshot if there is one.
     fn write(&mut self, now_us: u64, base: Option<Base>) {
         let written = Moment { server_us: self.server_time(now_us), date_us: self.date_us };
-        let Some(Keeper { owner, tail: Some(tail) }) = &mut self.keeper else { return };
+        let Some(Keeper { owner, tail: Some(tail), .. }) = &mut self.keeper else { return };
         let mut stretch = Stretch { written, ..std::mem::take(&mut tail.unwritten) };
         tail.unwritten.from.clone_from(&stretch.from);
         for item in &stretch.items {

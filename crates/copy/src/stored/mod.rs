@@ -7,6 +7,7 @@
 //! |---|---|
 //! | a node serves, and has all that is stored | takes only the feed since, and is checked at the next digest |
 //! | a node lacks some of it, or its feed does not go back that far | takes a snapshot |
+//! | a node lacks saved edits that the copy [insists on](crate::LocalCopy::insist_on) | opens apart |
 //! | no node serves | opens **apart**: from what is stored, with the journal's edits on top |
 //!
 //! Invariants:
@@ -16,6 +17,7 @@
 //!   Restored edits that rest on more are [set aside](crate::aside).
 //! - Several copies may add to one store, as a browser's tabs do.
 
+mod ahead;
 mod entry;
 mod keeper;
 mod opening;

@@ -270,6 +270,9 @@ impl Session {
                 let wanted = self.client.request_sync();
                 let limit = timeout_us.map(|timeout_us| Duration::from_micros(timeout_us.max(0) as u64));
                 let synced = self.run_until(limit, |session| session.synced >= wanted).await?;
+                if synced {
+                    self.client.store_copy().await?;
+                }
                 event::plain(if synced { "synced" } else { "timeout" }, id)
             }
             Ok(Command::SetOnline(online)) => {
@@ -371,7 +374,8 @@ impl Session {
             Event::Synced { id } => self.synced = id,
             Event::Disconnected { server, cause, permanent: true } if self.refusal != cause => {
                 eprintln!("loft: {} refused this client: {cause}", self.client.node(server).name);
-                self.answers.print(event::plain("signed_out", None).field("message", &cause))?;
+                let kind = if cause == loft_wire::revocation::ARCHIVED { "not_saving" } else { "signed_out" };
+                self.answers.print(event::plain(kind, None).field("message", &cause))?;
                 (self.lost, self.refusal) = (true, cause);
             }
             Event::Disconnected { server, cause, .. } if self.online && !self.lost => {

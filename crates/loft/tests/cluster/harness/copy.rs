@@ -31,6 +31,12 @@ impl Copy {
         copy
     }
 
+    /// Ends its input, and waits for it to exit.
+    pub fn end(mut self) {
+        drop(self.process.child.stdin.take());
+        assert!(self.process.wait());
+    }
+
     /// Sends a request and returns its first answer, which must be an event of this kind.
     #[track_caller]
     pub fn ask(&mut self, mut request: Value, kind: &str) -> Value {

@@ -35,7 +35,7 @@ pub(crate) fn run(file: &Path, words: &str) -> String {
 }
 
 #[track_caller]
-fn assert_refused(file: &Path, words: &str, cause: &str) {
+pub(crate) fn assert_refused(file: &Path, words: &str, cause: &str) {
     let said = failure_of(&mut command(file, words));
     assert!(said.contains(cause), "{words}: {said}");
 }

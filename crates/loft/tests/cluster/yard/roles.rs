@@ -69,3 +69,19 @@ fn a_role_is_for_one_layout_and_without_one_a_layout_looks_like_none_at_all() {
     run(file, "token revoke --user ann");
     eventually("her token has ended everywhere", || navy.text("shapes", None).0 == 401);
 }
+
+#[test]
+fn a_client_of_an_archived_layout_is_not_saving_and_is_still_signed_in() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let file = &cluster.path();
+    run(file, "layout create tug");
+    run(file, "user add ann --role editor --layout tug --out ann.json");
+    let mut tug = copy(&cluster.dir().join("ann.json"), "tug", "a");
+    run(file, "layout archive tug");
+    tug.edit(json!({"op": "create", "shape": "A", "kind": "box"}));
+    eventually("it says why", || {
+        tug.get("A.x");
+        tug.has_heard(|it| it["event"] == "not_saving" && it["message"] == loft_wire::revocation::ARCHIVED)
+    });
+    assert!(!tug.has_heard(|event| event["event"] == "signed_out"));
+}
