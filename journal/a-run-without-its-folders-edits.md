@@ -8,7 +8,7 @@
 
 **Fix.** The first hellos name the writers in the folder's memos. If a node's layout lacks an edit of theirs that is stored and not in the journal, the copy opens apart. It then does as the last run would have: it looks for a node that has all, and deposits meanwhile. If all sites can sync within 3 s, nothing is merely behind, and the client opens again from a node. So a folder still works after the cluster has lost data.
 
-**Test.** `at_a_site_that_is_behind_it_has_its_saved_edits_and_saves_more`. It was written with the fix: the script is what failed first.
+**Test.** `at_a_site_that_is_behind_it_has_its_saved_edits_and_saves_more`. It was written with the fix: the script is what failed first. `it_gives_up_saved_edits_that_the_cluster_has_lost` guards the way out.
 
 **Cost.** Such a run opens up to 3 s later. Until it reaches a node that has its edits, it sees no colleague's new work, and its own is `unseen`. Level 6 has no deposits, so there it is as before. The editor and the simulator do not use the rule.
 

@@ -64,3 +64,26 @@ fn it_opens_under_its_layouts_new_name_and_then_with_no_network_too_but_not_as_a
     cluster.stop(Signal::TERM);
     assert_eq!(laptop(&cluster, "aurora", "a").get("A.x"), 1);
 }
+
+#[test]
+fn it_gives_up_saved_edits_that_the_cluster_has_lost() {
+    let mut cluster = Cluster::start(&ONE_SERVER);
+    let (folder, old) = (cluster.folder("a-1"), cluster.dir().join("old"));
+    cluster.copy("a").save_box("A", 1);
+    cluster.stop(Signal::TERM);
+    assert!(std::process::Command::new("cp").arg("-r").args([&folder, &old]).status().unwrap().success());
+    cluster.reopen(&[]);
+    let mut first = laptop(&cluster, "main", "a");
+    first.save(json!({"op": "set", "values": {"A.x": 2}}));
+    first.end();
+    cluster.stop(Signal::TERM);
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(old, folder).unwrap();
+    cluster.reopen(&[]);
+
+    eventually("a run finds that they are lost", || laptop(&cluster, "main", "a").get("A.x") == 1);
+    let mut copies = [laptop(&cluster, "main", "a"), cluster.copy("a")];
+    copies[0].save_box("B", 3);
+    assert_converged(&mut copies);
+    assert_eq!(["A.x", "B.x"].map(|attribute| copies[0].get(attribute)), [1, 3]);
+}
