@@ -38,7 +38,11 @@ pub fn sources(layout: &Layout) -> BTreeMap<Priority, Place> {
         .map(|(_, attr)| layout.raw().attribute_view(attr));
     let all = all.filter(|it| it.is_source() && it.kept().is_none() && it.held_by().is_none());
     let all = all.map(|it| (it.written(), (it.shape().id(), it.field().clone())));
-    all.filter(|(write, place)| !is_first_value(*write, place)).collect()
+    let follows_origin = |write: Priority, (shape, _): &Place| {
+        let origin = layout.raw().attr_of(*shape, &loft_layout::Field::origin());
+        origin.is_some_and(|it| layout.raw().solver().written(it).1 < write)
+    };
+    all.filter(|(write, place)| !is_first_value(*write, place) || follows_origin(*write, place)).collect()
 }
 
 /// An edit names each source before it, and each of its own writes, that is no source after it. It leaves out only
