@@ -7,13 +7,14 @@
 | check | what passed | now | shown to fail by |
 |---|---|---|---|
 | `Time` | An edit that was ahead by less than the rest of the run, and any edit if most of a site's clocks jumped later | Each edit is judged as it is saved, by the clocks so far | `TimeAhead`, of 15 s |
-| The disk budget | Any size of volumes, since the limit grew with them | Only checkpoints may pass the budget | `KeepWholePast` |
+| The disk budget | Any size of volumes, since the limit grew with them | The past may have half of the budget. Only checkpoints and the record may pass it | `KeepWholePast` |
 | Freezes | A changed shape, if some other shape had a breach | Each changed shape needs its own breach | Nothing yet: no fault is planted in layouts |
 | Five larger model checks | They never ran | They are the lane `models` | Two are mutants themselves |
 | Upgrades | One build played both releases | `scripts/test-upgrade` starts from a build of 0.4.0 | Nothing yet |
 | Seeds | 600 had become 300 for lost work, and 60 had become 30 for groups | They are back | |
 
 None of the three stricter checks found a fault in the product, in 800 seeds for the first two and 2,000 for the third.
+The budget's first version forgot that the record has a budget of its own, and failed seed 3,000,010,549. A stopped server's volumes still pass, since nothing says which are the record's.
 The upgrade is not part of CI, since it needs the repository's history.
 
 ## Left as they are

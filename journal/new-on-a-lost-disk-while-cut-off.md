@@ -8,5 +8,6 @@
 Making the first guard wait was the obvious fix, and would have deadlocked: it runs before the port is open, so a new cluster's servers would each wait for another.
 
 **Cost.** Where sites have one server each, the first to be started serves only once a second has. Larger sites needed a second already.
+The simulator asked such a server to save alone, and seed 547 failed. It no longer asks that of a lone server that has never served.
 
 **Test.** `a_lost_disk_that_is_started_as_new_while_cut_off_…`, which failed with "it serves an empty layout".

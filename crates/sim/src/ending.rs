@@ -93,8 +93,12 @@ impl World<'_> {
             if self.scenario.plan.closes(site) {
                 continue;
             }
-            // A site that doubts most of its disks waits for the others.
-            if self.recovering_at(site).len() > self.minority_at(site) || is_added && !self.has_joined(site) {
+            // A site that doubts most of its disks waits for the others. So does a lone server at its very first start.
+            let is_unborn = matches!(self.scenario.servers_at(site)[..], [only] if self.is_new(only));
+            if is_unborn
+                || self.recovering_at(site).len() > self.minority_at(site)
+                || is_added && !self.has_joined(site)
+            {
                 continue;
             }
             let copy = self.open_copy(site, None, None)?;
@@ -111,6 +115,10 @@ impl World<'_> {
             }
         }
         self.wait_until(Check::Bounded, Self::why_over_budget)
+    }
+
+    fn is_new(&self, server: usize) -> bool {
+        self.machines[server].process.as_ref().is_some_and(|it| it.began_new && !it.has_caught_up)
     }
 
     /// A clone may have to wait for a `sync`, and so do edits from a folder that were set aside. Nobody saves
@@ -237,10 +245,9 @@ impl World<'_> {
     fn why_over_budget(&self) -> Option<String> {
         self.present().into_iter().find_map(|server| {
             let machine = &self.machines[server];
-            let running = machine.process.as_ref().map(|process| &process.server);
             Some(format!(
                 "s{server} has {}",
-                bounded::over_budget(&self.scenario.server, running, &machine.disk)?
+                bounded::over_budget(&self.scenario.server, machine.process.as_ref(), &machine.disk)?
             ))
         })
     }

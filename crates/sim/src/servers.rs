@@ -56,6 +56,7 @@ pub struct Process {
     /// What its site had saved when it started.
     pub owes: Edits,
     pub has_caught_up: bool,
+    pub began_new: bool,
     pub has_been_checked: bool,
     started_us: u64,
     poll_us: u64,
@@ -146,6 +147,7 @@ impl World<'_> {
         let config = Config { bookmark: machine.bookmark.take(), ..config };
         machine.is_resting = false;
         let now = machine.now(started_us, started_us);
+        let began_new = store.as_ref().is_ok_and(|it| it.condition() == loft_store::Condition::Fresh);
         let started = (store.map_err(|error| error.to_string()))
             .and_then(|store| loft_server::start(config, store, now).map_err(|error| error.to_string()));
         if machine.disk.has_stopped() {
@@ -164,6 +166,7 @@ impl World<'_> {
             paused: None,
             owes,
             has_caught_up: false,
+            began_new,
             has_been_checked: false,
             started_us,
             poll_us: u64::MAX,

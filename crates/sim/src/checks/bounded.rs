@@ -1,8 +1,9 @@
 //! What a server keeps is bounded by the layout and its settings, not by history. This is checked at rest.
 
-use loft_server::{Config, Server};
+use loft_server::{Config, Lane, Server};
 
 use crate::disk::SimDisk;
+use crate::servers::Process;
 
 /// No batch or ruling is counted as less memory than this.
 const LEAST_ITEM_BYTES: usize = 96;
@@ -36,13 +37,17 @@ pub fn excess(
 }
 
 /// Says by how much a data folder is over its budget, not counting the part of the log that settlement still needs.
-pub fn over_budget(config: &Config, server: Option<&Server>, disk: &SimDisk) -> Option<String> {
-    let mut sizes = server.into_iter().flat_map(Server::footprint);
+pub fn over_budget(config: &Config, process: Option<&Process>, disk: &SimDisk) -> Option<String> {
+    let mut sizes = process.into_iter().flat_map(|it| it.server.footprint());
     let needed = sizes.find(|(name, _)| *name == "bytes of log that settlement needs").map_or(0, |it| it.1);
-    // The budget cannot be met by dropping the checkpoints themselves.
-    let checkpoint_bytes = disk.size_bytes("blob.") - disk.size_bytes("blob.past-");
-    let limit_bytes =
-        config.disk_budget_bytes.max(checkpoint_bytes) + needed as u64 + slack_bytes(config, disk);
+    let volume_bytes = disk.size_bytes("blob.past-");
+    let record = process.and_then(|it| it.workers[Lane::Trailing as usize].record());
+    let record_bytes = record.map_or(volume_bytes, |(record, _)| record.volume_sizes().sum());
+    // Checkpoints and the record cannot be dropped, and the past keeps the share that the last cut gave it.
+    let least_bytes = disk.size_bytes("blob.") - volume_bytes + record_bytes + config.disk_budget_bytes / 2;
+    let limit_bytes = config.disk_budget_bytes.max(least_bytes.min(disk.size_bytes("blob.")))
+        + needed as u64
+        + slack_bytes(config, disk);
     let size_bytes = disk.size_bytes("log.") + disk.size_bytes("blob.");
     (size_bytes > limit_bytes).then(|| format!("{size_bytes} bytes on disk, over the limit of {limit_bytes}"))
 }
