@@ -1,8 +1,8 @@
 //! Backing up a running cluster, and making a new cluster's data folders from a backup.
 //!
 //! A backup holds the settled layout, so on a quiet cluster it has the digest that every copy has. While settlement
-//! waits, it holds one server's live layout and says so. The edits of that server's deposits are then applied, as they are
-//! when a site is lost. Definitions that have no verdict yet are given the one that an arbiter would give there, and the
+//! waits, it holds one server's live layout and says so. The edits of that server's deposits then go
+//! [on branches](super::unseen). Definitions that have no verdict yet are given the one that an arbiter would give there, and the
 //! record is carried on to that layout by a forecast.
 
 use std::collections::BTreeSet;
@@ -139,8 +139,8 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
                 .map_err(io::Error::other)?;
         }
         let unseen = edits_in_order(&deposits).into_iter().map(|it| Edit::decode(&it.bytes));
-        let mut unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
-        unseen.retain(|edit| layout.apply(edit));
+        let unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+        let unseen = super::unseen::keep(&mut layout, unseen);
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
         history.add(&unseen, &verdicts)?;

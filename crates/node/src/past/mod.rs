@@ -16,6 +16,7 @@ mod recorder;
 mod releases;
 mod rewinding;
 mod sister;
+mod unseen;
 mod upgrade;
 mod upkeep;
 mod writers;

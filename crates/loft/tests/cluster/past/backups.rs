@@ -179,10 +179,11 @@ fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
         beside(&old, "last").to_str().unwrap(),
     ]);
     let mut copy = new.copy("a");
-    assert_eq!([copy.get("A.x"), copy.get("B.x")], [7, 57]);
+    assert_eq!(copy.get("A.x"), 0, "an edit shows without the one before");
+    let published = run(&new, "branch publish unseen-0 --yes");
+    assert!(published.contains("4321"), "{published}");
+    assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [7, 57]);
     assert!(run(&new, "history B").contains("defined c"));
-    let inbox = run(&new, "inbox");
-    assert!(inbox.contains("4321"), "{inbox}");
 }
 
 #[test]
