@@ -1,7 +1,7 @@
 /** Undo, deletion and colleagues: where shared editors usually go wrong. */
 
 import assert from "node:assert/strict";
-import { box, scenario, tie } from "./harness/scenario";
+import { box, type Scene, scenario, tie } from "./harness/scenario";
 import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
@@ -356,5 +356,73 @@ scenario(
     await ann.says("losses-open", /^1 lost/);
     await bob.has({ "A.x": 800, "B.x": 800, "C.x": 500 });
     await bob.says("losses-open", /^1 lost/);
+  },
+);
+
+/** Bob types A.x = 800. Ann, who is offline, does `first`, and then cancels a drag of A. */
+async function cancelOverUnseen({ ann, bob }: Scene, first?: () => Promise<void>): Promise<void> {
+  await ann.setOnline(false);
+  await bob.select("A");
+  await bob.enter("attr-x", "800");
+  await bob.has({ "A.x": 800 });
+  await bob.sync();
+  await first?.();
+  await ann.drag("A", [100, 30], async () => {
+    await ann.has({ "A.x": 550 });
+    await ann.press("Escape");
+  });
+  await ann.has({ "A.x": 450 });
+}
+
+const alone = { layout: [box("A", 450, 150)] };
+
+for (const [deed, x] of [
+  ["correction", 700],
+  ["undo", 450],
+] as const) {
+  scenario(`a value that a tab put back gives way to its author's ${deed}`, alone, async (scene) => {
+    const { ann, bob } = scene;
+    await cancelOverUnseen(scene);
+    await bob.setOnline(false);
+    await bob.the("canvas").focus();
+    await (deed === "undo" ? bob.undo() : bob.enter("attr-x", String(x)));
+    await bob.has({ "A.x": x });
+    await ann.setOnline(true);
+    await ann.has({ "A.x": 800 });
+    await ann.sync();
+    await bob.setOnline(true);
+    for (const tab of [ann, bob]) await tab.has({ "A.x": x });
+  });
+}
+
+/** A known issue: an undo has one age for all that it brings back. */
+scenario("Esc is expected to revert an unseen value after a later edit of another", alone, async (scene) => {
+  const { ann, bob } = scene;
+  await cancelOverUnseen(scene, async () => {
+    await ann.select("A");
+    await ann.enter("attr-y", "100");
+    await ann.has({ "A.y": 100 });
+  });
+  await ann.setOnline(true);
+  for (const tab of [ann, bob]) await tab.says("losses-open", /^1 lost/);
+  const values = await ann.values("A.x");
+  assert.throws(() => assert.deepEqual(values, [800], "it stays reverted"), /stays reverted/);
+});
+
+/** A known issue: the value is now the other tab's write. */
+scenario(
+  "the undo of a value that a colleague's tab put back is expected to be refused",
+  alone,
+  async (scene) => {
+    const { ann, bob } = scene;
+    await cancelOverUnseen(scene);
+    await ann.setOnline(true);
+    await ann.has({ "A.x": 800 });
+    for (const tab of [ann, bob]) await tab.sync();
+    await bob.the("canvas").focus();
+    await bob.undo();
+    await bob.wasTold(/colleague has changed A/);
+    const values = await bob.values("A.x");
+    assert.throws(() => assert.deepEqual(values, [450], "it is not undone"), /not undone/);
   },
 );

@@ -160,15 +160,19 @@ impl Session {
     /// Brings back the colleagues' values that an undo would have spared if it had seen them, and says so. It is no step.
     fn give_way(&mut self, reports: &[Report]) -> Option<String> {
         (self.copy.copy.branch().is_none() && !self.editor.is_dragging()).then_some(())?;
-        let unmeant =
-            Vec::from_iter(reports.iter().filter_map(|it| Some((self.unmeant_loss(it)?, &it.pieces))));
+        let unmeant = Vec::from_iter(reports.iter().filter_map(|it| Some((self.unmeant_loss(it)?, it))));
         let (shape, _) = unmeant.first()?;
         let requests =
-            self.copy.restore(&Vec::from_iter(unmeant.iter().flat_map(|it| it.1).cloned())).requests;
+            self.copy.restore(&Vec::from_iter(unmeant.iter().flat_map(|it| &it.1.pieces).cloned())).requests;
         let is_done = !requests.is_empty() && self.copy.edit(&Request::Batch(requests)).is_ok();
         self.editor.layout_changed(self.copy.layout());
         self.listing.is_stale |= is_done;
         is_done.then(|| {
+            let times = unmeant.iter().flat_map(|it| &it.1.keys).filter_map(|key| match key {
+                Key::Work(write) => Some(write.time()),
+                _ => None,
+            });
+            self.editor.gave_way(self.copy.layout(), times.max().unwrap_or(0));
             format!(
                 "A colleague’s change to {shape}, which you had not seen when you took yours back, stands."
             )

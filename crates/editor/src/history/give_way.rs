@@ -7,7 +7,7 @@ use loft_layout::{AttributeView, Layout, Priority, Writer, WrittenBy};
 use super::{MOST_STEPS, Step};
 use crate::Editor;
 
-/// The time of each own undo or cancelling, and the latest at which a value that it brought back was chosen.
+/// The time of each own undo, cancelling or giving way, and the latest at which a value that it brought back was chosen.
 #[derive(Default)]
 pub struct Undone(VecDeque<(u64, u64)>);
 
@@ -16,7 +16,11 @@ impl Undone {
     pub fn note(&mut self, step: &Step, layout: &Layout, own: &[Writer]) {
         let writes = step.beneath.iter().chain(step.values.values().flat_map(|it| &it.interrupters));
         let chosen_us = writes.map(|&it| self.chosen_us(it, own).unwrap_or(it.time())).max();
-        self.0.push_front((layout.latest_time(), chosen_us.unwrap_or(0)));
+        self.note_latest(layout, chosen_us.unwrap_or(0));
+    }
+
+    fn note_latest(&mut self, layout: &Layout, chosen_us: u64) {
+        self.0.push_front((layout.latest_time(), chosen_us));
         self.0.truncate(MOST_STEPS);
     }
 
@@ -28,6 +32,11 @@ impl Undone {
 }
 
 impl Editor {
+    /// Notes the edit that has just put back values that were chosen by then. It gives way to later ones in its turn.
+    pub fn gave_way(&mut self, layout: &Layout, chosen_us: u64) {
+        self.history.undone.note_latest(layout, chosen_us);
+    }
+
     /// Whether a colleague's write is hidden only by an own undo, which brought back something older.
     pub fn ran_over_unmeant(&self, layout: &Layout, write: Priority, lost: AttributeView) -> bool {
         let undone = &self.history.undone;
