@@ -79,8 +79,13 @@ impl Editor {
         match clash {
             Some(message) => self.commit_parsed(host, "", Err(message)),
             None => {
+                let begun_on = self.history.typing_on.take();
                 self.history.begin_typing(host.layout(), None);
-                self.set_value(host, shape, &name, typed)
+                self.history.typing_on.clone_from(&begun_on);
+                let is_done = self.set_value(host, shape, &name, typed);
+                // A form that is refused stays open, on the same shape.
+                self.history.typing_on = begun_on.filter(|_| !is_done);
+                is_done
             }
         }
     }
@@ -145,13 +150,15 @@ impl Editor {
     }
 
     pub(crate) fn delete(&mut self, host: &mut impl Host) -> bool {
-        let mark = self.selection.mark().mark;
+        let mark = self.selection.mark(host.layout()).mark;
         self.delete_marked(host, mark)
     }
 
     pub(crate) fn delete_marked(&mut self, host: &mut impl Host, mark: u32) -> bool {
         let shapes = self.selection.marked(host.layout(), mark);
         let requests = Vec::from_iter(in_deleting_order(shapes));
+        let sight = self.selection.seen_at_mark.take_if(|_| !requests.is_empty());
+        self.history.enter(sight);
         !requests.is_empty() && self.commit(host, "Delete", &Request::Batch(requests))
     }
 

@@ -1,6 +1,6 @@
 //! The selected shapes, in the order that they were picked.
 
-use loft_layout::{Id, Layout, ShapeView};
+use loft_layout::{Id, Layout, ShapeView, Sight};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub struct Selection {
     pub version: u64,
     /// The last mark, and the shapes that it had then.
     marked: (u32, Vec<Id>),
+    /// What had been seen at the last mark.
+    pub seen_at_mark: Option<Sight>,
 }
 
 impl Selection {
@@ -77,7 +79,8 @@ impl Selection {
     }
 
     /// Notes its shapes for a command that comes later, when others may be selected. It replaces the last mark.
-    pub fn mark(&mut self) -> Marked {
+    pub fn mark(&mut self, layout: &Layout) -> Marked {
+        self.seen_at_mark = Some(layout.sight());
         self.marked = (self.marked.0 + 1, self.shapes.iter().map(|&(_, id)| id).collect());
         Marked { mark: self.marked.0, shapes: self.len() }
     }

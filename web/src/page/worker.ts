@@ -22,8 +22,10 @@ let withheld: News["panel"] | undefined;
 
 /** A box that is typed in outlasts its shape. Otherwise its text would vanish, and the next keys would be shortcuts. */
 function waitsForTyping(panel: News["panel"]): boolean {
-  const isTyping = document.activeElement?.matches(".inspector .sections :is([data-edited], form input)");
-  withheld = isTyping && panel.selected === 0 && !panel.problem ? panel : undefined;
+  const boxes = panel.selected === 0 ? ":is([data-edited], form input)" : "input";
+  const isTyping = document.activeElement?.matches(`.inspector .sections ${boxes}`);
+  const hasShrunk = panel.selected < (latest.panel?.selected ?? 0);
+  withheld = isTyping && hasShrunk && !panel.problem ? panel : undefined;
   return withheld !== undefined;
 }
 

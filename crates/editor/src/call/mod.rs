@@ -195,7 +195,7 @@ calls! { |editor, host, layout|
     SetSystem(system: String) -> bool = editor.set_system(host, &system);
     Delete() -> bool = editor.delete(host);
     /// A deletion that waits for the clipboard, or for an answer, takes what was selected when it began.
-    MarkSelection() -> Marked = editor.selection.mark();
+    MarkSelection() -> Marked = editor.selection.mark(host.layout());
     DeleteMarked(mark: u32) -> bool = editor.delete_marked(host, mark);
     Copy() -> Option<String> = editor.copy(layout);
     Paste(text: String, at: Point) -> bool = editor.paste(host, &text, at);

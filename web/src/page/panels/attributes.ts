@@ -4,9 +4,9 @@ import type { Attribute } from "../../model/calls";
 import type { News } from "../../model/messages";
 import { canEdit } from "../access/session";
 import { canvas } from "../canvas";
-import { fill, h } from "../dom";
+import { fill, h, looksAway } from "../dom";
 import { type Icon, icon, iconButton } from "../icons";
-import { call, on } from "../worker";
+import { begunHere, call, on } from "../worker";
 import { beginTyping, field } from "./field";
 import { whyBox } from "./why";
 
@@ -79,6 +79,7 @@ function adder(shape: () => string): HTMLElement {
     "aria-label": "Value",
   });
   const close = () => {
+    addAsBegun = undefined;
     form.reset();
     form.replaceWith(button);
     canvas.focus();
@@ -89,13 +90,23 @@ function adder(shape: () => string): HTMLElement {
     event.stopPropagation();
     close();
   };
+  const add = () => call("addAttribute", { shape: shape(), field: name.value.trim(), typed: value.value });
+  /** Adds it to the shape, and on the branch, that were shown when the form got the focus. */
+  let addAsBegun: typeof add | undefined;
+  const focusin = () => {
+    if (!addAsBegun) void beginTyping(shape());
+    addAsBegun ??= begunHere(add);
+  };
+  const focusout = (event: FocusEvent) => {
+    if (!looksAway(event) && !form.contains(event.relatedTarget as Node | null)) addAsBegun = undefined;
+  };
   const submit = async (event: Event) => {
     event.preventDefault();
-    if (await call("addAttribute", { shape: shape(), field: name.value.trim(), typed: value.value })) close();
+    if (await (addAsBegun ?? add)()) close();
   };
-  const form = h(
+  const form: HTMLFormElement = h(
     "form",
-    { class: "adder", on: { submit, keydown } },
+    { class: "adder", on: { submit, keydown, focusin, focusout } },
     name,
     value,
     h("button", { class: "button" }, "Add"),
@@ -123,6 +134,17 @@ export function attributesSection(): HTMLElement {
   );
   const rows = new Map<string, ReturnType<typeof row>>();
   let shown: { identity: string; name: string } | null = null;
+  let fields = new Set<string>();
+
+  /** A box that has the focus outlasts its attribute. Otherwise the next keys would be shortcuts. */
+  function dropRows(): void {
+    for (const [field, { element }] of rows) {
+      if (fields.has(field) || element.contains(document.activeElement)) continue;
+      rows.delete(field);
+      element.remove();
+    }
+  }
+  grid.addEventListener("focusout", () => setTimeout(dropRows));
 
   /** Rows are kept while their shape is shown, so that a colleague's change cannot cut typing off. */
   function show({ identity, name, attributes }: News["values"]): void {
@@ -136,12 +158,8 @@ export function attributesSection(): HTMLElement {
       why.toggle(null);
     }
     [shown, shape.name] = [shape, name];
-    const fields = new Set(attributes.map((it) => it.field));
-    for (const [field, { element }] of rows) {
-      if (fields.has(field)) continue;
-      rows.delete(field);
-      element.remove();
-    }
+    fields = new Set(attributes.map((it) => it.field));
+    dropRows();
     let next = grid.lastElementChild;
     for (const attribute of attributes.toReversed()) {
       if (attribute.field === "system" && attribute.text) continue;

@@ -90,9 +90,9 @@ export function constraintsSection(): HTMLElement {
   /** While a box has the focus the rows stay, and only their words and gaps follow the news. */
   function update(): void {
     const [shape, focus] = [latest.panel?.shape, document.activeElement];
-    section.hidden = !shape?.constraintCount;
-    if (!shape) return;
     const isTyping = focus instanceof HTMLInputElement && section.contains(focus);
+    section.hidden = !shape || !(shape.constraintCount || isTyping);
+    if (!shape) return;
     if (!isTyping) show([shape.constraints, shape.constraintCount]);
     for (const constraint of shape.constraints) rows.get(constraint.name)?.(constraint);
   }
