@@ -75,6 +75,7 @@ scenario(
       "hull",
     );
     await ann.choose("sign-out");
+    await ann.says("cover", /Sign in to main/);
     await ann.the("provider").waitFor();
     await ann.page.goto(invitation.trim());
     await ann.the("provider").click();
@@ -90,6 +91,7 @@ scenario(
     await ann.says("menu", /hull/);
     await ann.opened();
     await ann.choose("sign-out");
+    await ann.says("cover", /Sign in to hull/);
     await ann.the("provider").waitFor();
     await ann.page.goto(main);
     await ann.says("cover", /Sign in to main/);
