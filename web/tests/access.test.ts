@@ -176,6 +176,7 @@ scenario("people sign in through a provider, and out again", { layout }, async (
     (await fetch(`${page}nodes`, { headers: { authorization: `Bearer ${token}` } })).status;
   assert.equal(await status(), 200);
   await ann.choose("sign-out");
+  await ann.says("cover", /Sign in to main/);
   await ann.the("provider").waitFor();
   assert.equal(await status(), 401);
 
@@ -400,6 +401,7 @@ scenario(
     await bob.move("A", [50, 0]);
     await bob.sync();
     await ann.choose("sign-out");
+    await ann.says("cover", /Sign in to main/);
     await ann.the("provider").waitFor();
     await ann.page.goto(`${page}?release=rev-A#shape=A`);
     await ann.the("provider").click();
