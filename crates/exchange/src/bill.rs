@@ -52,15 +52,14 @@ pub struct Stock<'a> {
     pub part: Option<&'a Query>,
 }
 
-/// Why a query does not pick, in the `other` layout, a shape that it picks in a `part` of this one, if that is no change of
-/// the shape's: it names a freeze that has been thawed there, or an outline that is not yet drawn.
-fn lapse(query: &Query, part: Option<&Query>, layout: &Layout, other: &Layout) -> Option<String> {
-    let (mut matcher, mut part) = (Matcher::new(query, other), part.map(|it| Matcher::new(it, layout)));
-    let missing = query.missing_from(other).filter(|_| query.missing_from(layout).is_none());
+/// Why a query does not pick, in the `other` layout, one of the shapes that are `counted` in this one, if that is no change of
+/// the shape's: a freeze or an outline that it names has come, gone or changed.
+fn lapse(query: &Query, counted: &[ShapeView], layout: &Layout, other: &Layout) -> Option<String> {
+    let mut matcher = Matcher::by_middles(query, other);
+    let missing = query.missing_from(other).xor(query.missing_from(layout));
     let freezes = query.needs_freezes().then(|| [layout, other].map(freezes_by_slot));
     let values = |shape: ShapeView| BTreeMap::from_iter(shape.attributes().map(|it| (it.name(), it.value())));
-    let mut picked = query.shapes(layout).filter(|own| part.as_mut().is_none_or(|it| it.matches(own.slot())));
-    let cause = picked.find_map(|own| {
+    let cause = counted.iter().find_map(|&own| {
         let name = own.name();
         let there = other.shape(&name).filter(|it| it.kind() == own.kind() && !matcher.matches(it.slot()))?;
         let is_refrozen =
@@ -72,7 +71,7 @@ fn lapse(query: &Query, part: Option<&Query>, layout: &Layout, other: &Layout) -
             .or_else(|| is_refrozen.then(|| format!("{name} is not in the same freezes")))
     })?;
     Some(format!(
-        "`{query:.MOST_QUOTED$}` means another part on the other side, where {cause}: compare two releases of that part"
+        "`{query:.MOST_QUOTED$}` means another part on each side. On one, {cause}: compare two releases of that part"
     ))
 }
 
@@ -186,8 +185,10 @@ impl Bill {
 
     /// Why what is counted of one side is not the same part of the other.
     fn lapse(&self, one: &Stock, other: &Stock) -> Option<String> {
-        let mut queries = one.part.filter(|_| other.part.is_none()).into_iter().chain(&self.query);
-        queries.find_map(|query| lapse(query, one.part.or(other.part), one.layout, other.layout))
+        let mut shared = one.part.xor(other.part).into_iter().chain(&self.query).peekable();
+        shared.peek()?;
+        let counted = self.shapes(one.layout, one.part.or(other.part));
+        shared.find_map(|query| lapse(query, &counted, one.layout, other.layout))
     }
 
     fn shapes<'a>(&self, layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {

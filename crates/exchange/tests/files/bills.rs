@@ -213,3 +213,38 @@ fn the_sheets_of_the_rest_have_each_pipe_that_is_cut_with_it() {
     let rest = "not touches(0, -9, 5000, 9)".parse().unwrap();
     assert_eq!(loft_exchange::export(&layout, Format::Pdf, Some(&rest), std::io::sink()).unwrap().shapes, 1);
 }
+
+/// A pipe and the outline round it, unless that has no width, beside a text and the next block's pipe.
+fn block(length: i64, width: i64) -> Layout {
+    let shapes = format!(
+        r#"{{"shape":"P","kind":"pipe","x2":{length}}}
+        {{"shape":"Note","kind":"text","x":5100,"y":500,"w":300,"h":100}}
+        {{"shape":"Q","kind":"pipe","x1":5100,"y1":500,"x2":12000,"y2":500}}
+        "#
+    );
+    let outline = format!(r#"{{"shape":"O","kind":"frame","x":-1000,"y":-1000,"w":{width},"h":2000}}"#);
+    open("block.jsonl", if width > 0 { shapes + &outline } else { shapes }).0
+}
+
+#[test]
+fn a_difference_is_refused_just_if_an_unchanged_shape_is_counted_on_one_side_only() {
+    let old = block(4000, 6000);
+    for (query, new, is_refused) in [
+        (r#"not touches("O")"#, block(4000, 0), true),
+        (r#"not touches("O")"#, block(4500, 0), true),
+        (r#"inside("O")"#, block(4000, 14000), true),
+        (r#"touches("O")"#, block(4000, 2500), true),
+        (r#"touches("O")"#, block(4500, 6500), false),
+        (r#"inside("O")"#, block(4500, 6500), false),
+        (r#"inside("O")"#, block(5500, 6000), false),
+    ] {
+        let parsed = query.parse().ok();
+        for (part, asked) in [(parsed.as_ref(), None), (None, parsed.clone())] {
+            let bill = Bill::new(asked, "", Listing::Totals, false).unwrap();
+            let (old, new) = (Stock { part, ..live(&old) }, live(&new));
+            for (one, other) in [(&old, &new), (&new, &old)] {
+                assert_eq!(bill.write(one, Some(other), std::io::sink()).is_err(), is_refused, "{query}");
+            }
+        }
+    }
+}
