@@ -1,12 +1,12 @@
 //! What differs between two layouts. Shapes and constraints are matched by the ids that they show, but a
 //! shape that took over the id of a deleted one is taken for it only if it is of the same kind and has the same texts.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_formats::ObjectWriter;
 use loft_layout::{CheckView, ConstraintView, Field, Layout, ShapeView, Value, format_mm};
-use loft_query::Query;
+use loft_query::{Matcher, Query};
 
 /// A kind of difference, in the order listed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +44,16 @@ impl Part {
     fn add(&mut self, shape: ShapeView) {
         self.0.iter_mut().for_each(|slots| _ = slots.insert(shape.slot()));
     }
+
+    fn remove(&mut self, shape: ShapeView) {
+        self.0.iter_mut().for_each(|slots| _ = slots.remove(&shape.slot()));
+    }
+}
+
+/// Tells how far a part has the shape in a slot: whether its bill counts it, and whether its file has it.
+fn shares<'a>(layout: &'a Layout, part: Option<&'a Query>) -> impl FnMut(u32) -> [bool; 2] {
+    let mut matchers = part.map(|part| [Matcher::by_middles(part, layout), Matcher::new(part, layout)]);
+    move |slot| matchers.as_mut().map_or([true; 2], |both| both.each_mut().map(|it| it.matches(slot)))
 }
 
 type Constraints<'a> = (How, Option<ConstraintView<'a>>, Option<ConstraintView<'a>>);
@@ -77,8 +87,16 @@ fn differences(
         Part(part.map(|part| part.on_papers(layout).iter().map(ShapeView::slot).collect()))
     });
     let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
+    let (mut share_before, mut share_after) = (shares(from, parts[0]), shares(to, parts[1]));
     let mut shapes = Vec::new();
     for (old, new) in from.shapes().map(|it| (Some(it), counterpart(it, to))).chain(added) {
+        if let Some((old, new)) = old.zip(new).filter(|&(old, new)| before.has([old]) && after.has([new])) {
+            match share_before(old.slot()).cmp(&share_after(new.slot())) {
+                Ordering::Less => before.remove(old),
+                Ordering::Greater => after.remove(new),
+                Ordering::Equal => {}
+            }
+        }
         if let Some((old, new)) = old.zip(new)
             && before.has([old]) != after.has([new])
             && ((is_present && before.has([old]))

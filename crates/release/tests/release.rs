@@ -352,3 +352,24 @@ fn a_parts_digest_covers_the_fittings_of_its_pipes() {
     let [one, other] = [bare, cut].map(|it| Digest::of_part(&it, &"id = P".parse().unwrap()));
     assert_ne!(one, other, "one digest for two cut lists");
 }
+
+#[test]
+fn what_only_one_part_orders_is_added_though_it_is_on_the_papers_of_both() {
+    let layout = edited(
+        Layout::new(),
+        r#"{"op":"create","shape":"P","kind":"pipe","x2":4000,"bore":50}
+        {"op":"create","shape":"V","kind":"valve","x":3365,"y":-90,"w":270,"h":180}"#,
+    );
+    for (less, more, shape) in [
+        ("kind = pipe", "has id", "V"),
+        ("touches(0, -9, 3000, 9)", "touches(0, -9, 4000, 9)", "V"),
+        ("touches(0, -9, 1000, 9)", "touches(0, -9, 3000, 9)", "P"),
+    ] {
+        for (parts, how) in [([less, more], "added"), ([more, less], "removed")] {
+            let parts = parts.map(|it| it.parse().unwrap());
+            let found = loft_release::compare_parts(&layout, &layout, parts.each_ref().map(Some), 9);
+            let found = &serde_json::from_str::<Value>(&found).unwrap()["shapes"];
+            assert_eq!(json!([found[0]["shape"], found[0]["how"], found[1]]), json!([shape, how, null]));
+        }
+    }
+}
