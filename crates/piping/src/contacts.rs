@@ -154,8 +154,8 @@ impl Plant<'_> {
         let is_declared_open = EndView { plant: self, part: Part::fitting(shape) }.is_declared();
         let fitting = Fitting { body, flow: self.flow(shape, &tied), is_declared_open };
         let near = self.within(index, grown(body.bounds, ROUNDING), Sort::Pipe);
-        let untied = near.filter(|it| !tied.contains(it) && !self.is_on_another_deck(*it, shape, &tied));
-        let touching = untied.chain(tied.iter().copied()).filter_map(|slot| {
+        let untied = self.at_height_of(shape, &tied, near.filter(|it| !tied.contains(it)).collect());
+        let touching = untied.into_iter().chain(tied.iter().copied()).filter_map(|slot| {
             let (line, is_tied) = (self.line(slot).filter(|it| it.length() > 0)?, tied.contains(&slot));
             let held = [0, 1].map(|index| is_tied && self.is_joined_to(Part { shape: slot, index }, shape));
             let is_along = fitting.flow.is_none_or(|axis| line.runs_along(axis));
@@ -189,16 +189,31 @@ impl Plant<'_> {
         bore.filter(|&bore| in_range(bore)).map_or(0, |bore| bore.abs() / 2)
     }
 
-    /// A fitting with no deck is on that of its pipes, and so is any pipe that is joined to those inside it.
-    fn is_on_another_deck(self, pipe: u32, fitting: u32, tied: &[u32]) -> bool {
-        let differs = self.decks_differ(pipe, fitting)
-            || !tied.is_empty()
-                && self.deck(fitting).is_none()
-                && tied.iter().all(|&it| self.decks_differ(pipe, it));
+    /// Those of the `untied` pipes that are on a fitting's deck, or are joined inside it to its own, directly or through others.
+    fn at_height_of(self, fitting: u32, tied: &[u32], mut untied: Vec<u32>) -> Vec<u32> {
+        if !untied.iter().any(|&pipe| self.is_on_another_deck(pipe, fitting, tied)) {
+            return untied;
+        }
         let ends_on = |one, other| {
             self.parts_of(one).any(|end| self.is_on(end, fitting) && self.is_joined_to(end, other))
         };
-        differs && !tied.iter().any(|&own| ends_on(pipe, own) || ends_on(own, pipe))
+        // One that states its deck stays at the head of a riser.
+        let may_drop = self.deck(fitting).is_none();
+        let (mut joined, mut done) = (tied.to_vec(), 0);
+        while let Some(&own) = joined.get(done) {
+            joined.extend(untied.extract_if(.., |&mut it| ends_on(it, own) || may_drop && ends_on(own, it)));
+            done += 1;
+        }
+        untied.retain(|&pipe| !self.is_on_another_deck(pipe, fitting, tied));
+        [&untied, &joined[tied.len()..]].concat()
+    }
+
+    /// A fitting with no deck is on that of its pipes.
+    fn is_on_another_deck(self, pipe: u32, fitting: u32, tied: &[u32]) -> bool {
+        self.decks_differ(pipe, fitting)
+            || !tied.is_empty()
+                && self.deck(fitting).is_none()
+                && tied.iter().all(|&it| self.decks_differ(pipe, it))
     }
 
     fn decks_differ(self, one: u32, other: u32) -> bool {

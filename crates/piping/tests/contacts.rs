@@ -242,3 +242,21 @@ fn a_tee_on_the_foot_of_a_riser_comes_off_the_main_on_the_deck_below() {
     assert_eq!([yard.cuts("M"), yard.cuts("B")], ["2335 T, T 2335", "T 2935"]);
     assert_eq!(yard.pipe("N", MAIN).say("N.deck", "2").cuts("N"), "4800");
 }
+
+#[test]
+fn a_fitting_on_the_deck_at_the_head_of_a_riser_leaves_the_main_whole() {
+    let yard = Yard::with_main().pipe("B", BRANCH).tie("B.y1 = M.y1").say("M.deck", "3").say("B.deck", "4");
+    for (kind, size) in [("tee", TEE), ("valve", UPRIGHT_VALVE)] {
+        let yard = yard.clone().put("F", kind, [2400, 0], size).tie("F.cx = B.x1").tie("F.cy = B.y1");
+        assert_eq!(yard.say("F.deck", "4").cuts("M"), "4800", "{kind}");
+    }
+}
+
+#[test]
+fn a_tee_on_the_foot_of_a_riser_comes_off_both_halves_of_the_main() {
+    let yard = Yard(Layout::new()).pipe("M", [0, 0, 2400, 0]).pipe("N", [2400, 0, 4800, 0]).pipe("B", BRANCH);
+    let yard = yard.put("T", "tee", [2400, 0], TEE).say("M.deck", "3").say("N.deck", "3").say("B.deck", "4");
+    let ties = ["N.x1 = M.x2", "N.y1 = M.y2", "B.x1 = M.x2", "B.y1 = M.y2", "T.cx = B.x1", "T.cy = B.y1"];
+    let yard = ties.into_iter().fold(yard, Yard::tie);
+    assert_eq!(["M", "N", "B"].map(|it| yard.cuts(it)), ["2335 T", "T 2335", "T 2935"]);
+}
