@@ -9,6 +9,13 @@ pub fn old_slopes(layout: &Layout) -> impl Iterator<Item = ConstraintView<'_>> {
     layout.constraints().filter(|it| it.rise().is_some() && it.adjust().is_none() && it.output().is_some())
 }
 
+/// Those of them that have a height which is free to move.
+pub fn unlocked_old_slopes(layout: &Layout) -> impl Iterator<Item = ConstraintView<'_>> {
+    let mut holds = layout.holds();
+    old_slopes(layout)
+        .filter(move |slope| slope.rise().iter().flatten().any(|it| !it.is_locked_by(&mut holds)))
+}
+
 /// The edit that defines them again, so that they adjust only their heights. It moves nothing. It leaves out a slope that is
 /// frozen, or whose heights are both locked.
 pub fn restating_old_slopes(layout: &Layout, writer: Writer) -> Option<Request> {

@@ -1,6 +1,6 @@
 //! A sloped pipe keeps its length unless an edit means to change it.
 
-use loft_authoring::{Authoring, old_slopes, restating_old_slopes};
+use loft_authoring::{Authoring, old_slopes, restating_old_slopes, unlocked_old_slopes};
 use loft_layout::{Edit, Layout, Op, Request, Value, Writer};
 
 const ACROSS: [&str; 4] = ["Pump.x", "P.x1", "P.x2", "Tank.x"];
@@ -188,10 +188,14 @@ fn so_they_do_once_a_stored_slope_is_restated_which_moves_nothing() {
 }
 
 #[test]
-fn a_stored_slope_whose_heights_are_both_locked_is_left_as_it_is() {
+fn a_stored_slope_whose_heights_are_both_locked_is_left_until_one_is_free() {
     let mut layout = old_drain();
     edit(&mut layout, 1, &Request::Batch(vec![define("P.y1 := 0"), define("P.y2 := 20")]));
     assert_eq!(restating_old_slopes(&layout, Writer::from_random(3)), None);
+    assert_eq!(unlocked_old_slopes(&layout).count(), 0);
+    edit(&mut layout, 1, &Request::Remove { constraint: "P.y2 := 20".into() });
+    assert_eq!(unlocked_old_slopes(&layout).count(), 1);
+    assert!(restating_old_slopes(&layout, Writer::from_random(3)).is_some());
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use loft_api::{Live, Problem};
-use loft_authoring::{old_slopes, restating_old_slopes};
+use loft_authoring::{old_slopes, restating_old_slopes, unlocked_old_slopes};
 use loft_layout::{Id, Layout};
 use loft_wire::Level;
 
@@ -40,11 +40,13 @@ pub(crate) async fn restate(node: Arc<Node>) {
     }
 }
 
-/// The old slopes, if there are any, with the freezes that may hold them, and how long it took to find them.
-fn look(layout: &Layout) -> (Option<[Vec<Id>; 2]>, Duration) {
+/// The old slopes, if there are any, with the unlocked ones and the freezes, and how long it took to find them.
+fn look(layout: &Layout) -> (Option<[Vec<Id>; 3]>, Duration) {
     let began = Instant::now();
     let slopes = Vec::from_iter(old_slopes(layout).map(|it| it.id()));
-    let found = (!slopes.is_empty()).then(|| [slopes, layout.freezes().map(|it| it.id()).collect()]);
+    let unlocked = || unlocked_old_slopes(layout).map(|it| it.id()).collect();
+    let found =
+        (!slopes.is_empty()).then(|| [slopes, unlocked(), layout.freezes().map(|it| it.id()).collect()]);
     (found, began.elapsed())
 }
 
