@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
 use super::stamp::{MARKED, Mark, Stamp};
+use super::table::{SECOND_TABLE, is_heading_of_ids};
 use super::{Cell, PartList, Row, trial};
 use crate::export::parts::ERROR;
 use crate::report::shown;
@@ -226,6 +227,9 @@ impl PartList {
                 return Err(FormatError::new(cause).on_line(*line));
             }
             let found = row.shape(layout);
+            if found.is_err() && row.stamp.is_none() && is_heading_of_ids(id) {
+                return Err(FormatError::new(SECOND_TABLE).on_line(*line));
+            }
             knows_some |= found.is_ok() || shape_named(layout, id).is_some();
             let Ok(shape) =
                 found.inspect_err(|why| report.note(why, format_args!("{id:.60} on line {line}")))

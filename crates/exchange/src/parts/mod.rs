@@ -123,9 +123,7 @@ fn read_row(
     let stamp = table.stamp.map(at).filter(|cell| !cell.is_empty());
     let stamp = stamp.map(|cell| Stamp::parse(&cell).ok_or_else(damaged)).transpose()?;
     if stamp.is_none() && table.is_other_headings(record) {
-        return Err(
-            "a second table starts here, with other headings: import it from a file of its own".into()
-        );
+        return Err(table::SECOND_TABLE.into());
     }
     let mut cells = Vec::new();
     for (name, column) in &table.fields {

@@ -33,6 +33,8 @@ const FIELDS: [(&str, &[&str]); 4] = [
 /// A heading that starts with this names an attribute exactly, whatever else it looks like.
 const EXACT: &str = "attribute:";
 pub const UNREAD: &str = "columns that were not read (to make one an attribute, head it `attribute:NAME`)";
+pub const SECOND_TABLE: &str =
+    "a second table starts here, with other headings: import it from a file of its own";
 
 pub struct Table<'a> {
     text: &'a str,
@@ -79,6 +81,10 @@ fn plain(heading: &str) -> String {
         "bore" if !heading.chars().all(is_idle) => heading,
         _ => letters,
     }
+}
+
+pub fn is_heading_of_ids(cell: &str) -> bool {
+    ID.contains(&&*plain(cell))
 }
 
 /// Why a column that looks like one of Loft's is not read.
@@ -232,7 +238,7 @@ impl<'a> Table<'a> {
     pub fn is_other_headings(&self, row: &StringRecord) -> bool {
         let id = row.get(self.id).unwrap_or("").trim();
         id.eq_ignore_ascii_case(self.headings[self.id].trim())
-            || (self.follows_gap || self.raw.starts_with('\u{feff}')) && ID.contains(&&*plain(id))
+            || (self.follows_gap || self.raw.starts_with('\u{feff}')) && is_heading_of_ids(id)
             || is_headings(row)
     }
 

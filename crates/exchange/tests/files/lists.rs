@@ -52,6 +52,8 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,label,part\nV1,Valve, gate,\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part,\nV1,Valve, gate,KW-7\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part\nV1,A,B\n\nid,part,label\nTag,C,D\n", "line 4: a second table starts here"),
+        ("id,part\nA,K-9\n,\nSteels,\nItem,Material\nV1,316L\n", "line 5: a second table starts here"),
+        ("id,part\nA,K-9\nTag No.,Material\nV1,316L\n", "line 3: a second table starts here"),
         ("id,part\nA,K-9\n\nTag,Material\nV1,316L\n", "line 4: a second table starts here"),
         ("\u{feff}id,part\nA,K-9\n\u{feff}id,material\nV1,316L\n", "line 3: a second table starts here"),
         ("id, label, part\nV1, \"Sea chest\", \"K-2\"\n", "line 2: the quotes of"),
