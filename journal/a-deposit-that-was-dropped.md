@@ -32,3 +32,10 @@ The author of a returning edit may apply the orphan to its own shape, and reload
 - **26,800 of an import's 40,000 shapes showed** (`depot2-backup-shows-part-of-an-import`), since its first loads were lost. This fix caused that. A copy now deposits nothing from behind a curtain, and its later edits wait too.
 - **A scenario failed once in the full run.** An inquiry that began before the second deposit released the first alone, and the test had passed only when both fell into one cut. Deposits now wait until all that lack something are complete, and the test demands that there is no orphan.
 - **Open:** if the lost edit is sent again, an orphan's removal does nothing, or its definition stays rejected, and no inbox says so (`depot2-orphans-are-lost-untold-when-the-draft-is-resent`). A layout keeps no mark of a removal, so it would have to keep orphans until their edits come, which may be never. `a_deposited_deletion_holds_though_the_lost_shape_is_sent_again` is expected to fail.
+
+## Two seeds
+
+Depositing no import at all stopped a cut-off folder from saving, though it held the whole of its import (seed 100,000,357). Only the rest of one that was begun elsewhere now waits.
+
+In seed 2,000,003,413 two clones deposited edits under the same numbers. One's stored copy then took the other's from the feed, and a copy of that folder opened offline without its own.
+Showing the journal's edits in place of the feed's could call an unsaved one saved, since the journal does not say which were deposited. It is open, and that seed is expected to fail. It still needs a scripted test.

@@ -226,6 +226,16 @@ impl LocalCopy {
         matches!(edit.fate, Fate::Open | Fate::Saved) && !self.names_unconfirmed(edit)
     }
 
+    /// Were its first loads lost, the rest would show without them.
+    fn has_begun_import_elsewhere(&self, writer: loft_layout::Writer) -> bool {
+        let is_after_curtain = |first: &Unsaved| {
+            let time_us = loft_layout::Edit::decode(&first.bytes).ok().map(|it| it.time);
+            time_us > self.layout.curtain_of(writer).map(|it| it.id.time())
+        };
+        self.layout.is_behind_curtain(writer)
+            && self.outbox.edits().iter().find(|it| it.writer == writer).is_some_and(is_after_curtain)
+    }
+
     /// Sends the next edits, once the last are answered. Those that another server has taken go again if this one does not
     /// know of them, so that no deposit is released without the edits before it.
     fn deposit(&mut self, now_us: u64, depot: &mut Depot, connection: &mut Connection) {
@@ -239,10 +249,9 @@ impl LocalCopy {
         let mut edits = Vec::new();
         depot.in_flight_bytes = 0;
         let is_ready = |it: &&Unsaved| {
-            // If a load were lost, the rest of its import would show. Nor can one end without a node.
             it.ticket <= self.outbox.stored_ticket()
                 && self.is_sound(it)
-                && !self.layout.is_behind_curtain(it.writer)
+                && !self.has_begun_import_elsewhere(it.writer)
         };
         for edit in self.outbox.after(depot.sent_ticket).take_while(is_ready) {
             if depot.in_flight_bytes >= loft_wire::WINDOW_BYTES {
