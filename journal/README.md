@@ -182,6 +182,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A belated edit that took its twin's back](a-belated-twin.md)
 - [A bend that changed a bore](a-bend-that-changed-a-bore.md)
 - [A block that was ordered twice](a-block-ordered-twice.md)
+- [A block that was ordered with the rest](a-block-ordered-with-the-rest.md)
 - [A take-back invented a bore](a-bore-that-nobody-wrote.md)
 - [A branch told of a loss that never was](a-branch-told-of-a-loss-that-never-was.md)
 - [A branch was only a name](a-branch-was-only-a-name.md)
@@ -212,6 +213,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A copy that stayed away](a-copy-that-stayed-away.md)
 - [A cursor from a lost past](a-cursor-from-a-lost-past.md)
 - [A cut deleted the next shape that was clicked](a-cut-deleted-the-next-shape.md)
+- [A cut dropped a colleague's edit](a-cut-dropped-a-colleagues-edit.md)
 - [A damaged volume that failed every backup](a-damaged-volume-that-failed-every-backup.md)
 - [A date that jumped after a restart](a-date-that-jumped-after-a-restart.md)
 - [A date that jumped for a moment](a-date-that-jumped-for-a-moment.md)
@@ -227,6 +229,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A false notice and a missed one](a-false-notice-and-a-missed-one.md)
 - [A fast clock offline has no fix](a-fast-clock-has-no-fix.md)
 - [A first value fixed the type](a-first-value-fixed-the-type.md)
+- [A fitting at the head of a riser](a-fitting-at-a-risers-head.md)
 - [A fix after an undone deletion](a-fix-after-an-undone-deletion.md)
 - [A fold that forgot the prints](a-fold-that-forgot-the-prints.md)
 - [A folder was refused after a rename](a-folder-after-a-rename.md)
@@ -278,6 +281,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A name that was used again](a-name-that-was-used-again.md)
 - [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
 - [A namesake that arrived](a-namesake-that-arrived.md)
+- [A new attribute landed on a stranger](a-new-attribute-landed-on-a-stranger.md)
 - [A new gap after a reload](a-new-gap-after-a-reload.md)
 - [A new id that another tie had](a-new-id-that-another-tie-had.md)
 - [A newcomer out of the arbiter's reach](a-newcomer-out-of-the-arbiters-reach.md)
@@ -354,6 +358,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A second layout opened late with no network](a-second-layout-opened-late.md)
 - [A second reading of the changed tests](a-second-reading-of-the-changed-tests.md)
 - [A second reading of what has no fix](a-second-reading-of-what-has-no-fix.md)
+- [A second table with a title](a-second-table-with-a-title.md)
 - [A secret from before the upgrade](a-secret-from-before-the-upgrade.md)
 - [A seed that no ruling named](a-seed-that-no-ruling-named.md)
 - [A server that slept through edits](a-server-that-slept-through-edits.md)
@@ -367,6 +372,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A site with no majority to ask](a-site-with-no-majority-to-ask.md)
 - [A slope that came late](a-slope-that-came-late.md)
 - [A slope that changed its length](a-slope-that-changed-its-length.md)
+- [A slope that was unlocked](a-slope-that-was-unlocked.md)
 - [A slow clock that pushed the time ahead](a-slow-clock-that-pushed-the-time.md)
 - [A small edit with a large cost](a-small-edit-with-a-large-cost.md)
 - [A sound export, called false](a-sound-export-called-false.md)
@@ -397,6 +403,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A turn stripped a frozen block's ties](a-turn-that-stripped-a-frozen-block.md)
 - [A valve over half a tee](a-valve-over-half-a-tee.md)
 - [A valve that a slope left behind](a-valve-that-a-slope-left-behind.md)
+- [A valve that one part lacks](a-valve-that-one-part-lacks.md)
 - [A valve that recut a frozen pipe](a-valve-that-recut-a-frozen-pipe.md)
 - [A valve that the upgrade silenced](a-valve-that-the-upgrade-silenced.md)
 - [A verdict on a shape whose deletion was unsaved](a-verdict-on-a-deleted-shape.md)
@@ -453,7 +460,9 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An undo vanished after two publications](an-undo-vanished-after-two-publications.md)
 - [An undo vanished from a published branch](an-undo-vanished-from-a-published-branch.md)
 - [Anchors that stay or go](anchors-that-stay-or-go.md)
+- [Another reading of the changed tests](another-reading-of-the-changed-tests.md)
 - [An archived layout was reported as a sign-out](archived-was-called-signed-out.md)
+- [Backspace in a box deleted a shape](backspace-deleted-a-shape.md)
 - [Bills of a part](bills-of-a-part.md)
 - [Branches of edits that were set aside](branches-of-edits-that-were-set-aside.md)
 - [Caught up means everything](caught-up-means-everything.md)
@@ -489,6 +498,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Losses that were found and never told](found-and-never-told.md)
 - [Four things that the editor said, or did not](four-things-that-the-editor-said.md)
 - [Plans overlooked further attributes](further-attributes-in-a-plan.md)
+- [Giving way beat a newer value](giving-way-beat-a-newer-value.md)
 - [Guards that were weaker than the manual](guards-weaker-than-the-manual.md)
 - [Half a number](half-a-number.md)
 - [A turn was half undone, or taken back without its ties](half-a-turn.md)

@@ -51,27 +51,3 @@ class Api:
 
     def shapes(self, **query):
         return {it["shape"]: it for it in self.ok("shapes", sync=True, limit=10_000, **query)["shapes"]}
-
-
-class Follower:
-    """Keeps a mirror of the shapes, by the steps of "Following changes" in docs/activity.md."""
-
-    def __init__(self, api):
-        self.api, self.cursor = api, api.ok("changes", sync=True)["cursor"]
-        self.mirror = api.shapes()
-
-    def catch_up(self):
-        has_more = True
-        while has_more:
-            page = self.api.ok("changes", cursor=self.cursor, sync=True)
-            self.read(page["shapes"])
-            self.cursor, has_more = page["cursor"], page["more"]
-
-    def read(self, names):
-        for name in names:
-            status, shape = self.api.call(f"shapes/{name}", sync=True)
-            given(status in (200, 404), f"shapes/{name}: {status} {shape}")
-            if status == 200:
-                self.mirror[name] = shape
-            else:
-                self.mirror.pop(name, None)
