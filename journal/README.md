@@ -191,6 +191,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A cause that was told only once](a-cause-that-was-told-only-once.md)
 - [A ceiling for posts](a-ceiling-for-posts.md)
 - [A change that could not end](a-change-that-could-not-end.md)
+- [A check of the record](a-check-of-the-record.md)
 - [A check on an attribute that is not there](a-check-on-an-attribute-that-is-not-there.md)
 - [A checkpoint ahead of the history](a-checkpoint-ahead-of-the-history.md)
 - [A child that never ends](a-child-that-never-ends.md)
