@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use loft_copy::Link;
 use loft_relay::Purpose;
+use loft_wire::{Author, Hello, Permit};
 
 use crate::checks::Checked;
 use crate::queue::SECOND;
@@ -73,6 +74,16 @@ impl World<'_> {
         self.connections.push(connection);
         self.transmit(id, Direction::ToServer, Some(hello));
         id
+    }
+
+    /// A connection's hello, as a node's driver passes it on.
+    pub fn hello_on(&self, connection: usize, frame: &[u8]) -> Hello {
+        let hello = Hello::decode(frame).expect("a copy's hello decodes");
+        let Connection { caller, callee, .. } = self.connections[connection];
+        let author = Author::of_secret(&hello.secret);
+        let (name, is_administrator) = (format!("user {}", author.0), author.0 < 3);
+        let permit = Permit { author, name, is_administrator, level: self.level_at(callee) };
+        Hello { permit: matches!(caller, Caller::Copy(_)).then_some(permit), ..hello }
     }
 
     /// Sends a frame, or with `None` closes the connection after the frames already sent.

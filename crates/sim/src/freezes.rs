@@ -1,7 +1,6 @@
 //! Runs in which people also freeze, thaw and mend.
 
 use loft_layout::{Damage, Layout, Request, Sign, model};
-use loft_wire::{Author, Hello, Level, Permit};
 
 use crate::checks::{Check, Checked, Violation, ensure};
 use crate::dice::Dice;
@@ -14,21 +13,6 @@ const FREEZING_SEEDS: u64 = 10_000_000;
 
 pub fn has_freezes(seed: u64) -> bool {
     (FIRST_FREEZING_SEED..FIRST_FREEZING_SEED + FREEZING_SEEDS).contains(&(seed % FIRST_CHANGING_SEED))
-}
-
-impl crate::world::World<'_> {
-    /// A connection's hello, as a node's driver passes it on.
-    pub fn hello_on(&self, connection: usize, frame: &[u8]) -> Hello {
-        let hello = Hello::decode(frame).expect("a copy's hello decodes");
-        let has_permit = self.has_freezes
-            && matches!(self.connections[connection].caller, crate::connections::Caller::Copy(..));
-        let author = Author::of_secret(&hello.secret);
-        let (name, is_administrator) = (format!("user {}", author.0), author.0 < 3);
-        Hello {
-            permit: has_permit.then_some(Permit { author, name, is_administrator, level: Level::NEWEST }),
-            ..hello
-        }
-    }
 }
 
 /// Now and then, what an author who sees `layout` does about a freeze.

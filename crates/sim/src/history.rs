@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use loft_layout::{Edit, Layout, Ruling, Writer, model};
 use loft_server::{Batch, Decision};
-use loft_wire::{Seals, StreamId, Vector};
+use loft_wire::{Level, Seals, StreamId, Vector};
 
 use crate::checks::{Check, Checked, Violation, ensure};
 use crate::{Section, Tally};
@@ -102,6 +102,8 @@ pub struct History {
     pub synced_inboxes: Vec<crate::checks::inbox::Shown>,
     /// All that each site's servers have been seen to have on disk.
     pub held_at: BTreeMap<usize, Vector>,
+    /// The highest level that a server has known the cluster to have.
+    pub level: Option<Level>,
     by_identity: BTreeMap<(u64, u64), Vec<usize>>,
     streams: BTreeMap<StreamId, Vec<Step>>,
     seals: Seals,
@@ -225,6 +227,9 @@ impl History {
         let ruling = Ruling::decode(&decision.ruling).expect("a committed ruling decodes");
         tally.work("rulings");
         tally.add(Section::Path, "corrected a keep", ruling.corrections.len() as u64);
+        if let Some(cut) = decision.cut {
+            tally.path(if cut.is_whole { "a cut was whole" } else { "a cut was of the level before" });
+        }
         self.seals.record(number, &decision.sealed);
         self.ruled_on.join(&decision.deps);
         let in_bounds =

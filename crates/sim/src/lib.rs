@@ -30,6 +30,7 @@ mod imports;
 mod inboxes;
 mod lapse;
 mod lasting;
+mod levels;
 mod lines;
 mod missing;
 mod network;

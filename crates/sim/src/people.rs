@@ -1,6 +1,6 @@
 //! What people do at their desks: edit, sync, crash, and copy their folders.
 
-use loft_layout::{Reason, Request};
+use loft_layout::{Op, Reason, Request};
 
 use crate::checks::{Checked, order};
 use crate::queue::{MS, SECOND};
@@ -92,6 +92,9 @@ impl World<'_> {
         desk.own.push(index);
         desk.holds.edits.extend((!is_twin).then_some(index));
         self.tally.work("edits made");
+        if self.history.edits[index].edit.ops.iter().any(|op| matches!(op, Op::Replaces(_))) {
+            self.tally.path("an edit said what it replaced");
+        }
         let (time_us, earlier) = (self.history.edits[index].edit.time, &self.history.edits[..index]);
         if earlier.iter().any(|made| made.edit.time == time_us) {
             self.tally.path("two edits had one timestamp");

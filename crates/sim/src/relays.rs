@@ -35,7 +35,7 @@ pub enum RelayEvent {
 
 /// The machine of one relay.
 pub struct Post {
-    site: usize,
+    pub site: usize,
     process: Option<Process>,
     runs: u64,
 }
@@ -189,6 +189,7 @@ impl World<'_> {
             (Some(frame), None) => {
                 self.connections[id].accepted_by = Some(run);
                 let hello = self.hello_on(id, &frame);
+                self.tell_level(id);
                 note!(self, Messages, "r{relay} < {} {hello:?}", self.connections[id].caller);
                 self.relay_process(relay).relay.handle_hello(now_us, id as u64, hello);
             }

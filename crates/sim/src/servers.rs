@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loft_relay::Purpose;
 use loft_server::{Action, Config, Job, Lane, Notice, Now, Server, Worker};
 use loft_store::{Identity, Store};
-use loft_wire::Decoder;
+use loft_wire::{Decoder, Level};
 
 use crate::checks::{Check, Checked, Violation};
 use crate::connections::{Callee, Caller, Direction};
@@ -58,6 +58,8 @@ pub struct Process {
     pub has_caught_up: bool,
     pub began_new: bool,
     pub has_been_checked: bool,
+    /// The cluster's, once it has heard.
+    pub level: Option<Level>,
     started_us: u64,
     poll_us: u64,
     /// The jobs that wait for each lane, or `None` if it is idle.
@@ -113,11 +115,6 @@ fn identity(server: usize) -> Identity {
     Identity { cluster: "sim".into(), layout: "main".into(), server: format!("s{server}") }
 }
 
-/// What a node's driver first tells a copy.
-pub fn level_frame() -> Bytes {
-    loft_wire::encode(&loft_wire::ToCopy::Level(loft_wire::Level::NEWEST)).remove(0)
-}
-
 impl World<'_> {
     pub fn create_server(&mut self, server: usize) -> Checked {
         let store = Store::create(Arc::new(self.machines[server].disk.clone()), &identity(server));
@@ -168,6 +165,7 @@ impl World<'_> {
             has_caught_up: false,
             began_new,
             has_been_checked: false,
+            level: None,
             started_us,
             poll_us: u64::MAX,
             jobs: Default::default(),
@@ -307,9 +305,7 @@ impl World<'_> {
             Some(frame) if accepted_by.is_none() => {
                 self.connections[id].accepted_by = Some(run);
                 let hello = self.hello_on(id, &frame);
-                if let Caller::Copy(_) = caller {
-                    self.transmit(id, Direction::ToCopy, Some(level_frame()));
-                }
+                self.tell_level(id);
                 note!(self, Messages, "s{server} < {caller} {hello:?}");
                 let server = &mut self.process(server).server;
                 match caller {
@@ -366,7 +362,9 @@ impl World<'_> {
         let process = self.process(server);
         process.poll_us = u64::MAX;
         let deadline_us = process.server.next_deadline_us().saturating_add(process.started_us);
+        let level = process.server.register().and_then(|it| it.level());
         self.poll_by(server, deadline_us);
+        self.hear_level(server, level);
         self.observe(server, &notices)?;
         if let Some(&Notice::Rested(bookmark)) = notices.last() {
             self.saw_rest(server, bookmark);

@@ -84,6 +84,8 @@ pub enum Event {
     Release,
     /// The administrator takes a step, and the next one is scheduled.
     Administer,
+    /// The cluster's level is noted or raised, if that is due.
+    Level,
     /// Everybody leaves for a while, and the next lull is scheduled.
     Lull,
     /// Some fault strikes, and the next one is scheduled.
@@ -120,6 +122,8 @@ pub struct World<'a> {
     pub imports: Imports,
     pub releases: Releases,
     pub has_lost_disks: bool,
+    /// Until then the cluster is at the level before this release's.
+    pub upgrade_us: u64,
     /// Until then nobody acts.
     pub lull_until_us: u64,
     /// Whether all copies stay offline, for the check that the servers rest.
@@ -164,6 +168,7 @@ impl<'a> World<'a> {
             scenario.server.reload_pause_us = dice.pick(&[0, 3 * SECOND]);
         }
         let mut world = Self {
+            upgrade_us: 0,
             lull_until_us: 0,
             have_all_left: false,
             administrator: Administrator::new(scenario.server.roster.clone()),
@@ -197,6 +202,7 @@ impl<'a> World<'a> {
         if blend.has_rest {
             world.plan_rest();
         }
+        world.upgrade_us = crate::levels::draw_upgrade_us(&mut world.dice, world.scenario.storm_us);
         world
     }
 
@@ -224,6 +230,7 @@ impl<'a> World<'a> {
         if self.scenario.is_thin {
             self.limit_lines();
         }
+        self.queue.after(0, Event::Level);
         self.queue.after(0, Event::Act);
         self.schedule_fault();
         self.schedule_administration();
@@ -293,6 +300,10 @@ impl<'a> World<'a> {
             Event::Import => self.tend_imports(),
             Event::Release => self.tend_releases(),
             Event::Fork => self.fork(),
+            Event::Level => {
+                self.tend_level();
+                Ok(())
+            }
             Event::Administer => {
                 self.administer();
                 Ok(())

@@ -15,6 +15,9 @@ const PATHS: &[&str] = &[
     "a copy crashed with unsaved edits and a folder",
     "a copy crashed with unsaved edits and no folder",
     "a copy merged a patch",
+    "a cut was whole",
+    "a cut was of the level before",
+    "an edit said what it replaced",
     "a copy opened apart",
     "a copy opened apart, with edits in its journal",
     "a stored copy lost its power",
@@ -105,7 +108,13 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
 #[test]
 fn an_import_in_loads_is_all_or_nothing() {
     let summary = passing(FIRST_IMPORTING_SEED..FIRST_IMPORTING_SEED + 400);
-    for path in ["an import was shown", "an import stopped half way", "an import lost to a sweeper"] {
+    for path in [
+        "an import was shown",
+        "an import stopped half way",
+        "an import lost to a sweeper",
+        "an import had dormant ties",
+        "an import was of the level before",
+    ] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
 }
@@ -183,20 +192,11 @@ fn copies_behind_relays_keep_every_promise() {
     assert!(first == second, "a seed with relays ran differently the second time");
 }
 
-/// A client and its clone both deposit edits, and then its folder is cloned.
-const TWICE_CLONED: u64 = 2_000_003_413;
-
-#[test]
-#[should_panic(expected = "opened apart without its own saved edits")]
-fn a_folder_that_has_met_its_clone_opens_offline_with_the_edits_that_it_saved_unseen() {
-    passing([TWICE_CLONED].into_iter());
-}
-
 #[test]
 fn a_client_that_forks_leaves_every_copy_the_same_and_costs_others_no_edit() {
     let kinds = [(FIRST_FORKING_SEED, 800), (FIRST_FORKING_SEED + FIRST_CHANGING_SEED, 100)];
     let seeds = kinds.into_iter().flat_map(|(first, count)| (first + FIRST_RELAYED_SEED..).take(count));
-    let summary = passing(seeds.filter(|&seed| seed != TWICE_CLONED));
+    let summary = passing(seeds);
     for path in ["mended its layout", "recorded a fork", "a twin's edit was handed back"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }

@@ -15,7 +15,7 @@ use super::paths::Event;
 use super::{Journey, Run, SITE_SIZE, START_US};
 use crate::dice::Dice;
 use crate::disk::SimDisk;
-use crate::servers::{EPOCH_US, level_frame};
+use crate::servers::EPOCH_US;
 
 /// About as many as in generated traffic.
 const EDITS_PER_CONSTRAINT: usize = 150;
@@ -165,7 +165,7 @@ impl Run {
                 let is_uplink = caller != me && self.uplinks.contains(&id);
                 let mut take = |frame: Option<&Bytes>| match (&mut *role, frame) {
                     (Role::Copy(copy, ..), Some(frame)) => {
-                        let level = known.insert(id).then(level_frame);
+                        let level = known.insert(id).then(|| crate::levels::frame(loft_wire::Level::NEWEST));
                         level.iter().chain([frame]).for_each(|frame| copy.handle_frame(now_us, link, frame))
                     }
                     (Role::Copy(copy, ..), None) => copy.handle_closed(link, "closed"),
