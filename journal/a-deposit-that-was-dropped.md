@@ -38,4 +38,4 @@ The author of a returning edit may apply the orphan to its own shape, and reload
 Depositing no import at all stopped a cut-off folder from saving, though it held the whole of its import (seed 100,000,357). Only the rest of one that was begun elsewhere now waits.
 
 In seed 2,000,003,413 two clones deposited edits under the same numbers. One's stored copy then took the other's from the feed, and a copy of that folder opened offline without its own.
-Showing the journal's edits in place of the feed's could call an unsaved one saved, since the journal does not say which were deposited. It is open, and that seed is expected to fail. It still needs a scripted test.
+That is [mended](unseen-edits-behind-a-twins.md).

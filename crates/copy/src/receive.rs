@@ -367,8 +367,11 @@ impl LocalCopy {
 
         for (edit, ticket) in edits.iter().zip(tickets) {
             // A twin's edit may have the same identities, and a layout that has forgotten their writer would not notice.
-            if !matches!(self.layout.trace(edit), Trace::Found | Trace::Displaced) {
-                self.layout.apply(edit);
+            if !matches!(self.layout.trace(edit), Trace::Found | Trace::Displaced)
+                && !self.layout.apply(edit)
+                && self.shows_beside_twin(ticket)
+            {
+                self.layout.apply_beside_twin(edit);
             }
             self.note_own(edit, ticket);
             if !self.own.delivers(edit.priority()) {

@@ -118,6 +118,12 @@ impl LocalCopy {
         Ok(())
     }
 
+    /// Whether an edit shows until the parting ends, though a twin's has its number. An earlier run may have
+    /// [deposited](crate::depot) it, and so called it saved.
+    pub(crate) fn shows_beside_twin(&self, ticket: u64) -> bool {
+        self.parting == Parting::Waiting && self.outbox.get(ticket).is_restored
+    }
+
     fn findings(&self, writer: Writer, last: Last, is_settled: bool) -> Findings {
         let covered: Vec<&Unsaved> = self.outbox.open_up_to(writer, last.seq).collect();
         let Some(newest) = covered.last() else { return Findings::default() };

@@ -112,6 +112,15 @@ impl Layout {
         edit.voiding(|_| true).parts().map(trace).max().unwrap_or(Trace::Outranked)
     }
 
+    /// Applies an edit whose number a twin's has taken, if it is lacking. Only a snapshot can then make this layout the servers'.
+    pub fn apply_beside_twin(&mut self, edit: &Edit) {
+        let is_lacking = matches!(self.trace(edit), Trace::Gone | Trace::Lacking) && !self.has_had(edit);
+        if is_lacking && !self.has_identity_of(edit) {
+            self.apply_ops(edit);
+            self.count_edit(edit);
+        }
+    }
+
     /// Whether an edit has nothing left to give: each of its values has been replaced here, or its shape is known to be deleted.
     pub fn has_superseded(&self, edit: &Edit) -> bool {
         let is_known = |shape: &Ref| {

@@ -269,6 +269,34 @@ impl Script {
         self.receive([feed]);
     }
 
+    /// No node serves the copy, and one takes the edits that it deposits. Returns those.
+    pub fn take_deposits(&mut self) -> Vec<Bytes> {
+        while self.hello.as_ref().unwrap().purpose != loft_wire::Dialled::Depositing {
+            self.wait_ms(1);
+        }
+        let (mut deposited, mut edits) = (Vec::new(), Vec::<Bytes>::new());
+        loop {
+            let lasts = edits.iter().map(|edit| {
+                let (writer, seq, time_us) = Edit::heading(edit).unwrap();
+                (writer.get(), Last::of(seq, time_us, edit))
+            });
+            let (lasts, within) = (lasts.collect(), self.vector.clone());
+            self.receive([ToCopy::Deposited { lasts, within, by_proxy: false, is_unseen: true }]);
+            deposited.extend(std::mem::replace(&mut edits, std::mem::take(&mut self.sent)));
+            if edits.is_empty() {
+                return deposited;
+            }
+        }
+    }
+
+    /// Time passes until the copy dials a node to be served by.
+    pub fn await_dial(&mut self) {
+        self.hello = None;
+        while self.hello.as_ref().is_none_or(|it| it.purpose == loft_wire::Dialled::Depositing) {
+            self.wait_ms(1);
+        }
+    }
+
     pub fn hang_up(&mut self) {
         self.copy.handle_closed(self.link, "hung up");
         self.advance();

@@ -5,6 +5,7 @@ use loft_layout::{Edit, Op, Request};
 use loft_wire::{Level, Position, ToCopy};
 
 use crate::script::{HOUR_US, STREAM, Script, define, set};
+use crate::twins::create;
 
 /// A run that has stored the layout, and has then saved a move of a colleague's new shape.
 fn worked() -> Script {
@@ -313,4 +314,27 @@ fn an_edit_that_was_acknowledged_is_known_to_be_saved_though_it_left_no_trace() 
     acknowledge(&mut script);
     script.journal = journal;
     assert!(open_apart(&mut script, 2).contains(&"saved #1".into()));
+}
+
+/// From seed 2000003413.
+#[test]
+fn edits_that_were_saved_unseen_show_though_the_stored_feed_has_a_twins_under_their_numbers() {
+    let mut script = worked();
+    script.receive([ToCopy::Level(Level::DEPOSITS)]);
+    for edit in [create("Own"), set("Own.x", 5)] {
+        script.edit(&edit);
+        script.stored();
+    }
+    script.hang_up();
+    script.take_deposits();
+    assert_eq!(script.copy.unsaved(), 0);
+    let twins = script.saved_by(script.copy.writer(), &set("B.x", 9));
+    script.await_dial();
+    script.receive([script.welcome(), twins]);
+    script.wait_ms(2_100);
+    assert_eq!(open_apart(&mut script, 2), ["opens apart", "ready"]);
+    assert_eq!([script.mm("Own.x"), script.mm("B.x")], [5, 9]);
+    script.resume("yard", 3);
+    script.serve();
+    assert_eq!([script.mm("Own.x"), script.mm("B.x")], [5, 9], "at a node that has yet to mend");
 }
