@@ -4,11 +4,14 @@
 //! solver at each removal, and ignores the keeps that authors sent. It shares only the equation compiler with
 //! [`Layout`].
 
+mod names;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use loft_solver::{Pin, Rank, Texts, Tier, reference};
 
+pub use self::names::Names;
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};
 use crate::unwritten::{FIRST_WRITTEN, unwritten_priority};
@@ -399,11 +402,13 @@ pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
 ///
 /// Those that a ruling calls belated come where it says, and under the last resort.
 pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Picture {
-    replay_placing(start, edits, rulings, &BTreeSet::new(), |edit| {
-        let is_among =
-            |it: &&Belated| it.writer == edit.writer && (it.first_us..=it.last_us).contains(&edit.time);
-        rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among)
-    })
+    replay_placing(start, edits, rulings, &BTreeSet::new(), |edit| word_on(edit, rulings))
+}
+
+fn word_on<'a>(edit: &Edit, rulings: &'a [Ruling]) -> Option<&'a Belated> {
+    let is_among =
+        |it: &&Belated| it.writer == edit.writer && (it.first_us..=it.last_us).contains(&edit.time);
+    rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among)
 }
 
 /// The same, with word of which edits were belated: a ruling names times, which twins' edits can share.
@@ -416,6 +421,18 @@ pub fn replay_placing<'a>(
     rulings: &[Ruling],
     fixed: &BTreeSet<Priority>,
     belated: impl Fn(&Edit) -> Option<&'a Belated>,
+) -> Picture {
+    play(start, edits, rulings, fixed, belated, |_, _| {})
+}
+
+/// The same, with a look at the model after each edit.
+fn play<'a>(
+    start: &Layout,
+    edits: &[Edit],
+    rulings: &[Ruling],
+    fixed: &BTreeSet<Priority>,
+    belated: impl Fn(&Edit) -> Option<&'a Belated>,
+    mut look: impl FnMut(&Model, &Edit),
 ) -> Picture {
     let mut rejected: BTreeSet<Id> = rulings.iter().flat_map(|ruling| ruling.verdicts.skipped()).collect();
     let mut turns: BTreeMap<_, Vec<&Edit>> = BTreeMap::new();
@@ -450,7 +467,9 @@ pub fn replay_placing<'a>(
     let mut model = Model::of(start);
     for (index, ((at_us, cut_us), edit, is_taken_back)) in (0..).zip(steps) {
         let placed = cut_us.map(|_| Priority::new(at_us, Priority::MAX_WRITER, index * PARTS_PER_EDIT));
-        model.apply(&if is_taken_back { edit.vacating() } else { edit }, &rejected, placed);
+        let edit = if is_taken_back { edit.vacating() } else { edit };
+        model.apply(&edit, &rejected, placed);
+        look(&model, &edit);
     }
     let Solved { values, outputs, .. } = model.solve();
     Picture {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::edit::PARTS_PER_OP;
-use crate::{Edit, Id, Op, Priority, Ref};
+use crate::{Edit, Id, Op, Priority, Ref, WrittenBy};
 
 /// The most runs in one op.
 pub(crate) const MAX_RUNS: usize = 255;
@@ -43,6 +43,11 @@ impl Edit {
     pub fn named(&self) -> impl Iterator<Item = RangeInclusive<Priority>> {
         let runs = self.ops.iter().flat_map(|op| if let Op::Names(runs) = op { &**runs } else { &[] });
         runs.map(|run| run.resolve(self.priority()))
+    }
+
+    /// Those that are other writers'.
+    pub fn named_of_others(&self) -> impl Iterator<Item = RangeInclusive<Priority>> {
+        self.named().filter(|run| run.start().writer() != self.writer)
     }
 
     /// Whether it lists what it names, as no edit before release 0.4.0 does.

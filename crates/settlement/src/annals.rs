@@ -91,6 +91,15 @@ impl Chapter<'_> {
     pub fn notes(&self) -> Result<Notes, DecodeError> {
         Notes::decode(self.notes)
     }
+
+    pub fn visit_edits(&self, mut visit: impl FnMut(Edit)) -> Result<(), DecodeError> {
+        for mut recorded in [self.overdue, self.on_time] {
+            while let Some((edit, _)) = recorded.take()? {
+                visit(edit);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Encoded edits, one after another.
@@ -222,14 +231,7 @@ impl Annals {
         library: &mut dyn Library,
         mut visit: impl FnMut(Edit),
     ) -> Result<(), AnnalsError> {
-        self.read_from(time_us, library, |chapter| {
-            for mut recorded in [chapter.overdue, chapter.on_time] {
-                while let Some((edit, _)) = recorded.take()? {
-                    visit(edit);
-                }
-            }
-            Ok(())
-        })
+        self.read_from(time_us, library, |chapter| chapter.visit_edits(&mut visit))
     }
 
     /// Visits the first chapter that reaches a time, and all later ones.

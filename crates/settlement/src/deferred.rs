@@ -78,6 +78,15 @@ impl Deferred {
         }
     }
 
+    /// Makes every write that can decide whether some attributes are sources.
+    pub fn make_for_attrs(&mut self, layout: &mut Layout, attrs: &[Attr]) {
+        for &attr in attrs {
+            let ties = Vec::from_iter(layout.raw().solver().constraints_at(attr));
+            ties.into_iter().for_each(|con| self.make_for(layout, con));
+            self.writes.remove(&attr).into_iter().for_each(|write| make(layout, attr, write));
+        }
+    }
+
     /// Makes every write if so many wait that looking through them costs more.
     pub fn shorten(&mut self, layout: &mut Layout) {
         if self.writes.len() > MAX_WAITING_WRITES {

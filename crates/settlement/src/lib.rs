@@ -32,7 +32,7 @@ use self::claims::Step;
 use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
-use self::lost::{Recorder, Row, trace_winners};
+use self::lost::{Aftermath, Recorder, Row, Timing, trace_winners};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, replay};
 pub use self::stepper::RemovalOrder;
@@ -40,7 +40,8 @@ use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
 
 /// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work, and vacates no claim.
-const FORMAT: u8 = 3;
+/// Format 3, which release 0.4.0 reads, has no [`Aftermath`], and is used while that is empty.
+const FORMAT: u8 = 4;
 
 /// What a cut found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -245,6 +246,7 @@ impl Trailing {
         self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
         let ties = self.recall_ties(library)?;
         self.settle_up_to(bound_us, retention.is_some(), ties);
+        self.reopened.judges_names = self.watch.recorder().is_some_and(|it| it.judges_names());
         let replayed =
             replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
         let mut amendment = OpenChapter::default();
@@ -258,6 +260,7 @@ impl Trailing {
             self.forked.end_cut();
         }
         if let Some(recorder) = self.watch.recorder() {
+            recorder.note_spared(replayed.spared);
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
             self.settlement.rows =
                 recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
@@ -406,8 +409,12 @@ impl Trailing {
             if is_overdue || layout.has_seen(edit.priority()) {
                 recorder.note_overdue(edit);
             }
-            let is_belated = is_overdue && edit.time <= self.annals.horizon_us();
-            (recorder.begin(layout, edit, !is_belated), recorder)
+            let timing = match is_overdue {
+                false => Timing::OnTime,
+                true if edit.time > self.annals.horizon_us() => Timing::Overdue,
+                true => Timing::Belated,
+            };
+            (recorder.begin(layout, edit, timing, rejected), recorder)
         });
         Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
             let is_rejected = op.subject().is_some() && rejected.remove(&id);
@@ -420,6 +427,12 @@ impl Trailing {
             }
             !is_rejected
         });
+        if let Some((reading, recorder)) = watch {
+            self.reopened.is_certain |= reading.needs_replay && self.reopened.from_us.is_some();
+            if !self.reopened.is_certain {
+                recorder.end(layout, deferred, reading);
+            }
+        }
         self.layout.raw_mut().count_edit(edit);
     }
 
@@ -448,10 +461,16 @@ impl Trailing {
     /// The whole state between two cuts, with the buffered edits and without the volumes' contents.
     pub fn checkpoint(&self) -> Vec<u8> {
         let layout = self.layout.checkpoint();
+        let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
+        let aftermath = aftermath.filter(|it| !it.is_empty());
+        let format = if aftermath.is_some() { FORMAT } else { 3 };
         let mut bytes =
-            postcard::to_stdvec(&(FORMAT, &self.progress, &self.annals, &self.forked, &self.watch))
+            postcard::to_stdvec(&(format, &self.progress, &self.annals, &self.forked, &self.watch))
                 .expect("a vector takes any bytes");
         bytes.extend(postcard::to_stdvec(&self.forked.vacated).expect("a vector takes any bytes"));
+        bytes.extend(
+            aftermath.iter().flat_map(|it| postcard::to_stdvec(it).expect("a vector takes any bytes")),
+        );
         bytes.extend(layout);
         bytes
     }
@@ -481,10 +500,16 @@ impl Trailing {
             1 => ((Annals::starting_at(progress.bound_us), Forked::default()), rest),
             _ => postcard::take_from_bytes(rest)?,
         };
-        let (watch, rest) = if version < 3 { (Watch::Off, rest) } else { postcard::take_from_bytes(rest)? };
+        let (mut watch, rest) =
+            if version < 3 { (Watch::Off, rest) } else { postcard::take_from_bytes(rest)? };
         let (vacated, rest) =
             if version < 3 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         forked.vacated = vacated;
+        let (aftermath, rest) =
+            if version < 4 { (Aftermath::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        if let Some(recorder) = watch.recorder() {
+            recorder.aftermath = aftermath;
+        }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;
         Ok((Self { progress, annals, forked, watch, ..Self::default() }, rest))

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::annals::{Annals, AnnalsError, Chapter, Edits, Library};
 use crate::deferred::Deferred;
+use crate::lost::Spared;
 use crate::notes::{self, Kept, Place, Track};
 use crate::stepper::{Changes, RemovalOrder, Rule, Severed, Stepper};
 use crate::upstream::reaches;
@@ -27,6 +28,8 @@ pub(crate) struct Reopened {
     /// Those that are older than the horizon.
     belated: Spans,
     traced: BTreeSet<Priority>,
+    /// Whether to find what is [`Spared`].
+    pub judges_names: bool,
 }
 
 /// The [spans](Edit::span) of some edits, each end by its start. A priority would stand for a twin's edit of that time too.
@@ -64,6 +67,7 @@ pub(crate) struct Replayed {
     /// The tracks that came out differently, by chapter.
     pub tracks: Vec<(u64, Track)>,
     pub severed: Severed,
+    pub spared: Spared,
 }
 
 /// What the chapters since the starting point say of it.
@@ -93,11 +97,19 @@ pub(crate) fn replay(
     order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
-    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced } = reopened else {
+    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, judges_names } = reopened
+    else {
         return Ok(Replayed::default());
     };
     let mut past = Past { belated, ..Past::default() };
-    annals.read_from(from_us, library, |chapter| past.gather(&chapter))?;
+    let mut spared = Spared::default();
+    annals.read_from(from_us, library, |chapter| {
+        // Writes alone only displace more.
+        if judges_names && is_certain {
+            chapter.visit_edits(|edit| spared.expect(&edit))?;
+        }
+        past.gather(&chapter)
+    })?;
     if !is_certain && !reaches(layout, written, std::mem::take(&mut past.freed)) {
         return Ok(Replayed::default());
     }
@@ -107,11 +119,13 @@ pub(crate) fn replay(
     let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
 
     let changes = Changes { traced, ..Changes::default() };
-    let mut stage = Stage { layout: layout.clone(), deferred: Deferred::default(), past, order, changes };
+    let deferred = Deferred::default();
+    let mut stage = Stage { layout: layout.clone(), deferred, past, order, changes, spared };
     stage.take_back_structure();
     stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
     let mut places = stage.take_back_keeps();
     stage.deferred.make_all(&mut stage.layout);
+    stage.spared.start(&stage.layout);
     let rule = Rule::Placed { at_us: start_us, count: &mut annals.lifts, is_last_resort: true };
     places.extend(stage.play(rule, belated.into_iter().map(|(_, bytes, _)| decode(bytes)))?.into_keys());
 
@@ -142,7 +156,7 @@ pub(crate) fn replay(
     let keeps = places.into_iter().map(|place| (notes::kept(&stage.layout, &place), place));
     let keeps =
         keeps.filter(|(kept, place)| *kept != notes::kept(layout, place)).map(|(kept, place)| (place, kept));
-    Ok(Replayed { keeps: keeps.collect(), tracks, severed: stage.changes.severed })
+    Ok(Replayed { keeps: keeps.collect(), tracks, severed: stage.changes.severed, spared: stage.spared })
 }
 
 fn decode(bytes: &[u8]) -> Result<Edit, DecodeError> {
@@ -192,6 +206,7 @@ struct Stage {
     past: Past,
     order: RemovalOrder,
     changes: Changes,
+    spared: Spared,
 }
 
 impl Stage {
@@ -248,7 +263,8 @@ impl Stage {
         let (layout, deferred) = (&mut self.layout, &mut self.deferred);
         let mut stepper = Stepper { layout, deferred, changes, rule, order: self.order };
         for edit in edits {
-            stepper.apply(&edit?.voiding(|id| self.past.rejected.contains(&id)), |layout, id, op| match op {
+            let edit = edit?;
+            stepper.apply(&edit.voiding(|id| self.past.rejected.contains(&id)), |layout, id, op| match op {
                 Op::Create { .. } => !is_again,
                 Op::Define { .. } => {
                     !self.past.rejected.contains(&id) && layout.raw().find_constraint(id).is_none()
@@ -258,6 +274,9 @@ impl Stage {
                 Op::Start { .. } => true,
                 _ => matches!(op, Op::Write { .. } | Op::Template(_) | Op::Remove { .. } | Op::Delete { .. }),
             });
+            if !is_again {
+                self.spared.follow(stepper.layout, stepper.deferred, &edit, &self.past.rejected);
+            }
         }
         self.deferred.shorten(&mut self.layout);
         self.changes.touched.clear();

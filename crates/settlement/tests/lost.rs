@@ -332,9 +332,7 @@ fn it_is_not_lost_to_somebody_who_had_both() {
     assert_eq!(office.recorded(), NONE, "a false notice");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "nobody is told")]
 fn a_write_that_only_a_rejected_definition_had_displaced_can_still_be_lost() {
     let mut office = Office::with(&[]);
     office.people[CY].is_away = true;
@@ -347,6 +345,54 @@ fn a_write_that_only_a_rejected_definition_had_displaced_can_still_be_lost() {
     office.edit(CY, "A.x 2");
     office.people[CY].is_away = false;
     assert!(office.recorded().contains(&"Ana's A.x 1 to Cy".into()), "nobody is told");
+}
+
+#[test]
+fn so_it_can_to_a_write_from_before_that_definition() {
+    for is_late in [false, true] {
+        let mut office = Office::with(&[]);
+        office.people[CY].is_away = true;
+        office.edit(ANA, "A.x 1");
+        office.settle();
+        for (who, words) in [(CY, "A.x 2"), (ANA, "delete B"), (BEN, "c: A.x = B.x + 50")] {
+            office.edit(who, words);
+        }
+        office.people[CY].is_away = is_late;
+        office.settle();
+        office.people[CY].is_away = false;
+        assert_eq!(office.recorded()[0], "Ana's A.x 1 to Cy");
+    }
+}
+
+#[test]
+fn a_ripple_through_a_tie_that_had_been_removed_gives_nothing_up_whoever_is_late() {
+    for late in [&[][..], &[BEN], &[CY], &[BEN, CY], &[CY, BEN]] {
+        let mut office = Office::with(&[LINK]);
+        office.people[CY].is_away = true;
+        office.edit(ANA, "A.x 1");
+        office.settle();
+        for (who, words) in [(CY, "remove c"), (BEN, "B.x 900"), (CY, "A.x 2")] {
+            office.edit(who, words);
+            office.people[who].is_away = late.contains(&who);
+        }
+        for &who in late {
+            office.settle();
+            office.people[who].is_away = false;
+        }
+        assert_eq!(office.recorded(), ["Ana's A.x 1 to Cy"], "{late:?}");
+    }
+}
+
+#[test]
+fn a_write_that_was_spared_is_given_up_by_the_next_edit_that_names_it() {
+    let mut office = Office::with(&[LINK]);
+    office.edit(ANA, "A.x 1");
+    office.settle();
+    office.edit(CY, "remove c");
+    office.edit(BEN, "B.x 900");
+    office.settle();
+    office.edit(CY, "A.x 2");
+    assert_eq!(office.told(), NONE);
 }
 
 #[test]

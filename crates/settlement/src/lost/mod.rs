@@ -4,9 +4,13 @@
 //! write of an attribute is **lost** if the settled layout does not show its value and no edit has named it. A constraint
 //! or check is lost if it was rejected, or went with a deleted shape and no edit has removed or named it.
 //!
-//! That is a function of the set of edits. A shape's first values are not watched, but for the lost ones that are restored with it.
+//! A colleague's name does not count if settlement has found the write still a source just after that edit, or if the edit
+//! has only rejected definitions.
+//!
+//! A shape's first values are not watched, but for the lost ones that are restored with it.
 //! Nor is an edit that has no list of names, since the release that made it did not name all that it displaced.
 
+mod aftermath;
 mod grave;
 mod open;
 mod provisional;
@@ -14,16 +18,19 @@ mod reading;
 mod recorder;
 mod replaced;
 mod row;
+mod spared;
 mod stirred;
 mod successors;
 mod tracing;
 
 pub use loft_layout::{Closing, Key, NotAKey};
 
+pub(crate) use self::aftermath::Aftermath;
 pub use self::grave::{BuriedTie, Grave, Shape};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::{holder, namesakes};
-pub(crate) use self::recorder::Recorder;
+pub(crate) use self::recorder::{Recorder, Timing};
 pub use self::replaced::{Import, Replaced};
 pub use self::row::{Entry, Row, Thing, Work};
+pub(crate) use self::spared::Spared;
 pub(crate) use self::tracing::{Behind, behind, trace_winners};

@@ -143,7 +143,7 @@ impl Open {
         earlier.into_iter().for_each(|(_, earlier)| drop(self.remove_from(shape, earlier)));
     }
 
-    fn insert(&mut self, priority: Priority, write: Write) {
+    pub fn insert(&mut self, priority: Priority, write: Write) {
         let (edit, shape) = (priority.with_part(0), write.place.0);
         if !self.edits.entry(edit).or_default().append(priority, shape) {
             self.remove(priority);
@@ -193,10 +193,23 @@ impl Open {
         }
     }
 
-    /// Drops the writes in a run, and returns how many there were.
-    pub fn take_name(&mut self, run: RangeInclusive<Priority>) -> usize {
+    /// Drops the writes in a run, and returns where they were.
+    pub fn take_name(&mut self, run: RangeInclusive<Priority>) -> SmallVec<[(Priority, Place); 4]> {
         let named = SmallVec::<[_; 4]>::from_iter(self.listed(run));
-        named.into_iter().filter_map(|(priority, shape)| self.remove_from(shape, priority)).count()
+        named.into_iter().filter_map(|(at, shape)| Some((at, self.remove_from(shape, at)?.place))).collect()
+    }
+
+    /// Drops the oldest, until the rest take about so much memory.
+    pub fn keep_newest(&mut self, most_bytes: usize) {
+        let mut bytes = 0;
+        let first_over = self.within(Priority::default()..=HIGHEST).rev().find(|(_, write)| {
+            bytes += size_of::<Write>() + if let Value::Text(text) = &write.value { text.len() } else { 0 };
+            bytes > most_bytes
+        });
+        if let Some((last, _)) = first_over {
+            self.take_name(Priority::default()..=last);
+        }
+        self.shorten_listings();
     }
 
     /// The shapes that have any.

@@ -122,7 +122,7 @@ impl Provisional {
         if self.writers.contains(&run.start().writer()) {
             self.work += 1;
             self.forgotten +=
-                self.open.take_name(run.clone()) + self.made.extract_if(run, |_, _| true).count();
+                self.open.take_name(run.clone()).len() + self.made.extract_if(run, |_, _| true).count();
             self.may_have_ended = true;
         }
     }

@@ -1,5 +1,6 @@
 //! The rule as the trailing copy applies it. It is shown each edit before that is settled, and the layout after each cut.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -9,12 +10,14 @@ use loft_layout::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::open::{Open, Place, watched_in};
+use super::open::{Open, Place, Write, watched_in};
 use super::reading::{self, Ties};
+use super::spared::{covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
 use super::successors::{self, Overdue};
-use super::{BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Thing, Work};
+use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work};
 use crate::annals::{Annals, AnnalsError, Library};
+use crate::deferred::Deferred;
 use crate::forked::Forked;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
@@ -52,6 +55,9 @@ pub(crate) struct Recorder {
     cut: Cut,
     #[serde(skip)]
     stirred: Stirred,
+    /// A checkpoint has it apart from the rest.
+    #[serde(skip)]
+    pub aftermath: Aftermath,
 }
 
 /// What is gathered during a cut.
@@ -61,11 +67,22 @@ struct Cut {
     namesakes: BTreeSet<(Id, Thing)>,
     wrote: BTreeMap<(Place, Writer), Priority>,
     overdue: Overdue,
+    /// The lost writes that have been named, and the writes that are watched again.
+    forgiven: FxHashSet<Priority>,
+    spared: FxHashSet<Priority>,
     /// These come last, since one may be for a provisional entry whose row is in this same cut.
     closed: Vec<Row>,
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
     is_at_level_6: bool,
+}
+
+/// When an edit is settled.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Timing {
+    OnTime,
+    Overdue,
+    Belated,
 }
 
 /// What is needed of an edit while its ops are settled.
@@ -76,6 +93,10 @@ pub(crate) struct Reading<'a> {
     /// Whether its removals are to be noted as meant for their own sake.
     unties: bool,
     sure: bool,
+    /// The colleagues' writes that it names, and that were watched or lost.
+    named: Vec<(Priority, Place)>,
+    /// Whether only a replay can tell if a name counts, since that or its write is out of order.
+    pub needs_replay: bool,
 }
 
 impl Recorder {
@@ -155,18 +176,24 @@ impl Recorder {
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.
-    pub fn begin<'a>(&mut self, layout: &Layout, edit: &'a Edit, sure: bool) -> Reading<'a> {
-        let here = edit.priority();
-        for run in edit.named().filter(|run| run.start().with_part(0) != here) {
-            self.take_name(layout, run);
-        }
+    pub fn begin<'a>(
+        &mut self,
+        layout: &Layout,
+        edit: &'a Edit,
+        timing: Timing,
+        rejected: &BTreeSet<Id>,
+    ) -> Reading<'a> {
+        let (here, sure) = (edit.priority(), timing != Timing::Belated);
+        let named = self.take_names(layout, edit, rejected);
+        let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, restores, sure);
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
-            self.open.take_name(first..=last);
+            needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6;
         }
         let (mut last, mut origin) = (None, None);
         for (write, shape, field, _) in watched_in(edit, restores) {
+            self.aftermath.lost.supersede(&(shape, field.clone()), write);
             if last.replace(shape) != Some(shape) {
                 self.stirred.shapes.insert(shape);
                 origin = layout.shape_with(shape).map(|it| it.origin());
@@ -188,7 +215,32 @@ impl Recorder {
         let deletes = edit.deletions().next().is_some();
         let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
         let unties = !deletes && !self.cut.is_at_level_6;
-        Reading { own_names, templates: edit.ops.iter().filter_map(template).collect(), unties, sure }
+        let templates = edit.ops.iter().filter_map(template).collect();
+        Reading { own_names, templates, unties, sure, named, needs_replay }
+    }
+
+    /// Once an edit is settled, watches again the colleagues' writes that it has named and not displaced.
+    pub fn end(&mut self, layout: &mut Layout, deferred: &mut Deferred, reading: Reading) {
+        let spared = still_sources(layout, deferred, reading.named);
+        spared.into_iter().for_each(|(priority, write)| self.watch_again(priority, write));
+    }
+
+    /// The same for those that a replay has found.
+    pub fn note_spared(&mut self, spared: Spared) {
+        spared.writes.iter().for_each(|(priority, write)| self.watch_again(priority, write.clone()));
+    }
+
+    /// Whether the cut in hand looks for those.
+    pub fn judges_names(&self) -> bool {
+        !self.cut.is_at_level_6
+    }
+
+    fn watch_again(&mut self, priority: Priority, write: Write) {
+        if [&self.open, &self.aftermath.lost].iter().all(|it| it.get(priority).is_none()) {
+            self.stirred.shapes.insert(write.place.0);
+            self.cut.spared.insert(priority);
+            self.open.insert(priority, write);
+        }
     }
 
     /// Shows the overdue writes that are open the later ones that were settled before them. Any may be the same user's.
@@ -217,15 +269,37 @@ impl Recorder {
     /// Stops watching the writes of an edit that is about to be made again.
     pub fn forget_writes(&mut self, edit: &Edit) {
         let span = edit.span();
-        self.open.take_name(span.start..=span.end.with_part(span.end.part() - 1));
+        for writes in [&mut self.open, &mut self.aftermath.lost] {
+            writes.take_name(span.start..=span.end.with_part(span.end.part() - 1));
+        }
     }
 
-    fn take_name(&mut self, layout: &Layout, run: RangeInclusive<Priority>) {
-        let (first, last) = (*run.start(), *run.end());
-        let ops = ((last.part() - first.part()) / Priority::PARTS_PER_OP) as usize + 1;
-        if self.open.take_name(run.clone()) == ops {
-            return;
+    /// Gives up what an edit names of others. Returns the colleagues' writes among that, which it may yet spare.
+    fn take_names(
+        &mut self,
+        layout: &Layout,
+        edit: &Edit,
+        rejected: &BTreeSet<Id>,
+    ) -> Vec<(Priority, Place)> {
+        let (mut named, is_void) = (Vec::new(), LazyCell::new(|| is_void(edit, rejected)));
+        for run in edit.named().filter(|run| run.start().with_part(0) != edit.priority()) {
+            let is_final = self.cut.is_at_level_6 || run.start().writer() == edit.writer;
+            if is_final || !*is_void {
+                let ops = (run.end().part() - run.start().part()) / Priority::PARTS_PER_OP + 1;
+                let [open, lost] =
+                    [&mut self.open, &mut self.aftermath.lost].map(|it| it.take_name(run.clone()));
+                if open.len() != ops as usize {
+                    self.name_unwatched(layout, run);
+                }
+                self.cut.forgiven.extend(lost.iter().map(|it| it.0));
+                named.extend(open.into_iter().chain(lost).filter(|_| !is_final));
+            }
         }
+        named
+    }
+
+    fn name_unwatched(&mut self, layout: &Layout, run: RangeInclusive<Priority>) {
+        let (first, last) = (*run.start(), *run.end());
         if layout.has_seen(first) {
             self.doomed.extract_if(run, |_, _| true).for_each(drop);
             return self.rows.push(Row::Named { first, last });
@@ -309,6 +383,7 @@ impl Recorder {
             &Op::Close { key, closing } => {
                 if let (Key::Work(write), Closing::Restored) = (key, closing) {
                     self.open.remove(write);
+                    self.aftermath.lost.remove(write);
                 }
                 self.cut.closed.push(Row::Closed { key, closing, by: id.writer() });
             }
@@ -330,7 +405,14 @@ impl Recorder {
         let mut cut = std::mem::take(&mut self.cut);
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
-        let mut entries = Vec::from_iter(lost.iter().map(|(at, write)| reading::entry(layout, *at, write)));
+        let untold = lost.iter().filter(|it| !cut.forgiven.contains(&it.0));
+        let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
+        let spared = BTreeSet::from_iter(lost.iter().map(|it| it.0).filter(|it| cut.spared.contains(it)));
+        self.rows = unnaming(std::mem::take(&mut self.rows), &spared);
+        if !cut.is_at_level_6 && !lost.is_empty() {
+            lost.iter().for_each(|(priority, write)| self.aftermath.lost.insert(*priority, write.clone()));
+            self.aftermath.trim();
+        }
         for (priority, write) in lost {
             let (shape, field) = &write.place;
             let latest =

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::model::{Place, replay};
+use loft_layout::model::{Names, Place, replay};
 use loft_layout::{Edit, Id, Layout, Op, Priority, Ruling, Value, Writer, WrittenBy};
 use loft_settlement::lost::{Entry, Key, Row, Work};
 
@@ -68,13 +68,27 @@ pub fn check_names(edit: &Edit, before: &BTreeMap<Priority, Place>, after: &Layo
     assert!(deletes || named.iter().all(|it| fallen.contains_key(it)), "{edit:?} names more than {fallen:?}");
 }
 
-/// The keys of all that is lost, from the set of edits and the settled result alone.
-fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64) -> BTreeSet<Key> {
+fn names<'a>(run: &'a Run, edits: &'a [Edit], rulings: &'a [Ruling]) -> Names<'a> {
+    let cuts = run.cuts.iter().map(|cut| cut.iter().filter_map(|&index| run.edit_at(index)).collect());
+    Names::new(edits, rulings, cuts.collect())
+}
+
+/// Leaves out what has been given up after all, unless it was told.
+fn settle_doubts(expected: &mut BTreeSet<Key>, names: &Names, open: &BTreeMap<Key, Entry>) {
+    expected.retain(|key| open.contains_key(key) || !names.gives_up(key.priority()));
+}
+
+/// The keys of all that is lost, or was once spared, from the edits and the settled result alone.
+fn plainly_lost(
+    edits: &[Edit],
+    rulings: &[Ruling],
+    names: &Names,
+    user: impl Fn(Writer) -> u64,
+) -> BTreeSet<Key> {
     let picture = replay(edits, rulings);
     let is_rejected = |id| rulings.iter().flat_map(|it| it.verdicts.skipped()).any(|it| it == id);
     let (mut given_up, mut last, mut ties) = (BTreeSet::new(), BTreeMap::new(), Vec::new());
     for edit in edits {
-        given_up.extend(named(edit));
         for (write, place, value) in writes(edit) {
             let held = last.entry((user(edit.writer), place)).or_insert((write, value));
             *held = if write > held.0 { (write, value) } else { *held };
@@ -116,7 +130,9 @@ fn plainly_lost(edits: &[Edit], rulings: &[Ruling], user: impl Fn(Writer) -> u64
     last.retain(|(_, place), (_, value)| shown(place) != Some(&value.or_empty(&place.1).shown()));
     ties.retain(|id| !picture.computes.contains_key(id) && !picture.checks.contains_key(id));
     let gone = last.into_values().map(|(write, _)| write).chain(ties);
-    gone.filter(|id| !given_up.contains(id)).map(Key::Work).collect()
+    gone.filter(|id| !given_up.contains(id) && (!names.gives_up(*id) || names.was_spared(*id)))
+        .map(Key::Work)
+        .collect()
 }
 
 fn renamed(layout: &Layout) -> impl Iterator<Item = Key> {
@@ -165,7 +181,9 @@ fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> 
 pub fn check_record(run: &Run) -> BTreeMap<Key, Entry> {
     let ((edits, rulings), settled) = (run.edits_and_rulings(), run.trailing.layout());
     let open = open_entries(&run.rows, settled, Writer::get);
-    let mut expected = plainly_lost(&edits, &rulings, Writer::get);
+    let names = names(run, &edits, &rulings);
+    let mut expected = plainly_lost(&edits, &rulings, &names, Writer::get);
+    settle_doubts(&mut expected, &names, &open);
     expected.extend(renamed(settled));
     assert_eq!(BTreeSet::from_iter(open.keys().copied()), expected);
     open
@@ -173,7 +191,7 @@ pub fn check_record(run: &Run) -> BTreeMap<Key, Entry> {
 
 #[test]
 fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arrive() {
-    let (mut kinds, mut compared) = ([0; 4], 0);
+    let (mut kinds, mut compared, mut spared) = ([0; 4], 0, 0);
     for seed in seeds(600) {
         let (mut run, overdue) = converge(seed, Mix::Plain);
         assert!(
@@ -197,24 +215,30 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
             assert!(entry.shape().is_none_or(|shape| shape.name.starts_with('S')), "{entry:?}");
             assert!(entry.sure || run.retention.total_bytes < u64::MAX, "{entry:?}");
         }
+        // A running copy cannot tell whether a name counts, and leaves all that is named to the record.
+        let all_named = BTreeSet::from_iter(run.edits_and_rulings().0.iter().flat_map(named).map(Key::Work));
+        spared += open.keys().filter(|key| all_named.contains(key)).count();
         for (writer, copy) in (1..).zip(&mut run.copies[1..]) {
             while copy.provisional.is_due() {
                 copy.provisional.look(&mut copy.layout, 6);
             }
             let own = open.keys().copied().filter(|key| key.priority().writer().get() == writer);
+            let own = own.filter(|key| !all_named.contains(key));
             let found = copy.provisional.entries().map(Entry::key);
             assert_eq!(Vec::from_iter(found), Vec::from_iter(own), "seed {seed}, writer {writer}");
         }
     }
-    println!("writes, ties, rejections and renamings: {kinds:?}");
-    assert!(compared > 0 && kinds.iter().all(|&count| count > 0));
+    println!("writes, ties, rejections and renamings: {kinds:?}; named in vain: {spared}");
+    assert!(compared > 0 && spared > 0 && kinds.iter().all(|&count| count > 0));
 }
 
 /// Of a write from before the oldest edits that are kept, nothing can say whether its user wrote again. Its entry is not sure.
 fn check_two_writers_of_one_user(run: &Run) {
     let ((edits, rulings), user) = (run.edits_and_rulings(), |writer: Writer| writer.get() / 2);
-    let expected = plainly_lost(&edits, &rulings, user);
+    let names = names(run, &edits, &rulings);
+    let mut expected = plainly_lost(&edits, &rulings, &names, user);
     let mut open = open_entries(&run.rows, run.trailing.layout(), user);
+    settle_doubts(&mut expected, &names, &open);
     open.retain(|key, entry| matches!(key, Key::Work(_)) && (entry.sure || expected.contains(key)));
     assert_eq!(BTreeSet::from_iter(open.into_keys()), expected);
 }

@@ -100,6 +100,8 @@ struct Run {
     in_flight: Vec<usize>,
     clock: u64,
     rows: Vec<Row>,
+    /// The places in the history of all the edits that were settled by the end of each cut.
+    cuts: Vec<Vec<usize>>,
     /// Whether the trailing copy is loaded from its checkpoint before each cut.
     reloads: bool,
 }
@@ -107,6 +109,10 @@ struct Run {
 impl Run {
     fn everything(&self) -> BTreeSet<usize> {
         (0..self.history.len()).collect()
+    }
+
+    fn edit_at(&self, index: usize) -> Option<&Edit> {
+        if let Change::Edit(edit) = &self.history[index].change { Some(edit) } else { None }
     }
 
     fn edits_and_rulings(&self) -> (Vec<Edit>, Vec<Ruling>) {
@@ -239,6 +245,9 @@ impl Run {
         let Settlement { corrections, overdue, belated, rows } =
             self.trailing.cut(bound_us, retention, library).unwrap();
         self.rows.extend(rows);
+        let is_settled =
+            |&index: &usize| self.edit_at(index).is_some_and(|it| it.time <= self.trailing.bound());
+        self.cuts.push(self.copies[0].seen.iter().copied().filter(is_settled).collect());
         self.propose(Ruling { corrections, belated, ..Ruling::default() });
         overdue
     }
@@ -288,6 +297,7 @@ fn play(seed: u64, mix: Mix, reloads: bool) -> (Run, u64) {
         in_flight: vec![],
         clock: 1,
         rows: vec![],
+        cuts: vec![],
         reloads,
     };
     let mut overdue = 0;

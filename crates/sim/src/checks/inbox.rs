@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::LocalCopy;
+use loft_layout::model::Names;
 use loft_layout::{Edit, Field, Handle, Id, Layout, Op, Priority, Value, Writer, WrittenBy, identity_in};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
@@ -171,7 +172,17 @@ pub fn follow_the_rule(
         let mut own = edits.iter().filter(|edit| user_of(edit.writer) == user).flat_map(|edit| &edit.ops);
         own.any(|op| matches!(*op, Op::Close { key: it, closing: how } if (it, how) == (key, closing)))
     };
+    let rulings = Vec::from_iter(history.rulings.iter().map(|ruled| ruled.ruling.clone()));
+    let cuts = history.rulings.iter().filter(|ruled| ruled.decision.cut.is_some());
+    let cuts = cuts.map(|ruled| ruled.cut.ones().map(|it| &history.edits[it].edit).collect());
+    let names = Names::new(&placed.edits, &rulings, cuts.collect());
+    let is_given_up = |id: Id| {
+        let is_told = [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id)));
+        (names.gives_up(id) || names.of(id).any(|edit| was_cut_at_level_6(history, edit)))
+            && !(is_told && names.was_spared(id))
+    };
     let mut lost = lost_work(&edits, at_rest, follows_lines(history));
+    lost.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(id)));
     let rejections = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected);
     lost.extend(
         rejections.filter(|it| it.subject == loft_layout::Subject::Freeze).map(|it| Key::Work(it.id)),
@@ -190,8 +201,10 @@ pub fn follow_the_rule(
     for OpenEntry { side, entry, grave } in shown {
         let (key, winner) =
             (entry.key(), entry.shape().and(entry.winner).filter(|it| it.writer() != entry.loser()));
-        let is_unknowable =
-            !lost.contains(&key) && !entry.sure && is_lost_in_reach(history, &edits, at_rest, entry);
+        let is_unknowable = !lost.contains(&key)
+            && !entry.sure
+            && !is_given_up(entry.id)
+            && is_lost_in_reach(history, &edits, at_rest, entry);
         if is_unknowable {
             tally.path("a write's successor had left the stored past");
         }
@@ -229,10 +242,15 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
         user_of(edit.writer) == user_of(entry.loser())
             && edit.span().start > entry.id
             && Some(edit.time) <= horizon_us
-            && !edit.named().any(|run| run.contains(&entry.id))
     };
     let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
     lost_work(&kept, at_rest, follows_lines(history)).contains(&entry.key())
+}
+
+/// Every name counts in such a cut.
+fn was_cut_at_level_6(history: &History, edit: &Edit) -> bool {
+    let last = history.rulings.iter().rfind(|ruled| ruled.decision.cut.is_some_and(|cut| !cut.is_whole));
+    last.is_some_and(|ruled| ruled.cut.ones().any(|it| history.edits[it].edit.priority() == edit.priority()))
 }
 
 /// From level 7, a user's write to a shape that has come back replaces theirs to the deleted one.
@@ -240,7 +258,7 @@ fn follows_lines(history: &History) -> bool {
     history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|cut| cut.is_whole))
 }
 
-/// The keys of all that is lost, dismissed or not.
+/// The keys of all that is lost unless it has been given up or dismissed.
 fn lost_work(edits: &[&Edit], at_rest: &Layout, follows_lines: bool) -> BTreeSet<Key> {
     let mut last_writes = BTreeMap::<_, (Priority, &Value, bool)>::new();
     let (mut ties, mut removed, mut lost) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
@@ -278,7 +296,6 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout, follows_lines: bool) -> BTreeSet
     }
     let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
     lost.extend(ties.difference(&removed).copied().filter(is_gone));
-    lost.retain(|id| !edits.iter().flat_map(|edit| edit.named()).any(|run| run.contains(id)));
     lost.into_iter().map(Key::Work).chain(renamed(edits, at_rest).map(Key::Name)).collect()
 }
 

@@ -1,0 +1,82 @@
+//! Which names count, in the plainest form.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use super::{Model, play, word_on};
+use crate::{Edit, Id, Layout, Op, Priority, Ruling, WrittenBy};
+
+/// Some writes, each with an edit that names it and after which it is still a source.
+type Idle = BTreeSet<(Priority, Priority)>;
+
+/// The names in a run's edits.
+pub struct Names<'a> {
+    edits: &'a [Edit],
+    rulings: &'a [Ruling],
+    idle: Idle,
+    /// What had been settled before each cut with overdue edits.
+    stages: Vec<(Vec<&'a Edit>, OnceCell<Idle>)>,
+}
+
+impl<'a> Names<'a> {
+    /// `cuts` has all that was settled by the end of each cut.
+    pub fn new(edits: &'a [Edit], rulings: &'a [Ruling], cuts: Vec<Vec<&'a Edit>>) -> Self {
+        let is_amended = |pair: &&[Vec<&Edit>]| {
+            let last = pair[0].iter().map(|it| it.priority()).max();
+            pair[1].iter().filter(|it| Some(it.priority()) <= last).count() > pair[0].len()
+        };
+        let stages = cuts.windows(2).filter(is_amended).map(|pair| (pair[0].clone(), OnceCell::new()));
+        Self { edits, rulings, idle: idle_names(edits, rulings), stages: stages.collect() }
+    }
+
+    /// The edits that name some work.
+    pub fn of(&self, work: Id) -> impl Iterator<Item = &'a Edit> + use<'a> {
+        self.edits.iter().filter(move |edit| edit.named().any(|run| run.contains(&work)))
+    }
+
+    /// Whether its own writer names some work, or a colleague whose name counts.
+    pub fn gives_up(&self, work: Id) -> bool {
+        self.of(work).any(|edit| edit.writer == work.writer() || !self.spares(edit, work))
+    }
+
+    /// Whether a colleague names a write, and settlement has at some time found it spared by each edit that does. It may have
+    /// shown after all of them, so its loss can be told whatever arrived afterwards.
+    pub fn was_spared(&self, write: Id) -> bool {
+        let once_spared = |edit: &Edit| {
+            self.stages.iter().filter(|(edits, _)| edits.contains(&edit)).any(|(edits, idle)| {
+                let find = || idle_names(&Vec::from_iter(edits.iter().copied().cloned()), self.rulings);
+                idle.get_or_init(find).contains(&(write, edit.priority()))
+            })
+        };
+        self.of(write).any(|edit| edit.writer != write.writer())
+            && self.of(write).all(|edit| self.spares(edit, write) || once_spared(edit))
+    }
+
+    fn spares(&self, edit: &Edit, work: Id) -> bool {
+        let is_rejected = |id| self.rulings.iter().any(|it| it.verdicts.rejection(id).is_some());
+        let displaces = |(id, op): (Id, &Op)| match op {
+            Op::Write { .. } | Op::Delete { .. } => true,
+            _ => op.subject().is_some() && !is_rejected(id),
+        };
+        self.idle.contains(&(work, edit.priority()))
+            || edit.definitions().any(is_rejected) && !edit.parts().any(displaces)
+    }
+}
+
+fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {
+    let mut idle = Idle::new();
+    let look = |model: &Model, edit: &Edit| {
+        let mut named = model.writes.clone();
+        model.pin(&mut named);
+        named.retain(|place, (rank, _)| {
+            edit.named().any(|run| run.contains(&rank.wish))
+                && model.keeps.get(place).is_none_or(|keep| keep.0 < *rank)
+        });
+        if !named.is_empty() {
+            model.solve().outputs.values().for_each(|(output, _)| _ = named.remove(output));
+            idle.extend(named.values().map(|(rank, _)| (rank.wish, edit.priority())));
+        }
+    };
+    play(&Layout::new(), edits, rulings, &BTreeSet::new(), |edit| word_on(edit, rulings), look);
+    idle
+}

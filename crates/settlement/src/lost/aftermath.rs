@@ -1,0 +1,25 @@
+//! What the trailing copy remembers of writes besides the open ones. It is empty before level 7.
+
+use serde::{Deserialize, Serialize};
+
+use super::open::Open;
+
+/// About how much memory the lost writes may take. The record has them all.
+const MOST_LOST_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Aftermath {
+    /// The newest lost writes, until they are named or their writers replace them.
+    pub(super) lost: Open,
+}
+
+impl Aftermath {
+    pub fn is_empty(&self) -> bool {
+        self.lost.len() == 0
+    }
+
+    /// Forgets the oldest of all that there is no room for.
+    pub(super) fn trim(&mut self) {
+        self.lost.keep_newest(MOST_LOST_BYTES);
+    }
+}
