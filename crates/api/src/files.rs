@@ -212,7 +212,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
                 most_returned,
             )
             .await?;
-        let draft = fitted.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
+        let draft = fitted.import.as_ref().ok().and_then(|(_, draft)| draft.as_ref());
         let waiting_bytes = draft.map_or(0, |(draft, rest)| match rest {
             Rest::Nothing(_) => draft.edit.len().min(WAITING_BYTES),
             // That leaves room for small imports, and none for another as large.
@@ -226,7 +226,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     // Each import has a new writer, so a fingerprint does not recur when the values do.
     let round = is_preview.then_some(seen.len());
     let mut delivery = None;
-    let first_try = fitted.and_then(|(mut report, made)| {
+    let first_try = fitted.import.and_then(|(mut report, made)| {
         let outdated = |error: FormatError| Problem::new(StatusCode::CONFLICT, "changed", error.to_string());
         report.expect(fingerprint).map_err(outdated)?;
         if is_preview {
@@ -262,6 +262,9 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
         | (_, Ok(FirstTry::Matches(answer)))
         | (Outcome::Unsent, Ok(FirstTry::Answers(answer))) => Ok(Json(judged(answer))),
         (Outcome::Unsent, Err(problem)) => Err(problem),
+        _ if fitted.is_met => {
+            Ok(Json(judged(event::plain("imported", None).field("report", &Report::default()))))
+        }
         _ => Err(repeated().with(judged)),
     }
 }

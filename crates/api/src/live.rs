@@ -33,8 +33,13 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// Says, until it is dropped, that a request may give this server an edit of the writer.
 pub(crate) type Sending = Arc<Writer>;
 
-/// An import's report and its first edit, if it makes one, or why the file does not fit the layout.
-pub(crate) type Fitted = Result<(Report, Option<(Draft, Rest)>), Problem>;
+/// A file, held against the layout.
+pub(crate) struct Fitted {
+    /// The import's report and its first edit, if it makes one, or why the file does not fit.
+    pub import: Result<(Report, Option<(Draft, Rest)>), Problem>,
+    /// Whether it does not fit only because the layout has all of it already.
+    pub is_met: bool,
+}
 
 /// What follows an import's first edit.
 pub(crate) enum Rest {
@@ -228,8 +233,10 @@ impl Live {
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let writers = layout.last_edits().map(|(writer, ..)| writer);
             let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
+            let plan = file.plan(layout);
+            let is_met = plan.as_ref().is_ok_and(|plan| !plan.is_empty() && plan.is_met_by(layout));
             let fit = || {
-                let mut plan = file.plan(layout)?;
+                let mut plan = plan?;
                 let writer = new_writer(author, layout);
                 let (request, delivery) = if plan.is_empty() {
                     return Ok((plan.report, None));
@@ -247,7 +254,7 @@ impl Live {
                 let rest = delivery.map_or(Rest::Nothing(request), Rest::Delivery);
                 Ok((plan.report, Some((Draft::new(authored, visible, level), rest))))
             };
-            (fit(), seen)
+            (Fitted { import: fit(), is_met }, seen)
         })
         .await
     }

@@ -59,6 +59,21 @@ impl Plan {
         self.requests.weight() == 0
     }
 
+    /// Whether a layout has all that it would make, just as the file says.
+    pub fn is_met_by(&self, layout: &Layout) -> bool {
+        self.requests.iter().all(|(request, _)| match request {
+            Request::Create { shape, kind, values } => layout.shape(&shape).is_some_and(|shape| {
+                shape.kind() == kind
+                    && values.into_iter().all(|(name, it)| shape.value(&name) == Some(it.shown()))
+            }),
+            Request::Define { constraint, eq, .. } => {
+                layout.constraint(&constraint).is_some_and(|it| it.eq() == eq)
+            }
+            Request::Check { check, rule } => layout.check(&check).is_some_and(|it| it.rule() == rule),
+            _ => false,
+        })
+    }
+
     /// Whether it should be [rehearsed](Self::rehearse) and delivered, and not made as one [request](Self::request).
     pub fn is_large(&self) -> bool {
         !self.is_list && self.requests.weight() > ONE_EDIT_WEIGHT

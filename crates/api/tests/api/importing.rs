@@ -27,8 +27,8 @@ async fn a_second_try_sends_the_very_edit_of_the_first() {
     second.script().time_us = 77;
     assert_eq!(import(&first, false, "", FILE).await, "503 unavailable");
     assert_eq!(import(&second, true, "", FILE).await, "200 imported");
+    assert_eq!(answer(&second, "", FILE).await["report"]["shapes"], 0);
     assert_eq!(first.script().sent, second.script().sent);
-    assert_eq!(import(&second, true, "", FILE).await, "409 duplicate");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -317,11 +317,24 @@ async fn a_refusal_says_whether_the_import_has_been_carried_out() {
     for file in [FILE, check, LIST] {
         assert_eq!(import(&server, true, "", file).await, "200 imported");
     }
-    for file in [FILE, check] {
+    colleague(&server, r#"{"op":"delete","shape":"V1"}"#);
+    for file in [FILE, check, LIST] {
         assert_eq!(answer(&server, "", file).await["imported"], true);
     }
-    colleague(&server, r#"{"op":"delete","shape":"V1"}"#);
-    assert_eq!(answer(&server, "", LIST).await["imported"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_repeat_of_a_layout_file_succeeds_just_while_the_layout_matches_it() {
+    let file = "{\"shape\":\"V1\",\"kind\":\"valve\",\"x\":5}\n{\"check\":\"k\",\"rule\":\"V1.x>=0\"}";
+    for edit in [r#"{"op":"set","values":{"V1.x":6}}"#, r#"{"op":"remove","check":"k"}"#] {
+        let server = Scripted::default();
+        for _ in 0..2 {
+            assert_eq!(import(&server, true, "", file).await, "200 imported");
+        }
+        assert_eq!(server.script().sent.len(), 1);
+        colleague(&server, edit);
+        assert_eq!(import(&server, true, "", file).await, "409 duplicate");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -330,6 +343,7 @@ async fn the_editor_is_told_that_a_file_which_no_longer_fits_has_been_imported()
     let file = r#"{"shape":"A","kind":"box"}
 {"shape":"B","kind":"box"}"#;
     assert_eq!(import(&server, true, "return_up_to=1", file).await, "200 imported");
+    colleague(&server, r#"{"op":"delete","shape":"B"}"#);
     assert_eq!(answer(&server, "return_up_to=1", file).await["imported"], true);
 }
 

@@ -99,7 +99,7 @@ fn an_import_that_is_refused_or_dies_leaves_nothing_and_the_api_makes_it_once() 
         (first.0, &first.1["report"]["shapes"], &first.1["rejected"]),
         (200, &json!(5000), &json!([]))
     );
-    assert_eq!((second.0, &second.1["imported"]), (409, &json!(true)));
+    assert_eq!((second.0, &second.1["report"]["shapes"]), (200, &json!(0)));
     eventually("what the dead one sent is swept away", is_swept);
     assert!(run(&cluster, "export") == output_of(offline(&cluster, "export --from ship.jsonl")));
 }
