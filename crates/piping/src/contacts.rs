@@ -201,7 +201,9 @@ impl Plant<'_> {
         let may_drop = self.deck(fitting).is_none();
         let (mut joined, mut done) = (tied.to_vec(), 0);
         while let Some(&own) = joined.get(done) {
-            joined.extend(untied.extract_if(.., |&mut it| ends_on(it, own) || may_drop && ends_on(own, it)));
+            joined.extend(
+                untied.extract_if(.., |&mut it| if ends_on(own, it) { may_drop } else { ends_on(it, own) }),
+            );
             done += 1;
         }
         untied.retain(|&pipe| !self.is_on_another_deck(pipe, fitting, tied));
@@ -220,9 +222,15 @@ impl Plant<'_> {
         self.deck(one).is_some_and(|one| self.deck(other).is_some_and(|other| one != other))
     }
 
-    /// The number 3 and the texts `3` and `03` are one deck.
+    /// The number 3 and the texts `3` and `03` are one deck. The attribute's name may be in any case, as a list's heading is.
     fn deck(self, shape: u32) -> Option<String> {
-        match self.raw().shown(self.raw().attr_named(shape, DECK)?.1) {
+        let names = self.raw().further_attrs(shape).map(|(field, _)| field.name());
+        let spellings = names.filter(|name| name.trim().eq_ignore_ascii_case(DECK));
+        spellings.filter_map(|name| Some((name, self.deck_under(shape, name)?))).max().map(|it| it.1)
+    }
+
+    fn deck_under(self, shape: u32, name: &str) -> Option<String> {
+        match self.raw().shown(self.raw().attr_named(shape, name)?.1) {
             Value::Number(number) => Some(format_mm(number)),
             Value::Text(text) if !text.trim().is_empty() => Some(
                 loft_layout::parse_mm(text.trim()).map_or_else(|_| text.trim().to_lowercase(), format_mm),

@@ -260,3 +260,17 @@ fn a_tee_on_the_foot_of_a_riser_comes_off_both_halves_of_the_main() {
     let yard = ties.into_iter().fold(yard, Yard::tie);
     assert_eq!(["M", "N", "B"].map(|it| yard.cuts(it)), ["2335 T", "T 2335", "T 2935"]);
 }
+
+#[test]
+fn a_deck_counts_however_its_attribute_is_spelt() {
+    let yard = Yard::with_main().pipe("N", MAIN).say("M.Deck", "3").say("N.DECK", "2");
+    let yard = yard.put("V", "valve", [2400, 0], VALVE).say("V.deck", "3");
+    assert_eq!([yard.cuts("M"), yard.cuts("N")], ["2265 V, V 2265", "4800"]);
+}
+
+#[test]
+fn a_fitting_on_the_deck_at_the_head_of_a_riser_leaves_an_elbow_below_whole() {
+    let yard = Yard(Layout::new()).pipe("M", [0, 0, 2400, 0]).pipe("B", BRANCH).tie("B.y1 = M.y2");
+    let yard = yard.put("F", "valve", [2400, 0], UPRIGHT_VALVE).tie("F.cx = B.x1").tie("F.cy = B.y1");
+    assert_eq!(yard.say("M.deck", "3").say("B.deck", "4").say("F.deck", "4").cuts("M"), "2400");
+}
