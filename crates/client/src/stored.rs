@@ -15,7 +15,7 @@ use loft_durable::Replacement;
 use loft_wire::revocation::erases_copy;
 
 use crate::image::Images;
-use crate::journal::Journal;
+use crate::journal::{Journal, layout_in};
 
 const FOLDER: &str = "copy";
 /// A feed takes about as long to merge as an image does to read, if its snapshot is so many times its size.
@@ -43,7 +43,10 @@ pub(crate) fn is_in(folder: &Path) -> bool {
 
 /// Erases a user's stored copy of a layout, if a client could not open because that user has been shut out. Unsaved edits stay.
 pub fn erase_if_revoked(folder: &Path, cluster: &ClusterFile, refusal: &anyhow::Error) {
-    let cluster = &crate::names::as_noted(folder, cluster);
+    // Some refusals hold for every layout, so the name that was asked for does not matter.
+    let own = layout_in(folder, &cluster.cluster).filter(|_| erases_copy(&refusal.to_string(), true));
+    let layout = own.unwrap_or_else(|| crate::names::as_noted(folder, cluster).layout);
+    let cluster = &ClusterFile { layout, ..cluster.clone() };
     let owner = Owner::new(&cluster.cluster, &cluster.layout, &cluster.secret);
     if is_in(folder)
         && let Ok((_lock, records)) = Journal::open(folder, cluster)

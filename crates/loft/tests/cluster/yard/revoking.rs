@@ -140,3 +140,17 @@ fn a_deleted_layout_is_erased_from_client_folders_unless_they_have_unsaved_edits
         assert_eq!(is_kept(&cluster, folder), stays, "{folder}");
     }
 }
+
+#[test]
+fn a_removed_users_copy_is_erased_though_it_asks_by_the_layouts_new_name() {
+    let (cluster, _) = yard(&["--servers", "1"]);
+    let mut laptop = open_in(&cluster, "laptop");
+    laptop.sync();
+    eventually("it is stored", || is_kept(&cluster, "laptop"));
+    drop(laptop);
+    run(&cluster.path(), "layout rename hull hull-12");
+    run(&cluster.path(), "user remove ann");
+    let ann = &cluster.dir().join("ann.json");
+    assert_refused(ann, "client --site a --dir laptop --layout hull-12", "removed");
+    assert!(!is_kept(&cluster, "laptop"));
+}
