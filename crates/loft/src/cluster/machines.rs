@@ -29,13 +29,10 @@ pub async fn restart(session: &Session, names: &[String]) -> Result<()> {
 }
 
 /// It can be run again after an interruption, since the first layout's level is raised last.
-/// A layout that rests follows that when it wakes.
+/// It wakes the layouts that rest, since a level can be raised only while all of a layout's servers are in touch.
 pub async fn upgrade(session: &Session) -> Result<()> {
     let level = session.survey().await?.into_iter().filter_map(|(_, answer)| answer.ok()?.level).max();
     for file in restart_unless_above(session, &[], level).await?.iter().rev() {
-        if StatusClient::new(file)?.all().await.iter().all(|it| it.as_ref().is_ok_and(|it| it.is_resting)) {
-            continue;
-        }
         println!("Layout {} is at protocol level {}.", file.layout, raise(file).await?);
     }
     Ok(())

@@ -211,19 +211,21 @@ fn one_upgrade_covers_every_machine_and_layout() {
 }
 
 #[test]
-fn a_layout_that_rests_through_an_upgrade_is_raised_when_it_wakes() {
+fn an_upgrade_raises_the_layouts_that_rest_or_are_archived() {
     use crate::yard::rest::{status, wait_until_it_rests};
     let programs = Programs::new();
     let cluster = programs.old_cluster(&["--sites", "1", "--rest-after", "1s"]);
     let file = &cluster.path();
-    assert!(loft().args(["layout", "create", "hull", "--cluster"]).arg(file).status().unwrap().success());
+    for words in [["create", "hull"], ["create", "old"], ["archive", "old"]] {
+        assert!(loft().arg("layout").args(words).arg("--cluster").arg(file).status().unwrap().success());
+    }
     wait_until_it_rests(file);
     cluster.file.nodes.iter().for_each(|node| _ = programs.install(&node.name, NEW));
-    assert!(order(&cluster, &["upgrade"]).status().unwrap().success());
-    let is_at = |level: u32| status(file)["nodes"].as_array().unwrap().iter().all(|it| it["level"] == level);
-    assert!(is_at(OLD));
-    let _copy = Copy::open_with(file, "a", &["--layout", "hull"]);
-    eventually("it is raised", || is_at(NEW));
+    let said = order(&cluster, &["upgrade"]).output().unwrap();
+    assert!(said.status.success(), "{said:?}");
+    assert!(String::from_utf8_lossy(&said.stdout).contains(&format!("old is at protocol level {NEW}")));
+    let is_raised = || status(file)["nodes"].as_array().unwrap().iter().all(|it| it["level"] == NEW);
+    eventually("all its servers have heard, though nobody has opened it", is_raised);
 }
 
 #[test]
