@@ -56,6 +56,7 @@ pub struct Stock<'a> {
 /// the shape's: a freeze or an outline that it names has come, gone or changed.
 fn lapse(query: &Query, counted: &[ShapeView], layout: &Layout, other: &Layout) -> Option<String> {
     let mut matcher = Matcher::by_middles(query, other);
+    let mut with_own_outlines = Matcher::outlined_in(query, other, layout).going_by_middles();
     let missing = query.missing_from(other).xor(query.missing_from(layout));
     let freezes = query.needs_freezes().then(|| [layout, other].map(freezes_by_slot));
     let values = |shape: ShapeView| BTreeMap::from_iter(shape.attributes().map(|it| (it.name(), it.value())));
@@ -68,11 +69,21 @@ fn lapse(query: &Query, counted: &[ShapeView], layout: &Layout, other: &Layout) 
             .or_else(|| {
                 (values(there) == values(own)).then(|| format!("{name} is the same, and does not match"))
             })
+            .or_else(|| {
+                with_own_outlines.matches(there.slot()).then(|| format!("an outline has moved past {name}"))
+            })
             .or_else(|| is_refrozen.then(|| format!("{name} is not in the same freezes")))
-    })?;
+    });
+    // Nothing says whether a shape that only the other side has is in the part.
+    let has_newcomer = || other.shapes().any(|it| is_material(&it) && layout.shape(&it.name()).is_none());
+    let cause = cause.or_else(|| missing.and(query.missing_from(other)).filter(|_| has_newcomer()))?;
     Some(format!(
         "`{query:.MOST_QUOTED$}` means another part on each side. On one, {cause}: compare two releases of that part"
     ))
+}
+
+fn is_material(shape: &ShapeView) -> bool {
+    !matches!(shape.kind(), "text" | "frame") || Cell::from(shape.value("part")) != Cell::Empty
 }
 
 fn freezes_by_slot(layout: &Layout) -> BTreeMap<u32, BTreeSet<String>> {
@@ -194,9 +205,6 @@ impl Bill {
     fn shapes<'a>(&self, layout: &'a Layout, part: Option<&Query>) -> Vec<ShapeView<'a>> {
         let by_middles = part.into_iter().chain(&self.query).map(|query| Matcher::by_middles(query, layout));
         let mut matchers = Vec::from_iter(by_middles);
-        let is_material = |shape: &ShapeView| {
-            !matches!(shape.kind(), "text" | "frame") || Cell::from(shape.value("part")) != Cell::Empty
-        };
         let wanted = |shape: &ShapeView| matchers.iter_mut().all(|it| it.matches(shape.slot()));
         layout.shapes().filter(is_material).filter(wanted).collect()
     }

@@ -108,9 +108,14 @@ impl<'a> Judge<'a> {
 impl<'a> Matcher<'a> {
     /// Binds a query. That takes microseconds.
     pub fn new(query: &'a Query, layout: &'a Layout) -> Self {
+        Self::outlined_in(query, layout, layout)
+    }
+
+    /// The same, but the shapes that it names as regions are where `outlines` has them.
+    pub fn outlined_in(query: &'a Query, layout: &'a Layout, outlines: &Layout) -> Self {
         let mut scan = layout.scan();
         Self {
-            root: Node::new(&query.condition, query.leash.as_ref(), layout, &mut scan),
+            root: Node::new(&query.condition, query.leash.as_ref(), layout, outlines, &mut scan),
             last_freeze: None,
             layout,
             scan,
@@ -118,11 +123,15 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// The same, but a shape `touches` only the region that has its middle, so regions that lie side by side share no shape.
+    /// One for which a shape `touches` only the region that has its middle, so regions that lie side by side share no shape.
     pub fn by_middles(query: &'a Query, layout: &'a Layout) -> Self {
-        let mut matcher = Self::new(query, layout);
-        matcher.root.go_by_middles();
-        matcher
+        Self::new(query, layout).going_by_middles()
+    }
+
+    /// Makes it go [by middles](Self::by_middles).
+    pub fn going_by_middles(mut self) -> Self {
+        self.root.go_by_middles();
+        self
     }
 
     /// The places in a [block](Scan) of slots whose shapes match.
@@ -166,8 +175,14 @@ impl<'a> Matcher<'a> {
 }
 
 impl<'a> Node<'a> {
-    fn new(condition: &'a Condition, leash: Option<&'a Leash>, layout: &'a Layout, scan: &mut Scan) -> Self {
-        let mut bind = |part| Self::new(part, leash, layout, scan);
+    fn new(
+        condition: &'a Condition,
+        leash: Option<&'a Leash>,
+        layout: &'a Layout,
+        outlines: &Layout,
+        scan: &mut Scan,
+    ) -> Self {
+        let mut bind = |part| Self::new(part, leash, layout, outlines, scan);
         match condition {
             Condition::All(parts) => Self::All(parts.iter().map(bind).collect()),
             Condition::Any(parts) => Self::Any(parts.iter().map(bind).collect()),
@@ -182,8 +197,9 @@ impl<'a> Node<'a> {
                 [Self::Kind, Self::Texts, Self::Id].map(|node| node(Judge::new(test, leash))).into(),
             ),
             Condition::Place(reach, Region::Area(area)) => Self::Place(*reach, *area),
-            Condition::Place(reach, Region::Shape(id)) => match layout.shape(id) {
+            Condition::Place(reach, Region::Shape(id)) => match outlines.shape(id) {
                 Some(shape) => {
+                    let scan = &mut outlines.scan();
                     scan.go_to(shape.slot() / u64::BITS, u64::MAX);
                     Self::Place(*reach, Area::between(ends(scan, shape.slot() as usize % BLOCK_SLOTS).1))
                 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_formats::ObjectWriter;
 use loft_layout::{CheckView, ConstraintView, Field, Layout, ShapeView, Value, format_mm};
+use loft_piping::with_their_fittings;
 use loft_query::{Matcher, Query};
 
 /// A kind of difference, in the order listed.
@@ -86,6 +87,12 @@ fn differences(
     let [mut before, mut after] = [(from, parts[0]), (to, parts[1])].map(|(layout, part)| {
         Part(part.map(|part| part.on_papers(layout).iter().map(ShapeView::slot).collect()))
     });
+    if is_present && parts[0].is_some() {
+        let released = from.shapes().filter(|&it| before.has([it])).filter_map(|it| counterpart(it, to));
+        let with_fittings = with_their_fittings(to, released.collect()).into_iter();
+        let is_new = |it: &ShapeView| counterpart(*it, from).is_none_or(|old| !before.has([old]));
+        with_fittings.filter(is_new).for_each(|it| after.add(it));
+    }
     let added = to.shapes().filter(|&it| counterpart(it, from).is_none()).map(|it| (None, Some(it)));
     let (mut share_before, mut share_after) = (shares(from, parts[0]), shares(to, parts[1]));
     let mut shapes = Vec::new();

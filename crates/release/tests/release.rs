@@ -373,3 +373,20 @@ fn what_only_one_part_orders_is_added_though_it_is_on_the_papers_of_both() {
         }
     }
 }
+
+#[test]
+fn a_new_valve_on_a_released_pipe_is_listed_though_the_pipe_has_left_the_part() {
+    let old = edited(
+        Layout::new(),
+        r#"{"op":"create","shape":"P","kind":"pipe","x2":900,"bore":50}
+        {"op":"create","shape":"O","kind":"frame","x":-9,"y":-99,"w":999,"h":199}"#,
+    );
+    let new = edited(
+        old.clone(),
+        r#"{"op":"delete","shape":"O"}
+        {"op":"create","shape":"W","kind":"valve","x":400,"y":-9,"w":27,"h":18}"#,
+    );
+    let found = loft_release::compare_with_present(&old, &new, Some(&"inside(O)".parse().unwrap()), 9);
+    let found = &serde_json::from_str::<Value>(&found).unwrap()["shapes"];
+    assert_eq!(json!([found[1]["shape"], found[1]["how"], found[2]]), json!(["W", "added", null]));
+}

@@ -248,3 +248,38 @@ fn a_difference_is_refused_just_if_an_unchanged_shape_is_counted_on_one_side_onl
         }
     }
 }
+
+#[test]
+fn a_difference_is_refused_unless_a_shapes_own_change_takes_it_across_the_outline() {
+    let block = |left: i64, width: i64, tank: i64| {
+        let lines = format!(
+            r#"{{"shape":"O","kind":"frame","x":{left},"w":{width},"h":1000}}
+            {{"shape":"T","kind":"tank","x":{tank},"y":100,"w":100,"h":100}}"#
+        );
+        open("block.jsonl", lines).0
+    };
+    for (old, new, is_refused) in [
+        (block(0, 1000, 2000), block(0, 3000, 2001), true),
+        (block(0, 1000, 500), block(600, 1000, 501), true),
+        (block(0, 1000, 500), block(0, 1100, 2000), false),
+        (block(0, 1000, 500), block(5000, 1000, 5500), false),
+    ] {
+        for query in [r#"inside("O")"#, r#"not touches("O")"#] {
+            let bill = Bill::new(query.parse().ok(), "", Listing::Totals, false).unwrap();
+            for (one, other) in [(&old, &new), (&new, &old)] {
+                let written = bill.write(&live(one), Some(&live(other)), std::io::sink());
+                assert_eq!(written.is_err(), is_refused, "{query}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_valve_that_was_replaced_after_its_outline_went_is_not_cancelled() {
+    let outlined = r#"{"shape":"O","kind":"frame","w":900,"h":900}
+        {"shape":"V","kind":"valve","x":9,"y":9,"w":27,"h":18}"#;
+    let old = open("a.jsonl", outlined).0;
+    let new = open("b.jsonl", r#"{"shape":"W","kind":"valve","x":9,"y":9,"w":27,"h":18}"#).0;
+    let bill = Bill::new(r#"inside("O")"#.parse().ok(), "", Listing::Totals, false).unwrap();
+    assert!(bill.write(&live(&new), Some(&live(&old)), std::io::sink()).is_err());
+}
