@@ -100,7 +100,7 @@ pub fn fit(
 
         // This comes after the origin, which is the same in every layout and every version.
         for piece in page.pieces.iter_mut().filter(|piece| !piece.is_own) {
-            resolve_data(piece, layout, &mut attributes);
+            resolve_data(piece, layout, &mut attributes, report);
         }
         page.ranges.iter().for_each(|run| spread_data(&mut page.pieces[run.clone()]));
         edits.append(&mut requests(page, &origin, shift, layout, &mut names, report));

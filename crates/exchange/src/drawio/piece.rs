@@ -8,8 +8,8 @@ use loft_layout::{Field, Layout, MAX_NAME_BYTES, MAX_TEXT_BYTES, Value};
 use loft_piping::{DECLARATIONS, MOUNTS};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Area;
 use crate::text::cut;
+use crate::{Area, Report};
 
 /// More than a layout takes for one shape.
 const MOST_RESTORED: usize = 17_000;
@@ -148,7 +148,12 @@ pub fn spread_data(run: &mut [Piece]) {
 
 /// Reads data that was typed in draw.io as the attributes that a layout has, or that came earlier in the file.
 /// `met` has those, by their names in lower case.
-pub fn resolve_data(piece: &mut Piece, layout: &Layout, met: &mut FxHashMap<String, Typed>) {
+pub fn resolve_data(
+    piece: &mut Piece,
+    layout: &Layout,
+    met: &mut FxHashMap<String, Typed>,
+    report: &mut Report,
+) {
     for at in (0..piece.values.len()).rev() {
         let (name, Value::Text(text)) = &piece.values[at] else { continue };
         let typed = met.entry(name.to_lowercase()).or_insert_with(|| Typed::named(layout, name));
@@ -163,6 +168,9 @@ pub fn resolve_data(piece: &mut Piece, layout: &Layout, met: &mut FxHashMap<Stri
             Some(other) if fits && ["bore", "system"].contains(&&*typed.name) => {
                 piece.values[other].1 = value;
                 piece.values.remove(at);
+            }
+            _ if typed.name == "bore" && piece.kind == "pipe" => {
+                report.note("bores that are no length in millimetres, so the line's width is used", &piece.id)
             }
             _ => {}
         }

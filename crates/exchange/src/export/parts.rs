@@ -112,7 +112,8 @@ fn row(print: &Print, further: &[String], source: Option<&str>) -> Vec<String> {
         _ => Mark::of(&shape.name(), &as_text(shape.value(field).as_ref())),
     });
     let origin = Some(shape.origin()).filter(|origin| origin.writer() != file_writer());
-    let mut stamp = Stamp::new(&shape.name(), marks, origin);
+    let arrival = Some(shape.id()).filter(|_| !shape.layout().has_seen(shape.origin()));
+    let mut stamp = Stamp::new(&shape.name(), marks, origin, arrival);
     further.iter().for_each(|name| stamp.add(&shape.name(), name, &as_text(shape.value(name).as_ref())));
     let mut row = vec![
         id,

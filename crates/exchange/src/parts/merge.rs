@@ -9,11 +9,11 @@ use std::collections::hash_map::Entry;
 use loft_formats::FormatError;
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
 use super::stamp::{MARKED, Mark, Stamp};
-use super::table::{SECOND_TABLE, is_heading_of_ids};
+use super::table::{SECOND_TABLE, is_heading_of_field};
 use super::{Cell, PartList, Row, trial};
 use crate::export::parts::ERROR;
 use crate::report::shown;
@@ -168,12 +168,7 @@ impl Row {
     /// The shape that was exported, whatever its id is now. In another layout, or with no stamp, the one with that id.
     pub(super) fn shape<'a>(&self, layout: &'a Layout) -> Result<ShapeView<'a>, &'static str> {
         let by_id = shape_named(layout, &self.id).ok_or("ids that the layout does not have");
-        match self
-            .stamp
-            .as_ref()
-            .and_then(|stamp| stamp.origin(&self.id))
-            .filter(|&origin| layout.has_seen(origin))
-        {
+        match self.stamp.as_ref().and_then(|stamp| stamp.origin_in(layout, &self.id)) {
             Some(origin) if by_id.is_ok_and(|shape| shape.origin() == origin) => by_id,
             Some(origin) => layout.shape_of_origin(origin).map_or_else(|| by_id.and(Err(GONE)), Ok),
             None => match by_id? {
@@ -182,6 +177,12 @@ impl Row {
                 shape => Ok(shape),
             },
         }
+    }
+
+    /// Whether one of its values is the name of an attribute.
+    fn is_of_headings(&self, attributes: &FxHashSet<String>) -> bool {
+        let is_heading = |text: &str| is_heading_of_field(text) || attributes.contains(&text.to_lowercase());
+        self.stamp.is_none() && self.cells.iter().any(|cell| is_heading(&as_text(Some(&cell.value))))
     }
 
     /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
@@ -210,6 +211,7 @@ impl PartList {
         self.read_further(layout, report)?;
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
         let mut kept = Vec::new();
+        let attributes = FxHashSet::from_iter(layout.further_names().map(str::to_lowercase));
         let mut chosen = &take.0 | &leave.0;
         for row in &self.rows {
             row.cells
@@ -227,7 +229,7 @@ impl PartList {
                 return Err(FormatError::new(cause).on_line(*line));
             }
             let found = row.shape(layout);
-            if found.is_err() && row.stamp.is_none() && is_heading_of_ids(id) {
+            if found.is_err() && row.is_of_headings(&attributes) {
                 return Err(FormatError::new(SECOND_TABLE).on_line(*line));
             }
             knows_some |= found.is_ok() || shape_named(layout, id).is_some();

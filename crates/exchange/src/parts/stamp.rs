@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use loft_layout::{Id, parse_identity};
+use loft_layout::{Id, Layout, parse_identity};
 
 /// The column's heading.
 pub const STAMP: &str = "as_exported";
@@ -21,6 +21,7 @@ pub const NUL: &str = "␀";
 const PREFIX: char = 'L';
 /// It comes before each further attribute.
 const FURTHER: char = 'x';
+const ARRIVAL: char = '~';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Mark(u32);
@@ -45,13 +46,16 @@ pub struct Stamp {
     further: Vec<(u32, Mark)>,
     /// With its own mark. A layout file's shapes have none that lasts.
     origin: Option<(Id, Mark)>,
+    /// The shape's own identity, if its origin is an edit of another layout.
+    arrival: Option<Id>,
 }
 
 impl Stamp {
-    pub fn new(id: &str, marks: [Mark; MARKED.len()], origin: Option<Id>) -> Stamp {
+    pub fn new(id: &str, marks: [Mark; MARKED.len()], origin: Option<Id>, arrival: Option<Id>) -> Stamp {
         Stamp {
             marks,
             further: Vec::new(),
+            arrival: origin.and(arrival),
             origin: origin.map(|origin| (origin, Mark::of(id, &format!("{origin:?}")))),
         }
     }
@@ -61,6 +65,10 @@ impl Stamp {
     }
 
     pub fn parse(cell: &str) -> Option<Stamp> {
+        let (cell, arrival) = match cell.split_once(ARRIVAL) {
+            Some((cell, arrival)) => (cell, Some(parse_identity(arrival)?)),
+            None => (cell, None),
+        };
         let (digits, mut origin) = cell.strip_prefix(PREFIX)?.split_at_checked(8 * MARKED.len())?;
         let mark = |digits: Option<&str>| u32::from_str_radix(digits?, 16).ok().map(Mark);
         let mut marks = [Mark(0); MARKED.len()];
@@ -76,12 +84,14 @@ impl Stamp {
             "" => None,
             _ => Some((parse_identity(origin.get(8..)?.strip_prefix('_')?)?, mark(origin.get(..8))?)),
         };
-        Some(Stamp { marks, further, origin })
+        Some(Stamp { marks, further, origin, arrival })
     }
 
-    /// The origin of the shape that was exported under this id.
-    pub fn origin(&self, id: &str) -> Option<Id> {
-        let (origin, mark) = self.origin?;
+    /// The origin of the shape that was exported under this id, if a layout has ever had that.
+    pub fn origin_in(&self, layout: &Layout, id: &str) -> Option<Id> {
+        let (origin, mark) = self
+            .origin
+            .filter(|it| layout.has_seen(it.0) || self.arrival.is_some_and(|it| layout.has_seen(it)))?;
         (mark == Mark::of(id, &format!("{origin:?}"))).then_some(origin)
     }
 
@@ -102,7 +112,8 @@ impl fmt::Display for Stamp {
         self.further
             .iter()
             .try_for_each(|(key, mark)| write!(formatter, "{FURTHER}{key:06x}{:08x}", mark.0))?;
-        self.origin.iter().try_for_each(|(origin, mark)| write!(formatter, "{:08x}_{origin:?}", mark.0))
+        self.origin.iter().try_for_each(|(origin, mark)| write!(formatter, "{:08x}_{origin:?}", mark.0))?;
+        self.arrival.iter().try_for_each(|arrival| write!(formatter, "{ARRIVAL}{arrival:?}"))
     }
 }
 
@@ -110,5 +121,7 @@ impl fmt::Display for Stamp {
 pub fn without_origin(line: &[u8]) -> &[u8] {
     let start = line.iter().rposition(|&byte| byte == b',').map_or(0, |at| at + 1);
     let stamp = str::from_utf8(&line[start..]).ok().and_then(Stamp::parse);
-    stamp.map_or(line, |stamp| &line[..start + Stamp { origin: None, ..stamp }.to_string().len()])
+    stamp.map_or(line, |stamp| {
+        &line[..start + Stamp { origin: None, arrival: None, ..stamp }.to_string().len()]
+    })
 }

@@ -33,8 +33,8 @@ const FIELDS: [(&str, &[&str]); 4] = [
 /// A heading that starts with this names an attribute exactly, whatever else it looks like.
 const EXACT: &str = "attribute:";
 pub const UNREAD: &str = "columns that were not read (to make one an attribute, head it `attribute:NAME`)";
-pub const SECOND_TABLE: &str =
-    "a second table starts here, with other headings: import it from a file of its own";
+pub const SECOND_TABLE: &str = "a second table starts here, with other headings: import it from a file of its own. \
+     If this is a shape's row, write its id as in =\"Tag\"";
 
 pub struct Table<'a> {
     text: &'a str,
@@ -53,8 +53,6 @@ pub struct Table<'a> {
     pub fixed: Option<[usize; FIXED.len()]>,
     /// The last row as the file has it.
     raw: &'a str,
-    /// Whether an empty line is above that.
-    follows_gap: bool,
 }
 
 fn reader(text: &str, separator: u8) -> Reader<Take<&[u8]>> {
@@ -81,10 +79,6 @@ fn plain(heading: &str) -> String {
         "bore" if !heading.chars().all(is_idle) => heading,
         _ => letters,
     }
-}
-
-pub fn is_heading_of_ids(cell: &str) -> bool {
-    ID.contains(&&*plain(cell))
 }
 
 /// Why a column that looks like one of Loft's is not read.
@@ -140,8 +134,13 @@ fn columns(row: &StringRecord, headings: &[&str]) -> Vec<usize> {
     (0..cells.len()).filter(|&column| best.is_some_and(|best| cells[column] == *best)).collect()
 }
 
+/// Whether a cell could head a column of one of Loft's own attributes.
+pub fn is_heading_of_field(cell: &str) -> bool {
+    FIELDS.iter().any(|(_, headings)| headings.contains(&&*plain(cell)))
+}
+
 fn is_headings(row: &StringRecord) -> bool {
-    let has_field = || FIELDS.iter().any(|(_, headings)| !columns(row, headings).is_empty());
+    let has_field = || row.iter().any(is_heading_of_field);
     !columns(row, ID).is_empty() && (has_field() || row.iter().any(|cell| doubt(cell).is_some()))
 }
 
@@ -184,7 +183,6 @@ impl<'a> Table<'a> {
             stamp: None,
             fixed: None,
             raw: "",
-            follows_gap: false,
         };
         let (mut headings, mut line) = (StringRecord::new(), None);
         for _ in 0..=title_rows {
@@ -237,8 +235,8 @@ impl<'a> Table<'a> {
     /// Whether a row starts another table, whether or not Loft knows its columns.
     pub fn is_other_headings(&self, row: &StringRecord) -> bool {
         let id = row.get(self.id).unwrap_or("").trim();
-        id.eq_ignore_ascii_case(self.headings[self.id].trim())
-            || (self.follows_gap || self.raw.starts_with('\u{feff}')) && is_heading_of_ids(id)
+        !id.starts_with("=\"") && ID.contains(&&*plain(id))
+            || id.eq_ignore_ascii_case(self.headings[self.id].trim())
             || is_headings(row)
     }
 
@@ -263,8 +261,16 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// Refuses a row that a stray separator may have shifted. Even an empty cell past the headings is a sign of that.
+    /// Refuses a row that has another separator, or that a stray one may have shifted. Even an empty cell past the headings is a sign of that.
     pub fn check_width(&self, row: &StringRecord) -> Result<(), String> {
+        if let [only] = Vec::from_iter(row)[..]
+            && let Some(other) = SEPARATORS.into_iter().map(char::from).find(|&it| only.contains(it))
+            && only.split(other).next().is_some_and(|id| !id.trim().contains(' '))
+            && !self.raw.starts_with('"')
+        {
+            let own = char::from(self.separator);
+            return Err(format!("the row has {other:?} between its cells, and the headings have {own:?}"));
+        }
         let filled =
             |row: &StringRecord| Vec::from_iter(row).iter().rposition(|cell| !cell.trim().is_empty());
         let (Some(last), Some(last_heading)) = (filled(row), filled(&self.headings)) else { return Ok(()) };
@@ -311,7 +317,6 @@ impl<'a> Table<'a> {
         self.counted = (to - raw.len(), self.counted.1 + breaks);
         // The library lets an unclosed quote swallow the rows after it. A sound cell is in the file just as quoted.
         let swallowed = |cell: &str| !raw.contains(&quoted(cell));
-        self.follows_gap = breaks > 1 || !self.raw.contains(char::is_alphanumeric);
         self.raw = raw;
         let cause = if row.iter().filter(|cell| cell.contains(['\n', '\r'])).take(64).any(swallowed) {
             "a cell opens a quote (\") and does not close it"

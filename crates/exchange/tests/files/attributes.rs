@@ -116,3 +116,9 @@ fn a_bent_line_gives_its_data_to_every_leg() {
     import(&mut layout, "plant.drawio", &drawing).unwrap();
     assert_eq!(layout.shape_count(), 7);
 }
+
+#[test]
+fn a_drawings_bore_that_cannot_be_read_is_reported_in_any_case() {
+    let report = import(&mut Layout::new(), "plant.drawio", bent_line(r#"Bore="DN80""#)).unwrap();
+    assert!(note(&report, "bores that are no length").ends_with('m'), "{report:?}");
+}

@@ -5,8 +5,8 @@ use super::*;
 fn plant() -> Layout {
     let lines = r#"{"shape":"V1","kind":"valve","label":"Old","part":"00123"}
         {"shape":"Rør 1","kind":"pipe","bore":50}
-        {"shape":"Tag","kind":"text"}
-        {"constraint":"c","eq":"Tag.label := \"PN \" & V1.part"}"#;
+        {"shape":"Lid","kind":"text"}
+        {"constraint":"c","eq":"Lid.label := \"PN \" & V1.part"}"#;
     open("plant.jsonl", lines).0
 }
 
@@ -37,7 +37,7 @@ fn every_dialect_gives_the_same_result() {
         let (mut layout, options) = (plant(), ImportOptions { encoding, ..ImportOptions::default() });
         let report = import_with(&mut layout, "parts.txt", &file, options).unwrap();
         assert_eq!((report.updated, report.notes.len()), (Some(3), 0), "file {index}");
-        assert_eq!([text(&layout, "V1.label"), text(&layout, "Tag.label")], ["Kühler, 2\" €", "PN K-1"]);
+        assert_eq!([text(&layout, "V1.label"), text(&layout, "Lid.label")], ["Kühler, 2\" €", "PN K-1"]);
         assert_eq!(numbers(&layout, "Rør 1", ["bore"]), [60.3]);
     }
 }
@@ -46,20 +46,22 @@ fn every_dialect_gives_the_same_result() {
 fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
     let files = [
         ("id,part\r\nV1,A\r\n\r\nV1,B\r\n", "line 4: V1 has a different part on line 2"),
-        ("id,label\nV1,\"2 inch\nTag,x\n", "line 2: a cell opens a quote"),
-        ("id,label\nV1,\"2 inch\nTag,\"x\"\n", "line 2: a cell opens a quote"),
+        ("id,label\nV1,\"2 inch\nLid,x\n", "line 2: a cell opens a quote"),
+        ("id,label\nV1,\"2 inch\nLid,\"x\"\n", "line 2: a cell opens a quote"),
         ("id,bore\nRør 1,60,3\n", "line 2: the row has 3 cells under 2 headings"),
         ("id,label,part\nV1,Valve, gate,\n", "line 2: the row has 4 cells under 3 headings"),
         ("id,label,part,\nV1,Valve, gate,KW-7\n", "line 2: the row has 4 cells under 3 headings"),
-        ("id,label,part\nV1,A,B\n\nid,part,label\nTag,C,D\n", "line 4: a second table starts here"),
+        ("id,label,part\nV1,A,B\n\nid,part,label\nLid,C,D\n", "line 4: a second table starts here"),
         ("id,part\nA,K-9\n,\nSteels,\nItem,Material\nV1,316L\n", "line 5: a second table starts here"),
         ("id,part\nA,K-9\nTag No.,Material\nV1,316L\n", "line 3: a second table starts here"),
+        ("Tag,Part No\nV1,K-9\n\nLine,System\nRør 1,ballast\n", "line 4: a second table starts here"),
+        ("Tag;Part No\nV1;K-9\nLid,K-3\n", "line 3: the row has ',' between its cells"),
         ("id,part\nA,K-9\n\nTag,Material\nV1,316L\n", "line 4: a second table starts here"),
         ("\u{feff}id,part\nA,K-9\n\u{feff}id,material\nV1,316L\n", "line 3: a second table starts here"),
         ("id, label, part\nV1, \"Sea chest\", \"K-2\"\n", "line 2: the quotes of"),
         ("id, label, part\nV1, \"Valve, gate\"\n", "line 2: the quotes of"),
         ("id,label\nV1,\"A\" deck valve\n", "line 2: the quotes of"),
-        ("id,label\nV1,A\nid,weight\nTag,12\n", "line 3: a second table starts here"),
+        ("id,label\nV1,A\nid,weight\nLid,12\n", "line 3: a second table starts here"),
         ("id\tbore\nRør 1\t1.200\n", "line 2: the bore 1.200 could have"),
         ("id;bore\nRør 1;1,200\nP2;60.3\n", "line 2: the bore 1,200 could have"),
         ("id,bore\nRør 1,\"1,2.5\"\n", "line 2: the bore 1,2.5 is not a length"),
@@ -71,8 +73,8 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
         ("id,label,part\nV1,Gate,A\nV2,\",B\nV3,\",C\n", "line 3: a ditto mark"),
         ("id;part;label\r\nV2;B;\"\r\nV3;C;\"\r\n", "line 2: a ditto mark"),
         (
-            "id,label,part\nV1,\"2 inch,A\nTag,3\",B\n",
-            "line 2: a cell opens a quote (\") that takes in the row of Tag",
+            "id,label,part\nV1,\"2 inch,A\nLid,3\",B\n",
+            "line 2: a cell opens a quote (\") that takes in the row of Lid",
         ),
         ("id,part,as_exported\nV1,A,L12\n", "line 2: the as_exported cell has been changed"),
         ("id,bore\nRør 1,DN50\n", "line 2: the bore DN50 is not a length"),
@@ -95,16 +97,16 @@ fn a_list_that_cannot_be_trusted_changes_nothing_and_says_why() {
 #[test]
 fn what_is_passed_over_is_reported() {
     let mut layout = plant();
-    let file = "id,label,part,price\nV1,\"two\r\nlines\",123,5\nV2,x,,\nTag,Mine,1.23457E+14,\n,Total,,5\n";
+    let file = "id,label,part,price\nV1,\"two\r\nlines\",123,5\nV2,x,,\nLid,Mine,1.23457E+14,\n,Total,,5\n";
     let report = import(&mut layout, "parts.csv", file).unwrap();
     assert_eq!(
-        [text(&layout, "V1.label"), text(&layout, "V1.part"), text(&layout, "Tag.label")],
+        [text(&layout, "V1.label"), text(&layout, "V1.part"), text(&layout, "Lid.label")],
         ["two\nlines", "00123", "PN 00123"]
     );
     let examples: Vec<String> = report.notes.iter().map(|note| note.examples.join(", ")).collect();
     assert_eq!(
         examples,
-        ["line 6", "price", "V1.part on line 2, Tag.part on line 5", "V2 on line 4", "Tag.label on line 5"]
+        ["line 6", "price", "V1.part on line 2, Lid.part on line 5", "V2 on line 4", "Lid.label on line 5"]
     );
 }
 
@@ -338,6 +340,18 @@ fn any_label_comes_back_from_an_export_and_is_no_formula_however_that_is_split()
 #[test]
 fn a_new_label_may_have_a_line_that_starts_with_an_id() {
     let mut layout = plant();
-    let file = export(&layout, Format::Csv, None).replace(",Old,", ",\"Open after\nTag, V2\",");
+    let file = export(&layout, Format::Csv, None).replace(",Old,", ",\"Open after\nLid, V2\",");
     assert_eq!(import(&mut layout, "parts.csv", file).unwrap().updated, Some(1));
+}
+
+#[test]
+fn a_shape_that_is_named_like_a_heading_hides_no_second_table() {
+    let mut layout = plant();
+    import(&mut layout, "more.jsonl", r#"{"shape":"Tag","kind":"box"}"#).unwrap();
+    let refusal = import(&mut layout, "parts.csv", "id,part\nTag,Material\nV1,316L\n").unwrap_err();
+    assert!(refusal.to_string().contains("line 2: a second table"), "{refusal}");
+    import(&mut layout, "parts.csv", "id,part\n=\"Tag\",K-7\n").unwrap();
+    let exported = export(&layout, Format::Csv, None).replace("K-7", "K-8");
+    import(&mut layout, "parts.csv", exported).unwrap();
+    assert_eq!(["Tag.part", "V1.part"].map(|it| text(&layout, it)), ["K-8", "00123"]);
 }

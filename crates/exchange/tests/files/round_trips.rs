@@ -9,8 +9,8 @@ fn plant() -> (Layout, String) {
         {"shape":"V2","kind":"valve","label":"Outlet\nV1,see","part":"00420"}
         {"shape":"P1","kind":"pipe","x2":900.5,"bore":60.325}
         {"shape":"P2","kind":"pipe"}
-        {"shape":"Tag","kind":"text"}
-        {"constraint":"tag","eq":"Tag.label = V1.part"}
+        {"shape":"Lid","kind":"text"}
+        {"constraint":"tag","eq":"Lid.label = V1.part"}
         {"constraint":"bore","eq":"P2.bore = P1.bore"}"#;
     let (layout, _) = open("plant.jsonl", lines);
     let list = export(&layout, Format::Csv, None);
@@ -33,7 +33,7 @@ fn only_the_cells_that_its_user_changed_are_written() {
     colleague(&mut layout, "P1.label", "Suction");
     let report = import(&mut layout, "parts.csv", list.replace("Inlet", "Sea chest")).unwrap();
     assert_eq!((listed(&report.changes), report.clashed), (vec!["2 V1.label: Inlet > Sea chest".into()], 0));
-    assert_eq!(["V1.part", "Tag.label", "P1.label"].map(|it| text(&layout, it)), ["K-2", "K-2", "Suction"]);
+    assert_eq!(["V1.part", "Lid.label", "P1.label"].map(|it| text(&layout, it)), ["K-2", "K-2", "Suction"]);
     assert!(note(&report, "newer values kept").contains("(3): V1.part on line 2"));
 }
 
@@ -46,7 +46,7 @@ fn a_value_that_follows_a_change_is_reported_as_that_and_not_as_kept() {
     assert_eq!(text(&layout, "P1.part"), "K-2");
     assert_eq!(note(&report, "newer values kept"), "");
     assert!(
-        note(&report, "other texts that follow").ends_with("P1.part K-1 -> K-2, Tag.label K-1 -> K-2"),
+        note(&report, "other texts that follow").ends_with("P1.part K-1 -> K-2, Lid.label K-1 -> K-2"),
         "{report:?}"
     );
 }
@@ -125,7 +125,7 @@ fn a_cell_that_the_preview_did_not_show_is_not_written() {
     let report = after_preview(&mut plant().0, "id,label,part\nV2,Drain,00420", ("V2.part", "K-2"));
     assert_eq!((report.updated, listed(&report.clashes)), (Some(1), vec!["2 V2.part: K-2 > 00420".into()]));
     // Cells that the preview had left out are not blamed on the colleague.
-    let report = after_preview(&mut plant().0, "id,label,part\nV1,New,K-3\nTag,K-4,", ("V2.part", "K-2"));
+    let report = after_preview(&mut plant().0, "id,label,part\nV1,New,K-3\nLid,K-4,", ("V2.part", "K-2"));
     assert_eq!((report.updated, report.clashed), (Some(1), 0));
 }
 
@@ -133,14 +133,14 @@ fn a_cell_that_the_preview_did_not_show_is_not_written() {
 fn a_value_that_both_changed_is_a_clash_until_it_is_overwritten() {
     let (mut layout, list) = plant();
     let list = list.replace("Inlet,K-1", "Sea chest,K-3");
-    colleague(&mut layout, "Tag.label", "K-2");
+    colleague(&mut layout, "Lid.label", "K-2");
     colleague(&mut layout, "V1.label", "Sea chest");
     let report = import(&mut layout, "parts.csv", &list).unwrap();
     assert_eq!((listed(&report.clashes), report.updated), (vec!["2 V1.part: K-2 > K-3".into()], Some(0)));
 
     let options = ImportOptions { overwrite: true, ..ImportOptions::default() };
     let report = import_with(&mut layout, "parts.csv", list.as_bytes(), options).unwrap();
-    assert_eq!((report.clashed, report.updated, &*text(&layout, "Tag.label")), (0, Some(1), "K-3"));
+    assert_eq!((report.clashed, report.updated, &*text(&layout, "Lid.label")), (0, Some(1), "K-3"));
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn a_second_import_changes_nothing() {
     for updated in [2, 0, 0] {
         let report = import(&mut layout, "parts.csv", &list).unwrap();
         assert_eq!((report.updated, report.clashed), (Some(updated), 0));
-        assert_eq!((&*text(&layout, "Tag.label"), numbers(&layout, "P2", ["bore"])), ("K-2", [76.1]));
+        assert_eq!((&*text(&layout, "Lid.label"), numbers(&layout, "P2", ["bore"])), ("K-2", [76.1]));
     }
 }
 
@@ -158,11 +158,11 @@ fn a_second_import_changes_nothing() {
 fn tied_cells_that_disagree_are_not_written() {
     let (mut layout, list) = plant();
     let both = list.replacen("K-1", "K-2", 1).replacen("K-1", "K-3", 1);
-    for list in [&*both, "id,label,part\nV1,,K-2\nTag,K-1,\n", "id,bore\nP1,80\nP2,90\n"] {
+    for list in [&*both, "id,label,part\nV1,,K-2\nLid,K-1,\n", "id,bore\nP1,80\nP2,90\n"] {
         let report = import(&mut layout, "parts.csv", list).unwrap();
         assert!(report.updated == Some(0) && report.notes[0].text.contains("tied"), "{report:?}");
     }
-    let report = import(&mut layout, "parts.csv", "id,label,part,bore\nV1,,K-2\nTag,K-2\nP1,,,80\nP2,,,80\n");
+    let report = import(&mut layout, "parts.csv", "id,label,part,bore\nV1,,K-2\nLid,K-2\nP1,,,80\nP2,,,80\n");
     assert_eq!(report.unwrap().updated, Some(4));
 }
 
@@ -194,4 +194,20 @@ fn an_edit_that_is_not_made_is_reported() {
         let report = import(&mut layout, "parts.csv", list.replace(from, to)).unwrap();
         assert!(report.updated == Some(0) && report.notes[0].text.contains(cause), "{report:?}");
     }
+}
+
+#[test]
+fn a_row_of_a_shape_that_came_from_another_layout_is_not_written_to_a_stranger() {
+    let (mut layout, writer) = (plant().0, Writer::from_random(2));
+    let tank = || Request::Create { shape: "T".into(), kind: "tank".into(), values: Vec::new() };
+    let origin = loft_layout::Id::new(1, Writer::from_random(9).get(), 0);
+    layout
+        .author(writer, 9, &Request::Batch(vec![tank(), Request::Origin { shape: "T".into(), origin }]))
+        .unwrap();
+    colleague(&mut layout, "T.part", "TK-1");
+    let list = export(&layout, Format::Csv, None).replace("TK-1", "TK-9");
+    assert_eq!(import(&mut layout.clone(), "parts.csv", &list).unwrap().updated, Some(1));
+    layout.author(writer, 9, &Request::Batch(vec![Request::Delete { shape: "T".into() }, tank()])).unwrap();
+    colleague(&mut layout, "T.part", "TK-1");
+    assert_eq!(import(&mut layout, "parts.csv", &list).unwrap().updated, Some(0));
 }
