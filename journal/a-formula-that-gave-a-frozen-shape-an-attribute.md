@@ -15,4 +15,10 @@
 
 **The other order.** A tester's `clones-formula-gives-a-frozen-shape-a-zero-in-the-other-order` had the freeze come late. It is now rejected, like any that an accepted constraint contradicts. In `clones-corrected-formula-gives-a-frozen-shape-a-zero`, a rejected correction fell back to the first such formula, which is now examined too.
 
-**What stays.** A formula that is removed before its verdict is accepted, so its follower keeps the 0 that it computed. The attribute shows until the verdict. A check has no verdict, and still does it: `nor_does_a_check` is expected to fail.
+**Checks, and formulas that are removed first.** A check had no verdict, and gave the attribute all the same. A formula that was removed before its verdict had no record to be judged by, so it was accepted, and
+its follower kept the 0 that it had computed. At level 7 an edit states the added attributes that its ties name as [premises](a-turn-that-left-its-checks-turned.md), which outlast a removal.
+The tests are `a_check_that_was_added_unheard_gives_a_frozen_shape_no_attribute` and `a_formula_that_reads_what_a_freeze_hides_is_rejected_though_it_is_removed_first`. They replace two that were expected to fail.
+
+Keeping the removed formula in reserve instead was not built: a patch that has its verdict and lacks its removal would bring it back.
+
+The attribute still shows until the verdict.

@@ -57,5 +57,4 @@ the mending's ties aside and then dropped the freeze, whose pin was by then all 
 Reading for those showed one more. A trace took the returned constraint for proof that its edit had not been applied. It now passes over a replacement's removal.
 The tests are at the ends of `crates/authoring/tests/replacing.rs` and `crates/history/tests/history.rs`. The *n*th pending replacement in a row costs up to *n* more ops, and at most 33.
 
-**What stays.** With `replace-rejected-turn-leaves-turned-checks`, a turn's checks stay turned. They would need a reserve too, and a ruling would have to take the new ones away, which have no verdict.
-`a_rejected_turn_leaves_a_frozen_blocks_checks_as_they_were` is expected to fail.
+A turn's checks stayed turned, until [they got verdicts too](a-turn-that-left-its-checks-turned.md).

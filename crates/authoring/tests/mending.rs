@@ -240,15 +240,6 @@ fn a_formula_that_was_defined_unheard_gives_a_frozen_shape_no_attribute() {
     assert_eq!(layout.get("A.deck"), None, "A has gained an attribute");
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "A has gained an attribute")]
-fn nor_does_a_check() {
-    let check = Request::Check { check: "k".into(), rule: "A.deck >= 1".into() };
-    let layout = frozen_unheard(Vec::new(), &["A"], vec![set("A.deck"), check]);
-    assert_eq!(layout.get("A.deck"), None, "A has gained an attribute");
-}
-
 #[test]
 fn a_deletion_is_a_breach_though_it_comes_before_the_verdict_on_the_freeze() {
     let mut layout = Layout::new();

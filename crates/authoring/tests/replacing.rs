@@ -35,7 +35,7 @@ fn judge(layout: &mut Layout) -> Vec<String> {
     ruling.verdicts.rejected.iter().map(|it| it.message()).collect()
 }
 
-/// B is tied to A. Some requests are made and judged, and then a laptop's arrive.
+/// B is tied to A, and a check watches C. Some requests are made and judged, and then a laptop's arrive.
 fn meeting(live: Vec<Request>, offline: Vec<Request>) -> (Layout, Vec<String>) {
     judged_in_lots_of(offline.len(), live, offline)
 }
@@ -46,6 +46,7 @@ fn judged_in_lots_of(count: usize, live: Vec<Request>, offline: Vec<Request>) ->
         make(&mut layout, 1, Request::Create { shape: shape.into(), kind: "box".into(), values: Vec::new() });
     }
     make(&mut layout, 1, define("gap", OLD));
+    make(&mut layout, 1, check(LEVEL));
     judge(&mut layout);
     let mut laptop = layout.clone();
     for request in live {
@@ -61,6 +62,7 @@ fn judged_in_lots_of(count: usize, live: Vec<Request>, offline: Vec<Request>) ->
 }
 
 const OLD: &str = "B.x = A.x + 50";
+const LEVEL: &str = "C.y = A.y";
 
 fn ties_after(live: Vec<Request>, offline: Vec<Request>) -> Vec<String> {
     meeting(live, offline).0.constraints().map(|it| it.eq()).collect()
@@ -139,18 +141,23 @@ fn replacements_that_are_handed_back_remove_no_forerunner_again() {
     }
 }
 
+/// The layout's one rejection is of this definition, which must not come back before the thaw.
+fn restore_after_a_thaw(layout: &mut Layout, definition: Request) {
+    let rejection = layout.all_rejections().remove(0);
+    let piece = Piece::new(definition, |name| Some(layout.shape(name)?.handle())).unwrap();
+    let pieces = [piece.replacing(vec![rejection.void[0].id]).for_entry(Key::Work(rejection.id))];
+    assert_eq!(layout.restore(Writer::from_random(2), &pieces).requests, []);
+    make(layout, 1, Request::Thaw { freeze: "aft".into() });
+    judge(layout);
+    let requests = layout.restore(Writer::from_random(2), &pieces).requests;
+    make(layout, 2, Request::Batch(requests));
+}
+
 #[test]
 fn a_rejected_replacement_is_restored_whole_or_not_at_all() {
     const NEW: &str = "B.x = A.x + 80";
     let (mut layout, _) = meeting(vec![freeze(&["A", "B"])], vec![replace("gap", NEW)]);
-    let rejection = layout.all_rejections().remove(0);
-    let piece = Piece::new(define("gap", NEW), |name| Some(layout.shape(name)?.handle())).unwrap();
-    let pieces = [piece.replacing(vec![rejection.void[0].id]).for_entry(Key::Work(rejection.id))];
-    assert_eq!(layout.restore(Writer::from_random(2), &pieces).requests, []);
-    make(&mut layout, 1, Request::Thaw { freeze: "aft".into() });
-    judge(&mut layout);
-    let requests = layout.restore(Writer::from_random(2), &pieces).requests;
-    make(&mut layout, 2, Request::Batch(requests));
+    restore_after_a_thaw(&mut layout, define("gap", NEW));
     assert_eq!((layout.constraint("gap").unwrap().eq(), layout.constraint_count()), (NEW.into(), 1));
 }
 
@@ -161,18 +168,90 @@ fn a_formula_that_reads_what_a_freeze_hides_does_not_come_back() {
     assert_eq!(ties_after(vec![freeze(&["A"])], vec![deck, define("d", "C.w := A.deck"), corrected]), [OLD]);
 }
 
-/// A known issue.
+fn check(rule: &str) -> Request {
+    Request::Check { check: "k".into(), rule: rule.into() }
+}
+
+fn uncheck() -> Request {
+    Request::Uncheck { check: "k".into() }
+}
+
+fn set(attribute: &str, mm: i64) -> Request {
+    Request::Set { values: vec![(attribute.into(), Value::Number(mm * 1_000))] }
+}
+
+fn turn(rule: &str, [x, y]: [i64; 2]) -> Request {
+    Request::Batch(vec![uncheck(), set("C.x", x), set("C.y", y), check(rule)])
+}
+
+fn rules(layout: &Layout) -> Vec<String> {
+    layout.checks().map(|it| it.rule()).collect()
+}
+
 #[test]
-#[should_panic(expected = "the check stays turned")]
 fn a_rejected_turn_leaves_a_frozen_blocks_checks_as_they_were() {
-    let check = |rule: &str| Request::Check { check: "k".into(), rule: rule.into() };
-    let turn =
-        vec![Request::Uncheck { check: "k".into() }, replace("gap", "B.y = A.y + 50"), check("B.x = A.x")];
-    let (mut layout, _) = meeting(Vec::new(), vec![check("B.y = A.y")]);
-    let turn = make(&mut layout.clone(), 3, Request::Batch(turn));
-    make(&mut layout, 1, freeze(&["A", "B"]));
-    judge(&mut layout);
-    layout.apply(&turn);
-    judge(&mut layout);
-    assert_eq!(layout.check("k").unwrap().rule(), "B.y = A.y", "the check stays turned");
+    let turns =
+        [turn("C.x = A.x", [0, 9]), turn("C.bottom = A.bottom", [-9, 0]), turn("C.right = A.right", [0, -9])];
+    for (count, lot) in [(1, 1), (2, 1), (2, 2), (3, 1), (3, 2), (3, 3)] {
+        let (layout, messages) = judged_in_lots_of(lot, vec![freeze(&["A", "C"])], turns[..count].into());
+        assert_eq!(rules(&layout), [LEVEL], "{count} turns in lots of {lot}");
+        let told = "the check k rests on a change that was kept out by the freeze aft. The earlier k stays";
+        assert_eq!(messages, vec![told; count]);
+    }
+}
+
+#[test]
+fn a_check_stays_turned_if_its_shapes_have_turned_and_changed_if_no_move_came_with_it() {
+    let after = |frozen, hers| rules(&meeting(vec![freeze(frozen)], vec![hers]).0);
+    assert_eq!(after(&["A"], turn("C.x = A.x", [0, 9])), ["C.x = A.x"]);
+    assert_eq!(after(&["A", "C"], Request::Batch(vec![uncheck(), check("C.y >= 5")])), ["C.y >= 5"]);
+}
+
+#[test]
+fn a_check_that_somebody_has_removed_does_not_come_back() {
+    let (hers, frozen) = (turn("C.x = A.x", [0, 9]), freeze(&["A", "C"]));
+    assert_eq!(rules(&meeting(vec![uncheck(), frozen.clone()], vec![hers.clone()]).0), [""; 0]);
+    for lot in [1, 2] {
+        assert_eq!(
+            rules(&judged_in_lots_of(lot, vec![frozen.clone()], vec![hers.clone(), uncheck()]).0),
+            [""; 0]
+        );
+    }
+}
+
+#[test]
+fn a_rejected_slope_leaves_its_level_check_and_is_restored_in_its_place() {
+    let slope = define("slope", "C.y = A.y + (C.x - A.x) / 20");
+    let hers = vec![Request::Batch(vec![uncheck(), slope.clone()])];
+    assert_eq!(rules(&meeting(Vec::new(), hers.clone()).0), [""; 0]);
+    let (mut layout, _) = meeting(vec![freeze(&["A", "C"])], hers);
+    assert_eq!(rules(&layout), [LEVEL]);
+    restore_after_a_thaw(&mut layout, slope);
+    assert_eq!((layout.check_count(), layout.constraint("slope").is_some()), (0, true));
+}
+
+#[test]
+fn a_freeze_that_comes_second_and_would_strand_a_check_is_rejected() {
+    let has_freeze = |live| meeting(live, vec![freeze(&["A", "C"])]).0.has_freezes();
+    assert!(!has_freeze(vec![turn("C.y = A.y + 9", [0, 9])]));
+    assert!(!has_freeze(vec![set("A.deck", 3), uncheck(), check("A.deck >= 1")]));
+    assert!(has_freeze(vec![Request::Batch(vec![uncheck(), check("C.y >= 5")])]));
+    assert!(has_freeze(vec![set("C.y", 9)]));
+}
+
+#[test]
+fn a_check_that_was_added_unheard_gives_a_frozen_shape_no_attribute() {
+    let hers = vec![set("A.deck", 3), Request::Batch(vec![uncheck(), check("A.deck >= 1")])];
+    let (layout, messages) = meeting(vec![freeze(&["A"])], hers);
+    assert_eq!((layout.get("A.deck"), rules(&layout), messages.len()), (None, vec![LEVEL.into()], 1));
+}
+
+#[test]
+fn a_formula_that_reads_what_a_freeze_hides_is_rejected_though_it_is_removed_first() {
+    let hers = vec![set("A.deck", 3), Request::Batch(vec![define("d", "C.w := A.deck"), remove("d")])];
+    assert_eq!(
+        meeting(vec![freeze(&["A"])], hers.clone()).1,
+        ["d would change what is held by the freeze aft"]
+    );
+    assert_eq!(meeting(vec![freeze(&["B"])], hers).1, [""; 0]);
 }

@@ -124,7 +124,9 @@ impl Own {
         if may_be_own && verdict.rejection.is_some() && !self.told.insert(verdict.id) {
             return;
         }
-        let own = self.forget(verdict.id) || self.earlier.contains(&verdict.id.writer());
+        let own = self.forget(verdict.id)
+            || self.earlier.contains(&verdict.id.writer())
+            || verdict.subject == loft_layout::Subject::Check && self.delivers(verdict.id);
         events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
     }
 

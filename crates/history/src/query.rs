@@ -95,7 +95,7 @@ pub enum Event {
     /// It removed such a constraint, whose id is known if its definition is still remembered.
     Removed { constraint: Option<String> },
     /// It added a check that names the shape.
-    Checked { check: String },
+    Checked { check: String, rejected: Option<String> },
     /// It removed such a check.
     Unchecked { check: String },
     /// It deleted the shape.
@@ -349,7 +349,10 @@ impl State {
         let mut unended = BTreeSet::new();
         let mut ended = BTreeSet::new();
         for (&(_, shape, id), event) in &events {
-            let is_start = matches!(event, Event::Defined { rejected: None, .. } | Event::Checked { .. });
+            let is_start = matches!(
+                event,
+                Event::Defined { rejected: None, .. } | Event::Checked { rejected: None, .. }
+            );
             if is_start { &mut unended } else { &mut ended }.insert((shape, id));
         }
         let unended = unended.difference(&ended).copied().collect();
@@ -381,7 +384,7 @@ fn life_of(id: Id, rule: Rule, shape: Id, rows: &[Row]) -> impl Iterator<Item = 
     ends.extend(rule.others.iter().filter_map(deletion).min().filter(is_first));
     let name = String::from(rule.name);
     let (start, end) = match rule.is_check {
-        true => (Event::Checked { check: name.clone() }, Event::Unchecked { check: name }),
+        true => (Event::Checked { check: name.clone(), rejected }, Event::Unchecked { check: name }),
         false => {
             (Event::Defined { constraint: name.clone(), rejected }, Event::Removed { constraint: Some(name) })
         }

@@ -153,11 +153,11 @@ impl Rewrite {
     fn keep_remains(&mut self, row: Row) {
         match (row.key, &row.fact) {
             (Key::Name(_) | Key::Line(_), _) => self.keep(&row),
-            (_, &Fact::Removed(id)) | (Key::Structure(id), Fact::Outlived) => {
+            (_, &Fact::Removed(id)) | (Key::Structure(id), Fact::Outlived | Fact::Unchecked) => {
                 self.removals.push((row.at, id))
             }
             (_, Fact::Void) => _ = self.void.insert(row.at),
-            (Key::Structure(id), Fact::Deleted | Fact::Rejected(_) | Fact::Unchecked) => {
+            (Key::Structure(id), Fact::Deleted | Fact::Rejected(_)) => {
                 self.gone.insert(id);
             }
             (_, fact) => {

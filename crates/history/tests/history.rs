@@ -114,7 +114,7 @@ fn lines(answer: Answer) -> Vec<String> {
         }
         Event::Defined { constraint, rejected: None } => format!("defined {constraint}"),
         Event::Defined { rejected: Some(reason), .. } => format!("rejected: {reason}"),
-        Event::Checked { check } => format!("checked {check}"),
+        Event::Checked { check, .. } => format!("checked {check}"),
         Event::Unchecked { check } => format!("unchecked {check}"),
         Event::Removed { constraint } => format!("removed {}", constraint.as_deref().unwrap_or("one")),
         Event::Deleted => "deleted".into(),

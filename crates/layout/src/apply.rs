@@ -197,11 +197,15 @@ impl Layout {
 
     fn await_verdict(&mut self, context: &Context, id: Id) {
         if !context.accepted {
-            // A twin's edit may have the same priority.
-            let definitions = self.unjudged.entry(context.edit).or_default();
-            let index = definitions.iter().rposition(|it| it.part < id.part()).map_or(0, |before| before + 1);
-            definitions.insert(index, Definition { part: id.part(), ended: None });
+            self.put_on_record(id);
         }
+    }
+
+    pub(crate) fn put_on_record(&mut self, id: Id) {
+        // A twin's edit may have the same priority.
+        let definitions = self.unjudged.entry(id.with_part(0)).or_default();
+        let index = definitions.iter().rposition(|it| it.part < id.part()).map_or(0, |before| before + 1);
+        definitions.insert(index, Definition { part: id.part(), ended: None });
     }
 
     /// Puts a definition on record. Unless it lacks a shape, lists its terms in the context, and returns its equation.

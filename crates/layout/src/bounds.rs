@@ -107,7 +107,7 @@ impl Op {
                 }
                 Self::Template(template) => equation(template),
                 Self::Names(runs) => size_of_val(&**runs),
-                Self::Replaces(pairs) => size_of_val(&**pairs),
+                Self::Provisos(all) => all.iter().map(crate::Proviso::size_bytes).sum(),
                 Self::Post(post) => post.size_bytes(),
                 Self::Unpost { name, .. } => name.len(),
                 Self::Freeze(freeze) => freeze.size_bytes(),

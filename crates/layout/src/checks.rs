@@ -169,6 +169,7 @@ impl Layout {
 
     /// Removes a check if it is here, and any [unwritten](crate::unwritten) attribute that only it held.
     pub(crate) fn remove_check(&mut self, id: Id) {
+        self.reserve.forget(id);
         let Some(check) = self.checks.find(id) else { return };
         let attrs: BTreeSet<Attr> = self.attrs_in_check(check).collect();
         self.checks.remove(check);

@@ -151,8 +151,8 @@ pub enum Op {
     Post(Post),
     /// Ends a post, if it has that name.
     Unpost { post: Ref, name: Arc<str> },
-    /// As the last op, says which of the edit's removals stand or fall with which of its definitions. It needs level 7.
-    Replaces(Box<[crate::Replacement]>),
+    /// As the last op, says what some of the others stand or fall with. It needs level 7.
+    Provisos(Box<[crate::Proviso]>),
 }
 
 /// The pattern of the ops that only say something about their whole edit. Applying one does nothing.
@@ -163,7 +163,7 @@ macro_rules! note_op {
             | $crate::Op::Gesture(_)
             | $crate::Op::Intent(_)
             | $crate::Op::Names(_)
-            | $crate::Op::Replaces(_)
+            | $crate::Op::Provisos(_)
             | $crate::Op::Close { .. }
     };
 }
@@ -205,7 +205,7 @@ impl Op {
             Self::Names(runs) => {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
-            Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Replaces(_) => true,
+            Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),
@@ -305,9 +305,9 @@ impl Edit {
 
     /// Whether a verdict or a correction may follow it.
     pub fn needs_settling(&self) -> bool {
-        self.ops
-            .iter()
-            .any(|op| matches!(op, Op::Remove { .. } | Op::Delete { .. }) || op.subject().is_some())
+        self.ops.iter().any(|op| {
+            matches!(op, Op::Remove { .. } | Op::Delete { .. } | Op::Provisos(_)) || op.subject().is_some()
+        })
     }
 
     /// Its bytes.

@@ -98,7 +98,7 @@ pub use patch::Base;
 pub use piece::Piece;
 pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
 pub use registry::{identity_in, parse_identity};
-pub use replacements::{Replacement, Replacements, Reserve, VoidRemoval};
+pub use replacements::{Premise, Proviso, Replacements, Reserve, VoidRemoval};
 pub use request::{Placed, Reason, Refusal, Request};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,

@@ -23,6 +23,9 @@ impl Layout {
             self.latest_time = self.latest_time.max(rejection.id.time());
             self.find_constraint(rejection.id).into_iter().for_each(|con| self.drop_constraint(con, None));
             self.drop_freeze(rejection.id);
+            if rejection.subject == crate::Subject::Check {
+                self.remove_check(rejection.id);
+            }
             self.rejections.insert((rejection.id.writer(), rejection.id), rejection.clone());
             applied.push(rejection.verdict());
         }

@@ -329,6 +329,7 @@ impl Model {
                         is_belated,
                     );
                 }
+                Op::Check { .. } | Op::Uncheck { .. } if rejected.contains(&priority) => {}
                 Op::Check { rule, shapes, .. } => {
                     let shapes: Vec<Id> = shapes.iter().map(|shape| shape.resolve(base)).collect();
                     if Rule::compile(rule).is_ok_and(|rule| self.can_have(&shapes, &rule.terms)) {

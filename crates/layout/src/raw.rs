@@ -154,10 +154,11 @@ impl<'a> Raw<'a> {
         fn constraints_on(shape: u32) -> Vec<Con> = constraints_on;
         /// What an edit that is about to be applied replaces.
         fn replaced_by(edit: &Edit) -> crate::Reserve = replaced_by;
-        /// The replacements among the ops of an edit that is being made, given the constraints that they have removed.
+        /// The replacements among the ops of an edit that is being made, given what they have removed.
         fn pair_replacements(
             edit: (Priority, &[crate::Op]),
-            removed: impl Iterator<Item = &'a ConstraintRecord>
+            constraints: impl Iterator<Item = &'a ConstraintRecord>,
+            checks: impl Iterator<Item = &'a CheckRecord>
         ) -> crate::Replacements = pair_replacements;
         /// The same in the order that a deletion removes them: the waiting ones first, so that none is let in.
         fn constraints_to_remove(shape: u32) -> Vec<Con> = constraints_to_remove;

@@ -25,9 +25,16 @@ pub enum Subject {
     Thaw,
     /// The mending of a freeze.
     Mending,
+    /// A check that has premises. Only its rejection is reported.
+    Check,
 }
 
 impl Subject {
+    /// Whether it is a constraint or a check.
+    pub fn is_tie(self) -> bool {
+        matches!(self, Self::Constraint | Self::Check)
+    }
+
     /// The key under which an event names it.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -35,6 +42,7 @@ impl Subject {
             Self::Freeze => "freeze",
             Self::Thaw => "thaw",
             Self::Mending => "mend",
+            Self::Check => "check",
         }
     }
 }

@@ -101,8 +101,10 @@ impl Layout {
     pub fn trace(&self, edit: &Edit) -> Trace {
         let trace = |(priority, op): (Priority, &Op)| {
             let rejection = || self.rejections.get(&(priority.writer(), priority));
-            match (self.trace_op(priority, op), op.subject()) {
-                (Trace::Outranked | Trace::Gone, Some((_, name))) if let Some(it) = rejection() => {
+            let name =
+                if let Op::Check { name, .. } = op { Some(&**name) } else { op.subject().map(|it| it.1) };
+            match (self.trace_op(priority, op), name) {
+                (Trace::Outranked | Trace::Gone, Some(name)) if let Some(it) = rejection() => {
                     found_if(it.constraint == name)
                 }
                 (trace, _) => trace,
@@ -362,7 +364,7 @@ impl Edit {
                 | Op::Gesture(_)
                 | Op::Intent(_)
                 | Op::Close { .. }
-                | Op::Replaces(_)
+                | Op::Provisos(_)
                 | Op::Incidental => {}
             }
         }

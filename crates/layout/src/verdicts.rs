@@ -288,7 +288,8 @@ impl Layout {
         verdicts: &Verdicts,
         is_due: impl Fn(&Self, Id) -> bool,
     ) -> Vec<Verdict> {
-        let judged = self.take_judged(verdicts);
+        let mut judged = self.take_judged(verdicts);
+        let checks = Vec::from_iter(judged.extract_if(.., |it| self.is_pending_check(it.0)));
         let (mut applied, mut finger) = (Vec::with_capacity(judged.len()), Default::default());
         for (id, definition) in judged {
             let (con, rejection) =
@@ -310,6 +311,7 @@ impl Layout {
             }
             applied.push(Verdict { id, subject, constraint, rejection });
         }
+        self.drop_rejected(checks.iter().filter_map(|it| verdicts.rejection(it.0)), &mut applied);
         let is_done = |id: Id| self.rejections.contains_key(&(id.writer(), id)) && !self.has_constraint(id);
         let is_left = |it: &&Rejection| is_due(self, it.id) && !is_done(it.id);
         let left: Vec<_> = verdicts.rejected.iter().filter(is_left).collect();

@@ -417,7 +417,7 @@ impl Trailing {
             (recorder.begin(layout, edit, timing, rejected), recorder)
         });
         Stepper { layout, deferred, changes, rule, order: self.order }.apply(edit, |layout, id, op| {
-            let is_rejected = op.subject().is_some() && rejected.remove(&id);
+            let is_rejected = op.may_be_rejected() && rejected.remove(&id);
             if let Some((reading, recorder)) = &mut watch {
                 recorder.before(layout, reading, (id, op), is_rejected);
             }

@@ -133,7 +133,7 @@ impl Understudy {
         let mut context = Context { accepted, ..Context::new(edit.priority()) };
         let replaced = if accepted { Default::default() } else { self.layout.raw().replaced_by(edit) };
         for (priority, op) in edit.voiding(|id| self.rejected.remove(&id)).parts() {
-            if !(op.subject().is_some() && self.rejected.remove(&priority)) {
+            if !(op.may_be_rejected() && self.rejected.remove(&priority)) {
                 self.layout.raw_mut().apply_op(&mut context, priority, op);
             }
         }

@@ -134,8 +134,7 @@ impl Session {
             }
             Event::Verdict { verdict, own: true } => {
                 self.editor.hear(&verdict);
-                let rejection =
-                    verdict.rejection.filter(|it| it.subject != loft_layout::Subject::Constraint)?;
+                let rejection = verdict.rejection.filter(|it| !it.subject.is_tie())?;
                 json!({"type": "freeze", "text": rejection.message() + "."})
             }
             Event::Breach { freeze } => {

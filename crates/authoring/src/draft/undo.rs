@@ -71,13 +71,17 @@ impl Draft<'_> {
         }
     }
 
-    /// Which of its definitions replace which of the constraints that it has removed.
+    /// Which of its definitions and checks replace which of those that it has removed.
     pub(super) fn replacements(&self) -> Replacements {
         let removed = self.undo.iter().filter_map(|undo| match undo {
             Undo::RestoreConstraint(record) => Some(&**record),
             _ => None,
         });
-        self.layout.raw().pair_replacements((self.context.edit, &self.ops), removed)
+        let unchecked = self.undo.iter().filter_map(|undo| match undo {
+            Undo::RestoreCheck(record) => Some(&**record),
+            _ => None,
+        });
+        self.layout.raw().pair_replacements((self.context.edit, &self.ops), removed, unchecked)
     }
 
     /// How many ops and notes it has, to [go back](Self::take_back_writes) to.

@@ -87,12 +87,16 @@ impl Restoring for Layout {
     }
 }
 
-/// The edit that takes away some constraints and shapes, in their order, and then brings some pieces back.
+/// The edit that takes away some constraints, checks and shapes, in their order, and then brings some pieces back.
 fn restore_without(layout: &mut Layout, writer: Writer, gone: &[Id], pieces: &[Piece]) -> Restoration {
     let (mut fitter, mut back) = (Refitter::new(layout), Restoration::default());
     for tie in gone.iter().rev().filter_map(|&id| layout.constraint_with(id)) {
         fitter.drop(tie.id());
         back.requests.push(Request::Remove { constraint: tie.name().into() });
+    }
+    for check in gone.iter().rev().filter_map(|&id| layout.check_with(id)) {
+        fitter.drop(check.id());
+        back.requests.push(Request::Uncheck { check: check.name().into() });
     }
     for shape in gone.iter().filter_map(|&id| layout.shape_with(id)) {
         let ties = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));

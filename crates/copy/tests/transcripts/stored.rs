@@ -84,7 +84,7 @@ fn a_removal_is_linked_to_its_replacement_once_the_cluster_has_that_level_even_i
         let removal = Request::Remove { constraint: "c".into() };
         let tie = script.copy.layout().constraint("c").unwrap().request_for(None);
         let applied = script.copy.edit(script.now_us, &Request::Batch(vec![removal, tie])).unwrap();
-        matches!(Edit::decode(&applied.edit).unwrap().ops.last(), Some(Op::Replaces(_)))
+        matches!(Edit::decode(&applied.edit).unwrap().ops.last(), Some(Op::Provisos(_)))
     };
     for (level, is_apart) in [(6, false), (6, true), (7, false), (7, true)] {
         let mut script = worked();

@@ -371,6 +371,15 @@ impl Editor {
                 Some(sign) => Problem::barred(&eq, sign),
                 None => Problem::clash(layout, rejection.reason, Some((&eq, &request)), others),
             };
+            if let (Request::Check { .. }, Some(sign)) = (&request, &rejection.freeze) {
+                let message = format!("It rests on a change that was kept out by {sign}.");
+                return Problem {
+                    title: "Your check was rejected".into(),
+                    message,
+                    dismissal: Some(dismissal),
+                    ..clash
+                };
+            }
             let cause = if rejection.reason == Reason::Cycle {
                 "closes a loop"
             } else if rejection.freeze.is_some() {

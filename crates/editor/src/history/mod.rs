@@ -132,10 +132,9 @@ impl History {
 
     /// Takes a rejected definition out of its step, so that its absence is not taken for a colleague's doing.
     pub fn hear(&mut self, verdict: &Verdict) {
-        for step in
-            self.stacks.iter_mut().flatten().chain(&mut self.open).filter(|_| verdict.rejection.is_some())
-        {
-            step.rejected |= step.defined.remove(&verdict.id).is_some();
+        let Some(rejection) = &verdict.rejection else { return };
+        for step in self.stacks.iter_mut().flatten().chain(&mut self.open) {
+            step.take_out(rejection);
         }
     }
 

@@ -336,7 +336,10 @@ impl<'a> Planner<'a> {
     fn restore_values(&mut self) {
         for (place, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
             let is_gone = change.after.is_none() && self.case.shape(place.shape).is_none();
+            let was_kept_out =
+                self.step.rejected && self.case.shape(place.shape).is_some_and(|it| it.is_frozen());
             if is_gone
+                || was_kept_out
                 || [&self.step.created, &self.step.deleted].iter().any(|it| it.contains_key(&place.shape))
             {
                 continue;

@@ -306,6 +306,21 @@ impl Step {
             .retain(|place, [_, after]| place.attribute(layout).map(|it| *after = it.value()).is_some());
     }
 
+    /// Takes out a definition or a check that was rejected. If an earlier one has come back in its place, the step has
+    /// not removed its namesake either.
+    pub(super) fn take_out(&mut self, rejection: &loft_layout::Rejection) {
+        let stays = |old: &Piece| {
+            rejection.void.is_empty() || old.request().stated().is_none_or(|it| it.0 != rejection.constraint)
+        };
+        if self.defined.remove(&rejection.id).is_some() {
+            self.removed.retain(|_, old| stays(&old.definition));
+            self.rejected = true;
+        } else if self.checked.remove(&rejection.id).is_some() {
+            self.unchecked.retain(|_, old| stays(old));
+            self.rejected = true;
+        }
+    }
+
     /// Whether it put some constraints in the place of others.
     pub(super) fn is_replacement(&self) -> bool {
         !self.defined.is_empty() && !self.removed.is_empty()

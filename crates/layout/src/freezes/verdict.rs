@@ -8,14 +8,15 @@
 //!
 //! Each verdict bears on the next, so they are tried out on a clone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_solver::{ABSENT, Attr, Hold};
 use rustc_hash::FxHashSet;
 
 use super::op::Pinned;
-use super::{Thaw, terms_to_pin};
-use crate::{Id, Layout, Reason, Rejection, Subject, Verdicts};
+use super::{Freeze, OriginalTie, Thaw, terms_to_pin};
+use crate::equation::Outcome;
+use crate::{FreezeView, Id, Layout, Reason, Rejection, Subject, Verdicts};
 
 impl Layout {
     /// What a pending freeze or thaw is, and its name.
@@ -45,26 +46,34 @@ impl Layout {
         trial.judge_in_turn()
     }
 
-    /// The rejections of the pending definitions that would give a frozen shape an attribute by naming it.
+    /// The accepted freeze that hides an attribute, unless something accepted names that, so that it shows anyway.
+    pub(crate) fn freeze_hiding(&self, attr: Attr) -> Option<FreezeView<'_>> {
+        let pin = self.solver.pin(attr).filter(|it| it.value == ABSENT && self.is_pinned_for_good(attr))?;
+        let checks = self.checks.on(self.solver.owner(attr)).into_iter();
+        let checks = checks.filter(|&check| self.attrs_in_check(check).any(|it| it == attr));
+        let ties = self.solver.constraints_at(attr).map(|con| self.solver.priority(con));
+        let shows_anyway =
+            ties.chain(checks.map(|it| self.checks.get(it).id)).any(|id| !self.is_unjudged(id));
+        self.freeze_holding(Hold::Pinned(pin.tier)).filter(|_| !shows_anyway)
+    }
+
+    /// The rejections of all that is pending and would give a frozen shape an attribute by naming it, or rests on
+    /// something else that a freeze denies.
     pub(crate) fn prying(&self) -> Vec<Rejection> {
-        let Some(last) = self.freezes.last_accepted else { return Vec::new() };
-        let hider = |attr: Attr| {
-            let pin = self.solver.pin(attr).filter(|it| it.value == ABSENT && it.tier <= last)?;
-            let mut ties = self.solver.constraints_at(attr).map(|con| self.solver.priority(con));
-            let shows_anyway = ties.any(|id| !self.is_unjudged(id)) || self.is_checked(attr);
-            self.freeze_holding(Hold::Pinned(pin.tier)).filter(|_| !shows_anyway)
-        };
+        if self.freezes.last_accepted.is_none() {
+            return Vec::new();
+        }
         let ids = self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
         let rejection = |id| {
-            let con = self.find_constraint(id).filter(|_| self.mending_with(id).is_none())?;
-            let freeze = self.solver.terms(con).find_map(hider)?;
+            let Some(con) = self.find_constraint(id) else { return self.denial_of(id) };
+            let freeze = self.solver.terms(con).find_map(|attr| self.freeze_hiding(attr))?;
             let name = self.constraints.given_name(con.0).into();
             Some(Rejection {
                 freeze: Some(freeze.sign().clone().into()),
                 ..Rejection::blameless(id, name, Reason::Conflict)
             })
         };
-        ids.filter_map(rejection).collect()
+        ids.filter(|&id| self.mending_with(id).is_none()).filter_map(rejection).collect()
     }
 
     fn judge_in_turn(&mut self) -> Verdicts {
@@ -73,10 +82,14 @@ impl Layout {
         let ties =
             Vec::from_iter(ids.filter_map(|id| Some((self.mending_with(id)?, self.find_constraint(id)?))));
         self.set_aside(&Vec::from_iter(ties.iter().map(|it| it.1)));
-        let prying = self.prying();
-        prying.iter().for_each(|rejection| self.remove(rejection.id, None));
+        let mut prying = self.prying();
+        for rejection in &prying {
+            self.remove(rejection.id, None);
+            self.remove_check(rejection.id);
+        }
         self.solve();
         let mut verdicts = self.judge_definitions(&[]).expect("no verdict is in flight");
+        prying.retain(|it| verdicts.rejection(it.id).is_none());
         verdicts.rejected.extend(prying);
         let turns = self.unjudged_freezes();
         for rejection in &verdicts.rejected {
@@ -166,14 +179,39 @@ impl Layout {
         if self.freezes().any(|other| !other.is_pending() && other.sign().name == freeze.sign.name) {
             return Err(Reason::Duplicate);
         }
-        let mut cells = shapes.filter_map(|it| self.shapes.find(it)).flat_map(|shape| self.cells(shape));
-        // It would take away what a constraint that it had not heard of reads.
+        let slots = Vec::from_iter(shapes.filter_map(|it| self.shapes.find(it)));
+        let mut cells = slots.iter().flat_map(|&shape| self.cells(shape));
+        // It would take away what a constraint or a check that it had not heard of reads.
         let hides_a_term = cells.any(|attr| {
             self.solver.pin(attr).is_some_and(|pin| pin.value == ABSENT)
                 && !self.is_pinned_for_good(attr)
-                && self.is_constrained(attr)
+                && self.is_named(attr)
         });
-        (!hides_a_term && self.is_sound_alone(id)).then_some(()).ok_or(Reason::Conflict)
+        let fits = !hides_a_term && !self.strands_a_check(freeze, &slots) && self.is_sound_alone(id);
+        fits.then_some(()).ok_or(Reason::Conflict)
+    }
+
+    /// Whether a freeze would break a check that has been restated unheard, by overruling the writes that came with that.
+    fn strands_a_check(&self, freeze: &Freeze, shapes: &[u32]) -> bool {
+        let is_stranded = |&check: &u32| {
+            let is_overruled = |attr| {
+                let (raw, written) = self.solver.written(attr);
+                written >= self.checks.get(check).id.with_part(0) && raw != self.solver.value(attr)
+            };
+            self.attrs_in_check(check).any(is_overruled) && self.judge_check(check) != Outcome::Holds
+        };
+        let stranded = Vec::from_iter(shapes.iter().flat_map(|&it| self.checks.on(it)).filter(is_stranded));
+        let origins = stranded.iter().flat_map(|&it| self.check_at(it).shapes()).map(|it| it.origin());
+        let named =
+            BTreeMap::from_iter(stranded.iter().map(|&it| (self.checks.given_name(it), self.checks.get(it))));
+        let is_restated = |old: &OriginalTie| {
+            old.is_check
+                && named
+                    .get(&*old.name)
+                    .is_some_and(|new| (&new.compiled.template, new.gap) != (&old.template, old.gap))
+        };
+        !stranded.is_empty()
+            && freeze.blueprint.ties(&origins.collect()).is_ok_and(|all| all.iter().any(is_restated))
     }
 
     fn is_sound_alone(&self, id: Id) -> bool {

@@ -150,12 +150,16 @@ impl<'a> Merger<'_, 'a> {
         self.layout.merge_freezes(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.merge_posts(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.update_pins();
+        let reserve = self.layout.take_reserve(column)?;
+        self.merge_checks(&mut theirs, &mut dropped)?;
+        theirs.sort();
+        dropped.sort();
         self.layout.merge_reserve(
-            self.layout.take_reserve(column)?,
+            reserve,
             |layout, id| layout.has_seen(id) && dropped.binary_search(&id).is_err(),
-            |id| other.has_seen(id) && theirs.binary_search(&id).is_err(),
+            |id| self.other.has_seen(id) && theirs.binary_search(&id).is_err(),
         );
-        self.merge_checks()
+        Ok(())
     }
 
     fn merge_further(&mut self, ids: &[Id], columns: &mut [Reader]) -> Result<(), DecodeError> {
@@ -225,7 +229,8 @@ impl<'a> Merger<'_, 'a> {
         Ok(())
     }
 
-    fn merge_checks(&mut self) -> Result<(), DecodeError> {
+    /// Lists the other layout's checks, and those that were here and are dropped.
+    fn merge_checks(&mut self, theirs: &mut Vec<Id>, dropped: &mut Vec<Id>) -> Result<(), DecodeError> {
         let layout = &mut *self.layout;
         let StoredChecks { known, described } =
             layout.read_checks(&mut self.columns[COLUMNS..], self.other.latest_time)?;
@@ -235,8 +240,10 @@ impl<'a> Merger<'_, 'a> {
                 known.binary_search(&id).is_ok() || described.binary_search_by_key(&id, |it| it.id).is_ok();
             if !is_live && self.other.has_seen(id) {
                 layout.remove_check(id);
+                dropped.push(id);
             }
         }
+        theirs.extend(known.into_iter().chain(described.iter().map(|it| it.id)));
         for check in described {
             if !layout.has_seen(check.id) {
                 layout.add_check(check);

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Reserved, VoidRemoval};
+use crate::records::ConstraintRecord;
 use crate::verdicts::{Definition, EarlyEnd};
-use crate::{Id, Layout, Reason, Rejection, Verdicts};
+use crate::{Field, Id, Layout, Reason, Rejection, Verdicts};
 
 impl Reserved {
     fn is_let_down_by(&self, verdicts: &Verdicts) -> bool {
@@ -19,17 +20,19 @@ impl Reserved {
 impl Layout {
     /// Completes the verdicts on all that is not in flight.
     pub(crate) fn with_void_removals(&self, in_flight: &[&Verdicts], mut verdicts: Verdicts) -> Verdicts {
-        let mut replacing = self.reserve.0.values().flat_map(|old| old.removals.values());
+        let mut replacing = self.reserve.replaced.values().flat_map(|old| old.removals.values());
         if replacing.all(|&definition| verdicts.rejection(definition).is_none()) {
             return verdicts;
         }
         let mut trial = self.clone();
         in_flight.iter().for_each(|verdicts| drop(trial.apply_verdicts(verdicts, |_, _| true)));
-        let mut reserve = Vec::from_iter(std::mem::take(&mut trial.reserve).0.into_values());
+        let mut reserve = Vec::from_iter(std::mem::take(&mut trial.reserve).replaced.into_values());
+        reserve.retain(|old| verdicts.rejection(old.record.id).is_none());
         let pending =
             BTreeSet::from_iter(reserve.iter().map(|it| it.record.id).filter(|&id| trial.is_unjudged(id)));
         let replacing = BTreeSet::from_iter(reserve.iter().flat_map(|it| it.removals.values().copied()));
         let mut shapeless = trial.shapeless_among(&replacing - &pending);
+        shapeless.retain(|&id, _| verdicts.rejection(id).is_none());
         trial.apply_verdicts(&verdicts, |_, _| true);
         loop {
             let let_down = reserve
@@ -44,6 +47,11 @@ impl Layout {
             if due.is_empty() {
                 return verdicts;
             }
+            let (checks, due): (Vec<_>, Vec<_>) = due.into_iter().partition(|old| old.is_check);
+            checks
+                .iter()
+                .filter(|old| !trial.would_pry(&old.record))
+                .for_each(|old| verdicts.declare_void(old));
             let misfits = trial.fall_back_on(&due, &pending);
             for old in due.iter().filter(|old| trial.has_constraint(old.record.id)) {
                 verdicts.declare_void(old);
@@ -63,6 +71,18 @@ impl Layout {
             (EarlyEnd::Missing, _) => None,
         };
         unreserved.into_iter().filter_map(rejection).collect()
+    }
+
+    /// Whether a check would give a frozen shape an attribute by coming back.
+    fn would_pry(&self, check: &ConstraintRecord) -> bool {
+        let is_lacking = |(slot, field): &(usize, Field)| {
+            let frozen =
+                check.shapes.get(*slot).and_then(|&it| self.shape_with(it)).filter(|it| it.is_frozen());
+            frozen.is_some_and(|it| {
+                self.attr(it.slot(), field).is_none_or(|attr| self.freeze_hiding(attr).is_some())
+            })
+        };
+        self.checks.compile(&check.template).is_ok_and(|it| it.rule.terms.iter().any(is_lacking))
     }
 
     /// Puts back those of some constraints that may come back, and says why each other may not.

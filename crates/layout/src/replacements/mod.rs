@@ -6,26 +6,43 @@
 //!
 //! A constraint is thus gone if any removal of it stands, in reserve if any other awaits a verdict, and otherwise there.
 //! That is a function of the set of edits and rulings.
+//!
+//! A check is replaced in the same way: by a definition, or by a check that has [premises].
 
 mod fallback;
 mod pairing;
+mod premises;
 mod stored;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::pairing::Replacements;
+pub use self::premises::Premise;
+use self::premises::Premises;
+use crate::checks::CheckRecord;
 use crate::edit::{op_priority, start_of};
 use crate::records::ConstraintRecord;
-use crate::{Edit, Id, Layout, Op, Priority, Ref, Verdicts};
+use crate::{Edit, Id, Layout, Op, Priority, Ref, Subject, Verdicts};
 
-/// Two ops of an edit, each given by how far it lies before the [op that pairs them](Op::Replaces).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replacement {
-    removal: u32,
-    definition: u32,
+/// What one of an edit's ops rests on. Ops are given by how far they lie before the [op that says this](Op::Provisos).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum Proviso {
+    /// A removal stands or falls with a definition or a check.
+    Replacement { removal: u32, definition: u32 },
+    /// A definition or a check has a premise about the shape at some place among its own.
+    Premise { definition: u32, slot: u32, premise: Premise },
+}
+
+impl Proviso {
+    pub(crate) fn size_bytes(&self) -> usize {
+        let name =
+            if let Self::Premise { premise: Premise::Has(field), .. } = self { field.name() } else { "" };
+        size_of::<Self>() + name.len()
+    }
 }
 
 /// A removal that has fallen with a rejected definition.
@@ -33,7 +50,7 @@ pub struct Replacement {
 pub struct VoidRemoval {
     /// The priority of its op.
     pub removal: Priority,
-    /// The identity of the constraint that stays.
+    /// The identity of the constraint or check that stays.
     pub id: Id,
     /// The id that was given to that.
     pub constraint: String,
@@ -42,24 +59,51 @@ pub struct VoidRemoval {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Reserved {
     record: ConstraintRecord,
+    is_check: bool,
     /// Each removal of it, with the definition whose verdict that awaits.
     removals: BTreeMap<Priority, Id>,
 }
 
-/// Replaced constraints, by identity. One that has lost a shape counts for nothing.
+impl From<&ConstraintRecord> for Reserved {
+    fn from(record: &ConstraintRecord) -> Self {
+        Self { record: record.clone(), is_check: false, removals: BTreeMap::new() }
+    }
+}
+
+impl From<&CheckRecord> for Reserved {
+    fn from(&CheckRecord { id, ref name, ref compiled, ref shapes, gap }: &CheckRecord) -> Self {
+        let (name, template, shapes) = (name.clone(), compiled.template.clone().into(), shapes.clone());
+        let record = ConstraintRecord { id, name, template, shapes, gap };
+        Self { record, is_check: true, removals: BTreeMap::new() }
+    }
+}
+
+/// What is kept until some verdicts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Reserve(BTreeMap<Id, Reserved>);
+pub struct Reserve {
+    /// Replaced constraints and checks, by identity. One that has lost a shape counts for nothing.
+    replaced: BTreeMap<Id, Reserved>,
+    premises: BTreeMap<Id, Premises>,
+}
 
 impl Reserve {
-    fn add(&mut self, Reserved { record, removals }: Reserved) {
-        let held = self.0.entry(record.id).or_insert(Reserved { record, removals: BTreeMap::new() });
-        held.removals.extend(removals);
+    fn add(&mut self, mut old: Reserved) {
+        let removals = std::mem::take(&mut old.removals);
+        self.replaced.entry(old.record.id).or_insert(old).removals.extend(removals);
     }
 
-    /// Lets go of a constraint that is gone for good.
+    /// Lets go of a constraint or a check that is gone for good.
     #[inline]
-    pub(crate) fn forget(&mut self, constraint: Id) {
-        self.0.remove(&constraint);
+    pub(crate) fn forget(&mut self, id: Id) {
+        self.replaced.remove(&id);
+    }
+}
+
+impl Op {
+    /// Whether it is of a kind that can get a verdict.
+    #[inline]
+    pub fn may_be_rejected(&self) -> bool {
+        self.subject().is_some() || matches!(self, Self::Check { .. })
     }
 }
 
@@ -69,7 +113,7 @@ impl Edit {
         let mut has_ended = false;
         self.parts().map(move |(priority, op)| {
             has_ended |= matches!(op, Op::Names(_));
-            (priority, op, !(has_ended && matches!(op, Op::Remove { .. })))
+            (priority, op, !(has_ended && matches!(op, Op::Remove { .. } | Op::Uncheck { .. })))
         })
     }
 
@@ -78,37 +122,70 @@ impl Edit {
         let mut edit = Cow::Borrowed(self);
         for (_, removal, _) in self.replacements().filter(|it| is_void(it.1)) {
             let index = (removal.part() / Priority::PARTS_PER_OP) as usize - start_of(&self.ops);
-            if let Op::Remove { constraint, .. } = &mut edit.to_mut().ops[index] {
+            if let Op::Remove { constraint, .. } | Op::Uncheck { check: constraint } =
+                &mut edit.to_mut().ops[index]
+            {
                 *constraint = Ref::new(removal, self.priority());
             }
         }
         edit
     }
 
-    /// The constraint, the removal and the definition in each of its replacements.
+    fn provisos(&self) -> &[Proviso] {
+        if let Some(Op::Provisos(all)) = self.ops.last() { all } else { &[] }
+    }
+
+    fn part_before_last(&self, distance: u32) -> Option<(Priority, &Op)> {
+        let index = (self.ops.len() - 1).checked_sub(distance as usize)?;
+        Some((op_priority(self.priority(), start_of(&self.ops) + index), &self.ops[index]))
+    }
+
+    /// The constraint or check, the removal and the definition in each of its replacements.
     fn replacements(&self) -> impl Iterator<Item = (Id, Priority, Id)> {
-        let pairs = if let Some(Op::Replaces(pairs)) = self.ops.last() { &**pairs } else { &[] };
-        let part = |distance: u32| {
-            let index = (self.ops.len() - 1).checked_sub(distance as usize)?;
-            Some((op_priority(self.priority(), start_of(&self.ops) + index), &self.ops[index]))
-        };
-        pairs.iter().filter_map(move |pair| match (part(pair.removal)?, part(pair.definition)?) {
-            ((removal, Op::Remove { constraint, .. }), (definition, Op::Define { .. })) => {
-                Some((constraint.resolve(self.priority()), removal, definition))
-            }
-            _ => None,
+        let premised = std::cell::LazyCell::new(|| self.premises());
+        self.provisos().iter().filter_map(move |proviso| {
+            let &Proviso::Replacement { removal, definition } = proviso else { return None };
+            let (removal, Op::Remove { constraint: old, .. } | Op::Uncheck { check: old }) =
+                self.part_before_last(removal)?
+            else {
+                return None;
+            };
+            let (definition, op) = self.part_before_last(definition)?;
+            let is_judged = matches!(op, Op::Define { .. }) || premised.contains_key(&definition);
+            is_judged.then(|| (old.resolve(self.priority()), removal, definition))
         })
+    }
+
+    fn premises(&self) -> BTreeMap<Id, Premises> {
+        let mut found = BTreeMap::new();
+        for proviso in self.provisos() {
+            let Proviso::Premise { definition, slot, premise } = proviso else { continue };
+            let (id, subject, name, shapes) = match self.part_before_last(*definition) {
+                Some((id, Op::Define { name, shapes, .. })) => (id, Subject::Constraint, name, shapes),
+                Some((id, Op::Check { name, shapes, .. })) => (id, Subject::Check, name, shapes),
+                _ => continue,
+            };
+            let shape = shapes.get(*slot as usize).map(|it| (it.resolve(self.priority()), premise.clone()));
+            let none = || Premises { subject, name: name.to_string(), all: Vec::new() };
+            found.entry(id).or_insert_with(none).all.extend(shape);
+        }
+        found
+    }
+
+    /// All that it needs verdicts on, in order: its [definitions](Self::definitions), and its checks that have premises.
+    pub fn judged(&self) -> BTreeSet<Id> {
+        self.definitions().chain(self.premises().into_keys()).collect()
     }
 }
 
 impl Layout {
     /// What to [keep in reserve](Self::keep_in_reserve) once an edit has been applied.
     pub(crate) fn replaced_by(&self, edit: &Edit) -> Reserve {
-        let mut replaced = Reserve::default();
+        let mut replaced = Reserve { premises: edit.premises(), ..Reserve::default() };
         for (constraint, removal, definition) in edit.replacements() {
-            let live = self.find_constraint(constraint).map(|con| self.constraint_record(con));
-            let live = live.map(|record| Reserved { record, removals: BTreeMap::new() });
-            if let Some(mut old) = live.or_else(|| self.reserve.0.get(&constraint).cloned()) {
+            let live = self.find_constraint(constraint).map(|con| (&self.constraint_record(con)).into());
+            let live = live.or_else(|| Some((&self.check_record(self.checks.find(constraint)?)).into()));
+            if let Some(mut old) = live.or_else(|| self.reserve.replaced.get(&constraint).cloned()) {
                 old.removals.insert(removal, definition);
                 replaced.add(old);
             }
@@ -118,8 +195,14 @@ impl Layout {
 
     /// Keeps what the edit that it has just applied has replaced, until that has its verdicts. It lets go of the
     /// forerunners that nothing replaces.
-    pub fn keep_in_reserve(&mut self, replaced: Reserve) {
-        for (id, old) in replaced.0 {
+    pub fn keep_in_reserve(&mut self, Reserve { replaced, premises }: Reserve) {
+        for (id, premises) in premises {
+            if premises.subject == Subject::Check && !self.is_unjudged(id) {
+                self.put_on_record(id);
+            }
+            self.reserve.premises.insert(id, premises);
+        }
+        for (id, old) in replaced {
             if old.removals.is_empty() { self.reserve.forget(id) } else { self.reserve.add(old) }
         }
     }
@@ -131,20 +214,32 @@ impl Layout {
             verdicts.judges(definition) && !void.any(|it| it.removal == removal)
         };
         self.reserve
-            .0
+            .replaced
             .retain(|&id, old| verdicts.rejection(id).is_none() && !old.removals.iter().any(stands));
         self.recall_reserve();
     }
 
     /// Brings back each constraint in reserve of which no removal awaits a verdict.
     pub(crate) fn recall_reserve(&mut self) {
-        for mut old in std::mem::take(&mut self.reserve).0.into_values() {
+        let Reserve { replaced, mut premises } = std::mem::take(&mut self.reserve);
+        premises.retain(|&id, _| self.is_unjudged(id));
+        self.reserve.premises = premises;
+        for mut old in replaced.into_values() {
             old.removals.retain(|_, &mut definition| self.is_unjudged(definition));
             if !old.removals.is_empty() {
                 self.reserve.add(old);
+            } else if old.is_check {
+                self.revive_check(&old.record);
             } else if !self.has_constraint(old.record.id) {
                 self.raw_mut().revive_constraint(&old.record);
             }
+        }
+    }
+
+    fn revive_check(&mut self, record: &ConstraintRecord) {
+        let ConstraintRecord { id, name, template, shapes, gap } = record.clone();
+        if let Ok(compiled) = self.checks.compile(&template) {
+            self.add_check(CheckRecord { id, name, compiled, shapes, gap });
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Telling which of a new edit's definitions replace the constraints that it removes.
 //!
 //! A definition replaces the constraint whose id it takes. Failing that, it replaces one with its follower, or one that
-//! adjusts just the same attributes.
+//! adjusts just the same attributes. A check is replaced by one that takes its id, or else by a definition that names all
+//! that it reads, as a slope does.
 //!
 //! Whoever removes a pending constraint means its **forerunners**, which that had replaced, to stay away too. A ruling may
 //! be bringing them back meanwhile, so the edit removes them again.
@@ -11,22 +12,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_solver::Con;
 use rustc_hash::FxHashMap;
 
-use super::{Replacement, Reserve, Reserved};
+use super::{Premise, Proviso, Reserve, Reserved};
+use crate::checks::CheckRecord;
 use crate::edit::{op_priority, start_of};
 use crate::equation::compile;
 use crate::records::ConstraintRecord;
-use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Ref};
+use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Priority, Ref};
 
 /// Of a longer row of pending replacements, a removal names the first constraint and the latest ones.
 const MOST_FORERUNNERS: usize = 32;
+
+/// The index of a removal, what it removes, and the index of what replaces that, if anything does.
+type Removal = (usize, Reserved, Option<usize>);
 
 /// The replacements in an edit that does not state them yet. Ops are given by their indices.
 #[derive(Clone, Debug, Default)]
 pub struct Replacements {
     /// Each removal, its definition, and its constraint.
-    pairs: Vec<(usize, usize, ConstraintRecord)>,
+    pairs: Vec<(usize, usize, Reserved)>,
     /// What the pending constraints that it removes had replaced, each with the definition that replaces those, if any does.
-    forerunners: Vec<(Option<usize>, ConstraintRecord)>,
+    forerunners: Vec<(Option<usize>, Reserved)>,
+    /// Each with its op, and its shape's place in that.
+    premises: BTreeSet<(usize, usize, Premise)>,
 }
 
 impl Replacements {
@@ -36,22 +43,32 @@ impl Replacements {
         if edit.ops.len() + self.forerunners.len() >= MAX_NEW_OPS {
             return reserve;
         }
-        self.forerunners.sort_by_key(|(definition, record)| (record.id, *definition));
-        self.forerunners.dedup_by_key(|(_, record)| record.id);
-        for (definition, record) in self.forerunners {
-            self.pairs.extend(definition.map(|definition| (edit.ops.len(), definition, record.clone())));
-            edit.ops.push(Op::Remove { constraint: Ref::new(record.id, edit.priority()), keep: None });
-            reserve.add(Reserved { record, removals: BTreeMap::new() });
+        self.forerunners.sort_by_key(|(definition, old)| (old.record.id, *definition));
+        self.forerunners.dedup_by_key(|(_, old)| old.record.id);
+        for (definition, old) in self.forerunners {
+            self.pairs.extend(definition.map(|definition| (edit.ops.len(), definition, old.clone())));
+            let constraint = Ref::new(old.record.id, edit.priority());
+            edit.ops.push(match old.is_check {
+                true => Op::Uncheck { check: constraint },
+                false => Op::Remove { constraint, keep: None },
+            });
+            reserve.add(old);
         }
-        if !self.pairs.is_empty() {
+        if !self.pairs.is_empty() || !self.premises.is_empty() {
             let distance = |index: usize| (edit.ops.len() - index) as u32;
             let pairs = self
                 .pairs
                 .iter()
-                .map(|it| Replacement { removal: distance(it.0), definition: distance(it.1) });
-            edit.ops.push(Op::Replaces(pairs.collect()));
-            for ((_, removal, definition), (.., record)) in edit.replacements().zip(self.pairs) {
-                reserve.add(Reserved { record, removals: BTreeMap::from([(removal, definition)]) });
+                .map(|it| Proviso::Replacement { removal: distance(it.0), definition: distance(it.1) });
+            let premises = self.premises.into_iter().map(|(index, slot, premise)| Proviso::Premise {
+                definition: distance(index),
+                slot: slot as u32,
+                premise,
+            });
+            edit.ops.push(Op::Provisos(pairs.chain(premises).collect()));
+            reserve.premises = edit.premises();
+            for ((_, removal, definition), (.., old)) in edit.replacements().zip(self.pairs) {
+                reserve.add(Reserved { removals: BTreeMap::from([(removal, definition)]), ..old });
             }
         }
         reserve
@@ -65,17 +82,45 @@ fn roles(adjustable: impl Iterator<Item = (Id, Field)>) -> [BTreeSet<(Id, Field)
 }
 
 impl Layout {
-    /// The replacements among some ops, which it has just applied, given the constraints that they have removed.
+    /// The replacements among some ops, which it has just applied, given the constraints and checks that they have removed.
     pub(crate) fn pair_replacements<'a>(
         &self,
-        (edit, ops): (crate::Priority, &[Op]),
-        removed: impl Iterator<Item = &'a ConstraintRecord>,
+        (edit, ops): (Priority, &[Op]),
+        constraints: impl Iterator<Item = &'a ConstraintRecord>,
+        checks: impl Iterator<Item = &'a CheckRecord>,
     ) -> Replacements {
-        let mut removed = removed.filter(|it| it.id.with_part(0) != edit).peekable();
-        if removed.peek().is_none() || !self.unjudged.contains_key(&edit) && self.reserve.0.is_empty() {
-            return Replacements::default();
+        let checks =
+            FxHashMap::from_iter(checks.filter(|it| it.id.with_part(0) != edit).map(|it| (it.id, it)));
+        let names = BTreeSet::from_iter(checks.values().map(|it| &*it.name));
+        let premises = self.find_premises((edit, ops), |name| names.contains(name));
+        let mut found = Replacements { premises, ..Replacements::default() };
+        if found.premises.is_empty() && !self.unjudged.contains_key(&edit) && self.reserve.replaced.is_empty()
+        {
+            return found;
         }
-        let removed = FxHashMap::from_iter(removed.map(|it| (it.id, it)));
+        let constraints = constraints.filter(|it| it.id.with_part(0) != edit).map(|it| (it.id, it)).collect();
+        let mut removals = self.successors_of_constraints((edit, ops), &constraints);
+        let premised = BTreeSet::from_iter(found.premises.iter().map(|it| it.0));
+        removals.extend(self.successors_of_checks((edit, ops), &checks, &premised));
+        let mut forerunners = self.forerunners(removals.iter().map(|it| it.1.record.id).collect());
+        for (removal, old, definition) in removals {
+            let mut earlier = forerunners.remove(&old.record.id).unwrap_or_default().into_iter();
+            let earlier = earlier.next().into_iter().chain(earlier.rev().take(MOST_FORERUNNERS));
+            let anew = |old: &Reserved| (definition, Reserved { removals: BTreeMap::new(), ..old.clone() });
+            found.forerunners.extend(earlier.map(anew));
+            found.pairs.extend(definition.map(|definition| (removal, definition, old)));
+        }
+        found
+    }
+
+    fn successors_of_constraints(
+        &self,
+        (edit, ops): (Priority, &[Op]),
+        removed: &FxHashMap<Id, &ConstraintRecord>,
+    ) -> Vec<Removal> {
+        if removed.is_empty() {
+            return Vec::new();
+        }
         let (mut old, mut new) = (Vec::new(), BTreeMap::<&str, (usize, Con)>::new());
         for (index, op) in ops.iter().enumerate() {
             let id = op_priority(edit, start_of(ops) + index);
@@ -100,24 +145,49 @@ impl Layout {
             let roles = roles(terms.map(|(slot, field)| (record.shapes[*slot], field.clone())));
             roles.iter().find_map(|role| by_role.get(role).copied())
         };
-        let (mut found, mut forerunners) =
-            (Replacements::default(), self.forerunners(|id| removed.contains_key(id)));
-        for ((removal, record), namesake) in old.into_iter().zip(namesakes) {
-            let definition = namesake.or_else(|| (!new.is_empty()).then(|| successor(record))?);
-            found.pairs.extend(definition.map(|definition| (removal, definition, record.clone())));
-            let mut earlier = forerunners.remove(&record.id).unwrap_or_default().into_iter();
-            let earlier = earlier.next().into_iter().chain(earlier.rev().take(MOST_FORERUNNERS));
-            found.forerunners.extend(earlier.map(|record| (definition, record.clone())));
+        let removal = |((index, record), namesake): ((usize, &ConstraintRecord), Option<usize>)| {
+            (index, record.into(), namesake.or_else(|| (!new.is_empty()).then(|| successor(record))?))
+        };
+        old.into_iter().zip(namesakes).map(removal).collect()
+    }
+
+    /// A check that is not among the `premised` ops gets no verdict, so what it replaces is gone for good.
+    fn successors_of_checks(
+        &self,
+        (edit, ops): (Priority, &[Op]),
+        removed: &FxHashMap<Id, &CheckRecord>,
+        premised: &BTreeSet<usize>,
+    ) -> Vec<Removal> {
+        let (mut old, mut new) = (Vec::new(), BTreeMap::new());
+        for (index, op) in ops.iter().enumerate().take_while(|_| !removed.is_empty()) {
+            match op {
+                Op::Uncheck { check } => old.extend(removed.get(&check.resolve(edit)).map(|&it| (index, it))),
+                Op::Check { name, .. } => _ = new.insert(&**name, index),
+                _ => {}
+            }
         }
-        found
+        let definition = |record: &CheckRecord| {
+            let attr = |(slot, field): &(usize, _)| self.attr(self.shapes.find(record.shapes[*slot])?, field);
+            let read: Vec<_> = record.compiled.rule.terms.iter().map(attr).collect::<Option<_>>()?;
+            let names_all = |&con: &Con| read.iter().all(|&attr| self.solver.terms(con).any(|it| it == attr));
+            let all = self.constraints_on(self.solver.owner(*read.first()?)).into_iter().filter(names_all);
+            let id = all.map(|con| self.solver.priority(con)).find(|it| it.with_part(0) == edit)?;
+            let index = ((id.part() / Priority::PARTS_PER_OP) as usize).checked_sub(start_of(ops))?;
+            matches!(ops.get(index)?, Op::Define { .. }).then_some(index)
+        };
+        let successor = |record: &CheckRecord| match new.get(&*record.name) {
+            Some(namesake) => premised.get(namesake).copied(),
+            None => definition(record),
+        };
+        old.into_iter().map(|(index, record)| (index, record.into(), successor(record))).collect()
     }
 
     /// What each of some pending definitions replaces, oldest first.
-    fn forerunners(&self, is_wanted: impl Fn(&Id) -> bool) -> FxHashMap<Id, Vec<&ConstraintRecord>> {
+    fn forerunners(&self, wanted: BTreeSet<Id>) -> FxHashMap<Id, Vec<&Reserved>> {
         let mut forerunners = FxHashMap::<Id, Vec<_>>::default();
-        for old in self.reserved() {
-            for &definition in old.removals.values().filter(|it| is_wanted(it)) {
-                forerunners.entry(definition).or_default().push(&old.record);
+        for old in self.reserved().take_while(|_| !wanted.is_empty()) {
+            for &definition in old.removals.values().filter(|it| wanted.contains(it)) {
+                forerunners.entry(definition).or_default().push(old);
             }
         }
         forerunners

@@ -29,7 +29,7 @@ pub struct Rejection {
     pub more: usize,
     /// The freeze that keeps a constraint out, if one does.
     pub freeze: Option<Box<Sign>>,
-    /// The removals of the constraints that it was to replace, and that stay.
+    /// The removals of the constraints and checks that it was to replace, and that stay.
     pub void: Vec<VoidRemoval>,
 }
 
@@ -54,7 +54,7 @@ impl Rejection {
             (_, Reason::Duplicate) => "another freeze took that name at the same time",
             (_, Reason::Missing) => "its shapes were deleted at the same time",
             _ => {
-                "a constraint or a freeze that was made at the same time would move its shapes. Freeze them again"
+                "a constraint, a check or a freeze that was made at the same time contradicts it. Freeze them again"
             }
         };
         let done = match self.subject {
@@ -70,7 +70,7 @@ impl Rejection {
         match &self.void[..] {
             [] => self.cause(),
             [one] => format!("{}. The earlier {} stays", self.cause(), one.constraint),
-            all => format!("{}. The {} constraints that it replaced stay", self.cause(), all.len()),
+            all => format!("{}. The {} that it replaced stay", self.cause(), all.len()),
         }
     }
 
@@ -81,8 +81,12 @@ impl Rejection {
         if more > 0 {
             others += &format!(" and {more} more");
         }
-        if let Some(sign) = &self.freeze {
-            return format!("{name} would change what is held by {sign}");
+        match &self.freeze {
+            Some(sign) if self.subject == Subject::Check => {
+                return format!("the check {name} rests on a change that was kept out by {sign}");
+            }
+            Some(sign) => return format!("{name} would change what is held by {sign}"),
+            None => {}
         }
         match self.reason {
             _ if self.subject != Subject::Constraint => self.message_on_freeze(),
@@ -108,15 +112,29 @@ enum Cause {
     Cycle,
     Conflict,
     Missing,
-    Counted { reason: Reason, more: usize },
-    Frozen { reason: Reason, more: usize, subject: Subject, freeze: Option<Box<Sign>> },
-    Replacing { reason: Reason, more: usize, freeze: Option<Box<Sign>>, void: Vec<VoidRemoval> },
+    Counted {
+        reason: Reason,
+        more: usize,
+    },
+    Frozen {
+        reason: Reason,
+        more: usize,
+        subject: Subject,
+        freeze: Option<Box<Sign>>,
+    },
+    Replacing {
+        reason: Reason,
+        more: usize,
+        subject: Subject,
+        freeze: Option<Box<Sign>>,
+        void: Vec<VoidRemoval>,
+    },
 }
 
 impl From<Rejection> for Stored {
     fn from(Rejection { id, subject, constraint, reason, with, more, freeze, void }: Rejection) -> Self {
         let cause = match (reason, more) {
-            _ if !void.is_empty() => Cause::Replacing { reason, more, freeze, void },
+            _ if !void.is_empty() => Cause::Replacing { reason, more, subject, freeze, void },
             _ if subject != Subject::Constraint || freeze.is_some() => {
                 Cause::Frozen { reason, more, subject, freeze }
             }
@@ -141,7 +159,7 @@ impl From<Stored> for Rejection {
         };
         let (subject, freeze, void) = match cause {
             Cause::Frozen { subject, freeze, .. } => (subject, freeze, Vec::new()),
-            Cause::Replacing { freeze, void, .. } => (Subject::Constraint, freeze, void),
+            Cause::Replacing { subject, freeze, void, .. } => (subject, freeze, void),
             _ => (Subject::Constraint, None, Vec::new()),
         };
         let dropped = with.len().saturating_sub(MAX_NAMED);

@@ -178,7 +178,9 @@ fn describe(
                 .field("constraint", constraint)
                 .optional("rejected", rejected.as_ref()),
             Event::Removed { constraint } => object.field("did", "remove").field("constraint", constraint),
-            Event::Checked { check } => object.field("did", "check").field("check", check),
+            Event::Checked { check, rejected } => {
+                object.field("did", "check").field("check", check).optional("rejected", rejected.as_ref())
+            }
             Event::Unchecked { check } => object.field("did", "uncheck").field("check", check),
             Event::Deleted => object.field("did", "delete"),
         }

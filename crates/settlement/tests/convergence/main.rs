@@ -85,6 +85,7 @@ enum Mix {
     Freezes,
     /// With freezes too.
     Replacements,
+    Checks,
 }
 
 struct Run {
@@ -130,6 +131,7 @@ impl Run {
         let copy = &mut self.copies[author];
         let request = match self.mix {
             Mix::Freezes => freezes::request(&copy.layout, &mut self.random),
+            Mix::Checks => replacements::request_with_checks(&copy.layout, &mut self.random),
             Mix::Replacements => replacements::request(&copy.layout, &mut self.random),
             _ => random_request(&copy.layout, &mut self.random, 0),
         };

@@ -1,7 +1,7 @@
 //! The same runs, where many edits replace constraints.
 
 use loft_layout::model::{observe, replay};
-use loft_layout::{Layout, Request};
+use loft_layout::{Layout, Rejection, Request, Subject, Value, attribute_name};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -17,24 +17,62 @@ pub fn request(layout: &Layout, random: &mut ChaCha8Rng) -> Request {
         let eq =
             if let Request::Define { eq, .. } = random_request(layout, random, 0) { eq } else { old.eq() };
         requests.insert(0, Request::Remove { constraint: old.name().into() });
-        let constraint = old.name().chars().take_while(|&it| it != '~').collect();
+        let constraint = given(&old.name());
         requests.push(Request::Define { constraint, eq, adjust: None, computes: None });
     }
     Request::Batch(requests)
 }
 
+/// Checks that are restated with a move, that give way to a constraint, or that read an added attribute.
+pub fn request_with_checks(layout: &Layout, random: &mut ChaCha8Rng) -> Request {
+    let old = layout.checks().choose(random).filter(|_| random.random_ratio(2, 3));
+    let shape = old.and_then(|it| it.shapes().next()).or_else(|| layout.shapes().choose(random));
+    let Some(shape) = shape.filter(|_| random.random_ratio(1, 3)) else { return request(layout, random) };
+    let attribute = attribute_name(&shape.name(), ["x", "y", "gap"].choose(random).unwrap());
+    let mut requests = Vec::from_iter(old.map(|it| Request::Uncheck { check: it.name().into() }));
+    let name = old.map_or_else(|| format!("k{}", random.random_range(0..20)), |it| given(&it.name()));
+    if random.random_ratio(1, 4) {
+        requests.push(Request::Define {
+            constraint: name,
+            eq: attribute + " := 5",
+            adjust: None,
+            computes: None,
+        });
+    } else {
+        requests.push(Request::Set {
+            values: vec![(attribute.clone(), Value::Number(random.random_range(0..9_000)))],
+        });
+        requests.push(Request::Check { check: name, rule: attribute + " >= 4" });
+    }
+    Request::Batch(requests)
+}
+
+fn given(name: &str) -> String {
+    name.chars().take_while(|&it| it != '~').collect()
+}
+
 #[test]
 fn void_removals_give_the_same_bytes_in_every_order_and_settle_to_the_serial_result() {
-    let mut void = 0;
     // In the last, a mending brings back a tie that alone names an attribute.
-    for seed in seeds(300).chain([586]) {
-        let (run, _) = converge(seed, Mix::Replacements);
-        let ((edits, rulings), layout) = (run.edits_and_rulings(), &run.copies[0].layout);
-        assert_eq!(observe(layout), replay(&edits, &rulings), "seed {seed}");
-        assert!(layout.constraints().all(|it| it.computes().is_some()), "seed {seed}");
-        void += rulings.iter().flat_map(|it| &it.verdicts.rejected).map(|it| it.void.len()).sum::<usize>();
-        crate::lost::check_record(&run);
-    }
+    let rejections = seeds(300).chain([586]).flat_map(|seed| rejections_in(seed, Mix::Replacements));
+    let void: usize = rejections.map(|it| it.void.len()).sum();
     println!("{void} removals were void");
     assert!(void > 0);
+}
+
+#[test]
+fn so_do_rejected_checks() {
+    let rejections = seeds(300).flat_map(|seed| rejections_in(seed, Mix::Checks));
+    let void: usize = rejections.filter(|it| it.subject == Subject::Check).map(|it| it.void.len()).sum();
+    println!("{void} removals of checks were void");
+    assert!(void > 0);
+}
+
+fn rejections_in(seed: u64, mix: Mix) -> Vec<Rejection> {
+    let (run, _) = converge(seed, mix);
+    let ((edits, rulings), layout) = (run.edits_and_rulings(), &run.copies[0].layout);
+    assert_eq!(observe(layout), replay(&edits, &rulings), "seed {seed}");
+    assert!(layout.constraints().all(|it| it.computes().is_some()), "seed {seed}");
+    crate::lost::check_record(&run);
+    rulings.into_iter().flat_map(|it| it.verdicts.rejected).collect()
 }

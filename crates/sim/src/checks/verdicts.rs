@@ -36,7 +36,7 @@ pub fn final_and_complete<'a>(
     // A definition that had to move may have been judged before its rival came.
     let is_due = |edit: &Edit| !placed.fixed.contains(&edit.priority()) && !placed.moved.contains(edit);
     for edit in placed.edits.iter().chain(&placed.moved) {
-        for id in edit.definitions() {
+        for id in edit.judged() {
             let rulings = history.rulings.iter().map(|ruled| &ruled.ruling.verdicts);
             let judging: Vec<_> = rulings.filter(|each| each.judges(id)).collect();
             let times = judging.len();
@@ -66,6 +66,7 @@ pub fn final_and_complete<'a>(
                 Subject::Freeze => Some("a freeze was rejected"),
                 Subject::Thaw => Some("a thaw was rejected"),
                 Subject::Mending => Some("a mending was rejected"),
+                Subject::Check => Some("a check was rejected"),
             };
             path.into_iter().for_each(|path| tally.path(path));
             let explained =
