@@ -48,9 +48,8 @@ impl Tally {
     /// Takes in what a step did to freezes, given the layout that it left. One that was rejected did nothing.
     pub fn add_freezes(&mut self, layout: &Layout, row: &Replaced) {
         let made = row.freezes.then(|| layout.raw().freezes()).into_iter().flatten();
-        let made = made.filter(|(id, _)| id.with_part(0) == row.edit).map(|(id, freeze)| {
-            (if freeze.mends().is_some() { Subject::Mending } else { Subject::Freeze }, id, freeze.clone())
-        });
+        let made = made.filter(|(id, it)| id.with_part(0) == row.edit && !it.loosens());
+        let made = made.map(|(id, freeze)| (freeze.subject(), id, freeze.clone()));
         let thawed = row.thawed.iter().filter(|(id, _)| layout.freeze_with(*id).is_none());
         self.effect
             .freezes

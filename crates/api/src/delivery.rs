@@ -73,7 +73,8 @@ impl Live {
         }
     }
 
-    /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after mendings too.
+    /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after mendings too,
+    /// and ends the pins whose ties were removed unheard.
     pub async fn sweep(&self, sweeper: &mut Sweeper) -> Result<(), Problem> {
         if self.read(Sweeper::is_needed).await? {
             self.sync().await?;
@@ -81,9 +82,12 @@ impl Live {
             *sweeper = self.read(move |layout| (looking.look(layout), looking).1).await?;
         }
         loop {
-            let asked = sweeper.clone();
-            let next =
-                move |layout: &Layout| asked.next(layout).or_else(|| loft_authoring::deleting_spares(layout));
+            let (asked, may_loosen) = (sweeper.clone(), self.host.level() >= loft_wire::Level::LOOSENING);
+            let next = move |layout: &Layout| {
+                let is_loose = may_loosen && layout.freezes().any(|it| !it.loose_pins().is_empty());
+                let spares = || loft_authoring::deleting_spares(layout);
+                asked.next(layout).or_else(spares).or(is_loose.then_some(Request::Loosen))
+            };
             let Some(request) = self.read(next).await? else { return Ok(()) };
             if matches!(request, Request::Import(ImportStep::Abandon(_))) {
                 tracing::warn!(

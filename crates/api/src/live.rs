@@ -61,6 +61,18 @@ pub struct Live {
     clone_turn: Turns,
 }
 
+fn at_level<'a>(
+    level: loft_wire::Level,
+    request: &'a Request,
+    layout: &Layout,
+) -> std::borrow::Cow<'a, Request> {
+    if level >= loft_wire::Level::LOOSENING {
+        request.with_loosening(layout)
+    } else {
+        std::borrow::Cow::Borrowed(request)
+    }
+}
+
 impl Live {
     /// Make one for a server, and clone it for each user.
     pub fn new(host: impl Host + 'static) -> Self {
@@ -157,6 +169,7 @@ impl Live {
     ) -> Result<Draft, Problem> {
         let (writers, level) = (self.writers.clone(), self.host.level());
         let draft = move |layout: &mut Layout, Moment { visible, time_us }| {
+            let request = at_level(level, &request, layout);
             Ok(Draft::new(writers.rehearse(author, layout, time_us, &request, after)?, visible, level))
         };
         if is_large { self.visit_clone(draft).await? } else { self.visit(draft).await? }
@@ -171,6 +184,7 @@ impl Live {
         let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
+            let request = at_level(level, &request, layout);
             let authored = layout.author(new_writer(author, layout), time_us, &request)?;
             Ok((Draft::new(authored, visible, level), notes))
         })
@@ -186,7 +200,8 @@ impl Live {
         let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
-            let authored = request.map(|it| layout.author(new_writer(author, layout), time_us, &it));
+            let authored = request
+                .map(|it| layout.author(new_writer(author, layout), time_us, &at_level(level, &it, layout)));
             Ok((authored.transpose()?.map(|it| Draft::new(it, visible, level)), notes))
         })
         .await?

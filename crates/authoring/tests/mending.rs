@@ -227,11 +227,59 @@ fn the_shape_of_a_mending_that_lost_is_cleared_away() {
     }
 }
 
+fn untie() -> Request {
+    Request::Remove { constraint: "c".into() }
+}
+
+fn is_held(layout: &Layout, attribute: &str) -> bool {
+    layout.attribute(attribute).unwrap().held_by().is_some()
+}
+
+fn places(layout: &Layout) -> [Value; 2] {
+    ["A.x", "B.x"].map(|it| layout.get(it).unwrap())
+}
+
 #[test]
-#[should_panic(expected = "A.x is tied to the freeze aft")]
 fn an_input_of_a_frozen_shape_is_free_once_its_tie_is_gone() {
-    let removal = Request::Remove { constraint: "c".into() };
-    settle(&mut frozen_unheard(vec![define("c", "B.x := A.x")], &["B"], vec![removal]), set("A.x"));
+    let mut layout = frozen_unheard(vec![define("c", "B.x := A.x")], &["B"], Vec::new());
+    let removal = untie().with_loosening(&layout).into_owned();
+    layout.author(Writer::from_random(1), 0, &removal).unwrap();
+    settle(&mut layout, set("A.x"));
+    assert_eq!(layout.digest(), Layout::load(&layout.snapshot()).unwrap().digest());
+    settle(&mut layout, Request::Thaw { freeze: "aft".into() });
+    assert_eq!(places(&layout), [5_000, 0].map(Value::Number));
+}
+
+#[test]
+fn it_does_not_spring_to_what_was_written_unheard() {
+    let mut layout = frozen_unheard(vec![define("c", "B.x := A.x")], &["B"], vec![set("A.x"), untie()]);
+    settle(&mut layout, Request::Loosen);
+    assert_eq!((places(&layout), is_held(&layout, "A.x")), ([0, 0].map(Value::Number), false));
+}
+
+#[test]
+fn it_stays_held_while_another_tie_leads_to_the_freeze_or_a_mending_may_bring_one_back() {
+    let chain =
+        vec![create("M"), define("c", "B.x := A.x"), define("d", "M.y := A.x"), define("e", "B.y := M.y")];
+    for (ties, unheard) in [(chain, untie()), (vec![define("c", "B.x := A.x")], delete("B"))] {
+        let mut layout = frozen_unheard(ties, &["B"], vec![unheard]);
+        settle(&mut layout, Request::Loosen);
+        assert!(is_held(&layout, "A.x"));
+    }
+}
+
+#[test]
+fn a_second_loosening_overwrites_nothing_that_followed_the_first_or_a_thaw() {
+    for thaws in [false, true] {
+        let mut layout = frozen_unheard(vec![define("c", "B.x := A.x")], &["B"], Vec::new());
+        let removal = untie().with_loosening(&layout).into_owned();
+        let late = layout.clone().author(Writer::from_random(3), 99, &removal).unwrap().edit;
+        settle(&mut layout, if thaws { Request::Thaw { freeze: "aft".into() } } else { removal });
+        settle(&mut layout, set("A.x"));
+        layout.apply(&late);
+        judge(&mut layout);
+        assert_eq!((layout.get("A.x"), layout.has_freezes()), (Some(Value::Number(5_000)), !thaws));
+    }
 }
 
 #[test]

@@ -97,7 +97,9 @@ impl Shelf<'_> {
                     let shape = shape_of(shape);
                     Part::Delete(vec![(shape.clone(), find(self.live, shape.1).map(print_of))])
                 }
-                Op::Freeze(freeze) => Part::Caution(format!("left out: the freeze {}", freeze.sign.name)),
+                Op::Freeze(freeze) if !freeze.loosens() => {
+                    Part::Caution(format!("left out: the freeze {}", freeze.sign.name))
+                }
                 Op::Thaw(thaw) => Part::Caution(format!("left out: the thaw of {}", thaw.name)),
                 _ => continue,
             };

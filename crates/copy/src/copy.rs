@@ -180,6 +180,9 @@ impl LocalCopy {
         self.clock.watch(now_us);
         self.check_room(request)?;
         let request = &*self.signed(request)?;
+        let loosening =
+            (self.level >= loft_wire::Level::LOOSENING).then(|| request.with_loosening(&self.layout));
+        let request = loosening.as_deref().unwrap_or(request);
         let stamp = (self.writer, self.server_time(now_us));
         let mut authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
         if self.level >= loft_wire::Level::FULL_EDITS {

@@ -57,6 +57,8 @@ pub struct Solo {
     pub now_us: u64,
     /// What it gives as its [room for definitions](Host::room_for_definitions).
     pub room_for_definitions: usize,
+    /// Whether its edits say what needs level 7.
+    pub states_in_full: bool,
     writer: Writer,
 }
 
@@ -72,6 +74,7 @@ impl Solo {
             author: Author::default(),
             now_us,
             room_for_definitions: usize::MAX,
+            states_in_full: false,
             writer: Writer::from_random(seed),
         }
     }
@@ -90,7 +93,11 @@ impl Host for Solo {
     }
 
     fn edit_from(&mut self, request: &Request, sight: Option<&Sight>) -> Result<Writer, Refusal> {
-        let edit = self.author.edit(&mut self.layout, (self.writer, self.now_us), request, sight)?.edit;
+        let mut authored = self.author.edit(&mut self.layout, (self.writer, self.now_us), request, sight)?;
+        if self.states_in_full {
+            self.layout.keep_in_reserve(authored.state_in_full());
+        }
+        let edit = authored.edit;
         self.lost.note_own(&self.layout, &edit);
         self.edits.push(edit);
         Ok(self.writer)

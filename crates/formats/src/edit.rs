@@ -232,6 +232,7 @@ pub fn edit_json(request: &Request) -> String {
         Request::Post { name, body } => op("post").field("name", name).field("body", &&**body),
         Request::Unpost { name } => op("unpost").field("name", name),
         Request::Shift => op("shift"),
+        Request::Loosen => op("loosen"),
         Request::TakeBack { change } => op("takes_back").field("edit", &format!("{change:?}")),
         Request::Incidental => op("incidental"),
         Request::Gesture(Gesture { number, role }) => {

@@ -176,12 +176,12 @@ pub fn does_one_thing(ops: &[Op]) -> bool {
 }
 
 impl Op {
-    /// If it gets a verdict, what that is about, and the id or name of that.
+    /// If its author is owed a verdict, what that is about, and the id or name of that.
     #[inline]
     pub fn subject(&self) -> Option<(Subject, &str)> {
         match self {
             Self::Define { name, .. } => Some((Subject::Constraint, name)),
-            Self::Freeze(freeze) => Some((freeze.subject(), &freeze.sign.name)),
+            Self::Freeze(freeze) if !freeze.loosens() => Some((freeze.subject(), &freeze.sign.name)),
             Self::Thaw(thaw) => Some((Subject::Thaw, &thaw.name)),
             _ => None,
         }
@@ -306,7 +306,8 @@ impl Edit {
     /// Whether a verdict or a correction may follow it.
     pub fn needs_settling(&self) -> bool {
         self.ops.iter().any(|op| {
-            matches!(op, Op::Remove { .. } | Op::Delete { .. } | Op::Provisos(_)) || op.subject().is_some()
+            matches!(op, Op::Remove { .. } | Op::Delete { .. } | Op::Freeze(_) | Op::Provisos(_))
+                || op.subject().is_some()
         })
     }
 

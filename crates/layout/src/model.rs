@@ -149,13 +149,28 @@ impl Model {
         model
     }
 
+    /// Those of a freeze that no loosening has ended, the strongest first.
+    fn pins_of(&self, id: Id) -> Vec<(Place, Value)> {
+        let listed = |(id, freeze): (&Id, &Arc<Freeze>)| {
+            let edit = id.with_part(0);
+            freeze
+                .values()
+                .into_iter()
+                .map(move |(shape, field, value)| ((shape.resolve(edit), field), value))
+        };
+        let loosenings = self.freezes.iter().filter(|(_, it)| it.loosens() && it.mends() == Some(id));
+        let ended = BTreeMap::from_iter(loosenings.flat_map(listed));
+        let all =
+            self.freezes.get_key_value(&id).into_iter().filter(|(_, it)| !it.loosens()).flat_map(listed);
+        all.filter(|(place, _)| !ended.contains_key(place)).collect()
+    }
+
     /// Puts pins in the place of writes. Each attribute has that of the oldest freeze which lists it or freezes its shape.
     fn pin(&self, writes: &mut BTreeMap<Place, (Rank, Value)>) {
         let (mut pinned, mut frozen) = (BTreeSet::new(), BTreeSet::new());
         for ((id, freeze), tier) in self.freezes.iter().zip(0..) {
             let (edit, rank) = (id.with_part(0), |place| Pin { tier: Tier(tier), place, value: 0 }.rank());
-            for ((shape, field, value), turn) in freeze.values().into_iter().zip(0..) {
-                let place = (shape.resolve(edit), field);
+            for ((place, value), turn) in self.pins_of(*id).into_iter().zip(0..) {
                 if self.shapes.contains(&place.0)
                     && !frozen.contains(&place.0)
                     && pinned.insert(place.clone())
@@ -268,15 +283,8 @@ impl Model {
     }
 
     fn thaw(&mut self, priority: Priority, thaw: &crate::Thaw) {
-        let mut values = Vec::new();
-        for (id, freeze) in thaw.ended().filter_map(|id| self.freezes.remove_entry(&id)) {
-            values.extend(
-                freeze
-                    .values()
-                    .into_iter()
-                    .map(|(shape, field, value)| ((shape.resolve(id.with_part(0)), field), value)),
-            );
-        }
+        let mut values = Vec::from_iter(thaw.ended().flat_map(|id| self.pins_of(id)));
+        thaw.ended().for_each(|id| drop(self.freezes.remove(&id)));
         values.extend(thaw.strays.iter().map(|place| (place.clone(), Value::Absent)));
         for ((place, value), turn) in values.into_iter().rev().zip(1..) {
             let rank = priority.with_part(priority.part() + turn * Priority::PARTS_PER_OP - 1).into();
@@ -451,11 +459,11 @@ fn play<'a>(
             if edit.makes_something() && !fixed.contains(&priority) {
                 let after = places(makers);
                 for gone in before.iter().filter(|it| !after.contains(it)) {
-                    rejected.extend(gone.definitions());
+                    rejected.extend(gone.judged());
                     steps.push((turn, gone.clone(), true));
                 }
                 if !after.contains(edit) {
-                    rejected.extend(edit.definitions());
+                    rejected.extend(edit.judged());
                     steps.extend([false, true].map(|is_taken_back| (turn, edit.clone(), is_taken_back)));
                 }
                 steps.extend(after.into_iter().filter(|it| !before.contains(it)).map(|it| (turn, it, false)));

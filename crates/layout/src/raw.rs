@@ -152,6 +152,8 @@ impl<'a> Raw<'a> {
         fn fetch_constraints(names: impl Iterator<Item = &'a str>) = constraints.fetch;
         /// The constraints that name a shape, active or not, in order of identity.
         fn constraints_on(shape: u32) -> Vec<Con> = constraints_on;
+        /// The part that ends some pins of a freeze, for an edit to carry. Solve first.
+        fn loosening(freeze: Id, pins: &[Attr], edit: Priority) -> crate::Freeze = loosening;
         /// What an edit that is about to be applied replaces.
         fn replaced_by(edit: &Edit) -> crate::Reserve = replaced_by;
         /// The replacements among the ops of an edit that is being made, given what they have removed.

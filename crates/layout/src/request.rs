@@ -1,5 +1,7 @@
 //! Edits as users state them, and the reasons for turning one down.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Closing, Gesture, Id, ImportStep, Key, Sign, Value};
@@ -53,6 +55,26 @@ pub enum Request {
     Post { name: String, body: std::sync::Arc<str> },
     /// Ends the posts that have a name, if any do.
     Unpost { name: String },
+    /// Has the edit end those pins of freezes' inputs whose ties are gone by its end. It moves nothing, and needs level 7.
+    Loosen,
+}
+
+impl Request {
+    /// The same with a [loosening](Self::Loosen), if it may call for one.
+    pub fn with_loosening(&self, layout: &crate::Layout) -> Cow<'_, Self> {
+        match self {
+            _ if !layout.freezes().any(|it| it.has_inputs()) || !self.unties() => Cow::Borrowed(self),
+            Self::Batch(items) => Cow::Owned(Self::Batch([items, &[Self::Loosen][..]].concat())),
+            _ => Cow::Owned(Self::Batch(vec![Self::Loosen, self.clone()])),
+        }
+    }
+
+    fn unties(&self) -> bool {
+        match self {
+            Self::Batch(items) => items.iter().any(Self::unties),
+            _ => matches!(self, Self::Remove { .. } | Self::Delete { .. }),
+        }
+    }
 }
 
 /// A shape's identity, one of its fields, and a length in micrometres.

@@ -27,6 +27,8 @@ pub enum Subject {
     Mending,
     /// A check that has premises. Only its rejection is reported.
     Check,
+    /// The end of some pins that a freeze no longer needs. It is not reported.
+    Loosening,
 }
 
 impl Subject {
@@ -43,6 +45,7 @@ impl Subject {
             Self::Thaw => "thaw",
             Self::Mending => "mend",
             Self::Check => "check",
+            Self::Loosening => "loosen",
         }
     }
 }

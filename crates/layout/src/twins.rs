@@ -60,6 +60,7 @@ impl Request {
                     | Self::Freeze { .. }
                     | Self::Thaw { .. }
                     | Self::Mend { .. }
+                    | Self::Loosen
                     | Self::Post { .. }
             ),
         }
@@ -199,6 +200,7 @@ impl Layout {
             _ if constraint.is_some() => Trace::Displaced,
             Op::Freeze(_) | Op::Thaw(_) => match self.freeze_subject(priority) {
                 None => Trace::Gone,
+                found if let Op::Freeze(it) = op => found_if(found == Some((it.subject(), &it.sign.name))),
                 found => found_if(found == op.subject()),
             },
             Op::Write { shape, field, value } => {

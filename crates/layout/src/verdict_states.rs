@@ -115,6 +115,7 @@ impl Layout {
         }));
         let rejected = self.rejections.values().filter(|it| is_news(it.id, Stage::Rejected));
         let mut verdicts = Vec::from_iter(accepted.chain(rejected.map(Rejection::verdict)));
+        verdicts.retain(|it| it.subject != crate::Subject::Loosening);
         verdicts.sort_unstable_by_key(|verdict| verdict.id);
         verdicts
     }

@@ -62,8 +62,8 @@ impl Layout {
     /// Takes an edit's definitions off the record with no verdict, since they are to have other identities.
     pub(crate) fn withdraw_unjudged(&mut self, edit: &crate::Edit) {
         let mut all = Verdicts::default();
-        edit.definitions().for_each(|id| all.list(id));
-        edit.definitions().for_each(|id| self.drop_freeze(id));
+        edit.judged().into_iter().for_each(|id| all.list(id));
+        edit.judged().into_iter().for_each(|id| self.drop_freeze(id));
         self.take_judged(&all);
         self.recall_reserve();
     }
@@ -321,6 +321,7 @@ impl Layout {
         self.conclude_replacements(verdicts);
         self.constraints.hidden.is_current &= !applied.iter().any(|it| is_reserved(&it.constraint));
         self.draw_curtains();
+        applied.retain(|it| it.subject != Subject::Loosening);
         applied
     }
 }

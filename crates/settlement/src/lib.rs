@@ -439,9 +439,9 @@ impl Trailing {
     /// Its definitions leave no keep, and the replay skips them, so that they have never moved anything.
     fn vacate(&mut self, holder: &Edit, draft: &mut OpenChapter) {
         let vacating = holder.vacating();
-        draft.notes.rejected.extend(holder.definitions());
+        draft.notes.rejected.extend(holder.judged());
         self.watch.recorder().into_iter().for_each(|recorder| recorder.forget_writes(holder));
-        holder.definitions().for_each(|id| self.layout.raw_mut().drop_freeze(id));
+        holder.judged().into_iter().for_each(|id| self.layout.raw_mut().drop_freeze(id));
         self.reopened.add(&vacating, false);
         self.settle(&vacating, draft, true);
     }

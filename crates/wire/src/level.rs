@@ -37,6 +37,8 @@ impl Level {
     pub const BARE_SISTERS: Self = Self(7);
     /// The first at which an edit says which of its removals fall with its definitions, and a shift has a checksum of 64 bits.
     pub const FULL_EDITS: Self = Self(7);
+    /// The first at which a freeze lets go of an input whose tie is gone.
+    pub const LOOSENING: Self = Self(7);
     /// The first at which a cut keeps what its edits replaced, however many they are, and follows lost work onto returned shapes.
     pub const WHOLE_CUTS: Self = Self(7);
     /// Programs before this one speak only their own.

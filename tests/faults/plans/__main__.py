@@ -19,7 +19,7 @@ from plans.histories import KNOWN, history
 from plans.rules import COUNTS, RULES, play
 
 # The histories that show a known issue, each with the rule that it is expected to break.
-OPEN = {("tie-is-gone", "held-only-if-tied")}
+OPEN: set[tuple[str, str]] = set()
 
 
 def shrink(steps: list[Json], rule: str, message: str) -> str:

@@ -103,6 +103,39 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Ends the pins that freezes no longer need, if it was asked to.
+    pub(super) fn loosen(&mut self) -> Result<(), Refusal> {
+        for id in Vec::from_iter(self.layout.freezes().take_while(|_| self.loosens).map(|it| it.id())) {
+            self.catch_up();
+            self.solve();
+            let pins = self.layout.freeze_with(id).map(|it| it.loose_pins()).unwrap_or_default();
+            if pins.is_empty() {
+                continue;
+            }
+            let raw = self.layout.raw();
+            let state = |&attr: &Attr| {
+                let (shape, field) = raw.place(attr);
+                (
+                    shape,
+                    field.clone(),
+                    raw.typed(attr, raw.solver().value(attr)),
+                    raw.solver().is_source(attr),
+                )
+            };
+            let values = Vec::from_iter(pins.iter().map(state));
+            self.push(Op::Freeze(raw.loosening(id, &pins, self.context.edit).into()))?;
+            self.solve();
+            // A write could override a colleague's, so there is none unless something that lay beneath a pin would show.
+            if values.iter().any(|(shape, field, value, _)| !self.shows(*shape, field, value)) {
+                self.push(Op::Incidental)?;
+                for (shape, field, value, _) in values.into_iter().filter(|it| it.3) {
+                    self.push(Op::Write { shape: self.shape_ref(shape), field, value })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Removes the constraints that overrule a shape's pins.
     fn free_pins(&mut self, shape: u32) -> Result<(), Refusal> {
         loop {

@@ -99,6 +99,7 @@ struct Draft<'a> {
     /// What the formula in hand computes, if its shape does not show that yet.
     new_output: Option<(u32, loft_layout::Field)>,
     has_thaw: bool,
+    loosens: bool,
     left_out: Vec<String>,
     /// If the edit is a shift, where it has found what it writes.
     outset: Option<Outset>,
@@ -211,13 +212,14 @@ fn draft(
         passed_over,
         new_output: None,
         has_thaw: false,
+        loosens: false,
         left_out: Vec::new(),
         outset: request.is_shift().then(Outset::default),
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
     let outcome = start.into_iter().try_for_each(|at| draft.push(Op::Start { at }));
     let outcome = outcome.and_then(|()| draft.check_writer(request)).and_then(|()| draft.request(request, 0));
-    let outcome = outcome.and_then(|()| draft.note_shift());
+    let outcome = outcome.and_then(|()| draft.loosen()).and_then(|()| draft.note_shift());
     let outcome = outcome.and_then(|()| draft.check_growth()).and_then(|()| draft.name_displaced());
     let outcome = outcome.and_then(|()| draft.check_size()).and_then(|()| draft.check_thaw_is_alone());
     let outcome = outcome.and_then(|()| if keep { draft.note_heard(writer) } else { Ok(()) });
@@ -279,6 +281,14 @@ impl Draft<'_> {
             Request::Post { name, body } => self.post(name, body),
             Request::Unpost { name } => self.unpost(name),
             Request::Shift => Ok(()),
+            Request::Loosen => {
+                self.loosens = true;
+                Ok(())
+            }
+            // Its author has made no batch, so a refusal names no item.
+            Request::Batch(items) if let [loosen @ Request::Loosen, one] = &items[..] => {
+                self.request(loosen, depth).and_then(|()| self.request(one, depth))
+            }
             &Request::TakeBack { change } => self.push(Op::Intent(Intent::TakeBack(change))),
             Request::Incidental => self.push(Op::Incidental),
             Request::Gesture(gesture) => self.push(Op::Gesture(*gesture)),

@@ -157,6 +157,7 @@ impl Step {
                 | Request::Origin { .. }
                 | Request::Gesture(_)
                 | Request::Shift
+                | Request::Loosen
                 | Request::TakeBack { .. }
                 | Request::Freeze { .. }
                 | Request::Thaw { .. }

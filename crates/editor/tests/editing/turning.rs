@@ -276,3 +276,26 @@ fn undo_after_two_concurrent_mirrors_leaves_no_reversed_check() {
         assert_eq!(desk.wrongs(), [""; 0]);
     }
 }
+
+#[test]
+fn turns_that_a_freeze_has_kept_out_leave_nothing_to_undo() {
+    for count in 1..4 {
+        let mut ana = Desk::new(&[&RUN[..], &[r#"{"check":"k","rule":"P.y1 = P.y2"}"#]].concat());
+        let mut ben = ana.colleague();
+        ana.select(&["T"]);
+        ana.host.states_in_full = true;
+        (0..count).for_each(|_| assert!(ana.turn("clockwise")));
+        ben.edit(json!({"op": "freeze", "freeze": "F", "shapes": ["T", "P", "V", "L"]}));
+        let frozen = ben.exported();
+        ben.judge_for_absent(&mut ana);
+        ana.judge_for(&mut ben);
+        ana.assert_exports(&frozen, "kept out");
+        for _ in 0..count {
+            assert_eq!(
+                ana.run("undo"),
+                "There was nothing left to undo of that: its constraint was rejected."
+            );
+        }
+        ana.assert_exports(&frozen, "undone");
+    }
+}

@@ -8,7 +8,7 @@ use loft_solver::{Attr, Con, Hold};
 use smallvec::SmallVec;
 
 use crate::constraints::Queue;
-use crate::{Id, Layout, Priority, Sign};
+use crate::{Id, Layout, Priority, Sign, Subject};
 
 impl Layout {
     fn adjustable_in(&self, con: Con) -> SmallVec<[Attr; 4]> {
@@ -19,7 +19,7 @@ impl Layout {
     pub(super) fn mending_with(&self, definition: Id) -> Option<Id> {
         let mut beside =
             self.freezes.all.range(definition.with_part(0)..=definition.with_part(Priority::MAX_PART));
-        beside.find(|(_, held)| held.freeze.mends().is_some()).map(|(&id, _)| id)
+        beside.find(|(_, held)| held.freeze.subject() == Subject::Mending).map(|(&id, _)| id)
     }
 
     pub(super) fn is_exempt(&self, definition: Id, mut terms: impl Iterator<Item = Attr>) -> bool {

@@ -11,12 +11,14 @@
 //! | `op`, `blueprint`, `stored` | what edits, snapshots and patches carry |
 //! | `survey` | choosing the pins |
 //! | `barring` | keeping out a pending definition that would move something frozen |
+//! | `loosening` | ending the pins of inputs whose ties are gone |
 //! | `verdict` | judging freezes and thaws |
 //! | `view`, `breach` | reading them |
 
 mod barring;
 mod blueprint;
 mod breach;
+mod loosening;
 mod op;
 pub(crate) mod stored;
 mod survey;
@@ -134,6 +136,7 @@ impl Layout {
             shared: Vec::new(),
         };
         self.freezes.all.entry(id).or_insert(held);
+        self.end_pins(id);
         self.freezes.is_stale = true;
     }
 
@@ -142,7 +145,12 @@ impl Layout {
         self.freezes.thaws.remove(&id);
         if self.freezes.all.contains_key(&id) {
             self.clear_pins(id);
-            self.freezes.all.remove(&id);
+            let part = self.freezes.all.remove(&id).filter(|it| it.freeze.loosens());
+            if let Some(whole) =
+                part.and_then(|it| it.freeze.mends()).filter(|it| self.freezes.all.contains_key(it))
+            {
+                self.clear_pins(whole);
+            }
         }
     }
 
@@ -154,7 +162,7 @@ impl Layout {
     pub(crate) fn thawed_values(&self, thaw: &Thaw) -> Vec<(Id, Field, Value)> {
         let mut values = Vec::new();
         for (id, freeze) in thaw.ended().filter_map(|id| Some((id, self.freezes.get(id)?))) {
-            let pins = freeze.values().into_iter();
+            let pins = freeze.values_if(self.test_of_pins(id, thaw.ended().collect())).into_iter();
             values.extend(pins.map(|(shape, field, value)| (shape.resolve(id.with_part(0)), field, value)));
         }
         values.extend(thaw.strays.iter().map(|(shape, field)| (*shape, field.clone(), Value::Absent)));
@@ -225,8 +233,12 @@ impl Layout {
             Some(held) if held.tier == tier && held.place <= pin.place => {}
             _ => layout.solver.set_pin(attr, Some(pin)),
         };
+        let stands = self.test_of_pins(id, self.freezes.parts_of(id).collect());
         freeze.visit(|index, field, place, value| {
-            if let Some(attr) = slots[index].and_then(|shape| self.attr_or_unwritten(shape, field)) {
+            if let Some(attr) = slots[index]
+                .filter(|_| stands(index, field))
+                .and_then(|shape| self.attr_or_unwritten(shape, field))
+            {
                 let value = value.raw(&mut self.solver.texts);
                 pin(self, attr, Pin { tier, place, value });
                 self.drop_unheld(&[attr]);

@@ -59,7 +59,7 @@ impl fmt::Debug for Freeze {
 }
 
 impl Freeze {
-    /// The freeze that it is a part of, if it pins shapes which have come back after a breach.
+    /// The freeze that it is a part of, if it pins shapes which have come back after a breach, or [loosens](Self::loosens) that.
     pub fn mends(&self) -> Option<Id> {
         self.whole.map(|it| it.0)
     }
@@ -71,9 +71,16 @@ impl Freeze {
 
     /// Each pin's shape, field and value, the strongest first.
     pub fn values(&self) -> Vec<(Ref, Field, Value)> {
+        self.values_if(|_, _| true)
+    }
+
+    /// Those that pass a test of their shape's index and their field.
+    pub(super) fn values_if(&self, test: impl Fn(usize, &Field) -> bool) -> Vec<(Ref, Field, Value)> {
         let mut all = Vec::new();
         self.visit(|shape, field, place, value| {
-            all.push((place, (self.shapes[shape], field.clone(), value.value())))
+            all.extend(
+                test(shape, field).then(|| (place, (self.shapes[shape], field.clone(), value.value()))),
+            )
         });
         all.sort_unstable_by_key(|it| it.0);
         all.into_iter().map(|it| it.1).collect()

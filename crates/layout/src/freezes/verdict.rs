@@ -1,4 +1,4 @@
-//! Judging freezes and thaws. They come after all the definitions of their ruling, oldest first.
+//! Judging freezes and thaws. They come after all the definitions of their ruling, oldest first. Loosenings come before all.
 //!
 //! | | is accepted if |
 //! |---|---|
@@ -77,6 +77,7 @@ impl Layout {
     }
 
     fn judge_in_turn(&mut self) -> Verdicts {
+        let loosenings = self.reject_loosenings();
         // A mending's definitions wait for its turn, and bear on no other's verdict.
         let ids = self.unjudged.iter().flat_map(|(edit, all)| all.iter().map(|it| edit.with_part(it.part)));
         let ties =
@@ -90,8 +91,9 @@ impl Layout {
         self.solve();
         let mut verdicts = self.judge_definitions(&[]).expect("no verdict is in flight");
         prying.retain(|it| verdicts.rejection(it.id).is_none());
-        verdicts.rejected.extend(prying);
-        let turns = self.unjudged_freezes();
+        verdicts.rejected.extend(prying.into_iter().chain(loosenings));
+        let mut turns = self.unjudged_freezes();
+        turns.retain(|&id| self.freezes.get(id).is_none_or(|it| !it.loosens()));
         for rejection in &verdicts.rejected {
             self.remove(rejection.id, None);
         }
@@ -214,6 +216,11 @@ impl Layout {
             && freeze.blueprint.ties(&origins.collect()).is_ok_and(|all| all.iter().any(is_restated))
     }
 
+    pub(super) fn is_wholly_sound(&self, id: Id) -> bool {
+        let mut parts = self.freezes.parts_of(id).filter(|&part| !self.is_unjudged(part)).chain([id]);
+        self.is_sound_alone(id) && parts.all(|part| self.is_sound(part, |attr| self.is_pinned_for_good(attr)))
+    }
+
     fn is_sound_alone(&self, id: Id) -> bool {
         let mut own = fixedbitset::FixedBitSet::with_capacity(self.solver.attribute_slots());
         self.visit_pinned(id, |attr, _| own.insert(attr.index()));
@@ -251,13 +258,15 @@ impl Layout {
         let (freeze, mut has_all, mut listed) = (&self.freezes.all[&id].freeze, true, FxHashSet::default());
         let slots =
             Vec::from_iter(freeze.shapes.iter().map(|it| self.shapes.find(it.resolve(id.with_part(0)))));
-        freeze.visit(|index, field, _, value| match slots[index].map(|shape| self.attr(shape, field)) {
-            Some(Some(attr)) => {
-                listed.extend(self.solver.column(attr).map(|_| attr));
-                visit(attr, Pinned::of(self, attr) == value);
+        self.visit_pins(id, |index, field, _, value| {
+            match slots[index].map(|shape| self.attr(shape, field)) {
+                Some(Some(attr)) => {
+                    listed.extend(self.solver.column(attr).map(|_| attr));
+                    visit(attr, Pinned::of(self, attr) == value);
+                }
+                Some(None) => has_all = false,
+                None => {}
             }
-            Some(None) => has_all = false,
-            None => {}
         });
         let further = slots[..freeze.frozen].iter().flatten().flat_map(|&shape| self.further_attrs(shape));
         for (_, attr) in further.filter(|(field, attr)| !field.is_hidden() && !listed.contains(attr)) {

@@ -16,7 +16,11 @@ pub struct FreezeView<'a> {
 impl Freeze {
     /// What a verdict on it is about.
     pub fn subject(&self) -> Subject {
-        if self.mends().is_some() { Subject::Mending } else { Subject::Freeze }
+        match self.mends() {
+            Some(_) if self.loosens() => Subject::Loosening,
+            Some(_) => Subject::Mending,
+            None => Subject::Freeze,
+        }
     }
 }
 
@@ -41,7 +45,7 @@ impl<'a> FreezeView<'a> {
         self.layout.freezes.thaws.values().any(|thaw| thaw.freeze() == self.id)
     }
 
-    /// Whether a mending of it has no verdict yet.
+    /// Whether a mending or a loosening of it has no verdict yet.
     pub fn is_mending(&self) -> bool {
         self.layout.freezes.parts_of(self.id).any(|part| self.layout.is_unjudged(part))
     }

@@ -103,7 +103,7 @@ impl Op {
     /// Whether it is of a kind that can get a verdict.
     #[inline]
     pub fn may_be_rejected(&self) -> bool {
-        self.subject().is_some() || matches!(self, Self::Check { .. })
+        self.subject().is_some() || matches!(self, Self::Check { .. } | Self::Freeze(_))
     }
 }
 
@@ -172,9 +172,10 @@ impl Edit {
         found
     }
 
-    /// All that it needs verdicts on, in order: its [definitions](Self::definitions), and its checks that have premises.
+    /// All that it needs verdicts on, in order: its [definitions](Self::definitions), its loosenings, and its checks that have premises.
     pub fn judged(&self) -> BTreeSet<Id> {
-        self.definitions().chain(self.premises().into_keys()).collect()
+        let loosenings = self.parts().filter(|it| matches!(it.1, Op::Freeze(_))).map(|it| it.0);
+        self.definitions().chain(loosenings).chain(self.premises().into_keys()).collect()
     }
 }
 

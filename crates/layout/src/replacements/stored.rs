@@ -13,6 +13,10 @@ impl Layout {
             .filter(|old| old.record.shapes.iter().all(|&it| self.shapes.find(it).is_some()))
     }
 
+    pub(crate) fn shapes_of_replaced_constraints(&self) -> impl Iterator<Item = Id> {
+        self.reserved().filter(|old| !old.is_check).flat_map(|old| old.record.shapes.iter().copied())
+    }
+
     pub(crate) fn has_reserve(&self) -> bool {
         self.reserved().next().is_some() || !self.reserve.premises.is_empty()
     }

@@ -88,6 +88,7 @@ impl Layout {
                 }
                 Op::Delete { shape } => name_of(shape).map(|shape| Ok(Request::Delete { shape })),
                 Op::Uncheck { check } => name_of(check).map(|check| Ok(Request::Uncheck { check })),
+                Op::Freeze(freeze) if freeze.loosens() => continue,
                 Op::Freeze(freeze) if freeze.mends().is_some() => {
                     return vec![Ok(Request::Mend { freeze: freeze.sign.name.clone() })];
                 }

@@ -86,6 +86,7 @@ enum Mix {
     /// With freezes too.
     Replacements,
     Checks,
+    Loosenings,
 }
 
 struct Run {
@@ -132,6 +133,7 @@ impl Run {
         let request = match self.mix {
             Mix::Freezes => freezes::request(&copy.layout, &mut self.random),
             Mix::Checks => replacements::request_with_checks(&copy.layout, &mut self.random),
+            Mix::Loosenings => replacements::request_that_loosens(&copy.layout, &mut self.random),
             Mix::Replacements => replacements::request(&copy.layout, &mut self.random),
             _ => random_request(&copy.layout, &mut self.random, 0),
         };

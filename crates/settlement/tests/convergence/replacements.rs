@@ -47,6 +47,18 @@ pub fn request_with_checks(layout: &Layout, random: &mut ChaCha8Rng) -> Request 
     Request::Batch(requests)
 }
 
+/// Many remove a tie of a frozen shape, and all end the pins that this leaves loose.
+pub fn request_that_loosens(layout: &Layout, random: &mut ChaCha8Rng) -> Request {
+    let tie = layout.constraints().filter(|it| it.shapes().any(|it| it.is_frozen())).choose(random);
+    match (tie, random.random_range(0..12)) {
+        (Some(tie), 0) => {
+            Request::Remove { constraint: tie.name().into() }.with_loosening(layout).into_owned()
+        }
+        (_, 1..6) if layout.freezes().any(|it| !it.loose_pins().is_empty()) => Request::Loosen,
+        _ => request(layout, random).with_loosening(layout).into_owned(),
+    }
+}
+
 fn given(name: &str) -> String {
     name.chars().take_while(|&it| it != '~').collect()
 }
@@ -66,6 +78,14 @@ fn so_do_rejected_checks() {
     let void: usize = rejections.filter(|it| it.subject == Subject::Check).map(|it| it.void.len()).sum();
     println!("{void} removals of checks were void");
     assert!(void > 0);
+}
+
+#[test]
+fn so_do_loosenings_and_no_freeze_is_the_worse_for_them() {
+    let rejections = seeds(300).flat_map(|seed| rejections_in(seed, Mix::Loosenings));
+    let rejected = rejections.filter(|it| it.subject == Subject::Loosening).count();
+    println!("{rejected} loosenings were rejected");
+    assert!(rejected > 0);
 }
 
 fn rejections_in(seed: u64, mix: Mix) -> Vec<Rejection> {

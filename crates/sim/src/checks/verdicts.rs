@@ -66,6 +66,7 @@ pub fn final_and_complete<'a>(
                 Subject::Freeze => Some("a freeze was rejected"),
                 Subject::Thaw => Some("a thaw was rejected"),
                 Subject::Mending => Some("a mending was rejected"),
+                Subject::Loosening => Some("a loosening was rejected"),
                 Subject::Check => Some("a check was rejected"),
             };
             path.into_iter().for_each(|path| tally.path(path));
