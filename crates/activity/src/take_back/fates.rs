@@ -71,6 +71,12 @@ impl Fates {
     pub fn needs(&self, before: &Layout, Inverse { difference, imports, .. }: &Inverse) -> Vec<Subject> {
         let ties = difference.untie.iter().chain(&difference.tie);
         let named = ties.clone().chain(&difference.make).flat_map(|it| it.shapes()).chain(&difference.delete);
+        let returned = difference
+            .aims
+            .iter()
+            .map(|it| &it.shape)
+            .filter(|it| self.successors.contains_key(&it.1.origin));
+        let named = named.chain(returned);
         let hidden = before.raw().hidden_shapes().map(|it| before.raw().shape_id(it));
         let imported = hidden.filter(|&id| imports.iter().any(|it| it.covers(id)));
         let origins = BTreeSet::from_iter(named.map(|it| it.1.origin).chain(imported));

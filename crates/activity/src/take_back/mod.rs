@@ -89,7 +89,10 @@ impl TakeBack {
             difference.delete.extend(shapes.map(|it| (it.name().into(), it.handle())));
         }
         let gists = difference.untie.iter().map(gist_of).collect();
-        let things = Things { fates, family, made, imports, gists, user_of };
+        let mut fitter = loft_authoring::Refitter::new(now);
+        let dropped = difference.untie.iter().filter(|it| !fitter.has_tie(it));
+        let dropped = dropped.filter_map(|it| Some((it.request().stated()?.0.into(), gist_of(it)))).collect();
+        let things = Things { fates, family, made, imports, gists, dropped, user_of };
         let mut questions = things.leave_out_repeats(&mut difference, now);
         let message = "a freeze or a thaw is not taken back: thaw it, or freeze again".into();
         questions.extend(has_freeze.then_some(Question::new(Doubt::Frozen, message)));

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Attr, Field, Id, Intent, Layout, Outset, Priority, Role, Value};
+use loft_layout::{Attr, AttributeView, Field, Id, Intent, Layout, Outset, Priority, Role, Value};
 use loft_record::Step;
 use loft_settlement::lost::Replaced;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::inverse::Inverse;
+use super::values::goes_by_distance;
 use crate::catalogue::Subject;
 use crate::measure::downstream;
 use crate::{ChangeId, Rewind};
@@ -21,8 +22,19 @@ pub(super) struct Aftermath {
     pub settled: Option<Value>,
     /// How much of the change's distance has not been taken back.
     pub distance: i64,
-    /// A later change that has set or tied it, and not merely shifted it.
-    pub placed_by: Option<ChangeId>,
+    /// A later change that has not merely shifted it, and what that did.
+    pub placed_by: Option<(ChangeId, Placing)>,
+}
+
+/// What makes a later change more than a plain shift of a value.
+#[derive(Clone, Copy)]
+pub(super) enum Placing {
+    /// It set or tied it.
+    Set,
+    /// It moved a sum, of which another term might have given way without the change.
+    ThroughSum,
+    /// It brought the shape back with another value than that had gone with.
+    Returned,
 }
 
 /// What has become of a change.
@@ -39,7 +51,7 @@ struct Later {
     role: Role,
     takes_back: Option<ChangeId>,
     distances: BTreeMap<usize, i64>,
-    placed: BTreeSet<usize>,
+    placed: BTreeMap<usize, Placing>,
 }
 
 pub(super) struct Since<'a> {
@@ -51,6 +63,10 @@ pub(super) struct Since<'a> {
     changes: BTreeMap<ChangeId, Later>,
     /// The writers that go on to undo something.
     undoers: BTreeSet<u64>,
+    /// The values with which shapes have come back, until their deletions are reached.
+    revived: BTreeMap<usize, (ChangeId, i64)>,
+    /// How far each was from where it had been deleted.
+    returns: BTreeMap<(usize, ChangeId), i64>,
 }
 
 impl<'a> Since<'a> {
@@ -63,7 +79,31 @@ impl<'a> Since<'a> {
         rewind.need(shapes);
         let own =
             Later { distances: inverse.distances.iter().copied().enumerate().collect(), ..Later::default() };
-        Self { change, inverse, places, settled, changes: [(change, own)].into(), undoers: BTreeSet::new() }
+        let (undoers, revived, returns) = Default::default();
+        Self { change, inverse, places, settled, changes: [(change, own)].into(), undoers, revived, returns }
+    }
+
+    /// The watched positions and sizes of some shapes.
+    fn lengths_of(&self, layout: &Layout, shapes: impl Iterator<Item = Id>) -> Vec<(usize, i64)> {
+        let all = shapes.filter_map(|id| layout.shape_with(id)).flat_map(|it| it.attributes());
+        let length = |it: AttributeView| {
+            Some((self.find(layout, it.shape().id(), it.field())?, layout.raw().solver().value(it.attr())))
+        };
+        all.filter(|it| goes_by_distance(it.field())).filter_map(length).collect()
+    }
+
+    /// The watched values that a step's writes could have moved, where they had several sources to choose from.
+    fn behind_sums(&self, before: &Layout, row: &Replaced) -> Vec<usize> {
+        let (solver, mut visited, mut rivals) = (before.raw().solver(), Default::default(), Vec::new());
+        for (_, attr) in written(before, row).filter(|it| !solver.is_source(it.1)) {
+            let mut sources = Vec::new();
+            solver.visit_sources_behind(attr, &mut visited, |source| sources.push(source));
+            if sources.len() > 1 { rivals.append(&mut sources) } else { visited.clear() }
+        }
+        let own =
+            FxHashSet::from_iter(written(before, row).map(|it| it.1).take_while(|_| !rivals.is_empty()));
+        rivals.retain(|it| !own.contains(it));
+        if rivals.len() > 1 { self.among(before, downstream(before, rivals)) } else { Vec::new() }
     }
 
     fn find(&self, layout: &Layout, shape: Id, field: &Field) -> Option<usize> {
@@ -90,6 +130,8 @@ impl<'a> Since<'a> {
         let defined = row.made().filter_map(|id| after.raw().find_constraint(id));
         let followers = defined.map(|con| after.raw().solver().term(con, 0));
         let mut placed = self.among(after, written(after, row).map(|it| it.1).chain(followers));
+        let revived = self.lengths_of(after, row.made().filter(|&it| after.raw().origin_of(it) != it));
+        self.revived.extend(revived.into_iter().map(|(at, value)| (at, (id, value))));
 
         // A drag goes on from where it began, whatever comes in between.
         let shift = row
@@ -109,8 +151,16 @@ impl<'a> Since<'a> {
             );
             placed.extend(distances.iter().map(|it| it.0));
         }
+        if !self.revived.is_empty() && !row.shapes.is_empty() {
+            for (at, was) in self.lengths_of(rewind.layout(), row.shapes.iter().map(|it| it.id)) {
+                let revival = self.revived.remove(&at).filter(|it| it.1 != was);
+                self.returns.extend(revival.map(|(by, is)| ((at, by), is.saturating_sub(was))));
+            }
+        }
+        let mut summed = Vec::new();
         if let Some(shift) = shift {
             let before = rewind.layout();
+            summed = self.behind_sums(before, row);
             let solver = before.raw().solver();
             let found = written(before, row).fold(Outset::default(), |sum, (field, attr)| {
                 sum.with(before.raw().shape_id(solver.owner(attr)), field, solver.value(attr))
@@ -124,9 +174,8 @@ impl<'a> Since<'a> {
         self.undoers.extend(matches!(row.role, Role::Undo | Role::Redo).then(|| id.0.writer_number()));
         let later = self.changes.entry(id).or_default();
         distances.into_iter().for_each(|(at, distance)| add(&mut later.distances, at, distance));
-        if later.takes_back.is_none() {
-            later.placed.extend(placed);
-        }
+        later.placed.extend(summed.into_iter().map(|at| (at, Placing::ThroughSum)));
+        later.placed.extend(placed.into_iter().map(|at| (at, Placing::Set)));
     }
 
     pub fn finish(self) -> Sequel {
@@ -149,8 +198,31 @@ impl<'a> Since<'a> {
                 continue;
             }
             let is_reversed = members.len() % 2 == 0 || members[0].role == Role::Cancel;
-            let stands = |at: &&usize| !is_reversed || left.get(*at).is_some_and(|&it| it != 0);
-            members[0].placed.iter().filter(stands).for_each(|&at| aftermaths[at].placed_by = Some(head));
+            for (&at, &how) in members[0].placed.iter().filter(|_| members[0].takes_back.is_none()) {
+                if !is_reversed || left.get(&at).is_some_and(|&it| it != 0) {
+                    aftermaths[at].placed_by = Some((head, how));
+                }
+            }
+        }
+        // Once it has been taken back, a value that is no sum of distances has been chosen anew by any other take-back.
+        let last = family.last().copied().map(ChangeId).filter(|&it| it != self.change);
+        let others = last.into_iter().flat_map(|last| self.changes.range(last..).skip(1));
+        for (&id, later) in others.filter(|it| it.1.takes_back.is_some()) {
+            let chosen =
+                later.placed.keys().filter(|&&at| !goes_by_distance(&self.inverse.difference.aims[at].field));
+            chosen.for_each(|&at| _ = aftermaths[at].placed_by.get_or_insert((id, Placing::Set)));
+        }
+        // A shape that has come back without what was left of the change has had that taken back.
+        let mut credits = BTreeMap::new();
+        for (&(at, by), &offset) in &self.returns {
+            let kin = self.changes.range(..by).filter(|it| family.contains(&it.0.0));
+            let distances = kin.filter_map(|it| it.1.distances.get(&at)).chain(credits.get(&at));
+            if distances.fold(offset, |sum, &it| sum.saturating_add(it)) == 0 {
+                add(&mut credits, at, offset);
+                aftermaths[at].distance = aftermaths[at].distance.saturating_add(offset);
+            } else {
+                aftermaths[at].placed_by.get_or_insert((by, Placing::Returned));
+            }
         }
         Sequel { aftermaths, family }
     }

@@ -1,6 +1,6 @@
 //! Whether the shapes and ties that a change made may go, and those that it took away may return.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_difference::{Change, Difference, Question, find_same, gist_of, pieces_of, tie_in_words, ties_on};
 use loft_layout::{Id, Layout, Piece, Priority, ShapeView};
@@ -16,6 +16,8 @@ pub(super) struct Things<'a> {
     pub imports: Vec<Import>,
     /// The gists of the ties that it made.
     pub gists: BTreeSet<String>,
+    /// Those of them that are gone, by their ids.
+    pub dropped: BTreeMap<String, String>,
     pub user_of: &'a dyn Fn(Priority) -> String,
 }
 
@@ -65,7 +67,10 @@ impl Things<'_> {
             },
             Change::Creation(shape) => ("deleted again", last_end(Thing::Shape(shape.origin()))?),
             Change::Untying(id, tie) => ("made", Some(id).filter(|&id| !self.is_own_tie(id, tie))?),
-            Change::Tying(tie) => ("removed again", last_end(Thing::Tie(gist_of(tie)))?),
+            Change::Tying(tie) if let Some(by) = last_end(Thing::Tie(gist_of(tie))) => ("removed again", by),
+            Change::Tying(tie) => {
+                ("removed", last_end(Thing::Tie(self.dropped.get(tie.request().stated()?.0)?.clone()))?)
+            }
         };
         Some(format!("has since been {did} by {}", (self.user_of)(by)))
     }

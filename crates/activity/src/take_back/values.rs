@@ -4,7 +4,7 @@ use loft_difference::{Aim, Kept, attribute_of, value_of};
 use loft_layout::{Field, Id, Layout, Priority, ShapeView, Value};
 use rustc_hash::FxHashMap;
 
-use super::since::Aftermath;
+use super::since::{Aftermath, Placing};
 
 /// What is to become of the values. Each text goes on from an attribute's name.
 #[derive(Default)]
@@ -56,12 +56,18 @@ fn course(
     reversal: Option<Priority>,
     user_of: &dyn Fn(Priority) -> String,
 ) -> Course {
-    let (value, placer) = (value_of(shape, &aim.field), placed_by.map(|it| user_of(it.0)));
+    let (value, placer) = (value_of(shape, &aim.field), placed_by.map(|(by, _)| user_of(by.0)));
     match (&value, settled, [&aim.from, &aim.to]) {
         (&Value::Number(live), Some(Value::Number(settled)), [Value::Number(_), Value::Number(_)])
             if goes_by_distance(&aim.field) =>
         {
-            let placed = placer.map(|user| format!("has since been set or tied by {user}"));
+            let placed = placer.zip(placed_by).map(|(user, (_, how))| match how {
+                Placing::Set => format!("has since been set or tied by {user}"),
+                Placing::ThroughSum => format!("has a part in a sum that {user} has since moved"),
+                Placing::Returned => {
+                    format!("has since been deleted, and brought back at another value by {user}")
+                }
+            });
             if distance == 0 || live == settled.saturating_sub(distance) {
                 return Course::To(value, placed);
             }

@@ -195,3 +195,66 @@ fn so_is_one_of_a_pipe_whose_ends_have_changed_places() {
     yard.cut();
     assert!(!yard.questions(reversal).is_empty());
 }
+
+fn moving(shape: &str, dx: i64) -> String {
+    format!(r#"{{"op":"move","shapes":["{shape}"],"dx":{dx}}}"#)
+}
+
+#[test]
+fn a_shape_that_has_come_back_without_a_move_is_not_moved_back_again() {
+    let mut yard = Yard::with_pipes();
+    yard.define(1, "Q.x1 = P.x1 + 200");
+    let changes = [yard.play(2, &moving("P", 450)), yard.delete(2, "Q")];
+    _ = changes.map(|it| yard.take_back(it, &[]));
+    yard.play(2, REMOVE);
+    assert_eq!((yard.number("Q.x1"), yard.plan(changes[0]).requests), (Some(200), vec![]));
+}
+
+#[test]
+fn one_that_has_come_back_anywhere_else_is_asked_about() {
+    for (x, doubts, end) in [(450, &[][..], 0), (70, &[Doubt::Changed], -380)] {
+        let mut yard = Yard::new();
+        yard.play(1, CREATE);
+        let (origin, change) = (yard.live.shape("V").unwrap().id(), yard.play(2, &moving("V", 450)));
+        yard.delete(3, "V");
+        let create = parse_edit(&format!(r#"{{"op":"create","shape":"V","kind":"box","x":{x}}}"#)).unwrap();
+        yard.edit(3, &Request::Batch(vec![create, Request::Origin { shape: "V".into(), origin }])).unwrap();
+        yard.cut();
+        yard.take_back(change, doubts);
+        assert_eq!(yard.xs(["V"]), [end]);
+    }
+}
+
+#[test]
+fn a_later_move_through_a_sum_is_asked_about() {
+    let mut yard = Yard::with_pipes();
+    yard.play(1, CREATE);
+    yard.define(1, "V.x = P.x1 + Q.x1");
+    let change = yard.set(2, r#""P.x1":20"#);
+    yard.play(3, &moving("P", 5));
+    assert_eq!(yard.questions(change), [""; 0]);
+    yard.play(3, &moving("V", 20));
+    let asked = "P.x1 has a part in a sum that ben has since moved, and would become 5";
+    assert!(yard.questions(change).contains(&asked.into()));
+}
+
+#[test]
+fn a_repeat_leaves_a_value_that_a_colleagues_take_back_has_set() {
+    let mut yard = Yard::with_pipes();
+    let [first, second] = [r#""P.bore":80"#, r#""P.bore":50"#].map(|it| yard.set(2, it));
+    _ = [second, first].map(|it| yard.take_back(it, &[]));
+    assert_eq!(yard.plan(second).requests, []);
+}
+
+#[test]
+fn an_old_tie_does_not_return_unasked_once_a_colleague_has_removed_its_replacement() {
+    let mut yard = Yard::with_pipes();
+    yard.define(1, "Q.x1 = P.x1 + 100");
+    let new = r#"{"op":"define","constraint":"t","eq":"Q.x1 = P.x1 + 150"}"#;
+    let change = yard.play(2, &format!(r#"{{"op":"batch","edits":[{REMOVE},{new}]}}"#));
+    yard.play(3, REMOVE);
+    assert_eq!(
+        yard.questions(change),
+        ["t, `Q.x1 = P.x1 + 100`, has since been removed by ben, and would be made"]
+    );
+}
