@@ -6,14 +6,31 @@ use loft_authoring::Refitter;
 use loft_layout::{Field, Id, Layout, Piece, Request, ShapeView, Value};
 use loft_query::Query;
 
+use crate::part::{covered, covered_in};
 use crate::{Aim, Difference, attribute_of, value_of};
 
 impl Difference {
     /// What would make one state into another. With a query, that is only for the shapes that match in either, and their ties.
     pub fn between(from: &Layout, to: &Layout, part: Option<&Query>) -> Self {
-        let chosen =
-            |layout| part.map_or_else(|| Layout::shapes(layout).collect(), |it| it.shapes(layout).collect());
-        Self::of_pairs(from, to, &pairs(from, to, chosen))
+        Self::between_parts([from, to], [None; 2], part)
+    }
+
+    /// The same for two releases, each of which may be of a part. It is for the shapes that both cover.
+    pub fn between_parts(states: [&Layout; 2], parts: [Option<&Query>; 2], asked: Option<&Query>) -> Self {
+        let own = [0, 1].map(|at| parts[at].map(|part| covered(part, states[at])));
+        let mut pairs = pairs(states[0], states[1], |layout| chosen(asked, layout));
+        for (at, other) in [(0, 1), (1, 0)] {
+            let Some((part, released)) = parts[at].zip(own[at].as_ref()) else { continue };
+            let (matching, spread) = (
+                covered(part, states[other]),
+                covered_in(states[other], (part, released), own[other].as_ref()),
+            );
+            pairs.retain(|pair| match (pair[at], pair[other]) {
+                (Some(shape), _) => released.contains(&shape.origin()) || matching.contains(&shape.origin()),
+                (None, shape) => shape.is_some_and(|it| spread.contains(&it.origin())),
+            });
+        }
+        Self::of_pairs(states[0], states[1], &pairs)
     }
 
     pub(crate) fn of_pairs(from: &Layout, to: &Layout, pairs: &[Pair]) -> Self {
@@ -36,6 +53,10 @@ impl Difference {
         }
         difference
     }
+}
+
+fn chosen<'a>(query: Option<&Query>, layout: &'a Layout) -> Vec<ShapeView<'a>> {
+    query.map_or_else(|| layout.shapes().collect(), |it| it.shapes(layout).collect())
 }
 
 /// One shape in two states.

@@ -9,6 +9,7 @@ mod change;
 mod fit;
 mod judge;
 mod meet;
+mod part;
 mod plan;
 mod restore;
 mod sister;

@@ -5,6 +5,7 @@ use loft_query::Query;
 use rustc_hash::FxHashSet;
 
 use crate::between::pairs;
+use crate::part::{covered, covered_in};
 use crate::{Change, Difference, Plan, Setting};
 
 /// Which shapes are to be restored.
@@ -28,11 +29,11 @@ impl Plan {
             }
         });
         if let Some(part) = part {
-            let [is_in, was_in] =
-                [now, release].map(|it| FxHashSet::from_iter(part.shapes(it).map(|it| it.id())));
+            let was_in = covered(part, release);
+            let is_in = covered_in(now, (part, &was_in), None);
             pairs.retain(|pair| match pair {
-                [_, Some(released)] => was_in.contains(&released.id()),
-                [new, None] => new.is_some_and(|it| is_in.contains(&it.id())),
+                [_, Some(released)] => was_in.contains(&released.origin()),
+                [new, None] => new.is_some_and(|it| is_in.contains(&it.origin())),
             });
         }
         pairs.first()?;

@@ -3,16 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::Refitter;
-use loft_layout::{Handle, Id, Layout, Piece, Request, Value};
+use loft_layout::{Field, Handle, Id, Layout, Piece, Request, ShapeView, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::carried::{Carried, Print};
 use crate::{
-    Change, Difference, Doubt, Kept, Plan, Question, Setting, find_same, in_words, tie_in_words, value_of,
+    Change, Difference, Doubt, Kept, Plan, Question, Setting, attribute_of, find_same, in_words,
+    tie_in_words, value_of,
 };
 
 fn otherwise(own: &Value, released: &Value) -> Option<String> {
     (own != released).then(|| format!("is {} here, and not {}", in_words(own), in_words(released)))
+}
+
+fn spelt_otherwise(shape: ShapeView, field: &Field) -> Option<String> {
+    let is_alike = |name: &str| name != field.name() && name.trim().eq_ignore_ascii_case(field.name().trim());
+    let twin = shape.attributes().find(|it| is_alike(it.field().name()))?;
+    Some(format!("is spelt {} here, which is {}", twin.field_name(), in_words(&twin.value())))
 }
 
 impl Difference {
@@ -35,7 +42,9 @@ impl Difference {
                 return false;
             }
             let own = value_of(shape, &aim.field);
-            let Some(why) = otherwise(&own, &aim.from).filter(|_| own != aim.to) else { return true };
+            let why = otherwise(&own, &aim.from)
+                .or_else(|| spelt_otherwise(shape, &aim.field).filter(|_| own == Value::Absent));
+            let Some(why) = why.filter(|_| own != aim.to) else { return true };
             kept.push(Kept { shape: shape.handle(), field: aim.field.clone(), why });
             false
         });
@@ -44,11 +53,13 @@ impl Difference {
 
         let known = self.leave_out_dropped_ties(sister, &mut questions);
         let carried = Carried::to(sister);
-        let sources = self.aims.iter().filter(|it| it.is_source && !whole.contains(&it.shape.1));
-        let values = BTreeMap::from_iter(sources.map(|it| ((it.shape.1.origin, &it.field), &it.to)));
+        let altered = self.aims.iter().filter(|it| !whole.contains(&it.shape.1));
+        let values = BTreeMap::from_iter(altered.map(|it| ((it.shape.1.origin, &it.field), it)));
         let print_of = |change: &Change| match *change {
             Change::Value(shape, field) => {
-                values.get(&(shape.origin(), field)).map(|to| Print::of_value(shape.origin(), field, to))
+                let leads_here = attribute_of(shape, field).is_none_or(|it| it.is_source());
+                let aim = values.get(&(shape.origin(), field)).filter(|it| it.is_source || leads_here)?;
+                Some(Print::of_value(shape.origin(), field, &aim.to))
             }
             Change::Creation(shape) => Some(Print::of_shape(shape.origin(), true)),
             Change::Deletion(shape) => Some(Print::of_shape(shape.origin(), false)),
@@ -68,10 +79,10 @@ impl Difference {
         let setting = Setting { work_since, kept, questions, whole: FxHashSet::default() };
         let (mut plan, after) = self.clone().fit_with_result(sister, setting);
         if !plan.requests.is_empty() {
-            let met = values.iter().filter(|&(&(origin, field), to)| {
-                after.shape_of_origin(origin).is_some_and(|it| value_of(it, field) == **to)
+            let met = values.iter().filter(|&(&(origin, field), aim)| {
+                after.shape_of_origin(origin).is_some_and(|it| value_of(it, field) == aim.to)
             });
-            let met = met.map(|(&(origin, field), to)| Print::of_value(origin, field, to));
+            let met = met.map(|(&(origin, field), aim)| Print::of_value(origin, field, &aim.to));
             plan.requests.extend(carried.adding(self.things_met_in(&after).into_iter().chain(met)));
         }
         plan
@@ -97,7 +108,14 @@ impl Difference {
         for tie in &self.untie {
             match find_same(&mut fitter, sister, tie) {
                 Some(id) => _ = known.insert(id),
-                None => dropped.extend(id_of(tie)),
+                None => {
+                    let stays = fitter.find_tie(tie).is_none() && fitter.has_tie(tie);
+                    let message = || {
+                        format!("{} was made separately here, under another id, and stays", tie_in_words(tie))
+                    };
+                    questions.extend(stays.then(message).map(Question::changed));
+                    dropped.extend(id_of(tie));
+                }
             }
         }
         self.tie.retain(|tie| {
