@@ -159,7 +159,7 @@ scenario("a new branch lacks the comments of an older one with its name", { layo
   await ann.enter("comment-text", "Approved");
   await ann.says("branch-comments", /\(1\)/);
   await ann.sync();
-  cluster.command("branch", "discard", "aft");
+  cluster.command("branch", "discard", "aft", "--yes");
   await ann.wasTold(/has been discarded/);
   await start(ann, "aft");
   await ann.says("branch-comments", /^Comments$/);
@@ -204,7 +204,7 @@ scenario("a question that a branch's end overtakes deletes nothing", { layout: m
   await ann.the("canvas").focus();
   await ann.press("ControlOrMeta+a", "Delete");
   await ann.the("confirm").waitFor();
-  cluster.command("branch", "discard", "aft");
+  cluster.command("branch", "discard", "aft", "--yes");
   await ann.wasTold(/This is the live layout/);
   await ann.the("confirm").click();
   await ann.says("problem", /begun before this tab left the branch/);
@@ -221,7 +221,7 @@ scenario("a run and a selection end with their branch", { layout }, async ({ ann
       for (const y of [300, 400]) await ann.click([800, y]);
     }
     await ann.selection();
-    cluster.command("branch", "discard", name);
+    cluster.command("branch", "discard", name, "--yes");
     await ann.wasTold(new RegExp(`This is the live layout.*${name}`));
     const before = await ann.digest();
     await ann.press("Delete", "Enter");

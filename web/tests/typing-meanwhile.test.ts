@@ -70,7 +70,7 @@ scenario(
     await ann.move("A", [0, 50]);
     await ann.sync();
     await ann.the("attr-add").click();
-    cluster.command("branch", "discard", "aft");
+    cluster.command("branch", "discard", "aft", "--yes");
     await ann.wasTold(/live layout/);
     await ann.press("d", "Tab", "5", "Enter");
     await ann.says("problem", /begun before this tab left the branch/);

@@ -1,5 +1,7 @@
 //! Routes that list, start, read, edit and discard branches.
 
+use std::collections::BTreeSet;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -7,6 +9,7 @@ use loft_access::{Gate, Role};
 use loft_branch::{Branch, View};
 use loft_formats::{ObjectWriter, event};
 use loft_layout::{Id, Layout, Refusal, Request};
+use loft_wire::Author;
 
 use crate::call::{Answer, Call};
 use crate::reads::{Named, answer, catch_up, catch_up_by, name_in, unknown};
@@ -70,14 +73,34 @@ pub async fn create(State(live): State<Live>, mut call: Call, path: Named) -> An
     Ok(make(&live, &call, move |layout| Ok((Branch::of(layout, &name).create(&note)?, ()))).await?.0)
 }
 
-pub async fn discard(State(live): State<Live>, mut call: Call, path: Named) -> Answer {
+/// Refuses a branch that has other users' work.
+fn check_is_own(branch: Branch, author: Author, gate: &Gate) -> Result<(), Problem> {
+    let others = branch.writers().into_iter().filter(|&it| Author::of_writer(it) != Some(author));
+    let names = Vec::from_iter(BTreeSet::from_iter(others.map(|it| gate.name_of_writer(it)))).join(", ");
+    let message = format!(
+        "the branch {} has work by {names}. To throw that away, add --yes, or yes=true in the API",
+        branch.name()
+    );
+    if names.is_empty() { Ok(()) } else { Err(Problem::new(StatusCode::CONFLICT, "changed", message)) }
+}
+
+pub async fn discard(
+    State(live): State<Live>,
+    Extension(gate): Extension<Gate>,
+    mut call: Call,
+    path: Named,
+) -> Answer {
     call.user.require(Role::Editor)?;
     let (name, is_abandoned) = (name_in(path)?, call.take_flag("abandoned")?);
+    let (author, is_agreed) = (call.user.author, call.take_flag("yes")? || is_abandoned);
     let syncs = catch_up_by(&live, &mut call, false, live.sync()).await?;
     let publication = |branch: Branch| branch.publication().map(|it| it.0);
     let plan = move |layout: &Layout| {
         let branch = open(layout, &name)?;
         let request = if is_abandoned { branch.remove() } else { branch.discard()? };
+        if !is_agreed {
+            check_is_own(branch, author, &gate)?;
+        }
         Ok((request, (branch.identity(), publication(branch))))
     };
     let (saved, (identity, known)) = make(&live, &call, plan).await?;

@@ -84,7 +84,8 @@ impl<'a> Granted<'a> {
         let attribute = attribute_of(shape, field)?;
         let is_set = attribute.shows_its_write() && self.is_news(attribute.written());
         let is_tied = || attribute.ties().any(|tie| self.is_news(tie) && !self.ties.contains_key(&tie));
-        ((is_set || is_tied()) && !self.is_as_deleted(shape)).then(|| "has since been set or tied".into())
+        let has = if self.outsets.iter().any(|it| it.is_cut_short) { "may have" } else { "has" };
+        ((is_set || is_tied()) && !self.is_as_deleted(shape)).then(|| format!("{has} since been set or tied"))
     }
 
     fn is_as_deleted(&self, shape: ShapeView) -> bool {

@@ -6,7 +6,7 @@ use loft_layout::{Layout, Priority};
 use serde::{Deserialize, Serialize};
 
 /// Each takes about 17 bytes of a step.
-const MOST_WRITERS: usize = 2_000;
+const MOST_WRITERS: usize = 20_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outset {
@@ -14,18 +14,22 @@ pub(crate) struct Outset {
     lasts_us: BTreeMap<u64, u64>,
     /// Other writers' edits count as had up to this time.
     others_us: u64,
+    /// Whether it had no room for some writers, whose work then counts as news.
+    #[serde(default)]
+    pub is_cut_short: bool,
 }
 
 impl Outset {
     pub fn of(live: &Layout) -> Self {
-        let (lasts_us, others_us) = live.latest_writers(MOST_WRITERS);
-        let lasts_us = lasts_us.into_iter().map(|(writer, time_us)| (writer.get(), time_us)).collect();
-        Self { lasts_us, others_us }
+        let all = live.working_writers();
+        let lasts_us =
+            all.iter().take(MOST_WRITERS).map(|&(writer, time_us)| (writer.get(), time_us)).collect();
+        Self { lasts_us, others_us: 0, is_cut_short: all.len() > MOST_WRITERS }
     }
 
     /// For a branch that has not noted its own.
     pub fn before(time_us: u64) -> Self {
-        Self { lasts_us: BTreeMap::new(), others_us: time_us.saturating_sub(1) }
+        Self { lasts_us: BTreeMap::new(), others_us: time_us.saturating_sub(1), is_cut_short: false }
     }
 
     pub fn had(&self, edit: Priority) -> bool {

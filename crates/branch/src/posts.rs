@@ -172,6 +172,11 @@ impl<'a> Branch<'a> {
         self.steps().count()
     }
 
+    /// The writers of its steps.
+    pub fn writers(&self) -> BTreeSet<u64> {
+        self.steps().map(|it| it.id.writer_number()).collect()
+    }
+
     /// The identity of the post that started it, while that is there.
     pub fn start(&self) -> Option<Id> {
         self.head().map(|it| it.id)

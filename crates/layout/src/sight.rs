@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::forgotten::Forgotten;
 use crate::{Layout, Priority, Writer, WrittenBy, takes_back};
@@ -54,24 +54,25 @@ impl Layout {
         (lasts.into_iter().filter(|(writer, _)| !writer.is_reserved()).collect(), dropped_us)
     }
 
-    /// The same for up to `most` writers. It first leaves out those of whom nothing is left.
-    pub fn latest_writers(&self, most: usize) -> (Vec<(Writer, u64)>, u64) {
-        let (mut lasts, dropped_us) = self.known_writers();
-        if lasts.len() > FEW_WRITERS {
-            let left = self.writers_with_work();
-            lasts.retain(|(writer, _)| left.contains(writer));
+    /// For each writer of whom a value, a constraint or a check is left, a time that those are not after, and that any
+    /// edit which it lacks is. Those with the most work come first. Others may be listed too.
+    pub fn working_writers(&self) -> Vec<(Writer, u64)> {
+        let (lasts, dropped_us) = self.known_writers();
+        if lasts.len() <= FEW_WRITERS && dropped_us == 0 {
+            return lasts;
         }
-        lasts.sort_unstable_by_key(|&(writer, time)| std::cmp::Reverse((time, writer)));
-        let others_us = lasts.get(most).map_or(dropped_us, |it| it.1.max(dropped_us));
-        lasts.truncate(most);
-        (lasts, others_us)
-    }
-
-    fn writers_with_work(&self) -> FxHashSet<Writer> {
         let attrs = self.shapes.slots().flat_map(|shape| self.attrs(shape));
-        let writes = attrs.map(|(_, attr)| self.solver.written(attr).1);
+        let writes = attrs.map(|(_, attr)| self.solver.written(attr).1).filter(|it| it.time() > 0);
         let constraints = self.constraints.slots().map(|slot| self.solver.priority(loft_solver::Con(slot)));
-        writes.chain(constraints).chain(self.checks().map(|it| it.id())).map(|it| it.writer()).collect()
+        let (lasts, mut work) = (FxHashMap::from_iter(lasts), FxHashMap::<Writer, (usize, u64)>::default());
+        for it in writes.chain(constraints).chain(self.checks().map(|it| it.id())) {
+            let known = |writer: &Writer| (0, lasts.get(writer).copied().unwrap_or(0));
+            let (count, time_us) = work.entry(it.writer()).or_insert_with_key(known);
+            (*count, *time_us) = (*count + 1, it.time().max(*time_us));
+        }
+        let mut work = Vec::from_iter(work);
+        work.sort_unstable_by_key(|&(writer, amount)| std::cmp::Reverse((amount, writer)));
+        work.into_iter().map(|(writer, (_, time_us))| (writer, time_us)).collect()
     }
 
     /// The edits that it has applied by now.

@@ -46,6 +46,9 @@ enum Command {
         /// Remove a branch of edits that are set aside, whose copy is gone for good. If it is not, it still sends them
         #[arg(long)]
         abandoned: bool,
+        /// Throw away other users' work on it too
+        #[arg(long)]
+        yes: bool,
     },
 }
 
@@ -114,7 +117,7 @@ pub async fn run(Args { command }: Args) -> Result<ExitCode> {
                 branch.ask(&branch.asking.open().await?.0, Method::PUT, None, &[("note", &note)]).await?;
             branch.asking.print(&answer, format!("created the branch {}", branch.name))
         }
-        Command::Discard { branch, abandoned } => discard(branch, abandoned).await,
+        Command::Discard { branch, abandoned, yes } => discard(branch, abandoned, yes).await,
         Command::List(asking) => {
             let answer: Value =
                 asking.open().await?.0.call(|node| node.get("branches")).await?.json().await?;
@@ -130,10 +133,10 @@ pub async fn run(Args { command }: Args) -> Result<ExitCode> {
     }
 }
 
-async fn discard(branch: Named, abandoned: bool) -> Result<ExitCode> {
+async fn discard(branch: Named, abandoned: bool, yes: bool) -> Result<ExitCode> {
     let (remote, is_behind) = branch.asking.open().await?;
     let syncs = !is_behind && !branch.asking.no_sync;
-    let flags = [("sync", syncs), ("abandoned", abandoned)];
+    let flags = [("sync", syncs), ("abandoned", abandoned), ("yes", yes)];
     let query = Vec::from_iter(flags.into_iter().filter(|it| it.1).map(|it| (it.0, "true")));
     let answer = branch.ask(&remote, Method::DELETE, None, &query).await?;
     let doubt = if syncs { "" } else { ", unless another site has published it" };

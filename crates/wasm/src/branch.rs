@@ -136,9 +136,13 @@ impl Session {
             let current = self.copy.copy.branch().map(|it| it.branch(live).name());
             let listed = |it: Branch| {
                 let [first, last] = it.span().unwrap_or_default();
+                let by_user =
+                    it.writers().into_iter().map(|it| (loft_wire::Author::of_writer(it), format!("{it:x}")));
+                let workers = Vec::from_iter(std::collections::BTreeMap::from_iter(by_user).into_values());
                 json!({
                     "name": it.name(), "note": it.note(), "steps": it.step_count(), "version": it.version(),
                     "writer": format!("{:x}", first.writer_number()), "timeMs": last.time() / 1000,
+                    "workers": workers,
                 })
             };
             let all = Vec::from_iter(Branch::all(live).map(listed));

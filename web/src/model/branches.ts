@@ -10,6 +10,8 @@ export type Branch = {
   version: string;
   writer: string;
   timeMs: number;
+  /** One writer for each user who has a step on it. */
+  workers: string[];
 };
 
 export type Branches = { current: string | null; all: Branch[] };

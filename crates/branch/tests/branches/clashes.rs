@@ -190,10 +190,10 @@ fn a_ripple_clashes_with_an_old_edit_that_comes_late() {
     );
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "nothing is asked")]
 fn so_it_does_however_many_runs_have_come_between() {
     let tie = r#"{"op":"define","constraint":"g","eq":"C.x = A.x + 9"}"#;
-    assert_old_edits_clash(2_100, tie, r#"{"op":"set","values":{"A.x":5}}"#);
+    for runs in [2_100, 20_100] {
+        assert_old_edits_clash(runs, tie, r#"{"op":"set","values":{"A.x":5}}"#);
+    }
 }

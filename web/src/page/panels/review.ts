@@ -5,6 +5,7 @@ import { count } from "../../model/words";
 import { canEdit } from "../access/session";
 import { currentBranch, runErrand } from "../branch";
 import { type Child, fill, h } from "../dom";
+import { findName } from "../people";
 import { requestJson, sentence } from "../server";
 import { ask, latest, on, send } from "../worker";
 import { askFirst, button } from "./dialog";
@@ -75,10 +76,16 @@ async function attempt<T>(branch: Branch, meanwhile: string, work: () => Promise
   }
 }
 
-function show({ name, note }: Branch, body: Child[], action?: Child): void {
-  const effect = "Its steps are thrown away, for everybody. The live layout does not change.";
-  const discard = () =>
-    askFirst(`Discard ${name}?`, effect, "Discard", () => runErrand({ verb: "discard", name }));
+async function askToDiscard({ name, workers }: Branch): Promise<void> {
+  const names = await Promise.all(workers.map(async (writer) => findName(writer)));
+  const whose = names.length > 0 ? `, by ${names.join(", ")},` : "";
+  const effect = `Its steps${whose} are thrown away, for everybody. The live layout does not change.`;
+  askFirst(`Discard ${name}?`, effect, "Discard", () => runErrand({ verb: "discard", name }));
+}
+
+function show(branch: Branch, body: Child[], action?: Child): void {
+  const { name, note } = branch;
+  const discard = () => void askToDiscard(branch);
   fill(
     reviewCard,
     h("h2", {}, name),
