@@ -92,7 +92,7 @@ impl World<'_> {
         desk.own.push(index);
         desk.holds.edits.extend((!is_twin).then_some(index));
         self.tally.work("edits made");
-        if self.history.edits[index].edit.ops.iter().any(|op| matches!(op, Op::Replaces(_))) {
+        if self.history.edits[index].edit.ops.iter().any(|op| matches!(op, Op::Provisos(_))) {
             self.tally.path("an edit said what it replaced");
         }
         let (time_us, earlier) = (self.history.edits[index].edit.time, &self.history.edits[..index]);

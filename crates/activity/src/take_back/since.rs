@@ -103,7 +103,7 @@ impl<'a> Since<'a> {
         let own =
             FxHashSet::from_iter(written(before, row).map(|it| it.1).take_while(|_| !rivals.is_empty()));
         rivals.retain(|it| !own.contains(it));
-        if rivals.len() > 1 { self.among(before, downstream(before, rivals)) } else { Vec::new() }
+        if rivals.len() > 1 { self.among(before, downstream(before, rivals.into_iter())) } else { Vec::new() }
     }
 
     fn find(&self, layout: &Layout, shape: Id, field: &Field) -> Option<usize> {

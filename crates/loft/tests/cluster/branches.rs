@@ -43,7 +43,9 @@ fn a_branch_follows_the_live_layout_and_is_published_after_a_question() {
     assert_eq!(viewer.ask(json!({"op": "delete", "shape": "A"}), "refused")["reason"], "read_only");
     assert_eq!(viewer.get("A.x"), 10);
     refusal(&eve, &["branch", "publish", "aft", "--yes"]);
-    assert!(refusal(&cluster.file, &["branch", "discard", "aft"]).contains("has work by ann"));
+    assert!(
+        refusal(&add(&cluster, "ben", "editor").0, &["branch", "discard", "aft"]).contains("has work by ann")
+    );
     assert!(refusal(&ann, &["branch", "publish", "aft"]).contains("--yes"));
     api.expect(409, "branches/aft/publish?yes=true&version=0", Some(&json!({})));
     assert_eq!(live.sync().get("A.x"), 1);
