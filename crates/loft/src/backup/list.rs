@@ -14,9 +14,7 @@ use serde::{Deserialize, Serialize};
 
 const FILE: &str = "layouts.json";
 
-#[derive(Serialize, Deserialize)]
 pub struct List {
-    #[serde(skip)]
     pub folder: PathBuf,
     /// The cluster's first, and then the others.
     pub layouts: Vec<Entry>,
@@ -28,9 +26,19 @@ pub struct List {
 pub struct Entry {
     #[serde(flatten)]
     pub layout: ListedLayout,
+    #[serde(default)]
     pub servers: Staffing,
     /// Its backup's, if the run made one.
     pub checksum: Option<Digest>,
+}
+
+/// The file is an array of these. So 0.4.0, which an upgrade may go back to, reads it as its own.
+#[derive(Serialize, Deserialize)]
+struct Line {
+    #[serde(flatten)]
+    entry: Entry,
+    /// Absent if 0.4.0 wrote it.
+    complete: Option<bool>,
 }
 
 /// Whether a path is a cluster's folder, or the list of one of its runs.
@@ -72,10 +80,14 @@ impl List {
         let file = if path.is_dir() { path.join(FILE) } else { path.into() };
         let read = || {
             let (text, folder) = (std::fs::read(&file)?, std::path::absolute(&file)?.with_file_name(""));
-            let list = match text.starts_with(b"[") {
+            let lines: Vec<Line> = serde_json::from_slice(&text)?;
+            let complete = lines.iter().all(|it| it.complete == Some(true));
+            let is_old = lines.iter().all(|it| it.complete.is_none() && it.entry.checksum.is_none());
+            let entries = lines.into_iter().map(|it| it.entry);
+            let list = match is_old {
                 true if file.file_name() != Some(FILE.as_ref()) => bail!("it does not name its run's files"),
-                true => Self::without_checksums(folder, serde_json::from_slice(&text)?)?,
-                false => Self { folder, ..serde_json::from_slice(&text)? },
+                true => Self::without_checksums(folder, entries.map(|it| it.layout).collect())?,
+                false => Self { folder, layouts: entries.collect(), complete },
             };
             list.layouts.iter().try_for_each(|entry| loft_node::check_name(&entry.layout.id))?;
             ensure!(!list.layouts.is_empty(), "it lists no layout");
@@ -100,7 +112,8 @@ impl List {
     /// An earlier run's list is kept, with its time.
     pub fn write(&self) -> Result<()> {
         let file = Replacement::private(&self.folder.join(FILE))?;
-        file.file().write_all(&serde_json::to_vec_pretty(self)?)?;
+        let lines = self.layouts.iter().map(|it| Line { entry: it.clone(), complete: Some(self.complete) });
+        file.file().write_all(&serde_json::to_vec_pretty(&Vec::from_iter(lines))?)?;
         Ok(file.commit_keeping(super::stamp_of).map(drop)?)
     }
 
