@@ -211,7 +211,7 @@ impl Plant<'_> {
     }
 
     /// A fitting with no deck is on that of its pipes.
-    fn is_on_another_deck(self, pipe: u32, fitting: u32, tied: &[u32]) -> bool {
+    pub(crate) fn is_on_another_deck(self, pipe: u32, fitting: u32, tied: &[u32]) -> bool {
         self.decks_differ(pipe, fitting)
             || !tied.is_empty()
                 && self.deck(fitting).is_none()

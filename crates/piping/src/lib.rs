@@ -113,6 +113,9 @@ pub trait ShapePiping<'a> {
 
     /// Whether it is placed by both ends of a pipe, and so holds neither.
     fn rides_on(self, pipe: ShapeView) -> bool;
+
+    /// Whether a fitting is on another deck than a pipe, and is not tied to it.
+    fn is_off_deck_of(&self, pipe: ShapeView) -> bool;
 }
 
 impl<'a> ShapePiping<'a> for ShapeView<'a> {
@@ -134,5 +137,11 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
 
     fn rides_on(self, pipe: ShapeView) -> bool {
         Plant::of(self.layout()).rides(self.slot(), pipe.slot())
+    }
+
+    fn is_off_deck_of(&self, pipe: ShapeView) -> bool {
+        let plant = Plant::of(self.layout());
+        let tied = plant.pipes_of(self.slot());
+        !tied.contains(&pipe.slot()) && plant.is_on_another_deck(pipe.slot(), self.slot(), &tied)
     }
 }

@@ -45,7 +45,7 @@ impl Editor {
     pub(crate) fn tying(&self, layout: &Layout, end: EndView) -> Option<(String, Vec<Tie>)> {
         let (own, figure) = (end.shape(), Figure::of(layout, end.shape()));
         let Some(last) = end.is_last() else {
-            let seat = self.seat_under(layout, own).filter(|seat| end.touches(seat.pipe))?;
+            let seat = self.seat_under(layout, own, |_| true).filter(|seat| end.touches(seat.pipe))?;
             return Some((seat.pipe.name().into(), seat.taking(layout, own)));
         };
         let at = if last { figure.to } else { figure.from };

@@ -181,8 +181,14 @@ impl Editor {
         second.and_then(|&it| junction(first, it).or_else(|| junction(it, first))).or(Some(seat(first, None)))
     }
 
-    /// The seat that a fitting is at, if it could ride there. A pipe that ends on it, or follows it, gives it none.
-    pub(super) fn seat_under<'a>(&self, layout: &'a Layout, fitting: ShapeView) -> Option<Seat<'a>> {
+    /// The seat that a fitting is at, if it could ride there. A pipe that ends on it, follows it, or is on another deck,
+    /// gives it none.
+    pub(super) fn seat_under<'a>(
+        &self,
+        layout: &'a Layout,
+        fitting: ShapeView,
+        is_offered: impl Fn(ShapeView) -> bool,
+    ) -> Option<Seat<'a>> {
         let figure = Figure::of(layout, fitting);
         figure.symbol.is_fitting().then_some(())?;
         let positions = AXES.map(|axis| fitting.attribute(axis.pick("x", "y")));
@@ -194,22 +200,27 @@ impl Editor {
             let mut own = pipe.attributes().filter(|it| axis_of(it.field().name()).is_some());
             let is_seated = positions.iter().flatten().any(holds)
                 && positions.iter().flatten().all(|position| position.ties().next().is_some());
-            locked.all(holds) && !is_seated && !own.any(|it| followers.contains(it))
+            is_offered(pipe)
+                && !fitting.is_off_deck_of(pipe)
+                && locked.all(holds)
+                && !is_seated
+                && !own.any(|it| followers.contains(it))
         };
         let seat = self.seat(layout, figure.symbol, figure.bounds().centre(), allowed)?;
         Some(Seat { guest: Some(fitting.id()), ..seat })
     }
 
     /// Seats the selected fittings that have come to lie on pipes, in the open step. Of several shapes, those that are
-    /// joined to something stay as they are.
+    /// joined to something or declared open stay as they are. None has come to lie on a pipe that came with it.
     pub(crate) fn seat_selection(&mut self, host: &mut impl Host) {
         let selected = Some(self.selection.len()).filter(|&count| count <= MOST_SEATED);
         let shapes = selected.map(|_| self.selection.shapes(host.layout())).unwrap_or_default();
-        let is_free = |shape: &ShapeView| selected == Some(1) || !shape.ends().any(|end| end.is_joined());
+        let is_free = |shape: &ShapeView| selected == Some(1) || shape.ends().all(|end| end.is_free());
         for id in Vec::from_iter(shapes.into_iter().filter(is_free).map(|shape| shape.id())) {
             let layout = host.layout();
             let Some(fitting) = layout.shape_with(id) else { continue };
-            if let Some(seat) = self.seat_under(layout, fitting) {
+            if let Some(seat) = self.seat_under(layout, fitting, |pipe| !self.selection.contains(pipe.slot()))
+            {
                 self.tie_up(host, &[], seat.taking(layout, fitting));
             }
         }

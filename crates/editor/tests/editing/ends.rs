@@ -201,6 +201,40 @@ fn a_fitting_that_is_dragged_or_pasted_onto_a_pipe_rides_on_it() {
     }
 }
 
+/// A main on deck 3, with an untied valve that lies 6 mm off its middle.
+fn valve_over_main(deck: &str, reason: &str) -> Desk {
+    let main = json!({"shape": "M", "kind": "pipe", "x2": 2000, "bore": 8, "deck": "3"});
+    let valve = json!({"shape": "V", "kind": "valve", "x": 600, "y": -24, "w": 90, "h": 60, "deck": deck, "sits_open": reason});
+    Desk::new(&[&main.to_string(), &valve.to_string(), r#"{"shape":"B","kind":"box","y":900,"w":80,"h":60}"#])
+}
+
+#[test]
+fn a_block_that_is_dragged_or_pasted_gains_no_ties_within_itself() {
+    for (deck, reason) in [("4", "a spare"), ("4", ""), ("3", "a spare"), ("3", "")] {
+        let mut desk = valve_over_main(deck, reason);
+        desk.drag(&["M", "V"], [0.0, 100.0]);
+        let text = desk.run("copy");
+        desk.call("paste", json!({"text": text, "at": [5000, 5000]}));
+        assert_eq!((desk.host.layout.shape_count(), desk.equations()), (5, Vec::new()), "{deck} {reason}");
+    }
+}
+
+#[test]
+fn a_fitting_that_is_declared_open_stays_so_when_it_is_moved_among_others() {
+    let mut desk = valve_over_main("3", "a spare");
+    desk.drag(&["B", "V"], [100.0, 0.0]);
+    assert_eq!((desk.text("V.sits_open"), desk.equations()), ("a spare".into(), Vec::new()));
+}
+
+#[test]
+fn a_fitting_is_seated_only_on_its_own_deck() {
+    for (deck, is_seated) in [("4", false), ("03", true), ("", true)] {
+        let mut desk = valve_over_main(deck, "");
+        desk.drag(&["V"], [100.0, 0.0]);
+        assert_eq!(!desk.equations().is_empty(), is_seated, "{deck}");
+    }
+}
+
 #[test]
 fn a_fitting_is_seated_again_on_a_pipe_that_was_redrawn_or_half_untied() {
     for way in ["button", "drag", "along", "across"] {
