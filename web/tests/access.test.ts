@@ -470,3 +470,40 @@ scenario("signing out tells of the edits that another tab has left", { layout },
   await other.says("sign-in-problem", /1 unsaved edit, kept in this browser/);
   await other.page.close();
 });
+
+function refuseToLeave({ page }: Tab): void {
+  page.removeAllListeners("dialog");
+  page.on("dialog", (dialog) => dialog.dismiss());
+}
+
+scenario("a comment's draft keeps no tab signed in", { layout }, async ({ ann, openTab }) => {
+  const other = await openTab(0);
+  refuseToLeave(ann);
+  await ann.select("A");
+  await ann.the("comment-on").click();
+  await ann.the("comment-text").fill("x");
+  await ann.press("Escape");
+  await other.choose("sign-out");
+  for (const tab of [ann, other]) await tab.says("cover", /Sign in to main/);
+  for (const tab of [ann, other]) await tab.page.close();
+});
+
+scenario(
+  "a tab that stays for its unstored edits is signed out too",
+  { layout },
+  async ({ ann, openTab }) => {
+    const other = await openTab(0);
+    refuseToLeave(ann);
+    await ann.fillStorage();
+    await ann.setOnline(false);
+    await ann.move("A", [50, 0]);
+    await ann.says("status", /only in this tab/);
+    await Promise.all([ann.page.waitForEvent("dialog"), other.choose("sign-out")]);
+    await ann.says("cover", /You are signed out/);
+    await becomes(async () => ann.page.workers().length, 0);
+    assert.equal(await ann.the("canvas").count(), 0);
+    const [file] = await Promise.all([ann.page.waitForEvent("download"), ann.the("download-copy").click()]);
+    assert.match(readFileSync(await file.path(), "utf8"), /"x":500/);
+    for (const tab of [ann, other]) await tab.page.close();
+  },
+);

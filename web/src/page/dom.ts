@@ -41,9 +41,9 @@ export function isTyping(target: EventTarget | null): boolean {
   return target instanceof HTMLInputElement || target instanceof HTMLTextAreaElement;
 }
 
-/** Whether a dialog or a menu is in front of the canvas, and has the keys. */
+/** Whether a dialog or a menu is in front of the canvas, and has the keys, or the page takes none. */
 export function isCovered(): boolean {
-  return document.querySelector("dialog[open], :popover-open") !== null;
+  return document.body.inert || document.querySelector("dialog[open], :popover-open") !== null;
 }
 
 export const IS_MAC = /Mac|iPhone|iPad/.test(navigator.platform);

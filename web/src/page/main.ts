@@ -57,7 +57,7 @@ import { toolbar } from "./panels/toolbar";
 import { startPresence } from "./presence";
 import { canvasTheme, watchTheme } from "./theme";
 import { followUpgrades } from "./upgrade";
-import { ask, latest, on, send } from "./worker";
+import { ask, latest, on, send, stopped } from "./worker";
 
 const ADDRESS_DELAY_MS = 300;
 
@@ -203,8 +203,8 @@ async function open(): Promise<void> {
     );
   addEventListener("hashchange", () => followAddress(true));
   addEventListener("beforeunload", (event) => {
-    if (latest.status?.volatile || hasUnsentComment() || document.querySelector("input[data-edited]"))
-      event.preventDefault();
+    const hasTyped = hasUnsentComment() || document.querySelector("input[data-edited]");
+    if (latest.status?.volatile || (hasTyped && !stopped.aborted)) event.preventDefault();
   });
   let timer = 0;
   on("camera", (camera) => {

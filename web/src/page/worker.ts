@@ -43,6 +43,16 @@ worker.onmessage = ({ data }: MessageEvent<ToPage>) => {
   else waiter?.resolve(data.answer as never);
 };
 
+const stop = new AbortController();
+/** The tab has no copy any more. */
+export const stopped = stop.signal;
+
+/** Ends the copy, with its connection and its secret. Nothing that is asked later is done or answered. */
+export function stopWorker(): void {
+  worker.terminate();
+  stop.abort();
+}
+
 export function on<Name extends keyof News>(news: Name, listener: (value: News[Name]) => void): void {
   listeners.set(news, [...(listeners.get(news) ?? []), listener]);
 }

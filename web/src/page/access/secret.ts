@@ -62,6 +62,10 @@ export function secret(): string {
   return chosen;
 }
 
+export function dropSecret(): void {
+  chosen = "";
+}
+
 function keyOfUser(): string {
   return `${LATEST}/${sessionStorage.getItem(USER)}`;
 }

@@ -3,13 +3,17 @@
 import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
 import { layout, releaseName } from "../address";
+import { h } from "../dom";
+import { download } from "../download";
 import { erase } from "../keeping";
 import { layoutsWithUnsaved } from "../left-behind";
 import { forgetOffline } from "../offline";
+import { cover, showCover } from "../panels/cover";
+import { button } from "../panels/dialog";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
-import { latest } from "../worker";
-import { forgetSecretsEverywhere, settleSecrets, withdrawOffer } from "./secret";
+import { ask, latest, stopWorker } from "../worker";
+import { dropSecret, forgetSecretsEverywhere, settleSecrets, withdrawOffer } from "./secret";
 import { settleSignOuts } from "./sign-outs";
 
 const SIGN_OUT_MS = 5000;
@@ -93,6 +97,23 @@ function noteFarewell(unsaved: number, layouts: string[]): void {
     );
 }
 
+/** A reload can be cancelled, so this leaves nothing to stay for but a download of the edits that are only in this tab. */
+async function shut(): Promise<void> {
+  const copy = latest.status?.volatile && (await ask("layoutFile").catch(() => undefined));
+  stopWorker();
+  dropSecret();
+  me.token = null;
+  showCover(
+    "You are signed out",
+    copy && h("p", {}, "Some edits are only in this tab, and leaving it loses them."),
+    copy &&
+      button("Download this copy", () => download(`${layout}.jsonl`, copy), { testid: "download-copy" }),
+    button("Sign in", () => location.reload()),
+  );
+  document.body.replaceChildren(cover);
+  document.body.inert = false;
+}
+
 /** This tab's part in signing out. */
 export async function leave(): Promise<void> {
   withdrawOffer();
@@ -111,8 +132,7 @@ export async function leave(): Promise<void> {
     Promise.race([erase(() => true), late]),
     Promise.race([layoutsWithUnsaved(cluster, me.number).then((it) => noteFarewell(unsaved, it)), late]),
   ]);
-  // Edits that are only in this tab make the browser ask first, and its user may stay to download them.
-  document.body.inert = false;
+  await shut();
   forgetOffline();
   location.reload();
 }

@@ -5,7 +5,7 @@ import { layout } from "../address";
 import { canvas } from "../canvas";
 import { peopleSlot } from "../panels/header";
 import { writerNames } from "../people";
-import { ask, latest, on, send } from "../worker";
+import { ask, latest, on, send, stopped } from "../worker";
 import { Cursors } from "./cursors";
 import { Following } from "./following";
 import { Link } from "./link";
@@ -41,6 +41,7 @@ export function startPresence(origins: string[], secret: string): void {
     connection = `${node} ${paused}`;
   });
   void appear();
+  stopped.addEventListener("abort", () => link.appearAs(null));
   reportPose(link, following);
 
   on("camera", () => cursors.show(link.people.values(), false));
