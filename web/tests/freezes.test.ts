@@ -90,3 +90,21 @@ scenario("a rejected freeze stays in its owner's inbox", { layout }, async ({ an
   await ann.the("losses-open").click();
   await ann.says("loss", /aft was not frozen/);
 });
+
+scenario("Thaw spares a freeze's namesake", { layout }, async ({ ann, bob }) => {
+  async function freeze(): Promise<void> {
+    await bob.the("freeze-open").click();
+    await bob.enter("freeze-name", "block-12");
+    await bob.the("freeze-thaw").waitFor();
+    for (const tab of [bob, ann]) await tab.sync();
+  }
+  for (const tab of [ann, bob]) await tab.select("A");
+  await freeze();
+  for (const tab of [ann, bob]) await tab.the("freeze-thaw").click();
+  await bob.the("confirm").click();
+  await bob.the("frozen").waitFor({ state: "hidden" });
+  await freeze();
+  await ann.the("confirm").click();
+  await ann.wasTold(/thawed already/);
+  await ann.the("freeze-thaw").waitFor();
+});

@@ -64,11 +64,7 @@ scenario(
   "a form that was opened on a branch adds nothing to the live layout",
   { layout },
   async ({ ann, cluster }) => {
-    await ann.choose("branches");
-    await ann.enter("branch-name", "aft");
-    await ann.the("branch-bar").waitFor();
-    await ann.move("A", [0, 50]);
-    await ann.sync();
+    await startBranch(ann);
     await ann.the("attr-add").click();
     cluster.command("branch", "discard", "aft", "--yes");
     await ann.wasTold(/live layout/);
@@ -93,5 +89,131 @@ scenario(
     await bob.sync();
     await ann.the("confirm").click();
     await bob.says("losses-open", /^1 lost/);
+  },
+);
+
+async function startBranch(tab: Tab): Promise<void> {
+  await tab.the("branch-bar").waitFor({ state: "hidden" });
+  await tab.choose("branches");
+  await tab.enter("branch-name", "aft");
+  await tab.the("branch-bar").waitFor();
+  await tab.move("A", [0, 50]);
+  await tab.sync();
+}
+
+async function reviewBranchOf(author: Tab, reviewer: Tab): Promise<void> {
+  await startBranch(author);
+  await hears(reviewer, author);
+  await reviewer.choose("branches");
+  await reviewer.the("branch-open").click();
+  await reviewer.the("review-publish").waitFor();
+}
+
+async function beginComment(tab: Tab, shape: string): Promise<void> {
+  await tab.the("canvas").focus();
+  await tab.press("c");
+  await tab.click(shape);
+}
+
+scenario("Discard spares a branch's namesake", { layout }, async ({ ann, bob, cluster }) => {
+  await reviewBranchOf(bob, ann);
+  await ann.the("review-discard").click();
+  cluster.command("branch", "publish", "aft");
+  await startBranch(bob);
+  await hears(ann, bob);
+  await ann.the("confirm").click();
+  await hears(bob, ann);
+  assert.equal((await bob.latest("branches")).current, "aft");
+  await ann.wasTold(/The branch aft has been published/);
+});
+
+scenario("a comment is not put on a branch's namesake", { layout }, async ({ ann, bob, cluster }) => {
+  await reviewBranchOf(bob, ann);
+  await ann.the("branch-comments").click();
+  await ann.the("comment-text").fill("Approved");
+  cluster.command("branch", "publish", "aft");
+  await startBranch(bob);
+  await hears(ann, bob);
+  await ann.press("Enter");
+  await ann.wasTold(/The branch aft has been published/);
+  assert.equal(await ann.the("comment-text").inputValue(), "Approved");
+  await hears(bob, ann);
+  await bob.says("branch-comments", /^Comments$/);
+});
+
+for (const way of ["tool", "inspector"]) {
+  scenario(
+    `a comment by the ${way} is not put on a shape's namesake`,
+    { layout },
+    async ({ ann, cluster }) => {
+      if (way === "tool") await beginComment(ann, "A");
+      else await ann.select("A").then(() => ann.the("comment-on").click());
+      await ann.the("comment-text").fill("Scrap it");
+      const script = await cluster.native(0);
+      await script.ask({ op: "delete", shape: "A" }, "saved");
+      await script.ask({ op: "create", ...box("A", 500, 500) }, "saved");
+      await ann.has({ "A.x": 500 });
+      await ann.press("Enter");
+      await ann.wasTold(/That shape has been deleted/);
+      assert.equal(await ann.the("comment-text").inputValue(), "Scrap it");
+      await ann.press("Escape");
+      await beginComment(ann, "A");
+      assert.equal(await ann.the("comment-text").inputValue(), "");
+    },
+  );
+}
+
+scenario("a reply's keys stay in its box when the thread is deleted", { layout }, async ({ ann, bob }) => {
+  await beginComment(bob, "A");
+  await bob.enter("comment-text", "Too low?");
+  await ann.the("canvas").focus();
+  await ann.press("Shift+C");
+  await ann.the("thread").click();
+  await ann.the("comment-text").click();
+  await bob.the("comment-delete").click();
+  await bob.the("confirm").click();
+  await ann.says("thread-title", /has been deleted/);
+  await ann.press("Shift+R");
+  assert.equal(await ann.the("comment-text").inputValue(), "R");
+});
+
+scenario("the equation box outlasts the selected shape", { layout }, async ({ ann, bob }) => {
+  await ann.select("B");
+  await ann.the("equation").click();
+  await ann.page.keyboard.type("A.y = ");
+  await bob.select("B");
+  await bob.press("Delete");
+  await hears(ann, bob);
+  await ann.the("selection-title").waitFor({ state: "hidden" });
+  await ann.press("ControlOrMeta+a", "Backspace");
+  assert.equal(await ann.the("equation").inputValue(), "");
+  await ann.has({ "A.x": 450 });
+});
+
+const three = [box("A", 450, 150), box("B", 650, 300), box("C", 750, 500)];
+
+scenario("a typed gap outlasts one of the selected shapes", { layout: three }, async ({ ann, bob }) => {
+  await ann.select("A", "B", "C");
+  await ann.the("recipe-gap").pressSequentially("50");
+  await bob.select("C");
+  await bob.press("Delete");
+  await hears(ann, bob);
+  await ann.press("Tab");
+  await ann.says("selection-title", /2 shapes/);
+  await ann.the("recipe-right-of").click();
+  await bob.has({ "B.x": 580 });
+});
+
+scenario(
+  "a label's box that was opened on a branch spares the live one",
+  { layout },
+  async ({ ann, cluster }) => {
+    await startBranch(ann);
+    await ann.click("A", 2);
+    await ann.the("prompt").waitFor();
+    cluster.command("branch", "publish", "aft");
+    await ann.the("branch-bar").waitFor({ state: "hidden" });
+    await ann.press("Q", "Enter");
+    await ann.says("problem", /begun before this tab left the branch/);
   },
 );

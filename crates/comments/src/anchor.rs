@@ -11,11 +11,11 @@ const UM_PER_MM: f64 = 1_000.0;
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 #[serde(rename_all = "lowercase")]
 pub enum Subject {
-    /// A shape, by its id.
+    /// A shape, by its id or its origin.
     Shape(String),
     /// A point, in millimetres.
     Place([f64; 2]),
-    /// A branch, by its name.
+    /// A branch, by its name, which may have its mark.
     Branch(String),
 }
 
@@ -53,13 +53,22 @@ pub(crate) fn unknown(what: &str, name: &str) -> Refusal {
     Refusal::new(Reason::Unknown, format!("there is no {what} {name:.80}"))
 }
 
+fn shape_meant<'a>(layout: &'a Layout, id: &str) -> Result<ShapeView<'a>, Refusal> {
+    layout.shape(id).map(Ok).unwrap_or_else(|| {
+        let origin = parse_identity(id).ok_or_else(|| unknown("shape", id))?;
+        layout
+            .shape_of_origin(origin)
+            .ok_or_else(|| Refusal::new(Reason::Unknown, "that shape has been deleted"))
+    })
+}
+
 impl Anchor {
     pub fn of(layout: &Layout, subject: &Subject) -> Result<Self, Refusal> {
         match subject {
             Subject::Shape(id) => {
-                let shape = layout.shape(id).ok_or_else(|| unknown("shape", id))?;
+                let shape = shape_meant(layout, id)?;
                 let (origin, at_um) = (format!("{:?}", shape.origin()), middle_um(shape).unwrap_or_default());
-                Ok(Self::Shape { origin, id: id.clone(), at_um })
+                Ok(Self::Shape { origin, id: shape.name().into(), at_um })
             }
             Subject::Place(at) if at.iter().all(|mm| mm.abs() * UM_PER_MM <= MAX_LENGTH as f64) => {
                 Ok(Self::Place { at_um: at.map(|mm| (mm * UM_PER_MM).round() as i64) })
@@ -83,6 +92,19 @@ impl Anchor {
     pub fn shape<'a>(&self, layout: &'a Layout) -> Option<ShapeView<'a>> {
         let Self::Shape { origin, .. } = self else { return None };
         layout.shape_of_origin(parse_identity(origin)?)
+    }
+
+    /// Whether a subject names it by its identity.
+    pub fn has_identity(&self, layout: &Layout, subject: &Subject) -> bool {
+        match (self, subject) {
+            (Self::Shape { origin, .. }, Subject::Shape(id)) => origin == id,
+            (Self::Branch { .. }, Subject::Branch(name)) => {
+                let branch = Branch::of(layout, name);
+                branch.identity().to_string() == *name
+                    && self.subject(layout) == Subject::Branch(branch.name())
+            }
+            _ => false,
+        }
     }
 
     pub fn is_gone(&self, layout: &Layout) -> bool {

@@ -150,7 +150,7 @@ impl Held {
         let is_namesake = || {
             matches!(subject, Subject::Shape(id) if layout.shape(id).is_some()) && self.anchor.is_gone(layout)
         };
-        self.anchor.subject(layout) == *subject && !is_namesake()
+        self.anchor.subject(layout) == *subject && !is_namesake() || self.anchor.has_identity(layout, subject)
     }
 
     fn has_word(&self, layout: &Layout, word: &str) -> bool {

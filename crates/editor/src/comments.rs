@@ -57,6 +57,16 @@ pub struct FoundThreads {
     total: usize,
 }
 
+/// What a comment is begun on.
+#[derive(Serialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Topic {
+    /// As its user knows it.
+    named: Subject,
+    /// By its identity, which passes to no namesake.
+    on: Subject,
+}
+
 /// The thread that an act was about, or why it was refused.
 #[derive(Serialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
@@ -119,10 +129,16 @@ impl Editor {
     }
 
     /// What a comment at a point is about.
-    pub(crate) fn subject_at(&mut self, layout: &Layout, at: Point) -> Subject {
+    pub(crate) fn topic_at(&mut self, layout: &Layout, at: Point) -> Topic {
         match self.hit(layout, at) {
-            Some(shape) => Subject::Shape(shape.name().into()),
-            None => Subject::Place(Point::from_fn(|axis| self.camera.round(at[axis])).into()),
+            Some(shape) => Topic {
+                named: Subject::Shape(shape.name().into()),
+                on: Subject::Shape(format!("{:?}", shape.origin())),
+            },
+            None => {
+                let place = Subject::Place(Point::from_fn(|axis| self.camera.round(at[axis])).into());
+                Topic { named: place.clone(), on: place }
+            }
         }
     }
 

@@ -15,6 +15,7 @@ const MOST_NAMED: usize = 10;
 #[cfg_attr(test, derive(ts_rs::TS), ts(rename = "Freeze"))]
 #[serde(rename_all = "camelCase")]
 pub struct Listed {
+    identity: String,
     #[cfg_attr(test, ts(type = "{ name: string, owner: string, note: string }"))]
     sign: Sign,
     shapes: usize,
@@ -30,6 +31,7 @@ pub struct Listed {
 impl Listed {
     fn of(freeze: FreezeView, breaches: &[Breach]) -> Self {
         Self {
+            identity: format!("{:?}", freeze.id()),
             sign: freeze.sign().clone(),
             shapes: freeze.shape_count(),
             time_ms: freeze.id().time() / 1_000,
@@ -73,6 +75,15 @@ impl Editor {
             .map(|shape| shape.name().into())
             .collect();
         self.change_freeze(host, &Request::Freeze { sign: sign.into(), shapes })
+    }
+
+    /// Thaws the freeze with an identity, and never another that has got its name.
+    pub(crate) fn thaw(&mut self, host: &mut impl Host, identity: &str) -> Option<String> {
+        let freeze = loft_layout::parse_identity(identity).and_then(|id| host.layout().freeze_with(id));
+        let Some(freeze) = freeze.map(|it| it.sign().name.clone()) else {
+            return Some("That freeze has been thawed already.".into());
+        };
+        self.change_freeze(host, &Request::Thaw { freeze })
     }
 
     /// Says why it was refused, or what it left out.

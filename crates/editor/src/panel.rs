@@ -39,6 +39,8 @@ pub struct Panel<'a> {
 struct Shape<'a> {
     /// It stays the same when the shape's id changes.
     identity: String,
+    /// It also stays the same when the shape is brought back.
+    origin: String,
     name: String,
     kind: String,
     symbol: Symbol,
@@ -141,6 +143,7 @@ impl<'a> Shape<'a> {
         let (figure, (checks, check_count)) = (Figure::of(layout, shape), Watched::on(shape));
         Self {
             identity: format!("{:?}", shape.id()),
+            origin: format!("{:?}", shape.origin()),
             name: shape.name().into(),
             kind: shape.kind().into(),
             symbol: figure.symbol,

@@ -141,6 +141,7 @@ impl Session {
                 let workers = Vec::from_iter(std::collections::BTreeMap::from_iter(by_user).into_values());
                 json!({
                     "name": it.name(), "note": it.note(), "steps": it.step_count(), "version": it.version(),
+                    "identity": it.identity().to_string(),
                     "writer": format!("{:x}", first.writer_number()), "timeMs": last.time() / 1000,
                     "workers": workers,
                 })

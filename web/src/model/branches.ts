@@ -5,6 +5,8 @@ import type { Plan } from "./activity";
 /** Its `version` changes with its steps. `writer` made it, and `timeMs` is of its last step. */
 export type Branch = {
   name: string;
+  /** A name that never means another branch. */
+  identity: string;
   note: string;
   steps: number;
   version: string;

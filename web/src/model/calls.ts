@@ -41,7 +41,7 @@ export type Found = { name: string, label: string, part: string, bounds: Rect, s
 
 export type FoundThreads = { threads: Array<Thread>, total: number, };
 
-export type Freeze = { sign: { name: string, owner: string, note: string }, shapes: number, timeMs: number, isPending: boolean, isThawing: boolean, breach: string | null, query: string, };
+export type Freeze = { identity: string, sign: { name: string, owner: string, note: string }, shapes: number, timeMs: number, isPending: boolean, isThawing: boolean, breach: string | null, query: string, };
 
 export type Guide = { from: Point, to: Point, };
 
@@ -95,7 +95,7 @@ export type Rest = "dim" | "hide";
 
 export type Route = { corners: Array<Point>, ports: Array<Point>, closed: boolean, };
 
-export type Shape = { identity: string, name: string, kind: string, symbol: Kind, bounds: Rect, attributes: Array<Attribute>, constraints: Array<Constraint>, constraintCount: number, checks: Array<Check>, checkCount: number, problems: Array<Wrong>, };
+export type Shape = { identity: string, origin: string, name: string, kind: string, symbol: Kind, bounds: Rect, attributes: Array<Attribute>, constraints: Array<Constraint>, constraintCount: number, checks: Array<Check>, checkCount: number, problems: Array<Wrong>, };
 
 export type Side = "low" | "middle" | "high";
 
@@ -114,6 +114,8 @@ export type Thread = { thread: string, on: Subject, at: [number, number] | null,
 export type ThreadState = "open" | "resolved";
 
 export type Tone = "plain" | "pending" | "waiting" | "pointed" | "problem" | "refused";
+
+export type Topic = { named: Subject, on: Subject, };
 
 export type Trace = { isPipe: boolean, isPlanned: boolean, before: [Point, Point], after: [Point, Point] | null, };
 
@@ -151,7 +153,7 @@ export type Calls = {
   threads: [{ sought: Sought, }, FoundThreads];
   thread: [{ thread: string, }, Thread | null];
   mentions: [{ user: string, }, Array<Mention>];
-  subjectAt: [{ at: Point, }, Subject];
+  topicAt: [{ at: Point, }, Topic];
   comment: [{ user: User, act: Act, }, Acted];
   hover: [{ at: Point | null, }, Hovered | null];
   pointAt: [{ constraints: Array<string>, }, null];
@@ -209,7 +211,7 @@ export type Calls = {
   mergeDouble: [{ shape: string, }, boolean];
   /** These three answer why they were refused, if they were. With no query, the selection is frozen. */
   freeze: [{ name: string, note: string, query: Query | null, }, string | null];
-  thaw: [{ freeze: string, }, string | null];
+  thaw: [{ identity: string, }, string | null];
   mend: [{ freeze: string, }, string | null];
   selectionQuery: [Record<symbol, never>, string | null];
   carryOut: [{ label: string, request: string, deeds: Array<Deed>, }, Outcome];

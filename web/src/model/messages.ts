@@ -14,7 +14,7 @@ import type {
   Point,
   Rect,
   Shape,
-  Subject,
+  Topic,
   Wrong,
 } from "./calls";
 import type { Camera, Insets } from "./camera";
@@ -121,7 +121,7 @@ export type News = {
   discussion: Discussion;
   pins: Pin[];
   /** The comment tool has been clicked on this. */
-  discuss: Subject;
+  discuss: Topic;
   inbox: Inbox;
   arrival: Arrival;
   /** Something for this browser’s other tabs, and later ones, to `recall`. */

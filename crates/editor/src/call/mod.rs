@@ -6,11 +6,11 @@
 #[cfg(test)]
 mod typescript;
 
-use loft_comments::{Act, Mention, Sought, Subject, Thread, User};
+use loft_comments::{Act, Mention, Sought, Thread, User};
 use loft_layout::{Request, Sign};
 use serde::{Deserialize, Serialize};
 
-use crate::comments::{Acted, Discussion, FoundThreads, Pin};
+use crate::comments::{Acted, Discussion, FoundThreads, Pin, Topic};
 use crate::explain::{Deed, Overlay, Tally, Traced, Why, Wrong, why};
 use crate::figure::{Figure, Symbol};
 use crate::filter::{self, Facet, Rest};
@@ -116,7 +116,7 @@ calls! { |editor, host, layout|
     Threads(sought: Sought) -> FoundThreads = editor.comments.find(layout, &sought);
     Thread(thread: String) -> Option<Thread> = editor.comments.threads(layout).get(layout, &thread);
     Mentions(user: String) -> Vec<Mention> = editor.comments.threads(layout).mentions(layout, &user);
-    SubjectAt(at: Point) -> Subject = editor.subject_at(layout, at);
+    TopicAt(at: Point) -> Topic = editor.topic_at(layout, at);
     Comment(user: User, act: Act) -> Acted = editor.comment(host, &user, &act);
 
     // Pointing things out.
@@ -217,7 +217,7 @@ calls! { |editor, host, layout|
     /// These three answer why they were refused, if they were. With no query, the selection is frozen.
     Freeze(name: String, note: String, query: Option<Query>) -> Option<String> =
         editor.freeze(host, Sign { name, note, ..Default::default() }, query.map(|it| it.0));
-    Thaw(freeze: String) -> Option<String> = editor.change_freeze(host, &Request::Thaw { freeze });
+    Thaw(identity: String) -> Option<String> = editor.thaw(host, &identity);
     Mend(freeze: String) -> Option<String> = editor.change_freeze(host, &Request::Mend { freeze });
     SelectionQuery() -> Option<String> = editor.selection.query(layout);
     CarryOut(label: String, request: String, deeds: Vec<Deed>) -> plans::Outcome =

@@ -1,6 +1,6 @@
 /** The card that lists threads, shows one, or starts one. */
 
-import type { Comment, Subject, Thread, ThreadState } from "../../model/calls";
+import type { Comment, Subject, Thread, ThreadState, Topic } from "../../model/calls";
 import { count, when } from "../../model/words";
 import { canComment, me } from "../access/session";
 import { releaseName } from "../address";
@@ -126,8 +126,9 @@ export function showThread(thread: string): void {
   const showRows = whenChanged(rows, (comments: Comment[]) => comments.map(commentRow));
   const update = async () => {
     const now = await call("thread", { thread });
-    // What has been typed stays, to be copied.
-    if (box) box.hidden = !now && !box.querySelector("textarea")?.value;
+    // What has been typed stays, to be copied. So does the focus, or the next keys would be shortcuts.
+    if (box)
+      box.hidden = !now && !box.querySelector("textarea")?.value && !box.contains(document.activeElement);
     if (!now) {
       fill(title, h("h2", { testid: "thread-title" }, "This thread has been deleted"));
       return showRows([]);
@@ -145,7 +146,7 @@ export function showThread(thread: string): void {
 }
 
 /** Shows the threads on something, with a box for starting another. */
-export function discuss(on: Subject): void {
+export function discuss({ named, on }: Topic): void {
   const rows = h("div", { class: "threads" });
   const show = whenChanged(rows, (threads: Thread[]) => threads.map((it) => threadRow(it, showThread)));
   const update = async () =>
@@ -158,8 +159,8 @@ export function discuss(on: Subject): void {
     showThread(thread);
     return true;
   };
-  const title = h("h2", { testid: "thread-title" }, titleOf(on));
-  present(on, update, heading(title), rows, canComment() && composer(key, "Comment", start));
+  const title = h("h2", { testid: "thread-title" }, titleOf(named));
+  present(named, update, heading(title), rows, canComment() && composer(key, "Comment", start));
 }
 
 function showList(): void {

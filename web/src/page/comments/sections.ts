@@ -1,8 +1,9 @@
 /** What other panels show of comments. */
 
-import type { Mention, Thread } from "../../model/calls";
+import type { Mention, Thread, Topic } from "../../model/calls";
 import { when } from "../../model/words";
 import { canComment, me } from "../access/session";
+import { currentBranch } from "../branch";
 import { fill, h, whenChanged } from "../dom";
 import { button } from "../panels/dialog";
 import { toast } from "../panels/toasts";
@@ -18,29 +19,30 @@ const hasThreads = () => Boolean(latest.discussion?.version);
 /** The inspector's list of the selected shape's open threads. */
 export function commentsSection(): HTMLElement {
   const section = h("section", { class: "shape-threads", hidden: true });
-  let selected: string | undefined;
-  const show = whenChanged(section, ([shape, threads]: [string, Thread[]]) => {
+  let selected: Topic | undefined;
+  const show = whenChanged(section, ([topic, threads]: [Topic, Thread[]]) => {
     const open = threads.filter(({ state }) => state === "open");
     const link = {
       type: "button",
       class: "link",
       testid: "comment-on",
-      on: { click: () => discuss({ shape }) },
+      on: { click: () => discuss(topic) },
     };
     const resolved = threads.length > open.length ? ` (${threads.length - open.length} resolved)` : "";
     return [...open.map((it) => threadRow(it, showThread)), h("button", link, `Comment${resolved}`)];
   });
   async function update(): Promise<void> {
-    const shape = selected;
-    section.hidden = shape === undefined;
-    if (shape === undefined) return;
-    const sought = { on: { shape }, state: null, words: "" };
-    show([shape, hasThreads() ? (await call("threads", { sought })).threads : []]);
+    const topic = selected;
+    section.hidden = topic === undefined;
+    if (topic === undefined) return;
+    const sought = { on: topic.on, state: null, words: "" };
+    show([topic, hasThreads() ? (await call("threads", { sought })).threads : []]);
   }
   on("discussion", update);
   on("panel", ({ shape }) => {
-    if (shape?.name === selected) return;
-    selected = shape?.name;
+    const topic = shape ? { named: { shape: shape.name }, on: { shape: shape.origin } } : undefined;
+    if (JSON.stringify(topic) === JSON.stringify(selected)) return;
+    selected = topic;
     void update();
   });
   return section;
@@ -48,7 +50,10 @@ export function commentsSection(): HTMLElement {
 
 /** The button that opens the threads of the branch on show, and counts the open ones. */
 export function branchComments(): HTMLElement {
-  const open = () => latest.branches?.current && discuss({ branch: latest.branches.current });
+  const open = () => {
+    const branch = currentBranch();
+    if (branch) discuss({ named: { branch: branch.name }, on: { branch: branch.identity } });
+  };
   const opener = button("Comments", open, { testid: "branch-comments" });
   async function update(): Promise<void> {
     const branch = latest.branches?.current;

@@ -3,7 +3,7 @@
 import type { Completion } from "../../model/calls";
 import { count } from "../../model/words";
 import { canvas } from "../canvas";
-import { fill, h } from "../dom";
+import { fill, h, looksAway } from "../dom";
 import { icon } from "../icons";
 import { call } from "../worker";
 import { Choices } from "./choices";
@@ -70,11 +70,13 @@ export function equationBox(): HTMLElement {
   }
 
   input.oninput = input.onfocus = suggest;
-  input.onblur = () => {
+  // While it has the keys it stays, even if a colleague deletes all that is selected.
+  input.addEventListener("focus", focusEquation);
+  input.onblur = (event) => {
     timesLeft++;
     choices.show([]);
     fill(preview);
-    input.closest("aside")?.classList.remove("typing");
+    if (!looksAway(event)) input.closest("aside")?.classList.remove("typing");
     void call("previewDrag", { axis: null });
   };
   input.onkeydown = (event) => {

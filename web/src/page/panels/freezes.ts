@@ -25,9 +25,9 @@ export function mendButton(freeze: string): Child {
   return canEdit() && button("Mend", mend, { testid: "freeze-mend" });
 }
 
-function thawButton({ sign: { name, owner }, shapes, isPending, isThawing }: Freeze): Child {
+function thawButton({ identity, sign: { name, owner }, shapes, isPending, isThawing }: Freeze): Child {
   const thaw = async () => {
-    const refusal = await call("thaw", { freeze: name });
+    const refusal = await call("thaw", { identity });
     if (refusal) toast({ key: "freeze", tone: "warning", text: refusal });
   };
   const effect = `Everybody will be able to change its ${count(shapes, "shape")} again. Nothing moves.`;

@@ -3,7 +3,7 @@
 import { canvas } from "../canvas";
 import { looksAway } from "../dom";
 import { releaseKeys } from "../typeahead";
-import { call, on } from "../worker";
+import { begunHere, call, on } from "../worker";
 import { beginTyping, field } from "./field";
 
 export function listenToPrompts(): void {
@@ -14,11 +14,12 @@ export function listenToPrompts(): void {
       testid: "prompt",
       "aria-label": isLabel ? "Label" : "Gap in millimetres",
     };
-    const { input, show } = field(options, (typed) =>
+    const commit = begunHere((typed: string) =>
       isLabel
         ? call("setValue", { shape: prompt.shape, field: "label", typed })
         : call("setGap", { constraint: prompt.constraint, typed }),
     );
+    const { input, show } = field(options, commit);
     show(prompt.value);
     void beginTyping(isLabel ? prompt.shape : undefined);
     // Half of its greatest width, so that it stays on the page as it grows.

@@ -89,11 +89,13 @@ export function recipesSection(): HTMLElement {
   const align = h("div", { class: "recipes" }, ...ALIGN.map((it) => button(it)));
   const others = h("div", { class: "recipes named" }, ...OTHERS.map((it) => button(it, it[1])));
   const note = h("p", { class: "note", testid: "recipe-note" });
-  let picked = "";
+  let before = { selected: 0, names: [] as string[] };
   on("panel", ({ recipes, selected, names }) => {
+    // Only the first names are told, so the last may be new though none has been added.
+    const hasShrunk = selected < before.selected && [0, 1].every((at) => before.names.includes(names[at]));
     // A gap that was typed for other shapes would throw these across the drawing.
-    if (picked !== JSON.stringify(names)) gap.value = "";
-    picked = JSON.stringify(names);
+    if (!hasShrunk && JSON.stringify(before.names) !== JSON.stringify(names)) gap.value = "";
+    before = { selected, names };
     for (const [recipe, element] of buttons) element.hidden = !recipes.includes(recipe);
     place.hidden = align.hidden = !recipes.includes("right-of");
     others.hidden = recipes.length === 0;

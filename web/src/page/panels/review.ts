@@ -76,11 +76,11 @@ async function attempt<T>(branch: Branch, meanwhile: string, work: () => Promise
   }
 }
 
-async function askToDiscard({ name, workers }: Branch): Promise<void> {
+async function askToDiscard({ name, identity, workers }: Branch): Promise<void> {
   const names = await Promise.all(workers.map(async (writer) => findName(writer)));
   const whose = names.length > 0 ? `, by ${names.join(", ")},` : "";
   const effect = `Its steps${whose} are thrown away, for everybody. The live layout does not change.`;
-  askFirst(`Discard ${name}?`, effect, "Discard", () => runErrand({ verb: "discard", name }));
+  askFirst(`Discard ${name}?`, effect, "Discard", () => runErrand({ verb: "discard", name: identity }));
 }
 
 function show(branch: Branch, body: Child[], action?: Child): void {

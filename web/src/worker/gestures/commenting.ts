@@ -15,7 +15,7 @@ export class Commenting implements Gesture {
   }
 
   up({ at }: Pointer): void {
-    tell("discuss", this.stage.call("subjectAt", { at: this.stage.world(at) }));
+    tell("discuss", this.stage.call("topicAt", { at: this.stage.world(at) }));
     this.cancel();
   }
 
