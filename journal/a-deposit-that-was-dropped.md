@@ -31,7 +31,7 @@ The author of a returning edit may apply the orphan to its own shape, and reload
 - **11 of 17 backups of a quiet layout still lacked the edit** (`depot2-backup-of-a-quiet-layout-omits-deposits`). After a failed `sync`, the settled layout was given no time, and yet could come within the timer's tick. It is no longer asked for.
 - **26,800 of an import's 40,000 shapes showed** (`depot2-backup-shows-part-of-an-import`), since its first loads were lost. This fix caused that. A copy now deposits nothing from behind a curtain, and its later edits wait too.
 - **A scenario failed once in the full run.** An inquiry that began before the second deposit released the first alone, and the test had passed only when both fell into one cut. Deposits now wait until all that lack something are complete, and the test demands that there is no orphan.
-- **Open:** if the lost edit is sent again, an orphan's removal does nothing, or its definition stays rejected, and no inbox says so (`depot2-orphans-are-lost-untold-when-the-draft-is-resent`). A layout keeps no mark of a removal, so it would have to keep orphans until their edits come, which may be never. `a_deposited_deletion_holds_though_the_lost_shape_is_sent_again` is expected to fail.
+- **Orphans were lost untold** if the lost edit was sent again. That is [mended](a-removal-that-came-first.md).
 
 ## Two seeds
 

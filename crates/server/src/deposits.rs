@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::CopyId;
 use crate::item::{ENTRY_BYTES, Entry};
+use crate::sequels::Sequels;
 
 /// One connection: its server's run, and its id there.
 pub(crate) type Account = (u64, CopyId);
@@ -30,6 +31,8 @@ pub enum Custody {
         slips: Vec<Slip>,
         /// Whether one of the edits follows or names one that its server lacks.
         has_orphans: bool,
+        /// What those leave to be done if that comes.
+        sequels: Sequels,
     },
 }
 
@@ -49,7 +52,7 @@ impl Custody {
     pub(crate) fn size_bytes(&self) -> usize {
         match self {
             Self::Deposit(deposit) => deposit.size_bytes(),
-            Self::Release { slips, .. } => size_of_val(&slips[..]),
+            Self::Release { slips, sequels, .. } => size_of_val(&slips[..]) + sequels.size_bytes(),
         }
     }
 }

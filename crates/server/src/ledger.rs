@@ -14,6 +14,7 @@ use crate::deposits::{Custody, Deposits};
 use crate::forks::{Doubts, Prints, Span};
 use crate::item::{BySource, Decision, Entry, Item};
 use crate::register::Register;
+use crate::sequels::Sequels;
 
 /// [`stored`](crate::stored) encodes it.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +30,7 @@ pub(crate) struct Ledger {
     pub rulings: Rulings,
     pub doubts: Doubts,
     pub deposits: Deposits,
+    pub sequels: Sequels,
 }
 
 /// Some batches, and a time.
@@ -129,6 +131,9 @@ impl Ledger {
                     is_new
                 });
                 let edits = new.map(|edit| edit.bytes.clone()).collect();
+                if let Some(Custody::Release { sequels, .. }) = &batch.custody {
+                    self.sequels.merge(sequels, &self.writers);
+                }
                 if is_doubtful {
                     self.doubts.raise(self.span());
                 }
@@ -151,6 +156,7 @@ impl Ledger {
         self.vector.join(&other.vector);
         self.latest_us = self.latest_us.max(other.latest_us);
         self.writers.merge(&other.writers);
+        self.sequels.merge(&other.sequels, &self.writers);
         self.settling.time_us = self.settling.time_us.max(other.settling.time_us);
         if self.settling.time_us > 0 {
             self.settling.batches = self.vector.iter().collect();
@@ -160,6 +166,11 @@ impl Ledger {
             self.rulings = other.rulings.clone();
         }
         self.upset_if(is_doubtful);
+    }
+
+    /// Whether a lost edit has come, and some removal of what it makes is not saved yet.
+    pub fn has_due_sequel(&self) -> bool {
+        self.sequels.due(&self.writers).next().is_some()
     }
 
     /// Every visible batch, and the time of the newest edit.

@@ -58,6 +58,7 @@ mod replica;
 mod routes;
 mod runs;
 mod seed;
+mod sequels;
 mod server;
 mod settlement;
 mod shelf;

@@ -154,35 +154,41 @@ fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), String>
     }
 }
 
-/// A ledger, in a form that is level 6's unless it has deposits. Those follow its time, which is then out of that level's range.
+/// A ledger, in a form that is level 6's unless it has deposits or sequels. Those follow its time, which is then out of that level's range.
 mod stored_ledger {
     use serde::de::{Error, SeqAccess, Visitor};
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::deposits::Deposits;
     use crate::ledger::Ledger;
+    use crate::sequels::Sequels;
 
     const HAS_DEPOSITS: u64 = 1 << 62;
 
     #[derive(Default)]
-    struct TimeAndDeposits(u64, Deposits);
+    struct TimeAndDeposits(u64, (Deposits, Sequels));
 
     impl Serialize for Ledger {
         fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            let Self { vector, latest_us, writers, settling, rulings, doubts, deposits } = self;
+            let Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels } = self;
             let rest = (writers, settling, rulings, doubts);
-            match deposits.is_empty() {
+            match deposits.is_empty() && sequels.is_empty() {
                 true => (vector, latest_us, rest).serialize(serializer),
-                false => (vector, (latest_us + HAS_DEPOSITS, deposits), rest).serialize(serializer),
+                false => {
+                    (vector, (latest_us + HAS_DEPOSITS, (deposits, sequels)), rest).serialize(serializer)
+                }
             }
         }
     }
 
     impl<'de> Deserialize<'de> for Ledger {
         fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-            let (vector, TimeAndDeposits(latest_us, deposits), (writers, settling, rulings, doubts)) =
-                Deserialize::deserialize(deserializer)?;
-            Ok(Self { vector, latest_us, writers, settling, rulings, doubts, deposits })
+            let (
+                vector,
+                TimeAndDeposits(latest_us, (deposits, sequels)),
+                (writers, settling, rulings, doubts),
+            ) = Deserialize::deserialize(deserializer)?;
+            Ok(Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels })
         }
     }
 

@@ -261,6 +261,7 @@ impl Trailing {
         }
         if let Some(recorder) = self.watch.recorder() {
             recorder.note_spared(replayed.spared);
+            recorder.reject_undeleted(&self.progress.buffered);
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
             self.settlement.rows =
                 recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));

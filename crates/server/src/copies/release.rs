@@ -6,6 +6,7 @@
 //! No edit is ever left out. What a deposit lacks once every site has answered is lost, or was made up. An **orphan** follows
 //! or names such an edit, and is applied as if what that made had been deleted. A copy may yet bring the lost edit, and then
 //! the order matters. So an orphan raises a [doubt](crate::forks), and every layout comes to what the trailing copies have.
+//! Its removals are made again by [sequels](crate::sequels).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use super::intake::{Intake, Vetted, vet};
 use super::sync::Inquiry;
 use crate::context::Context;
 use crate::deposits::{Custody, Deposit, Slip, edits_in_order};
+use crate::sequels::Sequels;
 use crate::{Entry, Notice};
 
 /// Nothing is added to a release of this size.
@@ -30,6 +32,8 @@ pub(super) struct Releaser {
     own_seq: u64,
     /// Since when the first deposit of each lot has been due.
     due_us: BTreeMap<Slip, u64>,
+    /// Since when some sequel has been.
+    sequels_due_us: Option<u64>,
     /// With what was visible when it began.
     inquiry: Option<(Inquiry, Vector)>,
     /// The batches whose deposits have all that they will get.
@@ -41,18 +45,33 @@ pub(super) struct Releaser {
 
 impl Releaser {
     pub fn tick(&mut self, cx: &mut Context, intake: &mut Intake) {
-        if cx.replica.ledger().deposits.is_empty() {
+        if cx.replica.ledger().deposits.is_empty() && !cx.replica.ledger().has_due_sequel() {
             return *self = Self::default();
         }
         self.inquire(cx);
         if cx.replica.visible().get(cx.stream) < self.own_seq {
             return;
         }
-        if self.slips.is_empty() {
+        if self.is_idle() {
             self.take_due(cx);
+            self.take_sequels(cx);
         }
-        if !self.slips.is_empty() {
+        if !self.is_idle() {
             self.release_some(cx, intake);
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.slips.is_empty() && self.edits.is_empty()
+    }
+
+    /// Takes in hand the sequels that are due, if it is this server's turn.
+    fn take_sequels(&mut self, cx: &Context) {
+        let ledger = cx.replica.ledger();
+        self.sequels_due_us = ledger.has_due_sequel().then(|| self.sequels_due_us.unwrap_or(cx.now_us()));
+        if self.sequels_due_us.is_some_and(|it| cx.since(it) >= (turn(cx) - 1) * cx.config.request_timeout_us)
+        {
+            self.edits.extend(ledger.sequels.due(&ledger.writers).cloned());
         }
     }
 
@@ -87,13 +106,14 @@ impl Releaser {
         let count = first_release(self.edits.iter(), |it| it.bytes.len()).count();
         let new = self.edits.drain(..count).filter(|it| cx.replica.prints.is_same(it) != Some(true));
         let edits = Vec::from_iter(new.flat_map(|it| vet(vec![it.bytes])).flatten());
-        let orphans = count_orphans(&cx.replica.ledger().writers, &edits);
+        let (orphans, sequels) = find_orphans(&cx.replica.ledger().writers, &edits);
         if orphans > 0 {
             cx.notice(Notice::DepositsOrphaned(orphans));
         }
         let slips = if self.edits.is_empty() { std::mem::take(&mut self.slips) } else { Vec::new() };
         edits.into_iter().for_each(|edit| intake.gather(edit));
-        self.own_seq = intake.append(cx, Some(Custody::Release { slips, has_orphans: orphans > 0 })).seq;
+        self.own_seq =
+            intake.append(cx, Some(Custody::Release { slips, has_orphans: orphans > 0, sequels })).seq;
     }
 }
 
@@ -137,14 +157,17 @@ fn bereaved_lot<'a>(cx: &'a Context, complete: &Vector) -> Option<Lot<'a>> {
     is_due.then(|| all().collect())
 }
 
-fn count_orphans(visible: &Writers, edits: &[Vetted]) -> usize {
-    let mut taken = Writers::default();
-    let orphans = edits.iter().filter(|Vetted { entry, time_us, named, .. }| {
-        let lasts = |writer| [visible.last(writer), taken.last(writer)].into_iter();
-        let follows = lasts(entry.writer).any(|last| entry.seq <= last.seq + 1)
-            && named.iter().all(|&(writer, time_us)| lasts(writer.get()).any(|last| time_us <= last.time_us));
+/// How many of some edits are orphans, and the sequels of those.
+fn find_orphans(visible: &Writers, edits: &[Vetted]) -> (usize, Sequels) {
+    let (mut taken, mut orphans, mut sequels) = (Writers::default(), 0, Sequels::default());
+    for Vetted { entry, time_us, named, .. } in edits {
+        let follows = [visible, &taken].iter().any(|it| entry.seq <= it.last(entry.writer).seq + 1);
         taken.advance(entry.writer, Last { seq: entry.seq, time_us: *time_us, print: None });
-        !follows
-    });
-    orphans.count()
+        let is_lost = |writer, time_us| [visible, &taken].iter().all(|it| it.last(writer).time_us < time_us);
+        if !follows || named.iter().any(|&(writer, time_us)| is_lost(writer.get(), time_us)) {
+            orphans += 1;
+            sequels.add_for(entry, |id| is_lost(id.writer_number(), id.time()));
+        }
+    }
+    (orphans, sequels)
 }

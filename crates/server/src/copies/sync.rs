@@ -89,7 +89,11 @@ impl Sync {
                     }
                     Stage::Releasing(ledger.vector.clone())
                 }
-                Stage::Releasing(batches) if ledger.deposits.has_any_in(batches) => return false,
+                Stage::Releasing(batches)
+                    if ledger.deposits.has_any_in(batches) || ledger.has_due_sequel() =>
+                {
+                    return false;
+                }
                 Stage::Releasing(_) => {
                     self.unrecorded =
                         record.filter(|_| !planted!(cx.config, SyncBeforeRecord)).map(|_| ledger.reach());

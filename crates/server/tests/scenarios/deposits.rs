@@ -1,13 +1,13 @@
 //! A copy that has seen what only a dead site has saves its edits unseen.
 
-use loft_layout::Value;
+use loft_layout::{Request, Value};
 use loft_record::Inbox;
-use loft_server::{Checkup, Config, Notice};
+use loft_server::{Checkup, Config, Notice, Register};
 use loft_settlement::lost::Work;
-use loft_wire::Whose;
+use loft_wire::{Level, Whose};
 
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{create, define, set};
+use crate::copy::{create, define, remove, set};
 use crate::members::order;
 
 fn kill_the_first_site(cluster: &mut Cluster) {
@@ -62,22 +62,29 @@ fn deposits_at_one_server_after_another_are_released_in_order_and_once() {
     assert_eq!(cluster.copies[reader].edits_fed, 4);
 }
 
-#[test]
-fn deposits_outlast_trimming_a_power_cut_and_the_wiping_of_each_disk_in_turn() {
-    let (mut cluster, _) = with_deposits(|config| {
-        (config.segment_bytes, config.checkpoint_bytes, config.merge_after_batches) = (1_000, 1_000, 1);
-    });
+fn trim_soon(config: &mut Config) {
+    (config.segment_bytes, config.checkpoint_bytes, config.merge_after_batches) = (1_000, 1_000, 1);
+}
+
+/// Some servers trim their logs, are wiped and patched in turn, and lose their power. Then all start.
+fn renew_every_disk(cluster: &mut Cluster, servers: std::ops::Range<usize>) {
     let other = cluster.open(4);
     (0..100).for_each(|shape| cluster.save(other, create(&format!("S{shape}"), 0)));
-    for server in 3..9 {
+    for server in servers.clone() {
         cluster.wipe(server);
         cluster.start(server);
         cluster.until("it has caught up", |it| it.status(server).witness);
         assert!(cluster.noticed(server, |it| matches!(it, Notice::Merged(_))));
     }
     cluster.run(SECOND);
-    (3..9).for_each(|server| cluster.crash(server));
+    servers.for_each(|server| cluster.crash(server));
     (0..9).for_each(|server| cluster.start(server));
+}
+
+#[test]
+fn deposits_outlast_trimming_a_power_cut_and_the_wiping_of_each_disk_in_turn() {
+    let (mut cluster, _) = with_deposits(trim_soon);
+    renew_every_disk(&mut cluster, 3..9);
     assert_eq!(after_a_sync(&mut cluster, 0), [Some(3), Some(2)]);
 }
 
@@ -153,11 +160,20 @@ fn deposits_take_effect_though_an_earlier_edit_of_their_writer_is_lost() {
 
 /// As [`with_deposits`], but the colleague has not heard that `A` is saved. Returns that copy.
 fn with_a_colleague_who_still_has_it() -> (Cluster, usize) {
-    let mut cluster = Cluster::new(3, 3);
+    with_a_colleague_who_still_has([create("A", 1)], |_| {})
+}
+
+fn with_a_colleague_who_still_has(
+    edits: impl IntoIterator<Item = Request>,
+    tune: fn(&mut Config),
+) -> (Cluster, usize) {
+    let mut cluster = Cluster::tuned(3, 3, tune);
+    let change = cluster.ask(0, vec![Register::default().setting_level(Level::DEPOSITS)]);
+    cluster.outcome(change).unwrap();
     let [copy, lost, colleague] = [0, 1, 3].map(|server| cluster.open(server));
     cluster.copies[colleague].connection = None;
     cluster.isolate(&[0, 1, 2]);
-    cluster.edit(lost, create("A", 1));
+    edits.into_iter().for_each(|edit| _ = cluster.edit(lost, edit));
     cluster.copies[colleague].writer = cluster.copies[lost].writer;
     cluster.copies[colleague].unsaved = cluster.copies[lost].unsaved.clone();
     kill_the_first_site(&mut cluster);
@@ -210,19 +226,56 @@ fn all_agree_however_the_return_of_a_lost_edit_races_the_release_of_one_that_nam
     assert_eq!(Vec::from_iter(outcomes), [(Some(1), 1), (Some(3), 0)]);
 }
 
-#[test]
-#[should_panic(expected = "its author is not told")]
-fn a_deposited_deletion_holds_though_the_lost_shape_is_sent_again() {
-    let (mut cluster, colleague) = with_a_colleague_who_still_has_it();
-    cluster.save(0, loft_layout::Request::Delete { shape: "A".into() });
-    refill_the_first_site(&mut cluster);
-    assert_eq!(after_a_sync(&mut cluster, 6), [None, None]);
-    cluster.run(5 * SECOND);
+/// The first site is lost, and so long after the deposits are released the colleague sends its edits again.
+fn resend_after_the_release(cluster: &mut Cluster, colleague: usize, delay_ms: u64) {
+    refill_the_first_site(cluster);
+    let is_release = |it: &Notice| matches!(it, Notice::DepositsOrphaned(_));
+    cluster.until("it is released", |it| it.servers().any(|server| it.noticed(server, is_release)));
+    cluster.run(delay_ms * 1_000);
+    resend(cluster, colleague);
+}
+
+fn resend(cluster: &mut Cluster, colleague: usize) {
     cluster.connect(colleague, 8);
     cluster.until("it is saved", |it| it.copies[colleague].unsaved.is_empty());
-    let is_back = after_a_sync(&mut cluster, 6)[0].is_some();
-    assert!(
-        !is_back || !lost_by(&mut cluster, 0).is_empty(),
-        "the deletion is void, and its author is not told"
-    );
+}
+
+#[test]
+fn deposited_removals_hold_whenever_the_lost_edits_are_sent_again() {
+    for delay_ms in [0, 20, 200, 5_000] {
+        let lost = [create("A", 1), create("B", 2), create("C", 3), define("old", "B.y = C.y")];
+        let (mut cluster, colleague) = with_a_colleague_who_still_has(lost, |_| {});
+        cluster.save(0, Request::Batch(vec![Request::Delete { shape: "A".into() }, remove("old")]));
+        let watcher = cluster.open(7);
+        resend_after_the_release(&mut cluster, colleague, delay_ms);
+        assert_eq!(after_a_sync(&mut cluster, 8), [None, Some(2)], "{delay_ms}");
+        cluster.assert_agreed(&[watcher, colleague]);
+        assert!(cluster.copies[watcher].layout.constraint("old").is_none(), "{delay_ms}");
+    }
+}
+
+#[test]
+fn a_deposited_deletion_waits_for_the_lost_shape_through_a_power_cut_and_the_wiping_of_each_disk() {
+    let (mut cluster, colleague) = with_a_colleague_who_still_has([create("A", 1)], trim_soon);
+    cluster.save(0, Request::Delete { shape: "A".into() });
+    refill_the_first_site(&mut cluster);
+    assert_eq!(after_a_sync(&mut cluster, 6), [None, None]);
+    renew_every_disk(&mut cluster, 0..9);
+    after_a_sync(&mut cluster, 8);
+    cluster.crash(0);
+    resend(&mut cluster, colleague);
+    assert_eq!(after_a_sync(&mut cluster, 8), [None, None]);
+}
+
+#[test]
+fn a_deposited_definition_holds_or_is_in_the_inbox_whenever_its_lost_shape_is_sent_again() {
+    for delay_ms in [0, 20, 200, 500, 5_000] {
+        let (mut cluster, colleague) = with_a_colleague_who_still_has_it();
+        cluster.save(0, define("t", "A.y := 7"));
+        let watcher = cluster.open(7);
+        resend_after_the_release(&mut cluster, colleague, delay_ms);
+        cluster.sync(watcher);
+        let is_told = lost_by(&mut cluster, 0).iter().any(|it| !matches!(it, Work::Write { .. }));
+        assert_ne!(cluster.copies[watcher].layout.constraint("t").is_some(), is_told, "{delay_ms}");
+    }
 }

@@ -123,6 +123,23 @@ impl Recorder {
         self.lose(Entry { id: rejection.id, work: Work::Rejected { rejection, piece }, winner: None, sure });
     }
 
+    /// Tells of the doomed definitions that none of the edits which wait for a later cut will end. Their shapes were
+    /// not deleted, but came after the verdict, in lost edits that were sent again.
+    pub fn reject_undeleted(&mut self, waiting: &[Edit]) {
+        if self.doomed.is_empty() || self.cut.is_at_level_6 {
+            return;
+        }
+        let ends = waiting.iter().flat_map(|edit| edit.deletions().map(|it| it.1).chain(edit.removals()));
+        let ends = FxHashSet::from_iter(ends);
+        let stays = |id: &Id, it: &mut Doomed| {
+            !ends.contains(id) && it.piece.shapes().iter().all(|(_, on)| !ends.contains(&on.shape))
+        };
+        for (id, Doomed { piece, sure }) in Vec::from_iter(self.doomed.extract_if(.., stays)) {
+            let name = piece.request().stated().unwrap_or_default().0.into();
+            self.reject(Rejection { reason: Reason::Missing, ..Rejection::forgotten(id, name) }, piece, sure);
+        }
+    }
+
     /// Notes that a write of an attribute is lost.
     pub fn contest(&mut self, shape: Id, field: loft_layout::Field, lost: Priority) {
         let new = Contest { newest_lost: lost, told: None };
