@@ -8,6 +8,6 @@
 
 **Weighed.** Teaching the judge to allow such holes, which would have excused a broken promise. Leaving deposits out again, which loses saved edits if the last site then dies.
 
-**What stays.** Comments and steps of branches are applied as they are. So are edits that are too many for a branch. A freeze or thaw is left out, and publishing says so. After `abandon-site`, deposits still show without what was lost.
+**What stays.** Comments and steps of branches are applied as they are. So are edits that are too many for a branch. Freezes and thaws [came later](what-a-shelf-left-out.md). After `abandon-site`, deposits still show without what was lost.
 
 **Test.** `the_last_sites_backup_has_the_edits_that_it_saved_unseen`, which had demanded that they show at once.

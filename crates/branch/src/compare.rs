@@ -1,11 +1,11 @@
 //! What a branch would do to the live layout, and where it clashes with work that has been done there since.
 
-use loft_difference::{Base, Doubt, Plan, Question, judge};
-use loft_layout::Layout;
+use loft_difference::{Base, Doubt, Plan, Question, Trial, judge};
+use loft_layout::{Layout, Request};
 
 use crate::granted::Granted;
 use crate::stack::Stack;
-use crate::step::Step;
+use crate::step::{Step, find};
 use crate::{Branch, What};
 
 /// A branch, fitted to the live layout.
@@ -29,6 +29,7 @@ impl Branch<'_> {
         let granted = Granted::by(self, &steps, &gone);
         let base = Base { aims: &[], kept: &[], may_ripple: true, work_since: &|it| granted.work_since(it) };
         let (mut plan, after) = judge(&base, live, trial);
+        add_freezes(&steps, &after, &mut plan);
         if let Err(refusal) = self.check_changeable() {
             plan.requests.clear();
             plan.questions.insert(0, Question::new(Doubt::Misfit, refusal.message));
@@ -36,5 +37,18 @@ impl Branch<'_> {
             plan.requests.extend(self.end_as_published());
         }
         Comparison { plan, after }
+    }
+}
+
+fn add_freezes(steps: &[Step], after: &Layout, plan: &mut Plan) {
+    let mut trial = None;
+    for (sign, shapes) in steps.iter().flat_map(|it| &it.freezes) {
+        let shapes = shapes.iter().filter_map(|it| Some(find(after, it.1)?.name().into())).collect();
+        let freeze = Request::Freeze { sign: sign.clone().into(), shapes };
+        trial.get_or_insert_with(|| Trial::on(after, 0)).make(&[freeze]);
+    }
+    if let Some(Trial { requests, questions, .. }) = trial {
+        plan.requests.extend(requests);
+        plan.questions.extend(questions);
     }
 }

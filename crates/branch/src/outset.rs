@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Layout, Priority};
+use loft_layout::{Edit, Layout, Priority};
 use serde::{Deserialize, Serialize};
 
 /// Each takes about 17 bytes of a step.
@@ -30,6 +30,17 @@ impl Outset {
     /// For a branch that has not noted its own.
     pub fn before(time_us: u64) -> Self {
         Self { lasts_us: BTreeMap::new(), others_us: time_us.saturating_sub(1), is_cut_short: false }
+    }
+
+    /// What the author of some edits surely had: all from before them and before a time, and what they have displaced.
+    pub fn behind(edits: &[Edit], apart_us: u64) -> Self {
+        let mut outset = Self::before(edits.iter().map(|it| it.time).fold(apart_us, u64::min));
+        let seen = edits.iter().flat_map(|it| it.named().map(|run| *run.start()).chain([it.priority()]));
+        for edit in seen.filter(|it| it.time() > outset.others_us) {
+            let last_us = outset.lasts_us.entry(edit.writer_number()).or_default();
+            *last_us = edit.time().max(*last_us);
+        }
+        outset
     }
 
     pub fn had(&self, edit: Priority) -> bool {

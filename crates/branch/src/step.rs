@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use flate2::Compression;
 use flate2::bufread::{DeflateDecoder, DeflateEncoder};
-use loft_layout::{Field, Handle, Id, Layout, Piece, PostView, Reason, Refusal, ShapeView, Value};
+use loft_layout::{Field, Handle, Id, Layout, Piece, PostView, Reason, Refusal, ShapeView, Sign, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::outset::Outset;
@@ -31,6 +31,9 @@ pub(crate) struct Step {
     /// They had none from this time on. Without it, that is its own time.
     pub live_us: Option<u64>,
     pub parts: Vec<Part>,
+    /// Those of shelved edits. Only publishing makes them, after all else.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub freezes: Vec<(Sign, Vec<Shape>)>,
 }
 
 /// A run of requests of one kind.

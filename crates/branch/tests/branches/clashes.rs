@@ -197,3 +197,84 @@ fn so_it_does_however_many_runs_have_come_between() {
         assert_old_edits_clash(runs, tie, r#"{"op":"set","values":{"A.x":5}}"#);
     }
 }
+
+/// Edits that are made on a clone of the live layout, with a colleague's between the first and the rest, are shelved.
+fn shelve_around(desk: &mut Desk, own: &[&str], colleagues: &[&str]) {
+    let (mut laptop, mut edits) = (desk.live.clone(), Vec::new());
+    for (edit, time_us) in own.iter().zip([0].into_iter().chain(1_500_000..)) {
+        edits.push(laptop.author(Writer::from_random(5), time_us, &parse(edit)).unwrap().edit);
+    }
+    colleagues.iter().for_each(|edit| desk.colleague(edit));
+    shelve(desk, &edits);
+}
+
+fn shelve(desk: &mut Desk, edits: &[loft_layout::Edit]) {
+    let post = Branch::of(&desk.live, "b").shelve(2_000_000, edits, "").unwrap().unwrap();
+    desk.live.author(Writer::from_random(6), 2_000_000, &post).unwrap();
+}
+
+#[test]
+fn shelved_edits_ask_about_a_colleagues_work_from_between_them() {
+    let set = |attribute: &str, mm: u32| format!(r#"{{"op":"set","values":{{"{attribute}":{mm}}}}}"#);
+    for (first, theirs, last) in [
+        (set("A.x", 10), set("B.x", 900), set("C.y", 1)),
+        (r#"{"op":"delete","shape":"C"}"#.into(), set("C.x", 900), set("A.y", 1)),
+        (set("A.y", 1), set("C.x", 900), set("C.x", 10)),
+    ] {
+        let mut desk = Desk::new();
+        shelve_around(&mut desk, &[&first, &last], &[&theirs]);
+        assert!(!desk.questions().is_empty(), "{first}, {theirs}, {last}");
+        let mut desk = Desk::new();
+        shelve_around(&mut desk, &[&first, &last], &[&set("B.y", 3)]);
+        assert_eq!(desk.questions(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_shelved_freeze_is_made_when_the_edits_before_it_are_published() {
+    let mut desk = Desk::new();
+    let edits = [
+        r#"{"op":"set","values":{"C.x":7}}"#,
+        r#"{"op":"create","shape":"D","kind":"box"}"#,
+        r#"{"op":"freeze","freeze":"F","shapes":["C","D"]}"#,
+    ];
+    shelve_around(&mut desk, &edits, &[]);
+    desk.publish();
+    assert_eq!((desk.live.freeze("F").map(|it| it.shapes().count()), xs(&desk.live, ["C"])), (Some(2), [7]));
+}
+
+#[test]
+fn a_shelved_shape_that_was_brought_back_keeps_its_origin() {
+    let mut desk = Desk::new();
+    let origin = desk.live.shape("C").unwrap().id();
+    desk.colleague(r#"{"op":"delete","shape":"C"}"#);
+    let back =
+        [parse(r#"{"op":"create","shape":"C","kind":"box"}"#), Request::Origin { shape: "C".into(), origin }];
+    let mut laptop = desk.live.clone();
+    let edits = [Request::Batch(back.into()), parse(r#"{"op":"set","values":{"C.x":7}}"#)];
+    shelve(&mut desk, &edits.map(|it| make(&mut laptop, 5, &it)));
+    desk.publish();
+    assert_eq!((desk.live.shape("C").unwrap().origin(), xs(&desk.live, ["C"])), (origin, [7]));
+}
+
+#[test]
+fn all_of_a_large_import_is_shelved_or_none() {
+    for (steps, shapes) in [(2, 3), (3, 4)] {
+        let mut desk = Desk::new();
+        let (mut laptop, mut clone, importer) =
+            (desk.live.clone(), desk.live.clone(), Writer::from_random(7));
+        let mut rehearsal = loft_authoring::Rehearsal::new(&clone, Writer::from_random(1));
+        let create = Request::Create { shape: "D".into(), kind: "box".into(), values: Vec::new() };
+        rehearsal.add(&mut clone, vec![create]).unwrap();
+        let (mut delivery, mut edits) = (rehearsal.finish(&clone), Vec::new());
+        for _ in 0..steps {
+            let Ok(loft_authoring::Next::Make(request)) = delivery.next(&laptop, importer) else { panic!() };
+            edits.push(make(&mut laptop, 7, &request));
+        }
+        edits.push(make(&mut laptop, 5, &parse(r#"{"op":"set","values":{"C.x":7}}"#)));
+        shelve(&mut desk, &edits);
+        assert_eq!(desk.questions(), [""; 0]);
+        desk.publish();
+        assert_eq!((desk.live.shape_count(), xs(&desk.live, ["C"])), (shapes, [7]));
+    }
+}

@@ -72,6 +72,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
     let (has_every_site, visible) = (is_synced && settled.is_some(), extent.0);
     // Read after the layout, the register names every user who has edited that.
     let (last_record, mut stacks) = last_record(&node).await?;
+    let unsettled_us = last_record.changes().last_cut_us() + 1;
     // Read before the layout, they have every saved edit that it lacks.
     let deposits = if settled.is_some() { Vec::new() } else { inspect(&node, Server::deposits).await? };
     let (mut layout, reached, past) = match settled {
@@ -140,7 +141,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         }
         let unseen = edits_in_order(&deposits).into_iter().map(|it| Edit::decode(&it.bytes));
         let unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
-        let unseen = super::unseen::keep(&mut layout, unseen);
+        let unseen = super::unseen::keep(&mut layout, unseen, unsettled_us);
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
         history.add(&unseen, &verdicts)?;

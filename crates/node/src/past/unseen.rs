@@ -11,13 +11,13 @@ use loft_wire::Author;
 
 const NOTE: &str = "Saved edits that rest on others which the backup lacks. Publish them if they are wanted.";
 
-/// Takes them in their order, and gives the edits that the layout has gained.
-pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>) -> Vec<Edit> {
+/// Takes them in their order, and gives the edits that the layout has gained. Their authors had all from before `apart_us`.
+pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>, apart_us: u64) -> Vec<Edit> {
     let (mut by_author, mut gained) = (BTreeMap::<Author, Vec<Edit>>::new(), Vec::new());
     for edit in unseen {
-        // Comments and steps cannot go on a branch.
-        let has_posts = edit.ops.iter().any(|op| matches!(op, Op::Post(_) | Op::Unpost { .. }));
-        match Author::of_writer(edit.writer.get()).filter(|_| !has_posts) {
+        // Comments, steps and thaws cannot go on a branch, and move nothing.
+        let is_direct = edit.ops.iter().any(|op| matches!(op, Op::Post(_) | Op::Unpost { .. } | Op::Thaw(_)));
+        match Author::of_writer(edit.writer.get()).filter(|_| !is_direct) {
             Some(author) if edit.seq > layout.last_seq(edit.writer) => {
                 by_author.entry(author).or_default().push(edit)
             }
@@ -26,7 +26,7 @@ pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>) -> Vec<Edit> {
     }
     let mut steps = Vec::new();
     for (author, edits) in by_author {
-        match shelve(layout, author, &edits) {
+        match shelve(layout, author, &edits, apart_us) {
             Some(step) => steps.push(step),
             // It is better that they show too soon than that they are lost.
             None => gained.extend(edits),
@@ -37,9 +37,9 @@ pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>) -> Vec<Edit> {
     gained.into_iter().chain(steps).collect()
 }
 
-fn shelve(layout: &mut Layout, author: Author, edits: &[Edit]) -> Option<Edit> {
+fn shelve(layout: &mut Layout, author: Author, edits: &[Edit], apart_us: u64) -> Option<Edit> {
     let (name, now_us) = (format!("unseen-{}", author.0), layout.latest_time().max(edits.last()?.time));
-    let request = Branch::of(layout, &name).shelve(now_us, edits, NOTE)?.ok()?;
+    let request = Branch::of(layout, &name).shelve_since(apart_us, now_us, edits, NOTE)?.ok()?;
     let writer = Writer::from_random(author.writer(rand::random()));
     Some(layout.author(writer, now_us, &request).ok()?.edit)
 }

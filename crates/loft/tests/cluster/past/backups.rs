@@ -159,14 +159,18 @@ fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
     let mut copy = old.copy("b");
     eventually("both know the level", || ["a-1", "b-1"].iter().all(|it| old.status_of(it)["level"].is_u64()));
     copy.save_box("A", 0);
+    copy.save(json!({"op": "freeze", "freeze": "old", "shapes": ["A"]}));
     copy.sync();
+    old.copy("a").sync();
     old.cut(&[("a", "b"), ("b", "a")]);
     eventually("the cut holds", || old.status_of("a-1")["server"]["reachable"] == json!([]));
     copy.save_box("Lost", 0);
     old.kill("b-1");
+    copy.save(json!({"op": "thaw", "freeze": "old"}));
     copy.save(json!({"op": "set", "values": {"A.x": 7, "Lost.x": 4321}}));
     copy.save_box("B", 0);
     copy.save(json!({"op": "define", "constraint": "c", "eq": "B.x = A.x + 50"}));
+    copy.save(json!({"op": "freeze", "freeze": "new", "shapes": ["A", "B"]}));
     drop(copy);
     run_incomplete(&old, "backup create last");
 
@@ -184,6 +188,7 @@ fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
     assert!(published.contains("4321"), "{published}");
     assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [7, 57]);
     assert!(run(&new, "history B").contains("defined c"));
+    assert!(copy.has_heard(|it| it["freeze"] == "new" && it["accepted"] == true));
 }
 
 #[test]
