@@ -173,7 +173,7 @@ fn with_a_colleague_who_still_has(
     let [copy, lost, colleague] = [0, 1, 3].map(|server| cluster.open(server));
     cluster.copies[colleague].connection = None;
     cluster.isolate(&[0, 1, 2]);
-    edits.into_iter().for_each(|edit| _ = cluster.edit(lost, edit));
+    edits.into_iter().for_each(|edit| cluster.edit(lost, edit));
     cluster.copies[colleague].writer = cluster.copies[lost].writer;
     cluster.copies[colleague].unsaved = cluster.copies[lost].unsaved.clone();
     kill_the_first_site(&mut cluster);
