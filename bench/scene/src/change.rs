@@ -66,6 +66,7 @@ pub fn changes(request: &Request, layout: &Layout) -> Vec<Change> {
         | Request::Gesture(_)
         | Request::Incidental
         | Request::Shift
+        | Request::Loosen
         | Request::TakeBack { .. }
         | Request::Freeze { .. }
         | Request::Thaw { .. }
