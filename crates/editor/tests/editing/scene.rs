@@ -206,3 +206,14 @@ fn the_label_of_a_fitting_is_clear_of_its_pipe() {
     assert_eq!([label_of("valve", 180, 270), label_of("flange", 180, 50)], [beside; 2]);
     assert_eq!([label_of("valve", 270, 180), label_of("flange", 50, 180)], [under; 2]);
 }
+
+#[test]
+#[should_panic(expected = "over twice as wide")]
+fn a_long_label_below_its_shape_is_folded() {
+    let mut desk = Desk::new(&[r#"{"shape":"V","kind":"valve","w":100,"h":60}"#]);
+    let label = "Sea water cooling pump no. 2 discharge non-return valve, starboard aft machinery room";
+    desk.set("V", "label", label);
+    let picture = desk.editor.picture(&desk.host.layout);
+    let longest = picture.texts.lines().map(str::len).max().unwrap();
+    assert!(longest as f64 * picture.labels[2] / 2.0 < 200.0, "it is over twice as wide as its shape");
+}

@@ -299,3 +299,11 @@ fn turns_that_a_freeze_has_kept_out_leave_nothing_to_undo() {
         ana.assert_exports(&frozen, "undone");
     }
 }
+
+#[test]
+#[should_panic(expected = "could not be enforced")]
+fn a_block_with_a_stretch_can_be_mirrored() {
+    let mut desk = Desk::boxes(&[(0, 0), (300, 200)], &["A.w = B.x - A.x"]);
+    desk.select(&["A", "B"]);
+    assert!(desk.turn("mirror-across"), "{}", desk.problem());
+}

@@ -655,14 +655,27 @@ fn a_clock_that_a_power_cut_has_reset_sets_no_site_back() {
 }
 
 /// The limit: until then, this looks just like four clocks of nine that are ahead.
-#[test]
-fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
+fn five_back_with_one_slow_clock() -> Cluster {
     let mut cluster = Cluster::new(3, 3);
     cluster.servers().for_each(|server| cluster.crash(server));
     // A year passes, and the first server's clock stands still.
     cluster.nodes[1..].iter_mut().for_each(|node| node.clock_error_us = YEAR);
     [0, 1, 3, 4, 5].into_iter().for_each(|server| cluster.start(server));
     cluster.until("the site serves", |it| it.status(1).serving);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the site follows the slow clock")]
+fn one_slow_clock_of_five_sets_no_site_back() {
+    let cluster = five_back_with_one_slow_clock();
+    let error_us = cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR);
+    assert!(error_us < SECOND, "the site follows the slow clock");
+}
+
+#[test]
+fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
+    let mut cluster = five_back_with_one_slow_clock();
     cluster.start(6);
     cluster.run(SECOND);
     assert!(cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND);

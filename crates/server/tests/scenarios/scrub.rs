@@ -105,3 +105,12 @@ fn a_checkpoint_that_has_rotted_is_replaced_from_memory() {
     let fresh = cluster.open(0);
     assert_eq!(cluster.copies[fresh].get("A.x"), Some(1));
 }
+
+#[test]
+#[should_panic(expected = "a value that nobody wrote")]
+fn a_copy_that_syncs_at_a_damaged_server_reads_what_was_written() {
+    let mut cluster = Cluster::new(1, 3);
+    let (_, reader) = damaged(&mut cluster);
+    cluster.sync(reader);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1), "a value that nobody wrote");
+}
