@@ -127,9 +127,14 @@ impl<'a> Rewind<'a> {
 
     /// The layout from before all the steps so far, solved. An import that is taken back stays, behind its curtain.
     pub fn layout(&mut self) -> &Layout {
+        self.layout_mut()
+    }
+
+    /// The same, for a trial that leaves it as it was.
+    pub(crate) fn layout_mut(&mut self) -> &mut Layout {
         self.catch_up();
         self.layout.solve();
-        &self.layout
+        &mut self.layout
     }
 
     /// Goes back to before a change, and says what it did.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_difference::{Aim, Difference, attribute_of, pieces_of};
-use loft_layout::{Handle, Id, Layout, Piece, Priority, Request, ShapeView, Value, shown_values};
+use loft_layout::{Field, Handle, Id, Layout, Piece, Priority, Request, ShapeView, Value, shown_values};
 use loft_record::Step;
 use loft_settlement::lost::Import;
 
@@ -20,6 +20,8 @@ pub(super) struct Inverse {
     /// The identities of the shapes and ties that the change made, apart from those.
     pub made: BTreeSet<Id>,
     pub last_edit: Priority,
+    /// The priority that each position or size had before the change wrote it.
+    pub ranks: BTreeMap<(Id, Field), Priority>,
     /// Whether the change also froze, mended or thawed, which it does not reverse.
     pub has_freeze: bool,
 }
@@ -33,6 +35,7 @@ pub(super) struct Gathering {
     /// Those that went, and the ties that came or went.
     pieces: BTreeMap<Id, Piece>,
     last_edit: Priority,
+    ranks: BTreeMap<(Id, Field), Priority>,
 }
 
 fn named(shape: ShapeView) -> (String, Handle) {
@@ -56,6 +59,10 @@ impl Gathering {
             .extend(effect.deleted.iter().filter_map(|it| Some((it.0, before.shape_with(it.0)?.piece()))));
         effect.shifts.iter().for_each(|shift| self.unshift(before, shift));
         self.last_edit = self.last_edit.max(row.edit);
+        let lengths = row.writes.iter().filter(|it| goes_by_distance(&it.1));
+        self.ranks.extend(
+            lengths.filter_map(|(shape, field, old)| Some(((*shape, field.clone()), old.as_ref()?.0))),
+        );
         self.effect.precede(effect);
     }
 
@@ -85,7 +92,7 @@ impl Gathering {
 
     /// Takes the layout from before the change.
     pub fn finish(self, before: &Layout) -> Inverse {
-        let Self { mut effect, made, mut pieces, last_edit } = self;
+        let Self { mut effect, made, mut pieces, last_edit, ranks } = self;
         effect.removed.sort_unstable();
         effect.deleted.sort_unstable();
         let mut take = |ids: &[Id]| Vec::from_iter(ids.iter().filter_map(|id| pieces.remove(id)));
@@ -100,13 +107,15 @@ impl Gathering {
                 .then(|| (Aim { shape: named(shape), field, from: after, to, is_source }, distance))
         };
         let (aims, distances) = effect.shifts.into_iter().filter_map(aim).unzip();
-        let difference = Difference { untie, delete: made.into_values().collect(), make, tie, aims };
+        let difference =
+            Difference { untie, delete: made.into_values().collect(), make, tie, aims, unplaced: None };
         Inverse {
             difference,
             distances,
             imports: effect.imports,
             made: identities,
             last_edit,
+            ranks,
             has_freeze: !effect.freezes.is_empty(),
         }
     }

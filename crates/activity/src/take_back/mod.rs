@@ -4,6 +4,7 @@
 mod fates;
 mod inverse;
 mod since;
+mod sums;
 mod things;
 mod values;
 

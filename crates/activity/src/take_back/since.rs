@@ -8,13 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_layout::{Attr, AttributeView, Field, Id, Intent, Layout, Outset, Priority, Role, Value};
 use loft_record::Step;
 use loft_settlement::lost::Replaced;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::inverse::Inverse;
+use super::sums::{would_go_otherwise, would_lead};
 use super::values::goes_by_distance;
 use crate::catalogue::Subject;
 use crate::measure::downstream;
 use crate::{ChangeId, Rewind};
+
+/// So many are looked up sooner than a reach is walked.
+const FEW_WRITES: usize = 64;
 
 /// What has become of one value.
 pub(super) struct Aftermath {
@@ -52,6 +56,8 @@ struct Later {
     takes_back: Option<ChangeId>,
     distances: BTreeMap<usize, i64>,
     placed: BTreeMap<usize, Placing>,
+    /// Whether it defined a constraint.
+    ties: bool,
 }
 
 pub(super) struct Since<'a> {
@@ -65,8 +71,8 @@ pub(super) struct Since<'a> {
     undoers: BTreeSet<u64>,
     /// The values with which shapes have come back, until their deletions are reached.
     revived: BTreeMap<usize, (ChangeId, i64)>,
-    /// How far each was from where it had been deleted.
-    returns: BTreeMap<(usize, ChangeId), i64>,
+    /// What each was as it went, and as it came back.
+    returns: BTreeMap<(usize, ChangeId), [i64; 2]>,
 }
 
 impl<'a> Since<'a> {
@@ -92,18 +98,42 @@ impl<'a> Since<'a> {
         all.filter(|it| goes_by_distance(it.field())).filter_map(length).collect()
     }
 
-    /// The watched values that a step's writes could have moved, where they had several sources to choose from.
-    fn behind_sums(&self, before: &Layout, row: &Replaced) -> Vec<usize> {
-        let (solver, mut visited, mut rivals) = (before.raw().solver(), Default::default(), Vec::new());
-        for (_, attr) in written(before, row).filter(|it| !solver.is_source(it.1)) {
-            let mut sources = Vec::new();
-            solver.visit_sources_behind(attr, &mut visited, |source| sources.push(source));
-            if sources.len() > 1 { rivals.append(&mut sources) } else { visited.clear() }
+    /// The watched values in a step's reach, if it would have moved others without the change. It has not been crossed yet.
+    fn behind_sums(&self, layout: &mut Layout, row: &Replaced) -> Vec<usize> {
+        let moved = Vec::from_iter(written(layout, row).filter(|it| goes_by_distance(it.0)).map(|it| it.1));
+        let (raw, span) = (layout.raw(), self.change.0..=self.inverse.last_edit.with_part(Id::MAX_PART));
+        let leads = |&(attr, _): &(Attr, Priority)| {
+            let write = raw.solver().written(attr).1;
+            write.writer_number() == self.change.0.writer_number()
+                && span.contains(&write)
+                && raw.solver().is_source(attr)
+        };
+        let ranks = Vec::from_iter(self.ranks_near(layout, &moved).into_iter().filter(leads));
+        if moved.is_empty() || would_lead(layout, &ranks) {
+            return Vec::new();
         }
-        let own =
-            FxHashSet::from_iter(written(before, row).map(|it| it.1).take_while(|_| !rivals.is_empty()));
-        rivals.retain(|it| !own.contains(it));
-        if rivals.len() > 1 { self.among(before, downstream(before, rivals.into_iter())) } else { Vec::new() }
+        let reach = downstream(layout, moved.iter().copied());
+        if would_go_otherwise(layout, &moved, &reach, &ranks) {
+            self.among(layout, reach)
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// The old priorities of what the change wrote. Of many, it gives only those that some writes can reach.
+    fn ranks_near(&self, layout: &Layout, moved: &[Attr]) -> Vec<(Attr, Priority)> {
+        let (raw, ranks) = (layout.raw(), &self.inverse.ranks);
+        if ranks.len() <= FEW_WRITES {
+            return ranks
+                .iter()
+                .filter_map(|((shape, field), &old)| Some((raw.attr_of(*shape, field)?, old)))
+                .collect();
+        }
+        let rank = |attr| {
+            let (slot, field) = raw.place(attr);
+            Some((attr, *ranks.get(&(raw.shape_id(slot), field.clone()))?))
+        };
+        downstream(layout, moved.iter().copied()).into_iter().filter_map(rank).collect()
     }
 
     fn find(&self, layout: &Layout, shape: Id, field: &Field) -> Option<usize> {
@@ -126,8 +156,10 @@ impl<'a> Since<'a> {
         if self.places.is_empty() || row.only_thaws {
             return rewind.pass(step.clone());
         }
+        let summed = self.behind_sums(rewind.layout_mut(), row);
         let after = rewind.layout();
         let defined = row.made().filter_map(|id| after.raw().find_constraint(id));
+        let ties = defined.clone().next().is_some();
         let followers = defined.map(|con| after.raw().solver().term(con, 0));
         let mut placed = self.among(after, written(after, row).map(|it| it.1).chain(followers));
         let revived = self.lengths_of(after, row.made().filter(|&it| after.raw().origin_of(it) != it));
@@ -154,13 +186,11 @@ impl<'a> Since<'a> {
         if !self.revived.is_empty() && !row.shapes.is_empty() {
             for (at, was) in self.lengths_of(rewind.layout(), row.shapes.iter().map(|it| it.id)) {
                 let revival = self.revived.remove(&at).filter(|it| it.1 != was);
-                self.returns.extend(revival.map(|(by, is)| ((at, by), is.saturating_sub(was))));
+                self.returns.extend(revival.map(|(by, is)| ((at, by), [was, is])));
             }
         }
-        let mut summed = Vec::new();
         if let Some(shift) = shift {
             let before = rewind.layout();
-            summed = self.behind_sums(before, row);
             let solver = before.raw().solver();
             let found = written(before, row).fold(Outset::default(), |sum, (field, attr)| {
                 sum.with(before.raw().shape_id(solver.owner(attr)), field, solver.value(attr))
@@ -173,6 +203,7 @@ impl<'a> Since<'a> {
 
         self.undoers.extend(matches!(row.role, Role::Undo | Role::Redo).then(|| id.0.writer_number()));
         let later = self.changes.entry(id).or_default();
+        later.ties |= ties;
         distances.into_iter().for_each(|(at, distance)| add(&mut later.distances, at, distance));
         later.placed.extend(summed.into_iter().map(|at| (at, Placing::ThroughSum)));
         later.placed.extend(placed.into_iter().map(|at| (at, Placing::Set)));
@@ -197,6 +228,12 @@ impl<'a> Since<'a> {
                 family.extend(ids.iter().map(|id| id.0));
                 continue;
             }
+            // A take-back goes by distances too, but a tie that it brings back pulls a value from anywhere.
+            for (id, later) in ids.iter().zip(&members).filter(|it| it.1.ties) {
+                for at in later.distances.keys().filter(|at| left[at] != 0) {
+                    aftermaths[*at].placed_by = Some((*id, Placing::Set));
+                }
+            }
             let is_reversed = members.len() % 2 == 0 || members[0].role == Role::Cancel;
             for (&at, &how) in members[0].placed.iter().filter(|_| members[0].takes_back.is_none()) {
                 if !is_reversed || left.get(&at).is_some_and(|&it| it != 0) {
@@ -214,10 +251,14 @@ impl<'a> Since<'a> {
         }
         // A shape that has come back without what was left of the change has had that taken back.
         let mut credits = BTreeMap::new();
-        for (&(at, by), &offset) in &self.returns {
+        for (&(at, by), &[was, is]) in &self.returns {
+            let offset = is.saturating_sub(was);
+            // Otherwise it may lack a colleague's move of the same length instead.
+            let is_meant =
+                self.inverse.difference.aims[at].to == Value::Number(is) || family.range(..by.0).count() > 1;
             let kin = self.changes.range(..by).filter(|it| family.contains(&it.0.0));
             let distances = kin.filter_map(|it| it.1.distances.get(&at)).chain(credits.get(&at));
-            if distances.fold(offset, |sum, &it| sum.saturating_add(it)) == 0 {
+            if is_meant && distances.fold(offset, |sum, &it| sum.saturating_add(it)) == 0 {
                 add(&mut credits, at, offset);
                 aftermaths[at].distance = aftermaths[at].distance.saturating_add(offset);
             } else {

@@ -28,6 +28,15 @@ impl Yard {
         self.edit(2, &parse_edit(json).unwrap().in_gesture(Gesture { number: 7, role: Role::Do })).unwrap()
     }
 
+    /// Ben deletes V, and brings it back elsewhere.
+    fn return_at(&mut self, x: i64) {
+        let origin = self.live.shape("V").unwrap().origin();
+        self.delete(3, "V");
+        let create = parse_edit(&format!(r#"{{"op":"create","shape":"V","kind":"box","x":{x}}}"#)).unwrap();
+        self.edit(3, &Request::Batch(vec![create, Request::Origin { shape: "V".into(), origin }])).unwrap();
+        self.cut();
+    }
+
     fn number(&self, attribute: &str) -> Option<i64> {
         if let Value::Number(number) = self.live.get(attribute)? { Some(number / 1_000) } else { None }
     }
@@ -196,15 +205,11 @@ fn so_is_one_of_a_pipe_whose_ends_have_changed_places() {
     assert!(!yard.questions(reversal).is_empty());
 }
 
-fn moving(shape: &str, dx: i64) -> String {
-    format!(r#"{{"op":"move","shapes":["{shape}"],"dx":{dx}}}"#)
-}
-
 #[test]
 fn a_shape_that_has_come_back_without_a_move_is_not_moved_back_again() {
     let mut yard = Yard::with_pipes();
     yard.define(1, "Q.x1 = P.x1 + 200");
-    let changes = [yard.play(2, &moving("P", 450)), yard.delete(2, "Q")];
+    let changes = [yard.shift(2, "P", 450), yard.delete(2, "Q")];
     _ = changes.map(|it| yard.take_back(it, &[]));
     yard.play(2, REMOVE);
     assert_eq!((yard.number("Q.x1"), yard.plan(changes[0]).requests), (Some(200), vec![]));
@@ -215,27 +220,30 @@ fn one_that_has_come_back_anywhere_else_is_asked_about() {
     for (x, doubts, end) in [(450, &[][..], 0), (70, &[Doubt::Changed], -380)] {
         let mut yard = Yard::new();
         yard.play(1, CREATE);
-        let (origin, change) = (yard.live.shape("V").unwrap().id(), yard.play(2, &moving("V", 450)));
-        yard.delete(3, "V");
-        let create = parse_edit(&format!(r#"{{"op":"create","shape":"V","kind":"box","x":{x}}}"#)).unwrap();
-        yard.edit(3, &Request::Batch(vec![create, Request::Origin { shape: "V".into(), origin }])).unwrap();
-        yard.cut();
+        let change = yard.shift(2, "V", 450);
+        yard.return_at(x);
         yard.take_back(change, doubts);
         assert_eq!(yard.xs(["V"]), [end]);
     }
 }
 
 #[test]
-fn a_later_move_through_a_sum_is_asked_about() {
-    let mut yard = Yard::with_pipes();
-    yard.play(1, CREATE);
-    yard.define(1, "V.x = P.x1 + Q.x1");
-    let change = yard.set(2, r#""P.x1":20"#);
-    yard.play(3, &moving("P", 5));
-    assert_eq!(yard.questions(change), [""; 0]);
-    yard.play(3, &moving("V", 20));
-    let asked = "P.x1 has a part in a sum that ben has since moved, and would become 5";
-    assert!(yard.questions(change).contains(&asked.into()));
+fn a_later_move_through_a_sum_is_asked_about_if_the_change_has_decided_which_term_gives_way() {
+    for (others, is_moved_again) in [(0, false), (0, true), (70, false), (70, true)] {
+        let (mut yard, mut values) = (Yard::with_pipes(), r#""P.x1":20"#.to_owned());
+        for other in 0..others {
+            yard.play(1, &CREATE.replace('V', &format!("V{other}")));
+            values += &format!(r#","V{other}.x":1"#);
+        }
+        yard.play(1, CREATE);
+        yard.define(1, "V.x = P.x1 + Q.x1");
+        let change = yard.set(2, &values);
+        _ = is_moved_again.then(|| yard.shift(3, "P", 5));
+        assert_eq!(yard.questions(change), [""; 0]);
+        yard.shift(3, "V", 20);
+        let asked = "P.x1 has a part in a sum that ben has since moved, and would become 0";
+        assert_eq!(yard.questions(change).first().map(|it| &**it), (!is_moved_again).then_some(asked));
+    }
 }
 
 #[test]
@@ -257,4 +265,25 @@ fn an_old_tie_does_not_return_unasked_once_a_colleague_has_removed_its_replaceme
         yard.questions(change),
         ["t, `Q.x1 = P.x1 + 100`, has since been removed by ben, and would be made"]
     );
+}
+
+#[test]
+fn a_return_that_lacks_only_a_colleagues_equal_move_has_not_taken_the_change_back() {
+    let mut yard = Yard::new();
+    yard.play(1, CREATE);
+    let change = yard.shift(2, "V", 450);
+    yard.shift(3, "V", 450);
+    yard.return_at(450);
+    yard.take_back(change, &[Doubt::Changed]);
+    assert_eq!(yard.xs(["V"]), [0]);
+}
+
+#[test]
+fn a_move_that_a_returning_tie_has_reversed_is_not_reversed_again_unasked() {
+    let mut yard = Yard::with_pipes();
+    yard.define(1, "Q.x1 := P.x1 + 200");
+    let (removal, change) = (yard.play(3, REMOVE), yard.set(2, r#""Q.x1":650"#));
+    yard.take_back(removal, &[Doubt::Missed]);
+    yard.play(3, REMOVE);
+    yard.take_back(change, &[Doubt::Changed]);
 }
