@@ -6,31 +6,40 @@ use loft_authoring::Refitter;
 use loft_layout::{Field, Id, Layout, Piece, Request, ShapeView, Value};
 use loft_query::Query;
 
-use crate::part::{covered, covered_in};
+use crate::part::Part;
 use crate::{Aim, Difference, attribute_of, value_of};
 
 impl Difference {
     /// What would make one state into another. With a query, that is only for the shapes that match in either, and their ties.
     pub fn between(from: &Layout, to: &Layout, part: Option<&Query>) -> Self {
-        Self::between_parts([from, to], [None; 2], part)
+        Self::between_parts([from, to], [None; 2], part).unwrap_or_default()
     }
 
-    /// The same for two releases, each of which may be of a part. It is for the shapes that both cover.
-    pub fn between_parts(states: [&Layout; 2], parts: [Option<&Query>; 2], asked: Option<&Query>) -> Self {
-        let own = [0, 1].map(|at| parts[at].map(|part| covered(part, states[at])));
+    /// The same for two releases, each of which may be of a part. It is for the shapes that both cover, if there are any.
+    pub fn between_parts(
+        states: [&Layout; 2],
+        parts: [Option<&Query>; 2],
+        asked: Option<&Query>,
+    ) -> Option<Self> {
+        let parts = [0, 1].map(|at| parts[at].map(|query| Part::of(query, states[at], states[1 - at])));
         let mut pairs = pairs(states[0], states[1], |layout| chosen(asked, layout));
+        let mut unplaced = None;
         for (at, other) in [(0, 1), (1, 0)] {
-            let Some((part, released)) = parts[at].zip(own[at].as_ref()) else { continue };
-            let (matching, spread) = (
-                covered(part, states[other]),
-                covered_in(states[other], (part, released), own[other].as_ref()),
-            );
-            pairs.retain(|pair| match (pair[at], pair[other]) {
-                (Some(shape), _) => released.contains(&shape.origin()) || matching.contains(&shape.origin()),
-                (None, shape) => shape.is_some_and(|it| spread.contains(&it.origin())),
+            let Some(part) = &parts[at] else { continue };
+            // The shapes that its query has lost lead to the other part, which is then the same block.
+            let same = parts[other].as_ref().filter(|it| !it.released.is_disjoint(&part.lost));
+            let is_unbounded = parts[other].is_none() && part.is_lost();
+            pairs.retain(|pair| match (pair[at].map(|it| it.origin()), pair[other]) {
+                (Some(origin), _) => part.released.contains(&origin) || part.matching.contains(&origin),
+                (None, Some(shape)) if !part.takes_in(shape) => {
+                    unplaced = unplaced.or(is_unbounded.then_some(shape));
+                    same.is_some_and(|it| it.released.contains(&shape.origin()))
+                }
+                _ => true,
             });
         }
-        Self::of_pairs(states[0], states[1], &pairs)
+        let unplaced = unplaced.map(|it| it.name().into());
+        pairs.first().map(|_| Self { unplaced, ..Self::of_pairs(states[0], states[1], &pairs) })
     }
 
     pub(crate) fn of_pairs(from: &Layout, to: &Layout, pairs: &[Pair]) -> Self {

@@ -56,6 +56,10 @@ impl Difference {
         let origins = self.make.iter().flat_map(|it| it.shapes()).map(|it| it.1.origin.time() + 1);
         let mut trial = Trial::on(now, origins.max().unwrap_or(0));
         trial.questions.clone_from(questions);
+        trial.questions.extend(self.unplaced.iter().map(|name| {
+            let why = "the release's query no longer finds its part, and nothing ties them to that";
+            Question::new(Doubt::Misfit, format!("left out: {name:.80}, and any such shape: {why}"))
+        }));
         self.take_away(now, &mut trial);
         self.add_attributes(&mut trial);
         self.bring(&mut trial);

@@ -41,6 +41,9 @@ pub struct Difference {
     pub tie: Vec<Piece>,
     /// The values that are to show. All others are to stay, unless a constraint leaves them no choice.
     pub aims: Vec<Aim>,
+    /// The id of the oldest shape that it leaves out because nothing tells whether that belongs to a released part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unplaced: Option<String>,
 }
 
 /// What one attribute is to show.

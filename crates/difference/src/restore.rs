@@ -5,7 +5,7 @@ use loft_query::Query;
 use rustc_hash::FxHashSet;
 
 use crate::between::pairs;
-use crate::part::{covered, covered_in};
+use crate::part::Part;
 use crate::{Change, Difference, Plan, Setting};
 
 /// Which shapes are to be restored.
@@ -28,16 +28,17 @@ impl Plan {
                 ids.iter().filter_map(|id| layout.shape_by(now.shape(id)?.handle())).collect()
             }
         });
-        if let Some(part) = part {
-            let was_in = covered(part, release);
-            let is_in = covered_in(now, (part, &was_in), None);
-            pairs.retain(|pair| match pair {
-                [_, Some(released)] => was_in.contains(&released.origin()),
-                [new, None] => new.is_some_and(|it| is_in.contains(&it.origin())),
-            });
+        let mut unplaced = None;
+        if let Some(part) = part.map(|query| Part::of(query, release, now)) {
+            let others = Vec::from_iter(pairs.extract_if(.., |pair| match *pair {
+                [_, Some(released)] => !part.released.contains(&released.origin()),
+                [new, None] => !new.is_some_and(|it| part.takes_in(it)),
+            }));
+            let new = others.into_iter().find_map(|[new, released]| new.filter(|_| released.is_none()));
+            unplaced = new.filter(|_| part.is_lost()).map(|it| it.name().into());
         }
         pairs.first()?;
-        let mut difference = Difference::of_pairs(now, release, &pairs);
+        let mut difference = Difference { unplaced, ..Difference::of_pairs(now, release, &pairs) };
         let chosen = FxHashSet::from_iter(pairs.iter().flatten().flatten().map(|it| it.origin()));
         let outside = |tie: &Piece| {
             Vec::from_iter(tie.shapes().iter().map(|it| it.1).filter(|it| !chosen.contains(&it.origin)))

@@ -16,9 +16,14 @@ fn otherwise(own: &Value, released: &Value) -> Option<String> {
     (own != released).then(|| format!("is {} here, and not {}", in_words(own), in_words(released)))
 }
 
-fn spelt_otherwise(shape: ShapeView, field: &Field) -> Option<String> {
-    let is_alike = |name: &str| name != field.name() && name.trim().eq_ignore_ascii_case(field.name().trim());
-    let twin = shape.attributes().find(|it| is_alike(it.field().name()))?;
+fn are_spellings(a: &str, b: &str) -> bool {
+    a != b && a.trim().eq_ignore_ascii_case(b.trim())
+}
+
+/// `going` has the attributes that a difference takes away, by origin.
+fn spelt_otherwise(shape: ShapeView, field: &Field, going: &FxHashSet<(Id, Field)>) -> Option<String> {
+    let mut twins = shape.attributes().filter(|it| are_spellings(it.field().name(), field.name()));
+    let twin = twins.find(|it| !going.contains(&(shape.origin(), it.field().clone())))?;
     Some(format!("is spelt {} here, which is {}", twin.field_name(), in_words(&twin.value())))
 }
 
@@ -31,6 +36,11 @@ impl Difference {
         let whole = self.make.iter().flat_map(|it| it.shapes()).chain(&self.delete);
         let (whole, mut absent) = (FxHashSet::from_iter(whole.map(|it| it.1)), BTreeSet::new());
         let (mut kept, mut released) = (Vec::new(), FxHashMap::default());
+        let erased = self
+            .aims
+            .iter()
+            .filter(|it| it.to == Value::Absent && it.value_in(sister).as_ref() == Some(&it.from));
+        let erased = FxHashSet::from_iter(erased.map(|it| (it.shape.1.origin, it.field.clone())));
         self.aims.retain(|aim| {
             let (name, handle) = &aim.shape;
             let Some(shape) = sister.shape_by(*handle) else {
@@ -43,7 +53,7 @@ impl Difference {
             }
             let own = value_of(shape, &aim.field);
             let why = otherwise(&own, &aim.from)
-                .or_else(|| spelt_otherwise(shape, &aim.field).filter(|_| own == Value::Absent));
+                .or_else(|| spelt_otherwise(shape, &aim.field, &erased).filter(|_| own == Value::Absent));
             let Some(why) = why.filter(|_| own != aim.to) else { return true };
             kept.push(Kept { shape: shape.handle(), field: aim.field.clone(), why });
             false
@@ -79,6 +89,7 @@ impl Difference {
         let setting = Setting { work_since, kept, questions, whole: FxHashSet::default() };
         let (mut plan, after) = self.clone().fit_with_result(sister, setting);
         if !plan.requests.is_empty() {
+            plan.questions.extend(self.second_spellings(sister, &after));
             let met = values.iter().filter(|&(&(origin, field), aim)| {
                 after.shape_of_origin(origin).is_some_and(|it| value_of(it, field) == aim.to)
             });
@@ -86,6 +97,19 @@ impl Difference {
             plan.requests.extend(carried.adding(self.things_met_in(&after).into_iter().chain(met)));
         }
         plan
+    }
+
+    /// About the names that it brings beside the sister's own. A query or a bill by either would miss the other.
+    fn second_spellings(&self, sister: &Layout, after: &Layout) -> Vec<Question> {
+        let names = BTreeSet::from_iter(self.aims.iter().map(|it| it.field.name()));
+        let question = |name: &str| {
+            let own =
+                after.further_fields(|it| are_spellings(it, name)).into_iter().map(Field::name).min()?;
+            let is_new =
+                [sister, after].map(|it| it.further_fields(|it| it == name).is_empty()) == [true, false];
+            is_new.then(|| format!("{name} is spelt {own} here, and would come as a second attribute"))
+        };
+        names.into_iter().filter_map(question).map(Question::changed).collect()
     }
 
     /// The prints of those of its shapes and ties that a layout has, or lacks, as it should.

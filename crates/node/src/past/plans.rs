@@ -93,13 +93,13 @@ async fn difference(mut call: Call, State(node): Asked, Path((_, name)): Named) 
         (Snapshot::of(&node, from.contents.state).await?, Snapshot::of(&node, to.contents.state).await?);
     let written = aside::light(move || {
         let (_turn, states) = (turn, [&from.load()?, &to.load()?]);
-        let finds_nothing = |query: &&Query| states.iter().all(|it| query.shapes(it).next().is_none());
-        if let Some(query) = asked.as_ref().filter(finds_nothing) {
-            let doubt = query.doubt(states[1]).map_or(String::new(), |it| format!(": {it}"));
-            return Err(unknown(format!("that is no shape of either release{doubt}")));
-        }
         let difference =
             Difference::between_parts(states, parts.each_ref().map(Option::as_ref), asked.as_ref());
+        let difference = difference.ok_or_else(|| {
+            let doubt =
+                asked.and_then(|it| it.doubt(states[1])).map_or(String::new(), |it| format!(": {it}"));
+            unknown(format!("that is no shape that both releases cover{doubt}"))
+        })?;
         Ok::<_, Problem>(serde_json::to_string(&difference).expect("it is plain data"))
     });
     Ok(([(CONTENT_TYPE, "application/json")], written.await?).into_response())
