@@ -1,5 +1,6 @@
 //! Every answer is held to whole layouts, compared before and after each step.
 
+mod blame;
 mod following;
 #[path = "../../layout/tests/support/mod.rs"]
 mod support;

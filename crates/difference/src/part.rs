@@ -28,7 +28,7 @@ impl Part {
             Vec::from_iter(released.difference(&matching).filter_map(|&it| state.shape_of_origin(it)));
         let (lost, mut added) = (stack.iter().map(ShapeView::origin).collect(), FxHashSet::default());
         while let Some(shape) = stack.pop() {
-            let tied = shape.constraints().into_iter().flat_map(|it| it.shapes());
+            let tied = shape.constraints().flat_map(|it| it.shapes());
             stack.extend(
                 tied.filter(|it| release.shape_by(it.handle()).is_none() && added.insert(it.origin())),
             );

@@ -254,7 +254,10 @@ impl Trailing {
         self.annals.append(amendment, bound_us);
         let mut severed = std::mem::take(&mut self.changes.severed);
         severed.extend(replayed.severed);
-        self.watch.recorder().into_iter().for_each(|it| it.note_replayed(&self.layout, &replayed.keeps));
+        self.watch
+            .recorder()
+            .into_iter()
+            .for_each(|it| it.note_replayed(&self.layout, &replayed.keeps, &severed));
         self.end_step(bound_us, replayed.keeps);
         if has_waited {
             self.forked.end_cut();

@@ -65,6 +65,8 @@ pub(crate) struct Ended {
     pub constraint: Id,
     /// Its other adjustable attributes.
     pub inputs: Vec<Place>,
+    /// Those that it only read.
+    pub read: Vec<Place>,
     pub removal: Priority,
     /// The wish at which its keep ranks.
     pub wish: Priority,
@@ -164,10 +166,12 @@ impl Stepper<'_, '_> {
             let (solver, freed, wish) = (self.layout.raw().solver(), place(own), own.above.resolve(edit));
             let terms = solver.terms(con).take(solver.adjustable(con)).map(|it| place_of(self.layout, it));
             let inputs = terms.filter(|it| *it != freed).collect();
+            let read =
+                solver.terms(con).skip(solver.adjustable(con)).map(|it| place_of(self.layout, it)).collect();
             let Changes { severed, traced, .. } = &mut *self.changes;
             let traced = traced.get(&wish).and_then(|_| self.layout.raw().attr_of(freed.0, &freed.1));
             let behind = traced.map(|attr| behind(self.layout, severed, attr).into());
-            severed.insert(freed, Ended { constraint: id, inputs, removal: priority, wish, behind });
+            severed.insert(freed, Ended { constraint: id, inputs, read, removal: priority, wish, behind });
         }
         let keep = own.and_then(|own| {
             self.track(place(&own));

@@ -77,8 +77,18 @@ impl Basins {
     }
 }
 
-fn adjustable(solver: &Solver, con: Con) -> impl Iterator<Item = Attr> {
+pub(crate) fn adjustable(solver: &Solver, con: Con) -> impl Iterator<Item = Attr> {
     solver.terms(con).take(solver.adjustable(con))
+}
+
+/// What the constraints on an attribute may adjust, waiting ones included.
+pub(crate) fn followers(layout: &Layout, attr: Attr) -> impl Iterator<Item = Attr> {
+    let solver = layout.raw().solver();
+    let waiting = layout
+        .raw()
+        .waiting_on(solver.owner(attr))
+        .filter(move |&con| solver.terms(con).any(|it| it == attr));
+    solver.constraints_at(attr).chain(waiting).flat_map(move |con| adjustable(solver, con))
 }
 
 /// Goes upstream from a constraint, and on from each attribute that `visit` accepts.

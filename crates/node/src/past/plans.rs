@@ -11,7 +11,6 @@ use loft_activity::ChangeId;
 use loft_api::{Call, Json, Planning, Problem, Seal, settle};
 use loft_difference::{Choice, Difference, Plan};
 use loft_layout::Layout;
-use loft_query::Query;
 
 use super::releases::{Snapshot, find, layout_turn};
 use super::rewinding::{Scope, with_past};

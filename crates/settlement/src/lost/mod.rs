@@ -11,12 +11,14 @@
 //! Nor is an edit that has no list of names, since the release that made it did not name all that it displaced.
 
 mod aftermath;
+mod causes;
 mod grave;
 mod open;
 mod provisional;
 mod reading;
 mod recorder;
 mod replaced;
+mod retied;
 mod row;
 mod spared;
 mod stirred;

@@ -10,6 +10,7 @@ use loft_layout::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::causes::Causes;
 use super::open::{Open, Place, Write, watched_in};
 use super::reading::{self, Ties};
 use super::spared::{covers_all, is_void, still_sources, unnaming};
@@ -19,6 +20,7 @@ use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
+use crate::stepper::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
 const MOST_EARLY_NAMES: usize = 1 << 16;
@@ -67,6 +69,7 @@ struct Cut {
     namesakes: BTreeSet<(Id, Thing)>,
     wrote: BTreeMap<(Place, Writer), Priority>,
     overdue: Overdue,
+    causes: Causes,
     /// The lost writes that have been named, and the writes that are watched again.
     forgiven: FxHashSet<Priority>,
     spared: FxHashSet<Priority>,
@@ -159,7 +162,13 @@ impl Recorder {
         is_overdue: bool,
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
+        if is_overdue && !self.cut.is_at_level_6 {
+            self.cut.causes.note(layout, edit);
+        }
         let Some(row) = self.gestures.row(layout, edit, is_overdue, written) else { return };
+        if !self.cut.is_at_level_6 {
+            self.gestures.note_ties(edit, &row);
+        }
         if self.cut.is_at_level_6 && self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
             self.rows.retain(|row| !matches!(row, Row::Replaced(_) | Row::ReplacedTooMuch));
             self.rows.push(Row::ReplacedTooMuch);
@@ -183,10 +192,16 @@ impl Recorder {
     }
 
     /// Notes the keeps that a cut's replay is about to replace.
-    pub fn note_replayed(&mut self, layout: &Layout, keeps: &BTreeMap<Place, crate::notes::Kept>) {
+    pub fn note_replayed(
+        &mut self,
+        layout: &Layout,
+        keeps: &BTreeMap<Place, crate::notes::Kept>,
+        severed: &Severed,
+    ) {
+        let causes = std::mem::take(&mut self.cut.causes).of(layout, keeps, severed);
         self.rows.extend(
             self.gestures
-                .end_cut(layout, keeps, self.cut.is_at_level_6)
+                .end_cut(layout, keeps, &causes, self.cut.is_at_level_6)
                 .into_iter()
                 .map(|row| Row::Replaced(row.into())),
         );

@@ -1,7 +1,7 @@
 //! What each gesture replaced, so that a layout can be taken back to before it. No computed value is kept.
 //!
 //! An edit gives a row only for what its gesture had not replaced already in this cut, so a drag gives one for each cut,
-//! however many frames it has. It gives another wherever a colleague's write has come in between, and when its role changes.
+//! however many frames it has. It gives another wherever a colleague's write, tie or removal has come in between, and when its role changes.
 //! So the rows after any cut take the layout back to exactly that cut.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,7 @@ use loft_solver::Attr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::retied::Retied;
 use crate::notes::{self, Kept, Place};
 
 /// Beyond this many writers, the gestures of the half that have been quiet longest count as ended.
@@ -109,12 +110,26 @@ pub(crate) struct Gestures {
     /// Each writer's first edit in the cut in hand, of those that name a gesture.
     #[serde(skip)]
     firsts: FxHashMap<Writer, Priority>,
+    #[serde(skip)]
+    retied: Retied,
     /// The change and the role of each overdue edit in it.
     #[serde(skip)]
     overdue: BTreeMap<Priority, (Priority, Role)>,
 }
 
 impl Gestures {
+    /// Takes in the ties that an edit makes and ends, if a colleague's gesture may go on after it.
+    pub fn note_ties(&mut self, edit: &Edit, row: &Replaced) {
+        if self.firsts.keys().any(|&writer| writer != edit.writer) {
+            let tied = edit
+                .ops
+                .iter()
+                .flat_map(|op| if let Op::Define { shapes, .. } = op { &shapes[..] } else { &[] });
+            let untied = row.constraints.iter().flat_map(|it| &it.shapes).copied();
+            self.retied.note(row.edit, tied.map(|it| it.resolve(row.edit)).chain(untied));
+        }
+    }
+
     /// The row for an edit that is about to be settled. `written` gives an attribute's write, which may not be in the layout yet.
     pub fn row(
         &mut self,
@@ -184,7 +199,11 @@ impl Gestures {
                 _ => {}
             }
         }
-        if row.intent.is_some_and(|it| it.is_shift()) && !row.writes.is_empty() {
+        let last_frame = rewritten.iter().map(|&(_, _, (_, (_, old)))| old).min();
+        let dragged = rewritten.iter().map(|&(_, _, (attr, _))| attr);
+        if row.intent.is_some_and(|it| it.is_shift()) && !row.writes.is_empty()
+            || last_frame.is_some_and(|since| self.retied.is_reached(layout, dragged, since))
+        {
             for (shape, field, (attr, (raw, old))) in rewritten {
                 row.writes.push((shape, field.clone(), Some((old, layout.raw().typed(attr, raw)))));
             }
@@ -207,21 +226,25 @@ impl Gestures {
     }
 
     /// Ends a cut with the rows for the keeps that its overdue edits have changed, before the layout has those. A keep is put
-    /// down to the overdue edit that it ranks at, or that carried the one which it replaces, or else to the last one up to its removal.
+    /// down to the overdue edit that it ranks at, or that carried the one which it replaces, or that is its removal, or else
+    /// to its entry in `causes`. Failing all those, it goes to the last one up to its removal.
     pub fn end_cut(
         &mut self,
         layout: &Layout,
         keeps: &BTreeMap<Place, Kept>,
+        causes: &FxHashMap<Place, Priority>,
         is_at_level_6: bool,
     ) -> Vec<Replaced> {
         let (overdue, mut rows) = (std::mem::take(&mut self.overdue), BTreeMap::new());
-        self.firsts.clear();
+        (self.firsts, self.retied) = Default::default();
         for (place @ (shape, field), new) in keeps {
             let old = notes::kept(layout, place);
             let Some((rank, _)) = new.as_ref().or(old.as_ref()).filter(|_| *new != old) else { continue };
             let carrier = old.as_ref().filter(|_| !is_at_level_6).map(|(rank, _)| rank.lift);
             let cause =
                 [rank.wish].into_iter().chain(carrier).find_map(|it| overdue.get_key_value(&it.with_part(0)));
+            let upstream = causes.get(place).filter(|_| !overdue.contains_key(&rank.lift.with_part(0)));
+            let cause = cause.or_else(|| overdue.get_key_value(upstream?));
             let cause = cause.or(overdue.range(..=rank.lift).next_back()).or(overdue.last_key_value());
             let Some((&edit, &(change, role))) = cause else { continue };
             let slot = layout.raw().attr_of(*shape, field).and_then(|attr| layout.raw().slot(attr));

@@ -1,0 +1,110 @@
+//! Of edits that are settled together, each is named for what it did itself.
+
+use super::*;
+
+impl Yard {
+    /// Ann drags A to 100 and on to 200, and Ben's edit comes in between. Returns her change and his.
+    fn drag_across(&mut self, json: &str) -> [ChangeId; 2] {
+        let frame = |x| {
+            let set = Request::Set { values: vec![("A.x".into(), Value::Number(x))] };
+            set.in_gesture(Gesture { number: 1, role: Role::Do })
+        };
+        let edits = [(2, frame(100_000)), (3, parse_edit(json).unwrap()), (2, frame(200_000))];
+        let [drag, between, _] = edits.map(|(writer, request)| self.edit(writer, &request).unwrap());
+        self.cut();
+        [drag, between]
+    }
+
+    /// How far a change moved a shape along x.
+    fn distance(&mut self, change: ChangeId, shape: &str) -> i64 {
+        let shifts = self.changes_to(shape).into_iter().filter(|it| it.id == change).flat_map(|it| it.shifts);
+        shifts.filter(|it| it.field == Field::X).map(|it| it.distance / 1_000).sum()
+    }
+
+    /// Each of some laptops sets values offline. They all arrive together, after `c` has been removed.
+    fn set_offline<const N: usize>(&mut self, values: [&str; N]) -> [ChangeId; N] {
+        let edits: [_; N] = std::array::from_fn(|at| {
+            let set = parse_edit(&format!(r#"{{"op":"set","values":{{{}}}}}"#, values[at])).unwrap();
+            self.live.clone().author(Writer::from_random(10 + at as u64), self.tick(), &set).unwrap().edit
+        });
+        self.play(1, REMOVE);
+        let changes = edits.each_ref().map(|it| ChangeId(it.priority()));
+        edits.into_iter().for_each(|edit| self.take(edit));
+        self.cut();
+        changes
+    }
+}
+
+const REMOVE: &str = r#"{"op":"remove","constraint":"c"}"#;
+
+/// A, B, and a row of boxes of which the first is tied to `head`.
+fn with_row(head: &str, length: usize) -> Yard {
+    let (mut yard, mut last) = (two_boxes(), head.to_owned());
+    for at in 1..=length {
+        yard.play(1, &format!(r#"{{"op":"create","shape":"S{at}","kind":"box"}}"#));
+        yard.play(1, &format!(r#"{{"op":"define","constraint":"s{at}","eq":"S{at}.x = {last}"}}"#));
+        last = format!("S{at}.x");
+    }
+    yard
+}
+
+#[test]
+fn a_removal_in_the_middle_of_a_drag_moves_nothing_however_far_away_it_is() {
+    for length in [1, 300] {
+        let mut yard = with_row("B.x", length);
+        let changes = yard.drag_across(&format!(r#"{{"op":"remove","constraint":"s{length}"}}"#));
+        assert_eq!(changes.map(|it| yard.distance(it, &format!("S{length}"))), [100, 0]);
+    }
+}
+
+#[test]
+fn nor_does_a_deletion() {
+    let mut yard = with_row("B.x", 1);
+    let changes = yard.drag_across(r#"{"op":"delete","shape":"B"}"#);
+    assert_eq!(changes.map(|it| yard.distance(it, "S1")), [100, 0]);
+}
+
+#[test]
+fn a_tie_in_the_middle_of_a_drag_is_not_named_for_the_rest_of_it() {
+    let mut yard = two_boxes();
+    yard.play(1, r#"{"op":"create","shape":"C","kind":"box"}"#);
+    let changes = yard.drag_across(r#"{"op":"define","constraint":"d","eq":"C.x := B.x"}"#);
+    assert_eq!(changes.map(|it| yard.distance(it, "C")), [100, 250]);
+}
+
+#[test]
+fn a_removal_elsewhere_costs_a_drag_no_further_step() {
+    let mut yard = with_row("B.y", 2);
+    let steps = yard.record.changes().count();
+    yard.drag_across(r#"{"op":"remove","constraint":"s2"}"#);
+    assert_eq!(yard.record.changes().count(), steps + 2);
+}
+
+#[test]
+fn of_offline_edits_that_arrive_together_the_one_behind_a_removed_tie_is_named() {
+    for (values, distances) in [
+        ([r#""A.w":130"#, r#""A.label":"tank""#], [30, 0]),
+        ([r#""A.w":130"#, r#""B.y":7"#], [30, 0]),
+        ([r#""A.h":7"#, r#""A.w":130"#], [0, 30]),
+    ] {
+        let mut yard = two_boxes();
+        assert_eq!(yard.set_offline(values).map(|it| yard.distance(it, "B")), distances, "{values:?}");
+    }
+}
+
+#[test]
+fn so_it_is_behind_a_formula() {
+    let mut yard = with_row("A.x", 2);
+    yard.play(1, REMOVE);
+    yard.play(1, r#"{"op":"define","constraint":"c","eq":"B.x := S2.x"}"#);
+    let changes = yard.set_offline([r#""A.x":30"#, r#""S2.y":7"#]);
+    assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 0]);
+}
+
+#[test]
+#[should_panic(expected = "one is named for all of it")]
+fn two_that_are_both_behind_it_share_the_move() {
+    let mut yard = two_boxes();
+    let changes = yard.set_offline([r#""A.w":130"#, r#""A.x":5"#]);
+    assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
+}
