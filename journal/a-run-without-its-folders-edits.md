@@ -10,6 +10,6 @@
 
 **Test.** `at_a_site_that_is_behind_it_has_its_saved_edits_and_saves_more`. It was written with the fix: the script is what failed first. `it_gives_up_saved_edits_that_the_cluster_has_lost` guards the way out.
 
-**Cost.** Such a run opens up to 3 s later. Until it reaches a node that has its edits, it sees no colleague's new work, and its own is `unseen`. Level 6 has no deposits, so there it is as before. The editor and the simulator do not use the rule.
+**Cost.** Such a run opens up to 3 s later. Until it reaches a node that has its edits, it sees no colleague's new work, and its own is `unseen`. Level 6 has no deposits, so there it is as before. The simulator does not use the rule. The editor [came later](a-tab-without-its-browsers-edits.md).
 
 **Rejected.** Opening apart whenever a node lacks anything: a laptop that had only watched would be shut out of a living site. Sending the saved edits again: in a busy yard they rest on colleagues' edits that the site lacks too.

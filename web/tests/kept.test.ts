@@ -436,3 +436,49 @@ scenario("an image is used until it is damaged, and is then made again", { layou
   await ann.has({ "A.x": 500 });
   await becomes(async () => workers, 3);
 });
+
+scenario(
+  "a reload at a site that is behind keeps the tab’s saved edits",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    await keep(ann);
+    cluster.cut(["a", "b"], ["b", "a"], ["a", "c"], ["c", "a"]);
+    await ann.is("cut-off");
+    await ann.move("A", [50, 0]);
+    await becomes(() => ann.the("status").getAttribute("data-unsaved"), "0");
+    await ann.has({ "A.x": 500 });
+    await cluster.kill("a-1");
+    await eventually(async () => {
+      const { state, unsaved } = await ann.latest("status");
+      assert(["offline", "unfed"].includes(state) && unsaved === 0);
+    });
+    await reload(ann);
+    await ann.has({ "A.x": 500 });
+    await ann.move("A", [50, 0]);
+    await ann.is("unfed");
+    cluster.cut();
+    await cluster.restart("a-1");
+    await ann.is("saved");
+    await bob.has({ "A.x": 550 });
+  },
+);
+
+scenario(
+  "a reload gives up saved edits that the cluster has lost",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    await bob.page.close();
+    await keep(ann);
+    const goBack = await cluster.keepState();
+    await ann.move("A", [50, 0]);
+    await ann.sync();
+    await ann.is("saved");
+    await ann.page.goto("about:blank");
+    await goBack();
+    await (await cluster.native(0)).digest();
+    await ann.open(cluster.urlAt(0));
+    await eventually(() => ann.is("saved"));
+    await ann.move("B", [50, 0]);
+    await ann.sync();
+  },
+);

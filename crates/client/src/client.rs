@@ -154,9 +154,8 @@ impl Client {
                 let (journal, restored) = heavy(|| Journal::open(dir, cluster)).await?;
                 let (stored, layout) = heavy(|| Stored::open(dir, owner)).await;
                 let memos = Memos::open(dir)?;
-                let saved = layout.as_ref().filter(|_| insists).map(|it| it.saved_by(memos.noted()));
                 let mut copy = LocalCopy::resume(config, restored, (owner, layout), 0);
-                copy.iter_mut().zip(saved).for_each(|(copy, saved)| copy.insist_on(saved));
+                copy.iter_mut().filter(|_| insists).for_each(|copy| copy.insist_on(memos.noted()));
                 (Some(Folder { journal, stored: Some(stored) }), Some(memos), copy)
             }
             None => (None, None, LocalCopy::new(config, Vec::new(), 0)),
@@ -422,6 +421,10 @@ impl Client {
     /// How many own edits are not yet saved.
     pub fn unsaved(&self) -> usize {
         self.copy.unsaved()
+    }
+
+    pub(crate) fn is_depositing(&self) -> bool {
+        self.copy.is_depositing()
     }
 
     /// How many of those are [set aside](Event::SetAside).

@@ -6,17 +6,20 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use loft_authoring::Next;
+use loft_authoring::{Delivery, Next};
 use loft_cluster::ClusterFile;
 use loft_exchange::{Choices, ImportOptions, Incoming, Plan, Report};
 use loft_formats::FormatError;
-use loft_layout::{Hanging, Layout, Reason, Refusal, Rejection, Request, Value};
-use tokio::time::{Instant, timeout_at};
+use loft_layout::{Hanging, Layout, Reason, Refusal, Rejection, Request, Value, Writer};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Client, Event, Options, Side, heavy};
 
 /// How long a part list waits to hear from every site, before and after it is written.
 const SITES_WAIT: Duration = Duration::from_secs(15);
+
+/// How long a large import waits for a node that has its first loads, while another could save it from the start.
+const UNSERVED_WAIT: Duration = Duration::from_secs(5);
 
 /// A file that has been read and found well formed.
 pub struct Import {
@@ -193,7 +196,7 @@ impl Import {
         let mut sending =
             Sending { client: &mut client, imported: &mut imported, progress: &mut progress, verdicts: 0 };
         let sent = if plan.is_large() {
-            sending.in_loads(&mut plan).await
+            sending.in_loads(&mut plan, cluster, site).await
         } else {
             sending.at_once(&mut plan).await
         };
@@ -236,12 +239,22 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         Ok(())
     }
 
-    async fn in_loads(&mut self, plan: &mut Plan) -> Result<()> {
+    async fn in_loads(&mut self, plan: &mut Plan, cluster: &ClusterFile, site: &str) -> Result<()> {
         let stage =
             &format!("solving {} shapes and {} constraints", plan.report.shapes, plan.report.constraints);
         let solved = |done, of| (self.progress)(Progress::of(stage, done, of));
         let rehearsed = heavy(|| plan.rehearse(&mut self.client.layout().clone(), solved)).await;
-        let mut delivery = rehearsed.map_err(FormatError::from)?;
+        let delivery = rehearsed.map_err(FormatError::from)?;
+        while !self.deliver(delivery.clone()).await? {
+            (self.progress)(Progress::at("its site is out of reach; beginning again"));
+            *self.client = Client::open(cluster, site, Options::default()).await?;
+            self.imported.rejected.clear();
+        }
+        Ok(())
+    }
+
+    /// Gives `false` if it has stopped before its last edit, since no node serves the client. What it has sent never shows.
+    async fn deliver(&mut self, mut delivery: Delivery) -> Result<bool> {
         self.make(&delivery.start()).await??;
         delivery.has_dormant_ties = self.client.level() >= loft_wire::Level::DORMANT_TIES;
         let writer = self.client.writer();
@@ -254,6 +267,9 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
             } else {
                 Progress::at("waiting for the verdicts")
             });
+            if !self.is_served(writer).await? {
+                return Ok(false);
+            }
             let due = Instant::now() + Duration::from_micros(delivery.interval_us());
             match delivery.next(self.client.layout(), writer)? {
                 Next::Make(request) => _ = self.make(&request).await??,
@@ -262,14 +278,30 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
             }
             // One load is made while the last is being saved.
             while self.client.unsaved() > 1 && !is_given_up(self.client.layout()) {
-                self.hear().await?;
+                timeout(UNSERVED_WAIT, self.hear()).await.ok().transpose()?;
+                if !self.is_served(writer).await? {
+                    return Ok(false);
+                }
             }
             while timeout_at(due, self.hear()).await.ok().transpose()?.is_some() {}
         }
         while let Some(event) = self.client.try_next() {
             self.take(event)?;
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Waits a while if the client can only deposit. Once the last edit is made, that may have been saved, so it must go on.
+    async fn is_served(&mut self, writer: Writer) -> Result<bool> {
+        let deadline = Instant::now() + UNSERVED_WAIT;
+        let is_loading =
+            |layout: &Layout| layout.curtain_of(writer).is_some_and(|it| it.hanging == Hanging::Down);
+        while self.client.is_depositing() && is_loading(self.client.layout()) {
+            if timeout_at(deadline, self.hear()).await.ok().transpose()?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Makes an edit, and returns how many of its definitions moved something.

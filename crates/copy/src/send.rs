@@ -50,7 +50,7 @@ impl LocalCopy {
             .trial
             .makers()
             .chain(own)
-            .chain(self.insisted_on().iter().map(|it| it.0).filter(|it| !writers.contains(it)));
+            .chain(self.insisted_on().iter().copied().filter(|it| !writers.contains(it)));
         let (have, needs) = if self.state.is_following() {
             (Some(self.vector.clone()), self.needs.clone())
         } else {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_copy::{LocalCopy, Matter, Memo, Report};
+use loft_copy::{LocalCopy, Matter, Report};
 use loft_editor::Host;
 use loft_layout::{Handle, Piece, Request, Value, attribute_name, format_mm, parse_identity};
 use loft_settlement::lost::Key;
@@ -100,8 +100,7 @@ struct Stored {
 impl Session {
     /// Takes what the `memo` events of this browser's tabs have held, oldest first. One that cannot be read is passed over.
     pub fn recall(&mut self, memos: Vec<String>) {
-        let memos: Vec<Memo> = memos.iter().flat_map(|memo| serde_json::from_str(memo)).collect();
-        self.copy.copy.recall(&memos);
+        self.copy.copy.recall(&crate::stored::read_memos(&memos));
     }
 
     /// Dismisses some entries, or all that the page has been told the count of.

@@ -165,7 +165,9 @@ impl Session {
             Event::SetAside { edits } => {
                 json!({"type": "aside", "text": loft_copy::set_aside_message(edits)})
             }
-            Event::OpensApart { stored_us } => json!({"type": "apart", "storedMs": stored_us / 1000}),
+            Event::OpensApart { stored_us } => {
+                json!({"type": "apart", "storedMs": stored_us / 1000, "isAhead": self.copy.copy.opened_ahead()})
+            }
             Event::Stranded => json!({"type": "stranded"}),
             Event::Outdated => json!({"type": "outdated"}),
             Event::Nodes(list) => {

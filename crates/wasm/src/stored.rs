@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use loft_copy::{Owner, StoredCopy};
+use loft_copy::{Memo, Owner, StoredCopy};
 use loft_layout::Layout;
 use wasm_bindgen::prelude::*;
 
@@ -67,8 +67,18 @@ pub(crate) fn with_image(stored: Option<StoredCopy>) -> (Option<StoredCopy>, boo
     }
 }
 
+pub(crate) fn read_memos(memos: &[String]) -> Vec<Memo> {
+    memos.iter().flat_map(|memo| serde_json::from_str(memo)).collect()
+}
+
 #[wasm_bindgen]
 impl Session {
+    /// Has it open no node's layout that lacks a stored edit of the tabs that gave out these memos.
+    #[wasm_bindgen(js_name = insistOn)]
+    pub fn insist_on(&mut self, memos: Vec<String>) {
+        self.copy.copy.insist_on(&read_memos(&memos));
+    }
+
     /// Has the layout stored from now on, for the owner of some pieces. Without any, it is erased.
     pub fn keep(&mut self, pieces: Option<Pieces>) {
         match pieces {

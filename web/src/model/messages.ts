@@ -57,6 +57,8 @@ export type Start = {
   isOffline: boolean;
   /** Whether the user has chosen to keep the layout in this browser. */
   isKept: boolean;
+  /** The memos of the tabs whose kept edits the layout must open with. */
+  memos: string[];
   /** A release's snapshot, to show instead of the layout. */
   release?: ArrayBuffer;
   /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`. */
@@ -126,6 +128,8 @@ export type News = {
   arrival: Arrival;
   /** Something for this browser’s other tabs, and later ones, to `recall`. */
   memo: string;
+  /** The kept layout was opened since a node lacks some of this browser’s saved edits. */
+  ahead: null;
   branches: Branches;
   /** How often the tab has gone to a branch, or left one. */
   moves: number;

@@ -31,7 +31,7 @@ import { keepFilterInAddress, setFilter } from "./filter";
 import { erase, isChosen, recover } from "./keeping";
 import { lastView, rememberViews } from "./last-view";
 import { mentionLeftBehind, offerStoredList } from "./left-behind";
-import { shareMemos } from "./memos";
+import { memosToInsistOn, shareMemos } from "./memos";
 import { Offline } from "./offline";
 import { activityPanel } from "./panels/activity";
 import { branchBar } from "./panels/branches";
@@ -119,6 +119,7 @@ async function open(): Promise<void> {
   const last = release ? undefined : lastView(kept);
   void last?.then((it) => it && showPicture(it.picture)).catch(() => {});
 
+  const memos = !release && isChosen(kept) ? await memosToInsistOn(prefix) : [];
   const ready = new Promise((resolve) => on("ready", resolve));
   const [main, minimap] = [canvas, minimapCanvas].map((element) => element.transferControlToOffscreen());
   const started = ask("start", {
@@ -132,6 +133,7 @@ async function open(): Promise<void> {
     canComment: canComment(),
     isOffline,
     isKept: !release && isChosen(kept),
+    memos,
     release: release?.snapshot,
     nodes: [...neighbours, ...far],
   });

@@ -17,7 +17,7 @@ export type CopyEvent =
   | { type: "arrival"; arrival: Arrival }
   | { type: "memo"; memo: string }
   | { type: "freeze" | "survivor" | "belated" | "aside"; text: string }
-  | { type: "apart"; storedMs: number }
+  | { type: "apart"; storedMs: number; isAhead: boolean }
   | { type: "synced"; id: number }
   | { type: "connected"; server: number }
   | { type: "disconnected"; cause: string; permanent: boolean }

@@ -54,6 +54,7 @@ declare module "loft-wasm" {
     counts(): Uint32Array;
     writer(): string;
 
+    insistOn(memos: string[]): void;
     recall(memos: string[]): void;
     dismiss(now: number, entries?: string[]): void;
     restore(now: number, entries: string[]): string[];

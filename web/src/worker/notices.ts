@@ -31,6 +31,7 @@ export function announce(event: CopyEvent): void {
     tell("kept", true);
     const text = `Opened from this computer, with your colleagues’ work as it was ${when(event.storedMs)}.`;
     tell("notice", { key: "apart", text });
+    if (event.isAhead) tell("ahead", null);
   } else if (event.type === "mismatch") {
     const text = "This copy differed from the server’s, and is reloading. Your edits are kept.";
     tell("notice", { key: "mismatch", tone: "warning", text });

@@ -3,8 +3,8 @@
 //! The copy then goes on as the last run would have. It looks for a node that has all it has seen, and
 //! [deposits](crate::depot) its edits meanwhile.
 
-use loft_layout::Writer;
-use loft_wire::{LACKS_EDITS, Level, MAX_HELLO_WRITERS};
+use loft_layout::{Layout, Writer};
+use loft_wire::{LACKS_EDITS, Level, MAX_HELLO_WRITERS, Vector};
 
 use crate::connection::Failure;
 use crate::receive::Reload;
@@ -12,26 +12,31 @@ use crate::{LocalCopy, Memo, StoredCopy};
 
 #[derive(Clone, Default)]
 pub(super) struct Ahead {
-    /// The number of each earlier run's last saved edit.
-    saved: Vec<(Writer, u64)>,
+    /// The writers of the latest runs before this one.
+    writers: Vec<Writer>,
     is_so: bool,
 }
 
 impl StoredCopy {
-    /// The number of the last edit that it has of each of the latest writers in some memos.
-    pub fn saved_by(&self, memos: &[Memo]) -> Vec<(Writer, u64)> {
-        let writers =
-            memos.iter().rev().filter_map(|it| if let Memo::Writer(it) = it { Some(*it) } else { None });
-        let lasts = self.lasts_of(writers.take(MAX_HELLO_WRITERS / 2).collect(), self.acknowledged());
-        lasts.into_iter().map(|(writer, last)| (writer, last.seq)).collect()
+    /// The number of the last edit that it has of each of some writers, if a layout with this vector may lack that.
+    fn saved_beyond(&self, vector: &Vector, writers: &[Writer]) -> Vec<(Writer, u64)> {
+        // Another tab's snapshot lists only that tab's writers beside it.
+        let layout =
+            (!vector.covers(&self.base.vector)).then(|| Layout::load(self.snapshot()).ok()).flatten();
+        let in_snapshot = |writer| layout.as_ref().map_or(0, |it| it.last_seq(writer));
+        let lasts = self.lasts_of(writers.to_vec(), self.acknowledged());
+        lasts.into_iter().map(|(writer, last)| (writer, last.seq.max(in_snapshot(writer)))).collect()
     }
 }
 
 impl LocalCopy {
-    /// Has a copy that has just been [resumed](Self::resume) open no node's layout that lacks these [edits](StoredCopy::saved_by).
-    pub fn insist_on(&mut self, saved: Vec<(Writer, u64)>) {
+    /// Has a copy that has just been [resumed](Self::resume) open no node's layout that lacks a stored edit of the runs that
+    /// gave out these memos.
+    pub fn insist_on(&mut self, memos: &[Memo]) {
+        let writers =
+            memos.iter().rev().filter_map(|it| if let Memo::Writer(it) = it { Some(*it) } else { None });
         if let Some(keeper) = &mut self.keeper {
-            keeper.ahead.saved = saved;
+            keeper.ahead.writers = writers.take(MAX_HELLO_WRITERS / 2).collect();
         }
     }
 
@@ -40,9 +45,9 @@ impl LocalCopy {
         self.keeper.as_ref().is_some_and(|it| it.ahead.is_so)
     }
 
-    /// Those that the first layout must have.
-    pub(crate) fn insisted_on(&self) -> &[(Writer, u64)] {
-        self.state.stored().and(self.keeper.as_ref()).map_or(&[], |it| &it.ahead.saved)
+    /// The writers whose stored edits the first layout must have. Its snapshot is stored with their last edits.
+    pub(crate) fn insisted_on(&self) -> &[Writer] {
+        self.keeper.as_ref().filter(|_| !self.state.is_open()).map_or(&[], |it| &it.ahead.writers)
     }
 
     /// Fails, with the connection ended and the stored copy open, if neither a node's layout nor the journal has one of them.
@@ -54,7 +59,12 @@ impl LocalCopy {
                 && self.outbox.edits().iter().all(|it| (it.writer, it.seq) != (writer, reached + 1))
         };
         // Without deposits, it could not save.
-        if self.level < Level::DEPOSITS || !self.insisted_on().iter().any(is_lacking) {
+        let may_lack = self.level >= Level::DEPOSITS && reload.source.snapshot.is_some();
+        let opening = self.state.stored().filter(|_| may_lack);
+        let saved = opening.map(|it| it.stored.saved_beyond(&reload.vector, self.insisted_on()));
+        // The journal's edits may be saved too.
+        let would_set_aside = self.trial.waived.is_some() && opening.is_some_and(|it| it.beyond == 0);
+        if !would_set_aside && !saved.iter().flatten().any(is_lacking) {
             return Ok(());
         }
         self.disconnect(LACKS_EDITS.into());

@@ -19,11 +19,11 @@ const HELD_PATIENCE_US: u64 = 10_000_000;
 /// A stored copy, until the layout is open.
 #[derive(Clone)]
 pub(crate) struct Opening {
-    stored: StoredCopy,
+    pub(super) stored: StoredCopy,
     /// Hellos ask only for the feed since. That ends when a node lacks some of it.
     is_offered: bool,
     /// How many restored edits there are, up to the last that rests on more than is stored.
-    beyond: usize,
+    pub(super) beyond: usize,
     /// Since when no node has served, and how many have been tried.
     unserved_us: u64,
     failures: usize,

@@ -20,6 +20,8 @@ pub struct Script {
     pub saved: Layout,
     /// What the copy has given out for later ones.
     pub memos: Vec<Memo>,
+    /// Whether a run that resumes insists on their edits.
+    pub insists: bool,
     /// The latest notice.
     pub report: Option<Report>,
     pub vector: Vector,
@@ -53,6 +55,7 @@ impl Script {
             copy: LocalCopy::new(config, Vec::new(), 0).unwrap(),
             saved: Layout::new(),
             memos: Vec::new(),
+            insists: false,
             report: None,
             settlement: Settlement::default(),
             vector: Vector::default(),
@@ -104,6 +107,9 @@ impl Script {
         let owner = Owner::new(cluster, "main", "secret");
         let stored = StoredCopy::read(owner, &self.pieces);
         self.copy = LocalCopy::resume(config, self.journal.clone(), (owner, stored), self.now_us).unwrap();
+        if self.insists {
+            self.copy.insist_on(&self.memos);
+        }
         self.servers.clear();
         self.transcript.clear();
         self.advance();

@@ -338,3 +338,42 @@ fn edits_that_were_saved_unseen_show_though_the_stored_feed_has_a_twins_under_th
     script.serve();
     assert_eq!([script.mm("Own.x"), script.mm("B.x")], [5, 9], "at a node that has yet to mend");
 }
+
+#[test]
+fn a_run_insists_on_saved_edits_that_came_in_a_later_runs_snapshot() {
+    for is_retired in [false, true] {
+        let (mut script, behind) = (worked(), Script::dialling(|_| {}));
+        let retired = Vec::from_iter(is_retired.then(|| (script.copy.writer(), 1)));
+        script.rule(loft_layout::Ruling { retired, ..Default::default() });
+        // A tab that was open before does not know of that writer.
+        (script.pieces, script.insists) = (Vec::new(), is_retired);
+        script.resume("yard", 2);
+        let (vector, layout) = (script.vector.clone(), script.saved.live_snapshot().into());
+        script.queue([script.welcome(), ToCopy::Snapshot { vector, layout, mended_upto: 0 }]);
+        script.receive(script.reached().into_iter().chain([ToCopy::CaughtUp]));
+        (script.saved, script.vector, script.insists) = (behind.saved, behind.vector, true);
+        script.resume("yard", 3);
+        script.receive([ToCopy::Level(Level::DEPOSITS)]);
+        script.serve();
+        assert_eq!((script.copy.opened_ahead(), script.mm("C.x")), (true, 7));
+    }
+}
+
+#[test]
+fn it_insists_on_those_that_are_still_in_its_journal_too() {
+    let (mut script, behind) = (worked(), Script::dialling(|_| {}));
+    script.memos.clear();
+    script.resume("yard", 2);
+    script.serve();
+    script.set("C.y", 8);
+    script.stored();
+    script.save_and_feed();
+    (script.saved, script.vector, script.insists) = (behind.saved, behind.vector, true);
+    script.resume("yard", 3);
+    while script.hello.as_ref().unwrap().needs != Default::default() {
+        script.idle_ms(10);
+    }
+    script.receive([ToCopy::Level(Level::DEPOSITS)]);
+    script.serve();
+    assert_eq!((script.copy.edits_aside(), script.mm("C.y")), (0, 8));
+}

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use loft_authoring::Next;
-use loft_client::{Client, Event, Options};
+use loft_client::{Client, Event, Import, Options};
 use loft_exchange::{ImportOptions, Incoming};
 use loft_layout::{ImportStep, Request};
 use rustix::process::Signal;
@@ -97,14 +97,42 @@ fn up_repeats_its_import_if_that_was_interrupted_and_only_then() {
     }
 }
 
+fn cut_off_the_first_site(cluster: &Cluster, others: &[&str]) {
+    eventually("all know the level", || {
+        others.iter().chain(&["a"]).all(|it| cluster.status_of(&format!("{it}-1"))["level"].is_u64())
+    });
+    cluster.cut(&Vec::from_iter(others.iter().flat_map(|&it| [("a", it), (it, "a")])));
+    let reached = |name: &str| cluster.status_of(name)["server"]["reachable"].as_array().map(Vec::len);
+    eventually("the cut holds", || {
+        others.iter().all(|it| reached(&format!("{it}-1")) == Some(others.len() - 1))
+    });
+}
+
+#[test]
+fn an_import_whose_site_dies_begins_again_at_another_and_shows_once() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    cut_off_the_first_site(&cluster, &["b", "c"]);
+    let (path, runtime) = (write_file(&cluster, &[], &[]), tokio::runtime::Runtime::new().unwrap());
+    let (file, mut is_dead) = (cluster.file.clone(), false);
+    let sending = Import::read(&path).unwrap().send(&file, "a", |progress| {
+        let has_saved = progress.stage == "saving" && progress.share.is_some_and(|(done, _)| done > 1);
+        if has_saved && !std::mem::replace(&mut is_dead, true) {
+            cluster.kill("a-1");
+        }
+    });
+    let patience = std::time::Duration::from_secs(150);
+    runtime.block_on(async { tokio::time::timeout(patience, sending).await }).expect("it waits").unwrap();
+    cluster.cut(&[]);
+    cluster.restart("a-1");
+    let mut client = runtime.block_on(Client::open(&file, "b", Options::default())).unwrap();
+    runtime.block_on(client.sync()).unwrap();
+    assert_eq!((client.layout().shape_count(), client.layout().constraint_count()), (BOXES, TIES));
+}
+
 #[test]
 fn the_rest_of_an_import_whose_site_has_died_is_not_saved_unseen() {
     let mut cluster = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
-    eventually("both know the level", || {
-        ["a-1", "b-1"].iter().all(|it| cluster.status_of(it)["level"].is_u64())
-    });
-    cluster.cut(&[("a", "b"), ("b", "a")]);
-    eventually("the cut holds", || cluster.status_of("b-1")["server"]["reachable"] == json!([]));
+    cut_off_the_first_site(&cluster, &["b"]);
     let (path, runtime) = (write_file(&cluster, &[], &[]), tokio::runtime::Runtime::new().unwrap());
     let mut client = runtime.block_on(Client::open(&cluster.file, "a", Options::default())).unwrap();
     let mut delivery = rehearse(&client, &path);
