@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub starved_us: Option<u64>,
     /// What it held when it last had its past.
     pub kept: Vector,
+    /// The rulings that it has [spared](crate::refill::spared) since.
+    pub spared: u64,
     /// Whether it is [sure](crate::join) to hold all that it ever acknowledged.
     pub is_witness: bool,
     /// Whether its disk has stopped answering.
@@ -205,8 +207,9 @@ impl Context {
 
     /// Whether an item would outlive the loss of a whole site: the majorities of two sites hold it.
     pub fn is_stable(&self, source: Source, seq: u64) -> bool {
+        let spared = |server: usize| if server == self.config.me { self.spared } else { self.peers[server].spared };
         let has = |server| match source {
-            Source::Rulings => self.kept_by(server).map_or(0, |kept| kept.rulings),
+            Source::Rulings => self.kept_by(server).map_or(0, |kept| kept.rulings.max(spared(server))),
             Source::Stream(stream) => self.held_by(server).map_or(0, |held| held.get(stream)),
         };
         let sites = &self.members.serving_sites;

@@ -135,6 +135,11 @@ pub(crate) enum Message {
     },
     /// That is saved.
     Deposited(crate::copies::Receipt),
+    /// This run lacks its past, but [needs](crate::refill::spared) no consensus log for so many rulings.
+    Spared {
+        run: u64,
+        rulings: u64,
+    },
 }
 
 /// What each server tells each peer, all the time. Vectors are compact, and only grow within a run.

@@ -61,6 +61,8 @@ pub(crate) struct Peer {
     pub held: Vector,
     /// What it held when it last had [its past](crate::refill).
     pub kept: Vector,
+    /// The rulings that it has [spared](crate::refill::spared) since.
+    pub spared: u64,
     pub visible: Vector,
     /// What it held when it was last a member, in this run or an earlier one.
     pub seen: Vector,
@@ -174,6 +176,12 @@ impl Peer {
         if self.is_member() && (self.is_witness || !self.is_missing) {
             self.seen.clone_from(&self.held);
             self.seen_run = self.run;
+        }
+    }
+
+    pub fn take_spared(&mut self, run: u64, rulings: u64) {
+        if self.run == Some(run) {
+            self.spared = self.spared.max(rulings);
         }
     }
 

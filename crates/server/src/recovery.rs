@@ -125,6 +125,7 @@ pub fn start(
         lacks_past: false,
         starved_us: None,
         kept: Vector::default(),
+        spared: 0,
         members: Members::new(replay.membership, now.monotonic_us),
         replica: replay.replica,
         peers: vec![Peer::default(); config.roster.seats.len()],

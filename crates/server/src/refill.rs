@@ -26,6 +26,13 @@ fn lacked<'a>(cx: &'a Context, done: &'a Vector) -> impl Iterator<Item = Stretch
     own.filter_map(|(source, _)| cx.replica.missing().first_past(source, done.at(source)))
 }
 
+/// How many rulings this server holds, and needs no consensus log for. Those up to `owed_after` are behind its trailing copy's
+/// checkpoint, or have left that log already, so new voters lose nothing if it lacks them.
+pub(crate) fn spared(cx: &Context, owed_after: u64) -> u64 {
+    let hole = cx.replica.missing().first_past(Source::Rulings, owed_after);
+    hole.map_or(u64::MAX, |it| it.after).min(cx.replica.held().rulings)
+}
+
 #[derive(Default)]
 pub(crate) struct Refill {
     /// What has come, and is not yet given to the log.
@@ -43,7 +50,7 @@ impl Refill {
     }
 
     /// Returns a record for the log, if one is due. The trailing copy has come to `done`.
-    pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector) -> Option<Logged> {
+    pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector, owed_after: u64) -> Option<Logged> {
         if self.is_writing || cx.awaits(Purpose::Refill) {
             return None;
         }
@@ -53,8 +60,9 @@ impl Refill {
             upto.raise(stretch.source, stretch.last);
         }
         // A ruling stays in the consensus log until enough servers have it in their own.
+        let owed = cx.replica.missing().first_past(Source::Rulings, owed_after);
         let agreed =
-            || Some(chain.rulings(after.rulings, upto.rulings).collect()).filter(|it: &Spool| it.count() > 0);
+            || owed.map(|it| chain.rulings(it.after, it.last).collect()).filter(|it: &Spool| it.count() > 0);
         let spool = self.came.take().or_else(agreed).or_else(|| cx.passing.read(&after, &upto));
         self.is_writing = spool.is_some();
         if spool.is_none() {

@@ -41,6 +41,8 @@ impl Level {
     pub const LOOSENING: Self = Self(7);
     /// The first at which a cut keeps what its edits replaced, however many they are, and follows lost work onto returned shapes.
     pub const WHOLE_CUTS: Self = Self(7);
+    /// The first at which a server that lacks its past says which rulings the voters need not keep for it.
+    pub const SPARED_RULINGS: Self = Self(7);
     /// Programs before this one speak only their own.
     const FIRST: Self = Self(5);
 

@@ -181,6 +181,11 @@ impl Chain {
         self.head
     }
 
+    /// How many rulings have left the consensus log.
+    pub fn compacted(&self) -> u64 {
+        self.head.number - self.committed.len() as u64
+    }
+
     pub fn len(&self) -> usize {
         self.committed.len()
     }

@@ -305,6 +305,7 @@ impl Server {
                 }
             }
             Message::Deposited(receipt) => self.copies.deposited(cx, receipt),
+            Message::Spared { run, rulings } => cx.peers[from].take_spared(run, rulings),
             Message::Stock(stock) => cx.peers[from].take_stock(stock),
             Message::Patch(patch) => self.take_patch(from, patch, Vec::new()),
         }

@@ -14,7 +14,7 @@ use crate::arbiter::Event;
 use crate::context::Context;
 use crate::item::{BySource, Item, Source};
 use crate::message::Message;
-use crate::refill::lacks_past;
+use crate::refill::{lacks_past, spared};
 use crate::stored::Logged;
 use crate::workers::LiveTask;
 use crate::{Action, FileKind, Notice, Now};
@@ -275,7 +275,9 @@ impl Server {
         let settled = &self.settlement.place().done;
         cx.lacks_past = lacks_past(cx, &self.shelf.trailing);
         if cx.lacks_past {
-            self.log.records.extend(self.refill.tick(cx, &self.chain, settled));
+            let owed_after = self.shelf.trailing.rulings.max(self.chain.compacted());
+            cx.spared = spared(cx, owed_after);
+            self.log.records.extend(self.refill.tick(cx, &self.chain, settled, owed_after));
         } else {
             cx.kept.clone_from(cx.replica.held());
         }

@@ -1,6 +1,6 @@
 //! The reports in which servers tell each other, at intervals, what they have and what they are doing.
 
-use loft_wire::StreamId;
+use loft_wire::{Level, StreamId};
 
 use super::Server;
 use super::phase::Phase;
@@ -87,6 +87,9 @@ impl Server {
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),
         };
+        let holds_up_hand_over = common.lacks_past
+            && cx.panel().voters != cx.config.roster.voters()
+            && cx.replica.ledger().level() >= Level::SPARED_RULINGS;
         for (to, way) in receivers {
             cx.inform(to);
             let (peer, hears_directly) = (&cx.peers[to], cx.hears_directly(to));
@@ -112,6 +115,9 @@ impl Server {
             cx.send(to, Message::Report(report));
             if wants_stock {
                 cx.send_stock(to, self.settlement.on_offer());
+            }
+            if holds_up_hand_over {
+                cx.send(to, Message::Spared { run: cx.stream.run, rulings: cx.spared });
             }
         }
     }

@@ -179,7 +179,6 @@ fn a_site_is_rebuilt_though_the_others_have_its_last_edits_only_as_a_patch() {
 
 /// The lost answers stand for a peer that has trimmed those rulings, and whose trailing copy waits in a cut for the dead.
 #[test]
-#[should_panic(expected = "waited in vain until the change is over")]
 fn a_site_is_rebuilt_though_only_one_other_can_get_the_past_rulings() {
     let (mut cluster, west, _) = crate::arbiter::linked(crate::waiting::by_patches);
     cluster.isolate(&[1]);
