@@ -1027,7 +1027,7 @@ paths:
     get:
       operationId: followChanges
       summary: Every change after a cursor, in the order of settlement
-      description: Any server takes any server's cursor. The answer is 410 if what follows the cursor is no longer all kept.
+      description: Any server takes any server's cursor. The answer is 410 if what follows the cursor is no longer all kept, or the cursor is from before a restore.
       parameters:
         - { name: cursor, in: query, description: "That of the page before. Without it, the answer only gives the present one.", schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 } }

@@ -26,12 +26,24 @@ pub struct Cursor {
     number: u64,
     /// The bound of that step's cut. A cluster that is restored from an older backup gives its number again, in another cut.
     settled_us: u64,
+    /// The mark of the restore that the layout came from, or 0.
+    restore: u64,
 }
 
 impl Cursor {
     /// The place after all that a record has.
     pub fn at_end(changes: &Changes) -> Self {
-        Self { number: changes.count(), settled_us: changes.last_cut_us() }
+        Self { number: changes.count(), settled_us: changes.last_cut_us(), restore: 0 }
+    }
+
+    /// The same place in the layout that a restore has made.
+    pub fn in_restore(self, restore: u64) -> Self {
+        Self { restore, ..self }
+    }
+
+    /// A follower reads shapes later than its cursor. So one from before a restore may have what that has lost, wherever it stands.
+    pub fn require_restore(self, restore: u64) -> Result<(), Error> {
+        if self.restore == restore { Ok(()) } else { Err(Error::Restored(self.in_restore(restore))) }
     }
 
     /// Whether a record that ends there has something to say to this cursor. If not, it has come no further.
@@ -48,7 +60,8 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:x}-{:x}", self.number, self.settled_us)
+        write!(formatter, "{:x}-{:x}", self.number, self.settled_us)?;
+        if self.restore == 0 { Ok(()) } else { write!(formatter, ".{:x}", self.restore) }
     }
 }
 
@@ -56,9 +69,10 @@ impl FromStr for Cursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (number, settled_us) =
-            two_numbers(text, '-').ok_or("a cursor is written as the feed gives it")?;
-        Ok(Self { number, settled_us })
+        let (place, restore) = text.split_once('.').unwrap_or((text, "0"));
+        let numbers = two_numbers(place, '-').zip(u64::from_str_radix(restore, 16).ok());
+        let ((number, settled_us), restore) = numbers.ok_or("a cursor is written as the feed gives it")?;
+        Ok(Self { number, settled_us, restore })
     }
 }
 
@@ -106,7 +120,7 @@ impl Past<'_> {
                 rewind.pass(step);
                 continue;
             }
-            let cursor = Cursor { number: step.number, settled_us: step.cut_us };
+            let cursor = Cursor { number: step.number, settled_us: step.cut_us, ..after };
             end.get_or_insert(cursor);
             step.row.raised.iter().for_each(|import| shapes.extend(ids_in(rewind.layout(), import)));
             let effect = rewind.measure(&step);

@@ -55,4 +55,10 @@ pub enum Error {
         "the changes after this cursor are no longer all kept: take a new cursor, and then read the whole layout"
     )]
     Gap,
+    /// A cursor is from before a restore. This one has the same place.
+    #[error(
+        "the layout has been restored from a backup, and may have lost what you have read: take a new cursor, and then read \
+         the whole layout. If you keep only the changes, and read no shapes, go on from {0}"
+    )]
+    Restored(Cursor),
 }

@@ -207,7 +207,8 @@ impl Context {
 
     /// Whether an item would outlive the loss of a whole site: the majorities of two sites hold it.
     pub fn is_stable(&self, source: Source, seq: u64) -> bool {
-        let spared = |server: usize| if server == self.config.me { self.spared } else { self.peers[server].spared };
+        let spared =
+            |server: usize| if server == self.config.me { self.spared } else { self.peers[server].spared };
         let has = |server| match source {
             Source::Rulings => self.kept_by(server).map_or(0, |kept| kept.rulings.max(spared(server))),
             Source::Stream(stream) => self.held_by(server).map_or(0, |held| held.get(stream)),

@@ -50,7 +50,13 @@ impl Refill {
     }
 
     /// Returns a record for the log, if one is due. The trailing copy has come to `done`.
-    pub fn tick(&mut self, cx: &mut Context, chain: &Chain, done: &Vector, owed_after: u64) -> Option<Logged> {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        chain: &Chain,
+        done: &Vector,
+        owed_after: u64,
+    ) -> Option<Logged> {
         if self.is_writing || cx.awaits(Purpose::Refill) {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use loft_authoring::{Delivery, Next, Rehearsal};
 use loft_formats::shape_json;
-use loft_layout::{ImportStep, attribute_name};
+use loft_layout::{ImportStep, Rejection, attribute_name};
 
 use super::*;
 
@@ -161,6 +161,29 @@ fn a_follower_ends_with_the_layout_whatever_was_rejected_late_hidden_renamed_or_
         beginnings += follower.beginnings;
     }
     assert!(beginnings > 0);
+}
+
+#[test]
+fn a_follower_hears_of_a_settled_constraint_that_is_rejected_after_a_fork() {
+    let (mut yard, mut follower) = (two_boxes(), Follower::default());
+    let before = lines(&yard.live);
+    let change = yard.play(2, r#"{"op":"define","constraint":"lock","eq":"A.x := 700"}"#);
+    while follower.go_on(&mut yard, 9) {}
+    assert_ne!(follower.mirror, before);
+
+    let mut ruling = Ruling::default();
+    ruling
+        .verdicts
+        .rejected
+        .push(Rejection::forgotten(yard.live.constraint("lock").unwrap().id(), "lock".into()));
+    yard.live.apply_ruling(&ruling);
+    yard.live.solve();
+    yard.trailing = Trailing::load(&yard.trailing.checkpoint()).unwrap();
+    yard.trailing.note(&ruling);
+    yard.play(1, r#"{"op":"set","values":{"B.label":"later"}}"#);
+    while follower.go_on(&mut yard, 9) {}
+    assert_eq!((&follower.mirror["A"], follower.beginnings), (&before["A"], 0));
+    assert!(yard.changes_to("A").iter().all(|it| it.id != change), "it has left the layout as it was");
 }
 
 #[test]

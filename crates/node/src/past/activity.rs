@@ -13,9 +13,9 @@ use loft_formats::ObjectWriter;
 use loft_layout::{Id, Layout, Role};
 use tokio::time::Instant;
 
-use super::POLL_INTERVAL;
 use super::history::Stamper;
 use super::rewinding::{Scope, between_cuts, problem, with_past};
+use super::{POLL_INTERVAL, restores};
 use crate::process::Node;
 
 const DEFAULT_CHANGES: u64 = 50;
@@ -180,8 +180,11 @@ async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     let live = crate::live::of(&node);
     let mut is_synced = settle(&live, &mut call).await?.then_some(true);
     let page = async {
+        let restore = restores::mark(&node).await.map_err(|it| Problem::unavailable(it.to_string()))?;
+        after.iter().try_for_each(|it| it.require_restore(restore)).map_err(problem)?;
         loop {
-            let end = between_cuts(&node, |_, record| Cursor::at_end(&record.changes())).await;
+            let end =
+                between_cuts(&node, move |_, it| Cursor::at_end(&it.changes()).in_restore(restore)).await;
             let end = end.map_err(|_| Problem::unavailable("the server is busy"))?;
             match after {
                 Some(after) if after.is_followed_by(end) => {

@@ -293,8 +293,8 @@ impl Restore {
         }
         let records =
             register.iter().filter(|(key, _)| is_first || !key.starts_with(loft_access::Users::PREFIX));
-        let seed =
-            Seed::new(backup.id(), batches, &layout, record, records.cloned()).map_err(anyhow::Error::msg)?;
+        let records = records.cloned().chain([super::restores::unmarked()]);
+        let seed = Seed::new(backup.id(), batches, &layout, record, records).map_err(anyhow::Error::msg)?;
         Ok(Self { backup, layout, seed, is_first })
     }
 

@@ -14,6 +14,7 @@ mod plans;
 mod points;
 mod recorder;
 mod releases;
+mod restores;
 mod rewinding;
 mod sister;
 mod unseen;

@@ -82,7 +82,7 @@ pub(super) async fn with_past<T: Send + 'static>(
 pub(super) fn problem(error: Error) -> Problem {
     match error {
         Error::UnknownShape(_) | Error::UnknownChange(_) => unknown(error.to_string()),
-        Error::Gap => Problem::new(StatusCode::GONE, "gap", error.to_string()),
+        Error::Gap | Error::Restored(_) => Problem::new(StatusCode::GONE, "gap", error.to_string()),
         Error::Record(_) | Error::Unavailable => Problem::unavailable(error.to_string()),
     }
 }

@@ -11,11 +11,13 @@ const MOST_LOST_BYTES: usize = 8 << 20;
 pub(crate) struct Aftermath {
     /// The newest lost writes, until they are named or their writers replace them.
     pub(super) lost: Open,
+    /// Whether the last cut was of level 7. A ruling without a cut does not say.
+    pub(super) is_upgraded: bool,
 }
 
 impl Aftermath {
     pub fn is_empty(&self) -> bool {
-        self.lost.len() == 0
+        self.lost.len() == 0 && !self.is_upgraded
     }
 
     /// Forgets the oldest of all that there is no room for.

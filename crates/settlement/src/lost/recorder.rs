@@ -105,7 +105,8 @@ pub(crate) struct Reading<'a> {
 impl Recorder {
     /// One that goes on with its gestures, and watches none of its work.
     pub fn for_gestures(&self) -> Self {
-        Self { gestures: self.gestures.clone(), ..Self::default() }
+        let aftermath = Aftermath { is_upgraded: self.aftermath.is_upgraded, ..Aftermath::default() };
+        Self { gestures: self.gestures.clone(), aftermath, ..Self::default() }
     }
 
     /// Takes in a rejection, before its constraint is dropped.
@@ -116,6 +117,9 @@ impl Recorder {
             return self.lose(Entry { id: rejection.id, work, winner: None, sure: true });
         }
         layout.solve();
+        if self.aftermath.is_upgraded && layout.has_constraint(rejection.id) {
+            self.rows.push(Row::Replaced(super::Replaced::rejecting(layout, rejection.id).into()));
+        }
         match layout.constraint_with(rejection.id) {
             Some(constraint) => self.reject(rejection.clone(), constraint.piece(None), true),
             None => _ = self.rejections.insert(rejection.id, rejection.clone()),
@@ -435,6 +439,7 @@ impl Recorder {
     pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
         self.rejections.retain(|&id, _| is_awaited(id));
         let mut cut = std::mem::take(&mut self.cut);
+        self.aftermath.is_upgraded = !cut.is_at_level_6;
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let untold = lost.iter().filter(|it| !cut.forgiven.contains(&it.0));

@@ -295,6 +295,13 @@ impl Replaced {
         }
     }
 
+    /// The row for a settled constraint that is about to be rejected, as one may be after a fork. It goes on with its edit.
+    pub(super) fn rejecting(layout: &Layout, constraint: Id) -> Self {
+        let mut row = Self::nothing(constraint.with_part(0), constraint, Role::Do);
+        row.end_tie(layout, constraint, &mut FxHashSet::default());
+        row
+    }
+
     /// Identities, the newest first, among which are those of all that it made.
     pub fn made(&self) -> impl Iterator<Item = Id> + Clone {
         self.made.iter().flat_map(|span| {

@@ -19,6 +19,27 @@ fn feed_from_now(cluster: &Cluster) -> String {
     format!("changes?sync=true&cursor={}", page["cursor"].as_str().unwrap())
 }
 
+/// The path that a restored cluster names in its refusal of one from before.
+fn changes_alone(api: &Api, feed: &str) -> String {
+    let refusal = api.expect(410, feed, None);
+    assert_eq!(refusal["reason"], "gap");
+    format!("changes?sync=true&cursor={}", refusal["message"].as_str().unwrap().rsplit(' ').next().unwrap())
+}
+
+#[test]
+fn a_follower_that_has_read_what_a_restore_loses_must_begin_again_each_time() {
+    let old = Cluster::start(&ONE);
+    old.copy("a").save_box("A", 1);
+    run(&old, "backup create ship");
+    let (first, second) = (restored_from(&old), restored_from(&old));
+    for (before, after) in [(&old, &first), (&first, &second)] {
+        let feed = feed_from_now(before);
+        before.copy("a").save(json!({"op": "set", "values": {"A.x": 900}}));
+        assert_eq!(Api::at(before, "a-1").get(&feed)["shapes"], json!(["A"]));
+        assert_eq!(Api::at(after, "a-1").expect(410, &feed, None)["reason"], "gap");
+    }
+}
+
 #[test]
 fn a_backup_during_a_cut_has_the_changes_and_the_lost_work_since_the_cut() {
     let mut old = Cluster::start(&["--servers", "1"]);
@@ -38,7 +59,7 @@ fn a_backup_during_a_cut_has_the_changes_and_the_lost_work_since_the_cut() {
 
     let new = restored_from(&old);
     let api = Api::at(&new, "a-1");
-    assert_eq!(api.get(&feed)["shapes"], json!(["A", "B"]));
+    assert_eq!(api.get(&changes_alone(&api, &feed))["shapes"], json!(["A", "B"]));
     assert_eq!(json_of(&new, "activity --user ben")["changes"].as_array().unwrap().len(), 3);
     assert!(api.get("inbox?sync=true")["entries"].to_string().contains("mine"));
 }
@@ -47,7 +68,8 @@ fn a_backup_during_a_cut_has_the_changes_and_the_lost_work_since_the_cut() {
 fn a_backup_that_0_4_0_took_during_a_cut_says_that_its_feed_has_a_gap() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.4.0/nightly");
     let new = Cluster::start(&[&ONE[..], &["--restore", folder]].concat());
-    assert_eq!(Api::at(&new, "a-1").expect(410, "changes?cursor=0-0", None)["reason"], "gap");
+    let api = Api::at(&new, "a-1");
+    assert_eq!(api.expect(410, &changes_alone(&api, "changes?cursor=0-0"), None)["reason"], "gap");
 }
 
 #[test]
@@ -58,8 +80,9 @@ fn a_cursor_from_after_the_backup_is_refused_before_anybody_edits() {
     let kept = feed_from_now(&old);
     old.copy("a").save_box("B", 1);
     let (lost, new) = (feed_from_now(&old), restored_from(&old));
-    assert_eq!(Api::at(&new, "a-1").get(&kept)["changes"], json!([]));
-    assert_eq!(Api::at(&new, "a-1").expect(410, &lost, None)["reason"], "gap");
+    let api = Api::at(&new, "a-1");
+    assert_eq!(api.get(&changes_alone(&api, &kept))["changes"], json!([]));
+    assert_eq!(api.expect(410, &changes_alone(&api, &lost), None)["reason"], "gap");
 }
 
 /// One site, where every volume of `a-1` is damaged.
@@ -104,5 +127,6 @@ fn the_only_server_gives_a_backup_without_its_damaged_record_and_says_so() {
     );
     let new = restored_from(&cluster);
     assert_eq!(run(&new, "export"), run(&cluster, "export"));
-    assert_eq!(Api::at(&new, "a-1").expect(410, "changes?cursor=0-0", None)["reason"], "gap");
+    let api = Api::at(&new, "a-1");
+    assert_eq!(api.expect(410, &changes_alone(&api, "changes?cursor=0-0"), None)["reason"], "gap");
 }
