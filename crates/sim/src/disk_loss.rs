@@ -48,7 +48,6 @@ impl World<'_> {
         // After a power cut, damage to the last commit cannot be told from a torn write.
         let unseen = self.scenario.allows_unseen_loss() && self.dice.percent(50);
         self.stop_server(server, if unseen { Stop::PowerCut } else { Stop::Killed });
-        self.has_lost_disks = true;
         let machine = &mut self.machines[server];
         machine.lost_state = true;
         machine.lost_unseen |= fault == Fault::RollBackUnseen || fault == Fault::Damage && unseen;

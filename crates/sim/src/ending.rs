@@ -308,7 +308,7 @@ impl World<'_> {
             let machine = &self.machines[server];
             Some((server, &machine.process.as_ref()?.server, machine.disk.with_files(|it| it.clone())))
         });
-        files::all_kept(&Vec::from_iter(kept), self.has_lost_disks, &mut self.tally)?;
+        files::all_kept(&Vec::from_iter(kept), &mut self.tally)?;
         self.check_imports(&expected)?;
         self.check_inboxes(&placed, &expected)
     }

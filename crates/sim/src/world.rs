@@ -121,7 +121,6 @@ pub struct World<'a> {
     pub has_posts: bool,
     pub imports: Imports,
     pub releases: Releases,
-    pub has_lost_disks: bool,
     /// Until then the cluster is at the level before this release's.
     pub upgrade_us: u64,
     /// Until then nobody acts.
@@ -187,7 +186,6 @@ impl<'a> World<'a> {
             has_posts: blend.has_posts,
             imports: Imports::default(),
             releases: Releases::default(),
-            has_lost_disks: false,
             desks: Vec::new(),
             connections: Vec::new(),
             ambush: None,

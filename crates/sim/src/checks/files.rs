@@ -1,4 +1,4 @@
-//! A release is of one state that a majority of every site has stored. At rest, every server has every release and the same history.
+//! A release is of one state that a majority of every site has stored. At rest, every server has every release and all the history.
 
 use std::collections::BTreeSet;
 
@@ -27,30 +27,15 @@ pub fn differed(one: usize, other: usize) -> Checked {
     Err(Violation::new(Check::Files, format!("s{one} and s{other} found different states at one point")))
 }
 
-/// An item's history is only on the disks of the servers that showed it, so it can go with a disk. A release cannot.
-pub fn all_kept(servers: &[(usize, &Server, Files)], has_lost_disks: bool, tally: &mut Tally) -> Checked {
-    let (first, _, first_files) = &servers[0];
+pub fn all_kept(servers: &[(usize, &Server, Files)], tally: &mut Tally) -> Checked {
     for (index, server, files) in servers {
         for name in server.register().into_iter().flat_map(|register| named_in(register)) {
             tally.check("a server had a release at rest");
             ensure!(files.releases.contains(&name), Check::Files, "s{index} is whole without release {name}");
         }
-        let [missing, at_first] = [files, first_files].map(|it| it.missing_history(&server.extent().0));
-        ensure!(
-            missing == at_first,
-            Check::Files,
-            "s{index} lacks the history from {missing:?}, and s{first} from {at_first:?}"
-        );
-        ensure!(
-            missing.is_empty() || has_lost_disks,
-            Check::Files,
-            "no disk was lost, but the history from {missing:?} is"
-        );
-        tally.check(if missing.is_empty() {
-            "a server had all the history"
-        } else {
-            "some history went with a disk"
-        });
+        let missing = files.missing_history(&server.extent().0);
+        tally.check("a server had all the history");
+        ensure!(missing.is_empty(), Check::Files, "s{index} is whole without the history from {missing:?}");
     }
     Ok(())
 }
