@@ -32,6 +32,8 @@ pub struct Desk {
     pub storing: Option<Store>,
     pub shelf: Option<Shelf>,
     pub has_opened_apart: bool,
+    /// Whether the last page of each of its readings of the inbox had more to come, by their ids.
+    pub readings: BTreeMap<u64, bool>,
     /// How far its monotonic clock has jumped.
     pub clock_ahead_us: u64,
     /// How far its second clock has.
@@ -135,6 +137,7 @@ impl World<'_> {
             copy: Some(running.expect("a journal decodes")),
             shelf,
             has_opened_apart: false,
+            readings: BTreeMap::new(),
             folder,
             storing: None,
             clock_ahead_us: 0,
@@ -191,8 +194,14 @@ impl World<'_> {
             Some(frame) => {
                 note!(self, Messages, "c{copy} < {:?}", Decoder::default().push::<ToCopy>(&frame));
                 self.fingerprint.write(&frame);
-                if let Ok(Some(ToCopy::Early { time_us, waited_us, .. })) = Decoder::default().push(&frame) {
-                    self.note_hold(copy, time_us, waited_us);
+                match Decoder::default().push(&frame) {
+                    Ok(Some(ToCopy::Early { time_us, waited_us, .. })) => {
+                        self.note_hold(copy, time_us, waited_us)
+                    }
+                    Ok(Some(ToCopy::Inbox { id, page })) => {
+                        _ = self.desks[copy].readings.insert(id, page.has_more)
+                    }
+                    _ => {}
                 }
                 self.desks[copy].copy().handle_frame(now_us, link, &frame);
             }

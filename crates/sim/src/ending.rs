@@ -55,7 +55,7 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_not_whole)?;
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
         self.wait_until(Check::Bounded, Self::why_relays_not_at_rest)?;
-        self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
+        self.wait_until(Check::Liveness, |world| world.why_not_at_rest().or_else(|| world.why_reading()))?;
         note!(self, Story, "AT REST");
         self.check_result()
     }
@@ -230,6 +230,12 @@ impl World<'_> {
             |desk: &Desk| desk.copy.as_ref().is_some_and(|copy| Some(copy.vector()) != visible.as_ref());
         let behind = self.desks.iter().position(is_behind);
         behind.map(|copy| format!("c{copy} is not level with the servers")).or_else(|| self.why_not_synced())
+    }
+
+    fn why_reading(&self) -> Option<String> {
+        let is_reading = |&copy: &usize| self.desks[copy].readings.values().next_back() == Some(&true);
+        let reader = self.running_copies().into_iter().find(is_reading)?;
+        Some(format!("c{reader} has not read its inbox to the end"))
     }
 
     fn why_not_whole(&self) -> Option<String> {
