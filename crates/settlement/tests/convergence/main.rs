@@ -83,6 +83,8 @@ enum Mix {
     Plain,
     Forgeries,
     Freezes,
+    /// As below level 7, where a removal stands though its replacement is rejected.
+    UnlinkedReplacements,
     /// With freezes too.
     Replacements,
     Checks,
@@ -134,7 +136,9 @@ impl Run {
             Mix::Freezes => freezes::request(&copy.layout, &mut self.random),
             Mix::Checks => replacements::request_with_checks(&copy.layout, &mut self.random),
             Mix::Loosenings => replacements::request_that_loosens(&copy.layout, &mut self.random),
-            Mix::Replacements => replacements::request(&copy.layout, &mut self.random),
+            Mix::Replacements | Mix::UnlinkedReplacements => {
+                replacements::request(&copy.layout, &mut self.random)
+            }
             _ => random_request(&copy.layout, &mut self.random, 0),
         };
         let before = copy.layout.checkpoint();
@@ -142,7 +146,10 @@ impl Run {
         let now = self.clock + self.random.random_range(0..40);
         match copy.layout.author(Writer::from_random(author as u64), now, &request) {
             Ok(mut authored) => {
-                copy.layout.keep_in_reserve(authored.state_in_full());
+                // The last author hears of the upgrade half way.
+                if self.mix != Mix::UnlinkedReplacements || author == 3 && self.clock > 1_100 {
+                    copy.layout.keep_in_reserve(authored.state_in_full());
+                }
                 lost::check_names(&authored.edit, &sources, &copy.layout);
                 copy.provisional.note_own(&copy.layout, &authored.edit);
                 self.history.push(Event { change: Change::Edit(authored.edit), after: copy.seen.clone() });

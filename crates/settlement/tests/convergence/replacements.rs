@@ -64,6 +64,15 @@ fn given(name: &str) -> String {
 }
 
 #[test]
+fn replacements_of_level_6_give_the_same_bytes_in_every_order_and_settle_to_the_serial_result() {
+    for seed in seeds(300) {
+        let (run, _) = converge(seed, Mix::UnlinkedReplacements);
+        let (edits, rulings) = run.edits_and_rulings();
+        assert_eq!(observe(&run.copies[0].layout), replay(&edits, &rulings), "seed {seed}");
+    }
+}
+
+#[test]
 fn void_removals_give_the_same_bytes_in_every_order_and_settle_to_the_serial_result() {
     // In the last, a mending brings back a tie that alone names an attribute.
     let rejections = seeds(300).chain([586]).flat_map(|seed| rejections_in(seed, Mix::Replacements));
