@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Field, Handle, Id, Priority, Writer, WrittenBy};
+use loft_layout::{Field, Handle, Id, Layout, Priority, Writer, WrittenBy};
 use loft_settlement::lost::{Closing, Entry, Key, Work};
 use loft_wire::Author;
 use serde::{Deserialize, Serialize};
@@ -154,10 +154,18 @@ impl Open {
         Vec::from_iter(named).into_iter().flat_map(|key| self.close(key)).collect()
     }
 
-    pub fn wrote(&mut self, shape: Id, field: Field, write: Priority) -> Vec<Closed> {
+    /// A write closes no entry of another shape of its line that is still there, as when two people bring one back at once.
+    pub fn wrote(&mut self, shape: Id, field: Field, write: Priority, layout: &Layout) -> Vec<Closed> {
         let at = |priority| (shape, field.clone(), Person::of(write.writer()), priority);
         let earlier = self.writes.range(at(Priority::default())..at(write)).map(|&(.., id)| Key::Work(id));
-        Vec::from_iter(earlier).into_iter().flat_map(|key| self.close(key)).collect()
+        let is_of_another = |key: &Key| {
+            let attribute = &self.stored.entries[&(key.priority(), *key)].attribute;
+            matches!(attribute, Attribute::OfLine(it, _) if it.shape != shape && layout.shape_with(it.shape).is_some())
+        };
+        Vec::from_iter(earlier.filter(|key| !is_of_another(key)))
+            .into_iter()
+            .flat_map(|key| self.close(key))
+            .collect()
     }
 
     /// Only the user who has a side may close it.

@@ -163,7 +163,7 @@ impl Record {
             replaced.extend(self.open.open(&entry, on_lines.contains(&entry.key()), bound_us));
             opened.insert(entry.key(), (entry, grave));
         }
-        let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row)));
+        let closed = Vec::from_iter(closings.into_iter().flat_map(|row| self.close(row, layout)));
         let closing = |(writer, key, side): Closed| (writer, InboxRow::Closed(key, side));
         let lots = amended
             .into_iter()
@@ -273,10 +273,10 @@ impl Record {
         if rows.is_empty() { Ok(()) } else { self.append(topic, rows.into_iter(), time_us, terms, library) }
     }
 
-    fn close(&mut self, row: Row) -> Vec<Closed> {
+    fn close(&mut self, row: Row, layout: &Layout) -> Vec<Closed> {
         match row {
             Row::Named { first, last } => self.open.named(first, last),
-            Row::Wrote { shape, field, write } => self.open.wrote(shape, field, write),
+            Row::Wrote { shape, field, write } => self.open.wrote(shape, field, write, layout),
             Row::Closed { key, closing, by } => self.open.closed(key, closing, by),
             _ => Vec::new(),
         }

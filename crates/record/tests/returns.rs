@@ -203,3 +203,18 @@ fn the_keep_of_a_late_second_removal_is_put_down_to_no_other_edit() {
         .find(|row| matches!(row, Row::Replaced(it) if it.edit == innocent && !it.keeps.is_empty()));
     assert_eq!(blamed, None);
 }
+
+#[test]
+fn a_write_to_one_of_two_shapes_that_came_back_closes_no_loss_on_the_other() {
+    let mut yard = Yard::new();
+    yard.lose(&[(BEN, "A.w", 1), (CY, "A.h", 2)]);
+    let restorings = [BEN, CY].map(|user| yard.restoring(user));
+    yard.cut(restorings);
+    let other = yard.copy().shapes().map(|it| it.name().into_owned()).find(|it| it.contains('~')).unwrap();
+    let writes = [(ANN, 3), (BEN, 4)].map(|(user, mm)| yard.make(&mut yard.copy(), user, &set("A.y", mm)));
+    yard.cut(writes);
+    yard.edit(ANN, &set(&loft_layout::attribute_name(&other, "y"), 5));
+    assert_eq!(yard.lost_mm(ANN), [3]);
+    yard.edit(ANN, &set("A.y", 6));
+    assert!(yard.lost_mm(ANN).is_empty());
+}

@@ -290,8 +290,10 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout, follows_lines: bool) -> BTreeSet
     for (&(person, shape, field), &(id, value, is_watched)) in &last_writes {
         let shape = Handle { origin: origins.get(&shape).copied().unwrap_or(shape), shape };
         let mut line = origins.iter().filter(|it| follows_lines && *it.1 == shape.origin);
+        let deletions = edits.iter().flat_map(|it| it.deletions()).filter(|it| it.1 == shape.shape);
+        let gone = deletions.map(|it| it.0).min().map_or(id, |it| it.max(id));
         let is_replaced = at_rest.shape_with(shape.shape).is_none()
-            && line.any(|(&other, _)| last_writes.get(&(person, other, field)).is_some_and(|it| it.0 > id));
+            && line.any(|(&other, _)| last_writes.get(&(person, other, field)).is_some_and(|it| it.0 > gone));
         lost.extend((is_watched && !is_replaced && !shows(at_rest, shape, field, value)).then_some(id));
     }
     let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
