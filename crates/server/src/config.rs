@@ -171,6 +171,11 @@ const MILLISECOND: u64 = 1_000;
 const SECOND: u64 = 1_000_000;
 
 impl Config {
+    /// What tells the driver of a visible item, if it observes those.
+    pub(crate) fn observation(&self, item: Arc<crate::Item>) -> Option<crate::Action> {
+        self.observe.then_some(crate::Action::Notice(crate::Notice::Visible(item)))
+    }
+
     /// The defaults, for server `me` of a new cluster whose servers, `s0`, `s1` and so on, are at `sites`.
     pub fn new(me: usize, sites: Vec<usize>, seed: u64) -> Self {
         let node = |(server, site): (usize, usize)| Node {

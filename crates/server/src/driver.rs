@@ -132,7 +132,8 @@ pub enum Notice {
         /// The register's version after it.
         outcome: Result<u64, RegisterError>,
     },
-    /// A batch or ruling became visible. Given only with [`Config::observe`](crate::Config::observe).
+    /// A batch or ruling became visible. One that came in a patch may be told of late, twice or never.
+    /// Given only with [`Config::observe`](crate::Config::observe).
     Visible(Arc<Item>),
 }
 

@@ -149,9 +149,9 @@ impl Ledger {
     }
 
     /// Becomes the ledger of the union of both sets of items.
-    pub fn merge(&mut self, other: &Ledger) {
+    pub fn merge(&mut self, other: &Ledger, prints: &Prints) {
         let is_rebased = other.rulings.epoch > self.rulings.epoch && self.doubts.was_ever_raised();
-        let is_doubtful = self.doubts.merge(&self.vector, &self.writers, other) || is_rebased;
+        let is_doubtful = self.doubts.merge(&self.vector, &self.writers, prints, other) || is_rebased;
         self.deposits.merge(&self.vector, &other.deposits, &other.vector);
         self.vector.join(&other.vector);
         self.latest_us = self.latest_us.max(other.latest_us);

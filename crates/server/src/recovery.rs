@@ -248,7 +248,8 @@ impl Replay {
                     return Err("it builds on batches that are in neither the log nor the checkpoint".into());
                 }
                 if !self.replica.visible().covers(&patch.ledger.vector) {
-                    let Merged { shown, suits_copies } = self.replica.merge(config, patch);
+                    let Merged { shown, suits_copies, overtaken } = self.replica.merge(config, patch);
+                    self.actions.extend(overtaken.into_iter().filter_map(|item| config.observation(item)));
                     // One that was merged in doubt could take a clone's own edits out of its sight.
                     match suits_copies && !self.replica.ledger().doubts.is_open {
                         true => self.feed.push(shown.clone(), false),
@@ -291,7 +292,7 @@ impl Replay {
     fn show(&mut self, config: &Config) -> Result<(), Failure> {
         for (item, shown) in self.replica.promote(|_| true) {
             self.feed.push(shown.clone(), item.retires());
-            self.actions.extend(config.observe.then_some(Action::Notice(Notice::Visible(item))));
+            self.actions.extend(config.observation(item));
             self.live.replay(shown)?;
         }
         Ok(())

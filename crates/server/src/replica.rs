@@ -30,6 +30,8 @@ pub(crate) struct Merged {
     /// Copies cannot merge it if they have forgotten a writer since its base: they would take what that writer
     /// made, and someone has since removed, for new.
     pub suits_copies: bool,
+    /// The items that were waiting to be shown, and that it stands for.
+    pub overtaken: Vec<Arc<Item>>,
 }
 
 #[derive(Default)]
@@ -206,15 +208,15 @@ impl Replica {
         let vector = patch.ledger.vector.beyond(&self.ledger.vector);
         let rulings = &patch.ledger.rulings;
         self.has_merged_seed |= rulings.count == 0 && !self.ledger.rulings.judged.covers(&rulings.judged);
-        self.ledger.merge(&patch.ledger);
+        self.ledger.merge(&patch.ledger, &self.prints);
         let tally =
             Box::new(Tally { vector, seals: self.ledger.rulings.seals.clone(), ..patch.ledger.tally() });
         let shown = FeedItem::Patch { tally, retires, patch: patch.layout.clone() };
-        self.pending.retain(|item| !item.is_in(&self.ledger.vector));
+        let overtaken = self.pending.extract_if(.., |item| item.is_in(&self.ledger.vector)).collect();
         self.pending_bytes = self.pending.iter().map(|item| item.size_bytes()).sum();
         self.unlogged.push(Logged::Merge(patch));
         self.accept_early(config);
-        Merged { shown, suits_copies }
+        Merged { shown, suits_copies, overtaken }
     }
 
     /// The sources that have an item which is not yet visible.

@@ -29,10 +29,19 @@ pub fn prints(edit: &[u8]) -> impl Iterator<Item = u64> {
     std::iter::once(print(edit)).chain((edit.len() > SHORT_PRINT_BYTES).then(|| short_print(edit)))
 }
 
+/// The hash that a [`print`] is the beginning of.
+pub fn long_print(edit: &[u8]) -> [u8; 32] {
+    hash_of_first(edit.len(), edit)
+}
+
 fn print_of_first(size_bytes: usize, edit: &[u8]) -> u64 {
+    u64::from_le_bytes(*hash_of_first(size_bytes, edit).first_chunk().expect("a hash is longer"))
+}
+
+fn hash_of_first(size_bytes: usize, edit: &[u8]) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&(edit.len() as u64).to_le_bytes()).update(&edit[..size_bytes]);
-    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+    hasher.finalize().into()
 }
 
 /// What the cluster's record of forks says.

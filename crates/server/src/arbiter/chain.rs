@@ -107,6 +107,8 @@ pub(crate) struct Chain {
     head: Link,
     /// The rulings that are still in the consensus log, with consecutive numbers.
     committed: VecDeque<Committed>,
+    /// Those up to this one have been visible.
+    shown: u64,
     panel: Arc<Panel>,
     /// Tickets run on from one panel to the next: the last of the panel before, and the last of all.
     earlier_tickets: u64,
@@ -246,7 +248,8 @@ impl Chain {
     }
 
     /// Accepts each committed ruling whose batches have arrived.
-    pub fn deliver(&self, cx: &mut Context) {
+    pub fn deliver(&mut self, cx: &mut Context) {
+        self.show_skipped(cx);
         let Some(first) = self.committed.front() else { return };
         let Some(skipped) = (cx.replica.accepted().rulings + 1).checked_sub(first.link.number) else {
             return;
@@ -257,6 +260,14 @@ impl Chain {
             }
             cx.replica.offer(&cx.config, [item.clone()]);
         }
+    }
+
+    /// Gives the history the rulings that a patch has kept out of the log. Otherwise only their arbiter might have shown them.
+    fn show_skipped(&mut self, cx: &mut Context) {
+        let visible = cx.replica.visible().rulings.min(self.head.number);
+        let after = std::mem::replace(&mut self.shown, visible).max(self.compacted());
+        let skipped = self.rulings(after, visible).filter(|item| cx.replica.missing().has(item));
+        cx.actions.extend(skipped.filter_map(|item| cx.config.observation(item)));
     }
 
     /// The committed rulings that follow on from the one numbered `after`, up to `last`, while they are in the log.

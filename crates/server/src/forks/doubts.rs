@@ -99,7 +99,7 @@ impl Doubts {
     }
 
     /// Takes in another ledger's, before the rest of the two is merged. Returns whether that calls for a doubt.
-    pub fn merge(&mut self, vector: &Vector, writers: &Writers, other: &Ledger) -> bool {
+    pub fn merge(&mut self, vector: &Vector, writers: &Writers, prints: &Prints, other: &Ledger) -> bool {
         let theirs = &other.doubts;
         let mut is_doubtful = theirs.is_open
             || !vector.covers(&theirs.raised.vector)
@@ -110,7 +110,13 @@ impl Doubts {
             let (own, their) = (writers.last(writer), other.writers.last(writer));
             let own_tip = self.tips.get(&writer).copied();
             if lacks(vector, their_tip) && own_tip.is_some_and(|tip| lacks(&other.vector, tip)) {
-                self.suspect(writer, Sign { is_proof: own.clashes_with(their), seq: own.seq.min(their.seq) });
+                // If its last edit there is one that was saved here too, it loses nothing by the merge. The audit makes sure.
+                if !prints.has(writer, their) {
+                    self.suspect(
+                        writer,
+                        Sign { is_proof: own.clashes_with(their), seq: own.seq.min(their.seq) },
+                    );
+                }
                 is_doubtful = true;
             }
             if their.seq > own.seq {

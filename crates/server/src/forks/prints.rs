@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use loft_wire::Last;
+
 use crate::item::Entry;
 
 /// One generation is dropped when the next has this many. That is 4 s of edits at 30,000 a second, in 2 MiB.
@@ -11,7 +13,7 @@ const WRITER_PRINTS: usize = 8;
 /// Hashing a larger edit would hold up others.
 const MAX_HASHED_BYTES: usize = 1 << 20;
 
-/// Too long for an author to find two edits that share one.
+/// Too long for an author to find two edits that share one. It begins with the edit's [`loft_wire::print`].
 type Print = [u8; 16];
 
 /// Consecutive edits of one writer.
@@ -29,8 +31,8 @@ pub(crate) struct Prints {
 }
 
 fn print(edit: &Entry) -> Option<Print> {
-    let hash = (edit.bytes.len() <= MAX_HASHED_BYTES).then(|| blake3::hash(&edit.bytes))?;
-    hash.as_bytes().first_chunk().copied()
+    let hash = (edit.bytes.len() <= MAX_HASHED_BYTES).then(|| loft_wire::long_print(&edit.bytes))?;
+    hash.first_chunk().copied()
 }
 
 impl Prints {
@@ -52,10 +54,18 @@ impl Prints {
 
     /// Whether an edit is the same as the first under its writer and number, if that is known.
     pub fn is_same(&self, edit: &Entry) -> Option<bool> {
-        let mut runs = self.generations.iter().filter_map(|generation| generation.get(&edit.writer));
-        let first =
-            runs.find_map(|run| run.prints.get(usize::try_from(edit.seq.checked_sub(run.first_seq)?).ok()?))?;
-        Some(print(edit) == Some(*first))
+        self.first(edit.writer, edit.seq).map(|first| print(edit) == Some(*first))
+    }
+
+    /// Whether another server's last edit of a writer is known to be the first here under its number.
+    pub fn has(&self, writer: u64, last: Last) -> bool {
+        let both = self.first(writer, last.seq).zip(last.print);
+        both.is_some_and(|(own, their)| own.starts_with(&their.get().to_le_bytes()))
+    }
+
+    fn first(&self, writer: u64, seq: u64) -> Option<&Print> {
+        let mut runs = self.generations.iter().filter_map(|generation| generation.get(&writer));
+        runs.find_map(|run| run.prints.get(usize::try_from(seq.checked_sub(run.first_seq)?).ok()?))
     }
 }
 

@@ -81,7 +81,8 @@ impl Server {
             }
             cx.withdraw(Purpose::Patch);
             self.embargo.get_or_insert_default().patched.join(&patch.ledger.vector);
-            let merged = cx.replica.merge(&cx.config, patch);
+            let mut merged = cx.replica.merge(&cx.config, patch);
+            cx.actions.extend(merged.overtaken.drain(..).filter_map(|item| cx.config.observation(item)));
             let shown = vec![merged.shown.clone()];
             cx.work(LiveTask::Apply(shown));
             self.with_docket(|docket, cx| docket.show_patch(cx, &merged.shown));

@@ -341,7 +341,5 @@ fn announce(cx: &mut Context, item: &Arc<Item>) {
             notices.into_iter().flatten().chain(sealed).for_each(|notice| cx.notice(notice));
         }
     }
-    if cx.config.observe {
-        cx.notice(Notice::Visible(item.clone()));
-    }
+    cx.actions.extend(cx.config.observation(item.clone()));
 }

@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 pub struct Drawer {
     pub wanted: Vec<String>,
     pub files: BTreeMap<String, Vec<u8>>,
-    pub recorded: usize,
+    pub recorded: Vec<Arc<Item>>,
     pub is_broken: bool,
     pub is_full: bool,
 }
@@ -39,7 +39,7 @@ impl Cabinet for Shared {
     }
 
     fn record(&mut self, items: &[Arc<Item>]) -> io::Result<()> {
-        self.sound().map(|mut drawer| drawer.recorded += items.len())
+        self.sound().map(|mut drawer| drawer.recorded.extend_from_slice(items))
     }
 
     fn read(&mut self, _: FileKind, name: &str) -> io::Result<Option<Vec<u8>>> {

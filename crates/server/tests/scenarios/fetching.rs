@@ -224,7 +224,7 @@ fn a_heal_brings_each_site_what_it_missed_once_and_packed() {
         );
         assert_crossed_once(&cluster, missed);
         // The history is given what the patch stood for: each site has made about 2,000 batches.
-        let recorded = cabinets.map(|it| it.open().recorded / 1_900);
+        let recorded = cabinets.map(|it| it.open().recorded.len() / 1_900);
         assert_eq!(recorded, if is_patched { [1, 2] } else { [0, 0] });
     }
 }

@@ -400,9 +400,9 @@ fn a_server_that_reaches_the_arbiter_only_through_a_third_site_still_ends_its_au
     assert_eq!((cluster.arbiter(), cluster.status(far).forks.reloads), (Some(arbiter), 2));
 }
 
-#[test]
-fn an_edit_that_is_sent_through_both_sides_of_a_partition_is_no_fork() {
-    let (mut cluster, honest, _) = start(by_patches);
+/// Server 0 is cut off with the first copy, one of whose edits the other side has saved too.
+fn resend_across_a_partition(tune: fn(&mut Config)) -> (Cluster, [usize; 2]) {
+    let (mut cluster, honest, _) = start(tune);
     cluster.isolate(&[0]);
     cluster.edit(honest[0], create("Twice", 1));
     let edit = cluster.copies[honest[0]].unsaved.clone();
@@ -417,6 +417,41 @@ fn an_edit_that_is_sent_through_both_sides_of_a_partition_is_no_fork() {
         cluster.save(copy, set("A.x", step));
     }
     cluster.run(2 * SECOND);
+    (cluster, honest)
+}
+
+#[test]
+fn a_resender_gets_news_at_a_server_that_is_cut_off_again_before_its_audit() {
+    assert_a_resender_gets_news_at(0, by_patches);
+}
+
+/// A known issue. That server has the writer's earlier edits alone, so it cannot tell whether the later ones follow them.
+#[test]
+#[should_panic(expected = "waited in vain until it has the news")]
+fn so_does_a_resender_that_returns_to_the_side_that_it_had_left() {
+    assert_a_resender_gets_news_at(1, |config| {
+        if config.me == 1 {
+            by_patches(config)
+        }
+    });
+}
+
+fn assert_a_resender_gets_news_at(server: usize, tune: fn(&mut Config)) {
+    let (mut cluster, [resender, _]) = resend_across_a_partition(tune);
+    cluster.is_lost = |message| crate::cluster::is_a("Ask(Items", message);
+    cluster.cut.clear();
+    cluster.until("it is patched", |it| it.noticed(server, is_merge));
+    cluster.isolate(&[server]);
+    cluster.copies[resender].must_reload = true;
+    cluster.connect(resender, server);
+    let colleague = cluster.open(server);
+    cluster.save(colleague, create("News", 1));
+    cluster.until("it has the news", |it| it.copies[resender].get("News.x") == Some(1));
+}
+
+#[test]
+fn an_edit_that_is_sent_through_both_sides_of_a_partition_is_no_fork() {
+    let (mut cluster, honest) = resend_across_a_partition(by_patches);
     cluster.cut.clear();
     cluster.assert_agreed(&honest);
     assert!(cluster.noticed(0, |it| matches!(it, Notice::Audited { mended: false })));

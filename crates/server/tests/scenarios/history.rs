@@ -1,9 +1,9 @@
 //! What keeps history bounded: trimming, merging, sealing and retirement.
 
-use loft_server::{Config, Lane, Notice};
+use loft_server::{Config, Item, Lane, Notice};
 
 use crate::cluster::{Cluster, SECOND};
-use crate::copy::{create, set};
+use crate::copy::{create, define, set};
 
 const BUDGET_BYTES: u64 = 12_000;
 
@@ -128,4 +128,52 @@ fn a_patch_leaves_a_server_files_to_check_and_trimming_does_not() {
     assert_eq!(cluster.status(2).unfinished.as_deref(), unchecked);
     cluster.nodes[2].stalled = None;
     cluster.until("it is whole", |it| it.status(2).unfinished.is_none());
+}
+
+/// Only the arbiter may have shown such a ruling, and its disk may be the next to be lost.
+#[test]
+fn the_history_gets_a_ruling_that_a_patch_has_skipped_from_the_consensus_log() {
+    let mut cluster = Cluster::tuned(1, 3, |config| {
+        small_disk(config);
+        config.observe = true;
+    });
+    let [arbiter, voter, absent] = [0, 1, 2].map(|nth| (cluster.arbiter().unwrap() + nth) % 3);
+    let copy = cluster.open(arbiter);
+    cluster.save(copy, create("A", 0));
+    cluster.isolate(&[absent]);
+    drag(&mut cluster, copy, 300);
+    cluster.run(5 * SECOND);
+    let last = cluster.status(arbiter).visible.rulings + 1;
+    cluster.edit(copy, define("c", "A.y = A.x"));
+    cluster.until("it is judged", |it| it.status(arbiter).visible.rulings == last);
+    cluster.crash(voter);
+    cluster.cut.clear();
+    let cabinet = cluster.give_cabinet(absent);
+    cluster.until("it has caught up", |it| it.status(absent).trailing_rulings >= last);
+    cluster.run(5 * SECOND);
+    let is_last = |item: &Item| matches!(item, Item::Ruling(it) if it.number == last);
+    let was_shown = |server: usize| {
+        cluster.nodes[server].notices.iter().any(|it| matches!(it, Notice::Visible(item) if is_last(item)))
+    };
+    assert!(!cabinet.open().recorded.iter().any(|it| is_last(it)), "settlement has not read it");
+    assert_eq!([arbiter, voter, absent].map(was_shown), [true, false, true]);
+}
+
+/// A known issue. A patch has what the edits came to, and no other disk has the edits.
+#[test]
+#[should_panic(expected = "no history has the move")]
+fn the_history_has_an_edit_whose_site_is_lost_just_after_a_patch_has_brought_it() {
+    let (mut cluster, west, east) = crate::arbiter::linked(|config| {
+        crate::waiting::by_patches(config);
+        config.observe = true;
+    });
+    let cabinet = cluster.give_cabinet(0);
+    crate::arbiter::race_a_removal(&mut cluster, west, east);
+    cluster.until("the west has the move", |it| it.copies[west].get("A.x") == Some(7));
+    cluster.wipe(2);
+    cluster.run(10 * SECOND);
+    let is_easts = |item: &Item| matches!(item, Item::Batch(it) if it.stream.server == 2);
+    let was_shown =
+        cluster.nodes[0].notices.iter().any(|it| matches!(it, Notice::Visible(item) if is_easts(item)));
+    assert!(was_shown || cabinet.open().recorded.iter().any(|it| is_easts(it)), "no history has the move");
 }
