@@ -26,5 +26,15 @@ Each has a test that is expected to fail: `a_layout_that_loses_five_of_its_nine_
 2 of 3,000 seeds from 1,700,000,000 (437 and 2,679) still waited. In the first, the voters could not hand over, which needs two sites to have every ruling in a form that settlement can use.
 One site's trailing copy had passed a ruling that its log lacked, and then stuck in a cut that needed the dead site, so it could write no checkpoint. The other had trimmed that ruling. The second seed looks alike, and also had a doubt about a fork. It was not traced.
 
-My first guess was the slow copying of volumes. Handing over on rulings that are only held would end the wait, but one more lost disk could then lose their order for good, so I left it.
-`a_site_is_rebuilt_though_only_one_other_can_get_the_past_rulings` is expected to fail.
+My first guess was the slow copying of volumes. Handing over on rulings that are only held would end the wait, but one more lost disk could then lose their order for good.
+
+**Cause.** A hand-over throws the consensus log away, so it must wait until two sites have the rulings in that log. It waited for their whole past, though the rest had left that log long before.
+
+**Fix.** A server that lacks its past works out how many rulings it needs no consensus log for, and from level 7 says so while a hand-over is due. It also fills its own log from the consensus log as far back as its trailing copy's checkpoint, and not only as far as that copy has come.
+Retiring a server still takes the whole past.
+
+**Rejected.** Having each voter save the consensus log's rulings as it hands over: the voters that have those entries need not be the ones that count as holding them.
+
+**Test.** `a_site_is_rebuilt_though_only_one_other_can_get_the_past_rulings`, which had been expected to fail. Both seeds had moved before the fix.
+
+**Cost.** One small message with each report, during such a hand-over.
