@@ -55,7 +55,9 @@ impl World<'_> {
         self.wait_until(Check::Liveness, Self::why_not_whole)?;
         self.wait_until(Check::Bounded, |world| world.why_not_shrunk().or_else(|| world.why_over_budget()))?;
         self.wait_until(Check::Bounded, Self::why_relays_not_at_rest)?;
-        self.wait_until(Check::Liveness, |world| world.why_not_at_rest().or_else(|| world.why_reading()))?;
+        self.wait_until(Check::Liveness, |world| {
+            world.why_not_at_rest().or_else(|| world.why_unsaved()).or_else(|| world.why_reading())
+        })?;
         note!(self, Story, "AT REST");
         self.check_result()
     }

@@ -89,12 +89,17 @@ impl Shown {
             };
             let own = if *side == Side::Loser { Some(entry.id) } else { entry.winner };
             let is_own = own.is_some_and(|it| self.writers.contains(&it.writer()));
+            // A colleague's name may have counted until an overdue edit showed it to be in vain.
+            let is_named =
+                || history.edits.iter().flat_map(|it| it.edit.named()).any(|run| run.contains(&entry.id));
+            let is_final = || history.saved.is_subset(&self.synced) || !is_named();
             if is_caused
                 && is_own
                 && op(entry.id).is_some()
                 && open.shows(&self.layout)
                 && !self.has_written_over(entry)
                 && !closed.contains(&entry.key())
+                && is_final()
             {
                 tally.check("a copy had an entry when its sync ended");
                 ensure!(
