@@ -6,7 +6,7 @@
 
 **Cause.** The command passed over resting layouts. They were to raise themselves on waking, which takes all their servers.
 
-**Fix.** The command raises every layout, archived ones too, while it knows that all machines are there. Letting a layout raise itself without the absent servers was weighed: a site that is cut off has no arbiter, and would stay behind even so. A layout still follows `main`, since the command of 0.4.0 may do the upgrade.
+**Fix.** The command raises every layout, archived ones too, while it knows that all machines are there. Letting a layout raise itself without the absent servers was weighed: a site that is cut off has no arbiter, and would stay behind even so. At first it also woke those that had the level already, which an older test caught. A layout still follows `main`, since the command of 0.4.0 may do the upgrade.
 
 **Test.** `an_upgrade_raises_the_layouts_that_rest_or_are_archived`. It replaces a test that demanded the old level after the upgrade. Only the tester's script was seen to fail before the fix.
 

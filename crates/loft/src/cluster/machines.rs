@@ -33,6 +33,10 @@ pub async fn restart(session: &Session, names: &[String]) -> Result<()> {
 pub async fn upgrade(session: &Session) -> Result<()> {
     let level = session.survey().await?.into_iter().filter_map(|(_, answer)| answer.ok()?.level).max();
     for file in restart_unless_above(session, &[], level).await?.iter().rev() {
+        let may_rest = |it: &NodeStatus| it.is_resting && it.level.is_some() && it.level == it.program_level;
+        if StatusClient::new(file)?.all().await.iter().all(|it| it.as_ref().is_ok_and(may_rest)) {
+            continue;
+        }
         println!("Layout {} is at protocol level {}.", file.layout, raise(file).await?);
     }
     Ok(())
