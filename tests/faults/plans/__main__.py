@@ -1,9 +1,10 @@
 """A seeded property check of taking back, restoring, carrying to a sister, freezes and slopes, on the real programs.
 
-    PYTHONPATH=tests/faults python3 -m plans [--seeds known,0-31] [--jobs 8] [--only RULE,...] [--skip RULE,...] [--shrink]
+    PYTHONPATH=tests/faults python3 -m plans [--seeds known,0-31,1000-1015] [--jobs 8] [--only RULE,...] [--skip RULE,...] [--shrink]
 
 Each seed starts a cluster of one server, and two people take turns at about 25 steps on three to six shapes. Each step waits for
-the last, so a seed always gives the same history. The oracle is only exports, previews and questions: it has no solver.
+the last, so a seed always gives the same history. From seed 1000 on, they also turn the layout, work apart and on branches,
+and edit between a preview and the consent to it. The oracle is only exports, previews and questions: it has no solver.
 It prints how many seeds broke each rule, and an example. With --shrink that comes with the fewest steps that show it.
 It exits with 1 unless just the known issues showed, and with 2 if a history could not be run.
 """
@@ -14,16 +15,17 @@ import json
 import re
 import sys
 
+from plans.colleagues import play
 from plans.desks import Json
 from plans.histories import KNOWN, history
-from plans.rules import COUNTS, RULES, play
+from plans.rules import COUNTS, RULES
 
 # The histories that show a known issue, each with the rule that it is expected to break.
-OPEN: set[tuple[str, str]] = set()
+OPEN = {("tied-meanwhile", "published"), ("rejected-freeze", "lost-is-told")}
 
 
 def shrink(steps: list[Json], rule: str, message: str) -> str:
-    steps = [it for it in steps if it["n"] <= int(re.match(r"step (\d+)", message)[1])]
+    steps = steps[: [it["n"] for it in steps].index(int(re.match(r"step (\d+)", message)[1])) + 1]
     for size in (4, 1, 1):
         for at in reversed(range(0, len(steps) - 1, size)):
             fewer = steps[:at] + steps[min(at + size, len(steps) - 1) :]
@@ -34,7 +36,7 @@ def shrink(steps: list[Json], rule: str, message: str) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--seeds", default="known,0-31")
+    parser.add_argument("--seeds", default="known,0-31,1000-1015")
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--only", default=",".join(RULES))
     parser.add_argument("--skip", default="")

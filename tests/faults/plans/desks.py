@@ -1,9 +1,11 @@
 """One small cluster, clients on its layouts, and the commands that take back."""
 
 import json
+import re
 import subprocess
 import threading
 import time
+from decimal import Decimal
 from typing import Any
 
 from loft import LOFT, Cluster, Copy, given, sync
@@ -44,15 +46,18 @@ class Yard(Cluster):
 
 
 class Answer:
-    """What `take-back`, `release restore` or `release apply` said with --json."""
+    """What `take-back`, `release restore`, `release apply` or `branch publish` said with --json."""
 
     def __init__(self, done: Done) -> None:
         given(done.stdout.strip(), f"no answer: {done.stderr[-300:]}")
-        self.status, self.body = done.returncode, json.loads(done.stdout)
+        self.status, self.body = done.returncode, json.loads(done.stdout, parse_float=Decimal)
         self.questions = [f"{q['kind']}: {q['message']}" for q in self.body.get("questions", [])]
 
     def asks_about(self, *words: str) -> bool:
         return any(all(word in q for word in words) for q in self.questions)
+
+    def names(self, name: str) -> bool:
+        return any(re.search(rf"(?<![\w.]){re.escape(name)}(?![\w.])", q) for q in self.questions)
 
     def __str__(self) -> str:
         return f"exit {self.status}, questions {self.questions}"
@@ -61,12 +66,21 @@ class Answer:
 class Desk(Copy):
     """One person on one layout: a `loft client`, and the commands."""
 
-    def __init__(self, yard: Yard, layout: str, file: str | None, site: str) -> None:
-        super().__init__(yard, site, "--layout", layout, file=file)
+    def __init__(self, yard: Yard, layout: str, file: str | None, site: str, *flags: str) -> None:
+        super().__init__(yard, site, "--layout", layout, *flags, file=file)
         self.yard, self.layout, self.file = yard, layout, file
 
     def loft(self, *argv: object, **how: Any) -> Done:
         return self.yard.loft(*argv, "--layout", self.layout, file=self.file, **how)
+
+    def plan(self, *argv: object) -> Answer:
+        if argv[0] == "branch" and argv[-1] == "--dry-run":
+            argv = "branch", "compare", argv[2]
+        done = self.loft(*argv, "--json", ok=(0, 1))
+        if "then or now" in done.stderr:  # an earlier restore has deleted all that the query found
+            done.stdout = json.dumps({"shapes": [], "defined": 0, "removed": 0})
+        self.ask("sync")
+        return Answer(done)
 
     def changes(self) -> list[Json]:
         """The activity, newest first, once all of it is settled."""

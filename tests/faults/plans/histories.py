@@ -8,6 +8,8 @@ from typing import Any
 from plans.desks import Json
 
 BOXES, PIPES = "ABC", "PQR"
+FIRST_CROWDED = 1000
+TURN = {"op": "turn"}
 
 
 def new_shape(r: random.Random, shape: str) -> Json:
@@ -117,6 +119,9 @@ def history(seed: Any) -> list[Json]:
     steps = [{"do": "edit", "who": 0, "edit": edit} for edit in edits]
     has_freezes = r.random() < 0.3
     for _ in range(20):
+        if seed >= FIRST_CROWDED and r.random() < 0.5:
+            steps.append(crowded_step(author, steps))
+            continue
         n, weights = (
             len(steps),
             [10, 0.4, 5 if author.ties_often else 15, 1.2, 1.8, 0.7, 1.5 * has_freezes, has_freezes],
@@ -167,8 +172,39 @@ def history(seed: Any) -> list[Json]:
     return [{"n": n, **step} for n, step in enumerate(steps)]
 
 
+def crowded_step(author: Author, steps: list[Json]) -> Json:
+    """One in which people turn the layout, or work at once."""
+    r, n, names = author.r, len(steps), itertools.count()
+
+    def edits(least: int, most: int) -> list[Json]:
+        return [TURN if r.random() < 0.15 else author.edit(f"{n}_{next(names)}") for _ in range(r.randint(least, most))]
+
+    a, b = (f"{shape}.{'x' if shape in BOXES else 'x1'}" for shape in r.sample(author.shapes, 2))
+    undoable = [at for at, it in enumerate(steps) if it["do"] in ("edit", "release")][-6:]
+    apart = {"do": "apart", "first": r.randrange(2)}
+    choices = [
+        (2, {"do": "edit", "who": r.randrange(2), "edit": TURN}),
+        (1, {"do": "edit", "who": 0, "edit": {"op": "check", "check": f"k{n}", "rule": f"abs({a} - {b}) >= 500"}}),
+        (4, {**apart, "edits": [edits(1, 3), edits(1, 3)], "freezes": r.random() < 0.25}),
+        (1, {**apart, "edits": [[], [TURN] * r.randint(1, 3)], "freezes": True}),
+        (
+            5,
+            {
+                "do": "branch",
+                "edits": edits(1, 4),
+                "live": edits(0, 3),
+                "meanwhile": r.choice([None, None, *edits(1, 1)]),
+            },
+        ),
+        (2, {"do": "race", "of": r.choice(undoable), "meanwhile": edits(1, 1)[0]}),
+        (4, {"do": "thaw", "nth": r.randrange(99)}),
+    ]
+    return r.choices([step for _, step in choices], [weight for weight, _ in choices])[0]
+
+
 # Bugs as histories, since random ones meet some of them only once in many hundred seeds.
 # `undo N` takes back step N, counted from 0, and `restore N` and `apply N` name the step that made the release.
+# A `|` parts two people's edits. In `apart` and `unaware`, the first person then freezes every shape.
 KNOWN = {
     "sloped-run": f"new P; new Q; tie {SLOPE.format(p='P')}; tie {SLOPE.format(p='Q')}; tie Q.y1 = P.y2; set Q.y2 20",
     "sisters-value": "new P; new Q; release; tie Q.bore := P.bore; apply 2 set Q.bore 80",
@@ -189,6 +225,9 @@ KNOWN = {
     "formula-in-error": "new A; tie A.pitch := A.h / (A.w - 100); freeze A delete A",
     "false-question": "new P; freeze P; thaw; undo 0",
     "further-attributes": "new P; set P.deck 3; delete P; undo 2",
+    "turned-twice": "new A; new B; tie B.x = A.right + 10; unaware turn & turn",
+    "tied-meanwhile": "new A; new B; branch set A.w 10 & set B.w 20 | tie A.w = B.w",
+    "rejected-freeze": "new A; apart set A.w 753 | delete A",
     "during-creation": "gesture new P & set P.bore 80 & set P.x2 9000; undo 0",
     "own-gesture": "quickly new P & set P.x2 9000; undo 0",
     "during-deletion": 'new P; gesture set P.x2 9000 & set P.part "KW-7" & delete P; undo 1',
@@ -203,6 +242,7 @@ def known_history(name: str) -> list[Json]:
             "new": lambda: new_shape(random.Random(1), rest),
             "delete": lambda: {"op": "delete", "shape": rest},
             "tie": lambda: {"op": "define", "constraint": f"c{next(ids)}", "eq": rest},
+            "turn": lambda: TURN,
             "untie": lambda: {"op": "remove", "nth": 0},
             "set": lambda: {"op": "set", "values": {attr: json.loads(value)}},
         }[word]()
@@ -213,6 +253,9 @@ def known_history(name: str) -> list[Json]:
         def edits(text: str) -> list[Json]:
             return [edit(it) for it in text.split("&") if it]
 
+        def sides() -> list[list[Json]]:
+            return [edits(it) for it in f"{first} {rest}".split("|")]
+
         return {
             "release": lambda: {"do": word},
             "thaw": lambda: {"do": word, "nth": 0},
@@ -220,6 +263,9 @@ def known_history(name: str) -> list[Json]:
             "restore": lambda: {"do": word, "of": int(first), "shapes": rest.split() or None},
             "apply": lambda: {"do": word, "of": int(first), "own": edits(rest)},
             "freeze": lambda: {"do": word, "shapes": [first], "unheard": edits(rest)},
+            "unaware": lambda: {"do": "apart", "edits": [[], *sides()], "freezes": True, "first": 0},
+            "apart": lambda: {"do": word, "edits": sides(), "freezes": True, "first": 1},
+            "branch": lambda: {"do": word, "meanwhile": None} | dict(zip(("edits", "live"), sides(), strict=True)),
             "gesture": lambda: {"do": word, "edits": edits(f"{first} {rest}")},
             "quickly": lambda: {"do": "gesture", "edits": edits(f"{first} {rest}"), "is_slow": False},
         }.get(word, lambda: {"do": "edit", "who": 0, "edit": edit(text)})()

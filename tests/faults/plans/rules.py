@@ -6,11 +6,11 @@ import re
 import time
 import urllib.request
 from collections.abc import Callable, Sequence
-from decimal import Decimal
 from typing import Any
 
 from loft import given, sync
 from plans.desks import Answer, Desk, Json, Yard
+from plans.states import LENGTHS, State, field_of, resolved, shape_of
 
 RULES = {
     "dry-run": "A dry run changes nothing, and nor does a command that has a question and no --yes.",
@@ -33,67 +33,26 @@ RULES = {
     "mend-exactly": "If a deletion is all that has happened since the only freeze, a mend gives exactly what was frozen.",
     "held-only-if-tied": "An edit of a shape that is neither frozen nor tied to anything is not refused as frozen.",
     "moves-nothing": "A removal, a deletion, a freeze and a thaw change no value.",
-    "slope-keeps-length": "With nothing locked or frozen, setting one height or moving one shape up or down changes no x.",
+    "overrides-asked": "A take-back or a publication asks before it changes a value that was typed since, or removes a newer tie.",
+    "published": "A publication that asks nothing gives what the branch showed. Work that ceases to show on it is asked about.",
+    "lost-is-told": "A value or a tie that two people's work apart makes cease to show is in its author's inbox.",
+    "frozen-ties-stay": "A turn that had not heard of a freeze of all its shapes leaves their constraints and checks as they were.",
+    "slope-keeps-length": "With nothing locked, frozen or turned, setting one height or moving one shape up or down changes no x.",
 }
 COUNTS = collections.Counter()
-LENGTHS = ("x", "y", "w", "h", "x1", "y1", "x2", "y2")
-
-
-class State:
-    """One copy's export."""
-
-    def __init__(self, desk: Desk) -> None:
-        path = desk.yard.dir / "state.jsonl"
-        given(desk.ask("export", path=str(path))["event"] == "exported", "no export")
-        lines = [json.loads(line, parse_float=Decimal) for line in path.read_text().splitlines()]
-        self.shapes = {it["shape"]: it for it in lines if "shape" in it}
-        self.values = {
-            f"{s}.{f}": v for s, it in self.shapes.items() for f, v in it.items() if f not in ("shape", "kind")
-        }
-        self.constraints = [it["constraint"] for it in lines if "constraint" in it]
-        self.computed = {it["computes"] for it in lines if "computes" in it}
-        self.ties = {
-            it.get("constraint") or it["check"]: it.get("eq") or it["rule"]
-            for it in lines
-            if "eq" in it or "rule" in it
-        }
-
-    def __getitem__(self, attr: str) -> Any:
-        return self.values.get(attr, "absent")
-
-    def ties_on(self, shape: str) -> dict[str, str]:
-        return {name: text for name, text in self.ties.items() if re.search(rf"\b{shape}\.", text)}
-
-    def altered(self, after: "State") -> list[str]:
-        """The values that differ, of shapes that both have."""
-        both = self.shapes.keys() & after.shapes.keys()
-        return [
-            a for a in sorted(self.values.keys() | after.values.keys()) if shape_of(a) in both and self[a] != after[a]
-        ]
-
-    def differences(self, after: "State") -> list[str]:
-        values = [f"{a} {self[a]} -> {after[a]}" for a in self.altered(after)]
-        return (
-            values
-            + sorted(self.shapes.keys() ^ after.shapes.keys())
-            + sorted({*self.ties.values()} ^ {*after.ties.values()})
-        )
-
-
-def shape_of(attr: str) -> str:
-    return attr.split(".")[0]
-
-
-def field_of(attr: str) -> str:
-    return attr.split(".")[1]
-
-
-def resolved(edit: Json, state: State) -> Json:
-    names = sorted(state.constraints) or ["none"]
-    return {"op": "remove", "constraint": names[edit["nth"] % len(names)]} if "nth" in edit else edit
 
 
 Change = collections.namedtuple("Change", "n who id before after edit")
+
+
+def standing(change: Change, now: State) -> list[str]:
+    """The values that a change typed, and that are still sources with those values."""
+    typed = change.edit.get("values", ())
+    return [
+        a
+        for a in typed
+        if change.before[a] != change.after[a] == now[a] and a not in now.computed | change.after.computed
+    ]
 
 
 class Run:
@@ -139,11 +98,14 @@ class Run:
         answer = desk.ask("batch", edits=[{"op": "gesture", "gesture": gesture}, edit]) if gesture else desk.ask(**edit)
         if answer["event"] == "applied":
             given(desk.saved(answer["id"]), "an edit was not saved")
+            if edit["op"] == "batch":
+                desk.ask("sync")
             if edit["op"] in ("define", "freeze", "thaw"):
                 desk.wait(lambda event: event["event"] == "verdict")
         return answer
 
     def edit(self, who: int, edit: Json, gesture: int | None = None) -> Any:
+        edit = resolved(edit, self.now)
         answer = self.send(self.desks[who], edit, self.now, gesture)
         before, now, change = self.catch_up(), self.now, self.new_change()
         op, shape = edit["op"], shape_of(next(iter(edit.get("values") or edit.get("shapes") or [""])))
@@ -154,7 +116,11 @@ class Run:
         if op in ("remove", "delete", "freeze", "thaw"):
             self.check("moves-nothing", [f"{a} {before[a]} -> {now[a]}" for a in before.altered(now)])
         is_height = "dy" in edit or any(field_of(a).startswith("y") for a in edit.get("values", ()))
-        if is_height and not self.frozen and not any(re.search(r"\.[xy]\d? :=", it) for it in now.ties.values()):
+        if (
+            is_height
+            and not self.frozen
+            and not any(re.search(r"\.[xy]\d? :=|\.x2 = .*\.y", it) for it in now.ties.values())
+        ):
             self.check("slope-keeps-length", [f"{a} {before[a]} -> {now[a]}" for a in before.altered(now) if ".x" in a])
         return answer["event"] == "applied"
 
@@ -203,32 +169,7 @@ class Run:
             self.desks[0].release(f"r{self.n}")
             self.releases[self.n] = self.now
 
-    def command(self, desk: Desk, about: Callable[[str], bool], *argv: object) -> tuple[Any, ...]:
-        """Checks what holds for all three commands. `about` says whether it is to change an attribute."""
-
-        def run(*flags: str) -> tuple[Answer, State]:
-            done = desk.loft(*argv, *flags, "--json", ok=(0, 1))
-            if "then or now" in done.stderr:  # an earlier restore has deleted all that the query found
-                done.stdout = json.dumps({"shapes": [], "defined": 0, "removed": 0})
-            answer = Answer(done)
-            answer.body = json.loads(done.stdout, parse_float=Decimal)
-            desk.ask("sync")
-            return answer, State(desk)
-
-        COUNTS[argv[argv[0] == "release"]] += 1
-        desk.changes()
-        before, (preview, state) = State(desk), run("--dry-run")
-        self.check("dry-run", before.differences(run()[1] if preview.questions else state))
-        answer, after = run("--yes")
-
-        def asked(name: str) -> bool:
-            return any(re.search(rf"(?<![\w.]){re.escape(name)}(?![\w.])", q) for q in answer.questions)
-
-        def told(attrs: list[str]) -> object:
-            return [f"{a} {before[a]} -> {after[a]}" for a in attrs] and (
-                f"{[f'{a} {before[a]} -> {after[a]}' for a in attrs]}, with questions {answer.questions}"
-            )
-
+    def check_preview(self, preview: Answer, before: State, after: State) -> None:
         deeds = preview.body["shapes"]
         shown = {
             (f"{it['shape']}.{f}", it["after"].get(f, "absent"))
@@ -252,6 +193,26 @@ class Run:
                 "preview-whole", [a for a in state.values if shape_of(a) == it["shape"] and field_of(a) not in values]
             )
 
+    def command(self, desk: Desk, about: Callable[[str], bool], *argv: object) -> tuple[Any, ...]:
+        """Checks what holds for all four commands. `about` says whether it is to change an attribute."""
+
+        def run(*flags: str) -> tuple[Answer, State]:
+            return desk.plan(*argv, *flags), State(desk)
+
+        COUNTS[argv[argv[0] != "take-back"]] += 1
+        desk.changes()
+        before, (preview, state) = State(desk), run("--dry-run")
+        self.check("dry-run", before.differences(run()[1] if preview.questions else state))
+        answer, after = run("--yes")
+
+        asked = answer.names
+
+        def told(attrs: list[str]) -> object:
+            return [f"{a} {before[a]} -> {after[a]}" for a in attrs] and (
+                f"{[f'{a} {before[a]} -> {after[a]}' for a in attrs]}, with questions {answer.questions}"
+            )
+
+        self.check_preview(preview, before, after)
         altered = before.altered(after)
         self.check("own-value-stays", told([a for a in altered if not (about(a) or a in before.computed or asked(a))]))
         self.check(
@@ -292,6 +253,8 @@ class Run:
                 "twice-is-once",
                 [f"{s} came or went again" for s in before.shapes.keys() ^ after.shapes.keys() if not asked(s)],
             )
+        typed = {a for it in later if it.n not in self.taken_back for a in standing(it, before)}
+        self.check("overrides-asked", told([a for a in before.altered(after) if a in typed and not asked(a)]))
         self.taken_back.setdefault(of, []).append((self.n, bool(answer.questions) or "edit" not in answer.body))
         if not later and not self.frozen:
             self.check(
@@ -396,16 +359,3 @@ class Run:
                 "applied-exactly",
                 new.differences(after) and f"{new.differences(after)}, with questions {answer.questions}",
             )
-
-
-def play(steps: list[Json]) -> dict[str, str] | None:
-    """The rules that some steps break, or None if they could not be run."""
-    try:
-        with Yard() as yard:
-            run = Run(yard)
-            for step in steps:
-                run.n = step["n"]
-                getattr(run, step["do"].replace("-", "_"))(**{k: v for k, v in step.items() if k not in ("n", "do")})
-            return run.broken
-    except SystemExit:
-        return None
