@@ -255,3 +255,28 @@ fn a_formula_that_reads_what_a_freeze_hides_is_rejected_though_it_is_removed_fir
     );
     assert_eq!(meeting(vec![freeze(&["B"])], hers).1, [""; 0]);
 }
+
+#[test]
+fn a_tie_that_shows_a_derived_id_is_replaced_under_that() {
+    let (mut layout, _) = meeting(vec![define("n", "B.w = A.w")], vec![define("n", "C.w = A.w")]);
+    layout.apply(&make(&mut layout.clone(), 3, uncheck()));
+    let rival = make(&mut layout.clone(), 5, check("C.w = A.w"));
+    make(&mut layout, 4, check(LEVEL));
+    layout.apply(&rival);
+    let [tie, watch] = [layout.constraints().last().unwrap().name(), layout.checks().last().unwrap().name()]
+        .map(String::from);
+    assert!(tie.contains('~') && watch.contains('~'));
+    let turn = vec![
+        remove(&tie),
+        Request::Uncheck { check: watch.clone() },
+        set("C.h", 9),
+        define(&tie, "C.h = A.h"),
+        Request::Check { check: watch, rule: "C.h = A.h".into() },
+    ];
+    let (before, turn) = (rules(&layout), make(&mut layout.clone(), 6, Request::Batch(turn)));
+    make(&mut layout, 1, freeze(&["A", "C"]));
+    judge(&mut layout);
+    layout.apply(&turn);
+    judge(&mut layout);
+    assert_eq!((layout.constraint_count(), rules(&layout)), (3, before));
+}

@@ -17,6 +17,7 @@ use crate::checks::CheckRecord;
 use crate::edit::{op_priority, start_of};
 use crate::equation::compile;
 use crate::records::ConstraintRecord;
+use crate::registry::derived;
 use crate::{Edit, Field, Id, Layout, MAX_NEW_OPS, Op, Priority, Ref};
 
 /// Of a longer row of pending replacements, a removal names the first constraint and the latest ones.
@@ -75,6 +76,11 @@ impl Replacements {
     }
 }
 
+/// The ids that a constraint or a check may have shown: beside an earlier namesake, and alone.
+fn ids_of(given: &str, id: Id) -> [String; 2] {
+    [derived(given, &format!("{id:?}")), given.into()]
+}
+
 /// A constraint's follower alone, and all that it adjusts.
 fn roles(adjustable: impl Iterator<Item = (Id, Field)>) -> [BTreeSet<(Id, Field)>; 2] {
     let all = Vec::from_iter(adjustable);
@@ -91,7 +97,7 @@ impl Layout {
     ) -> Replacements {
         let checks =
             FxHashMap::from_iter(checks.filter(|it| it.id.with_part(0) != edit).map(|it| (it.id, it)));
-        let names = BTreeSet::from_iter(checks.values().map(|it| &*it.name));
+        let names = BTreeSet::from_iter(checks.values().flat_map(|it| ids_of(&it.name, it.id)));
         let premises = self.find_premises((edit, ops), |name| names.contains(name));
         let mut found = Replacements { premises, ..Replacements::default() };
         if found.premises.is_empty() && !self.unjudged.contains_key(&edit) && self.reserve.replaced.is_empty()
@@ -134,8 +140,10 @@ impl Layout {
                 _ => {}
             }
         }
-        let namesakes =
-            Vec::from_iter(old.iter().map(|(_, record)| new.remove(&*record.name).map(|it| it.0)));
+        let namesakes = Vec::from_iter(
+            old.iter()
+                .map(|(_, it)| ids_of(&it.name, it.id).iter().find_map(|id| Some(new.remove(&**id)?.0))),
+        );
         let by_role = std::cell::LazyCell::new(|| {
             BTreeMap::from_iter(new.values().flat_map(|&(at, con)| self.roles_of(con).map(|role| (role, at))))
         });
@@ -175,10 +183,12 @@ impl Layout {
             let index = ((id.part() / Priority::PARTS_PER_OP) as usize).checked_sub(start_of(ops))?;
             matches!(ops.get(index)?, Op::Define { .. }).then_some(index)
         };
-        let successor = |record: &CheckRecord| match new.get(&*record.name) {
-            Some(namesake) => premised.get(namesake).copied(),
-            None => definition(record),
-        };
+        let successor =
+            |record: &CheckRecord| match ids_of(&record.name, record.id).iter().find_map(|id| new.get(&**id))
+            {
+                Some(namesake) => premised.get(namesake).copied(),
+                None => definition(record),
+            };
         old.into_iter().map(|(index, record)| (index, record.into(), successor(record))).collect()
     }
 

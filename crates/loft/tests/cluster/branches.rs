@@ -44,7 +44,8 @@ fn a_branch_follows_the_live_layout_and_is_published_after_a_question() {
     assert_eq!(viewer.get("A.x"), 10);
     refusal(&eve, &["branch", "publish", "aft", "--yes"]);
     assert!(
-        refusal(&add(&cluster, "ben", "editor").0, &["branch", "discard", "aft"]).contains("has work by ann")
+        refusal(&add(&cluster, "ben", "editor").0, &["branch", "discard", "aft"])
+            .contains("has work by admin, ann")
     );
     assert!(refusal(&ann, &["branch", "publish", "aft"]).contains("--yes"));
     api.expect(409, "branches/aft/publish?yes=true&version=0", Some(&json!({})));
