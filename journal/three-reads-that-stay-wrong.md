@@ -18,4 +18,5 @@ A fix needs a snapshot for each side, merged on opening, and a rule for when one
 
 A journal has a shape's making, and the servers have that and its deletion. Only the list of the 4,096 newest removals tells this from a clone's doing.
 Storing a deletion before sending it does not help, since any later unstored edit hides its print. A fix is to store every edit first, which [puts a flush on each drag's path](from-hand-to-screen.md), or for servers to keep every edit's print.
-**Test:** `an_edit_is_found_saved_however_much_has_been_removed_since`.
+This has been [narrowed](a-removal-that-was-crowded-out.md).
+**Test:** `an_edit_is_found_saved_however_many_runs_work_has_been_removed_since`.

@@ -5,27 +5,46 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Edit, Id, Layout, Op, Priority, WrittenBy};
+use crate::{Edit, Id, Layout, Op, Priority, Writer, WrittenBy};
 
-/// Beyond this, the oldest are forgotten.
+/// Of the newest, and of writers. Beyond this, the oldest are forgotten.
 const MOST_REMOVED: usize = 4_096;
 
-/// One identity for each edit.
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Removed(BTreeMap<Priority, Id>);
+pub(crate) struct Removed {
+    /// One identity for each edit.
+    newest: BTreeMap<Priority, Id>,
+    /// Each writer's last among the older ones. It vouches for that writer's earlier edits too.
+    lasts: BTreeMap<Writer, Id>,
+}
 
 impl Removed {
     pub fn extend(&mut self, ids: impl IntoIterator<Item = Id>) {
         for id in ids {
-            self.0.insert(id.with_part(0), id);
-            if self.0.len() > MOST_REMOVED {
-                self.0.pop_first();
+            self.newest.insert(id.with_part(0), id);
+            if self.newest.len() > MOST_REMOVED
+                && let Some((_, oldest)) = self.newest.pop_first()
+            {
+                self.note_last(oldest);
             }
         }
     }
 
+    fn note_last(&mut self, id: Id) {
+        self.lasts.entry(id.writer()).and_modify(|last| *last = id.max(*last)).or_insert(id);
+        if self.lasts.len() > MOST_REMOVED
+            && let Some(oldest) = self.lasts.values().min().copied()
+        {
+            self.lasts.remove(&oldest.writer());
+        }
+    }
+
     pub fn listed(&self) -> Vec<Id> {
-        self.0.values().copied().collect()
+        self.lasts.values().chain(self.newest.values()).copied().collect()
+    }
+
+    fn made_by(&self, edit: Priority) -> Option<&Id> {
+        self.newest.get(&edit).or(self.lasts.get(&edit.writer()).filter(|it| it.with_part(0) == edit))
     }
 }
 
@@ -59,12 +78,12 @@ impl Layout {
 
     /// Whether something that an edit makes is known to have been here, and removed.
     pub fn has_had(&self, edit: &Edit) -> bool {
-        let removed = self.removed.0.get(&edit.priority());
+        let removed = self.removed.made_by(edit.priority());
         edit.parts().any(|(made, op)| op.makes_something() && removed == Some(&made))
     }
 
     /// Whether the edit that made something is known to have been applied, by a removal of anything that it made.
     pub(crate) fn has_had_maker_of(&self, id: Id) -> bool {
-        self.removed.0.contains_key(&id.with_part(0))
+        self.removed.made_by(id.with_part(0)).is_some()
     }
 }

@@ -121,13 +121,17 @@ fn a_run_that_ends_between_sending_and_storing_is_not_repeated() {
 }
 
 /// What the next run says of a shape's making, which was stored and saved. Its deletion was only saved, and others followed.
-fn after_removals(count: usize) -> Vec<String> {
+fn after_removals(count: u64, writers: u64) -> Vec<String> {
     let (mut script, delete) = (sending_unstored(), r#"{"op":"delete","shape":"C"}"#);
     script.edit(CREATE);
     script.edit(delete);
     script.save();
     let mut theirs = script.saved.clone();
-    (0..count).flat_map(|_| [CREATE, delete]).for_each(|edit| _ = script.saved_from(&mut theirs, edit));
+    for writer in (0..count).map(|it| loft_layout::Writer::from_random(100 + it % writers)) {
+        for request in [CREATE, delete].map(|it| loft_formats::parse_edit(it).unwrap()) {
+            script.saved.apply(&theirs.author(writer, 0, &request).unwrap().edit);
+        }
+    }
     script.restart(2);
     script.take_transcript();
     let (vector, layout) = (script.vector.clone(), script.saved.live_snapshot().into());
@@ -137,10 +141,16 @@ fn after_removals(count: usize) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "it was saved")]
 fn an_edit_is_found_saved_however_much_has_been_removed_since() {
-    assert!(after_removals(10).contains(&"saved #1".into()));
-    assert!(after_removals(5_000).contains(&"saved #1".into()), "it was saved");
+    for (count, writers) in [(10, 1), (5_000, 1), (20_000, 4_000)] {
+        assert!(after_removals(count, writers).contains(&"saved #1".into()), "{count} by {writers}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was saved")]
+fn an_edit_is_found_saved_however_many_runs_work_has_been_removed_since() {
+    assert!(after_removals(9_000, 9_000).contains(&"saved #1".into()), "it was saved");
 }
 
 #[test]
