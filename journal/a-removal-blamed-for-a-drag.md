@@ -32,3 +32,4 @@ One laptop widened A, and another then labelled it. B's tie to A's right side wa
 
 **Still open.** If two overdue edits both moved it, one is named for the sum: `two_that_are_both_behind_it_share_the_move`. One replay gives only the keep's last value.
 Dividing that takes a replay for each change, or a solve for each of a heal's millions of edits. Neither was built.
+Taking the named edit back moved the shape by the sum, unasked. It now asks if a corrected keep went a distance that nothing else of the change did.

@@ -285,5 +285,9 @@ fn are_frames(a: &Replaced, b: &Replaced) -> bool {
 
 /// Whether no earlier step can be of its change. The step for the keeps that an overdue edit changes follows that edit's own.
 pub(crate) fn is_first(Step { row, .. }: &Step) -> bool {
-    row.edit == row.change && (row.keeps.is_empty() || !takes_nothing_away(row))
+    row.edit == row.change && !corrects_keeps(row)
+}
+
+pub(crate) fn corrects_keeps(row: &Replaced) -> bool {
+    !row.keeps.is_empty() && takes_nothing_away(row)
 }

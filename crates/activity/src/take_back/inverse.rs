@@ -8,6 +8,7 @@ use loft_record::Step;
 use loft_settlement::lost::Import;
 
 use super::values::goes_by_distance;
+use crate::rewind::corrects_keeps;
 use crate::{Effect, Rewind, Shift};
 
 #[derive(Default)]
@@ -15,6 +16,9 @@ pub(super) struct Inverse {
     pub difference: Difference,
     /// How far the change moved the attribute of each aim.
     pub distances: Vec<i64>,
+    /// The places of those that may include what other offline edits did: a corrected keep gave them, and nothing else of the
+    /// change went so far.
+    pub shared: Vec<usize>,
     /// The difference lacks the deletion of their shapes.
     pub imports: Vec<Import>,
     /// The identities of the shapes and ties that the change made, apart from those.
@@ -36,6 +40,8 @@ pub(super) struct Gathering {
     pieces: BTreeMap<Id, Piece>,
     last_edit: Priority,
     ranks: BTreeMap<(Id, Field), Priority>,
+    /// What corrected keeps have moved.
+    corrected: BTreeSet<(Id, Field)>,
 }
 
 fn named(shape: ShapeView) -> (String, Handle) {
@@ -63,6 +69,9 @@ impl Gathering {
         self.ranks.extend(
             lengths.filter_map(|(shape, field, old)| Some(((*shape, field.clone()), old.as_ref()?.0))),
         );
+        if corrects_keeps(row) {
+            self.corrected.extend(effect.shifts.iter().map(|it| (it.shape, it.field.clone())));
+        }
         self.effect.precede(effect);
     }
 
@@ -92,7 +101,7 @@ impl Gathering {
 
     /// Takes the layout from before the change.
     pub fn finish(self, before: &Layout) -> Inverse {
-        let Self { mut effect, made, mut pieces, last_edit, ranks } = self;
+        let Self { mut effect, made, mut pieces, last_edit, ranks, corrected } = self;
         effect.removed.sort_unstable();
         effect.deleted.sort_unstable();
         let mut take = |ids: &[Id]| Vec::from_iter(ids.iter().filter_map(|id| pieces.remove(id)));
@@ -100,18 +109,24 @@ impl Gathering {
         let make = take(&Vec::from_iter(effect.deleted.iter().map(|it| it.0)));
         let identities = made.keys().chain(&effect.defined).copied().collect();
 
+        let own = effect.shifts.iter().filter(|it| !corrected.contains(&(it.shape, it.field.clone())));
+        let own = BTreeSet::from_iter(own.map(|it| it.distance.unsigned_abs()));
         let aim = |Shift { shape, field, before: to, after, distance, .. }| {
             let shape = before.shape_with(shape)?;
             let is_source = attribute_of(shape, &field).is_none_or(|it| it.is_source());
             (to != after || distance != 0)
                 .then(|| (Aim { shape: named(shape), field, from: after, to, is_source }, distance))
         };
-        let (aims, distances) = effect.shifts.into_iter().filter_map(aim).unzip();
+        let (aims, distances): (Vec<_>, Vec<i64>) = effect.shifts.into_iter().filter_map(aim).unzip();
+        let is_shared =
+            |&at: &usize| goes_by_distance(&aims[at].field) && !own.contains(&distances[at].unsigned_abs());
+        let shared = (0..aims.len()).filter(is_shared).collect();
         let difference =
             Difference { untie, delete: made.into_values().collect(), make, tie, aims, unplaced: None };
         Inverse {
             difference,
             distances,
+            shared,
             imports: effect.imports,
             made: identities,
             last_edit,

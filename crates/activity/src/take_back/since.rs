@@ -39,6 +39,8 @@ pub(super) enum Placing {
     ThroughSum,
     /// It brought the shape back with another value than that had gone with.
     Returned,
+    /// It is the change itself, whose distance [may be shared](Inverse::shared).
+    Shared,
 }
 
 /// What has become of a change.
@@ -264,6 +266,9 @@ impl<'a> Since<'a> {
             } else {
                 aftermaths[at].placed_by.get_or_insert((by, Placing::Returned));
             }
+        }
+        for &at in &self.inverse.shared {
+            aftermaths[at].placed_by.get_or_insert((self.change, Placing::Shared));
         }
         Sequel { aftermaths, family }
     }

@@ -64,6 +64,9 @@ fn course(
             let placed = placer.zip(placed_by).map(|(user, (_, how))| match how {
                 Placing::Set => format!("has since been set or tied by {user}"),
                 Placing::ThroughSum => format!("has a part in a sum that {user} has since moved"),
+                Placing::Shared => {
+                    "may also have been moved by other offline edits that arrived with this".into()
+                }
                 Placing::Returned => {
                     format!("has since been deleted, and brought back at another value by {user}")
                 }

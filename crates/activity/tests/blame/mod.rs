@@ -108,3 +108,17 @@ fn two_that_are_both_behind_it_share_the_move() {
     let changes = yard.set_offline([r#""A.w":130"#, r#""A.x":5"#]);
     assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
 }
+
+#[test]
+fn a_take_back_asks_before_it_reverses_a_move_that_may_be_shared() {
+    for (values, asks) in [
+        ([r#""A.w":130"#, r#""A.x":5"#], true),
+        ([r#""A.x":10"#, r#""A.x":15"#], true),
+        ([r#""A.h":7"#, r#""A.x":5"#], false),
+    ] {
+        let mut yard = two_boxes();
+        let [_, change] = yard.set_offline(values);
+        let plan = yard.ask(|past| past.take_back(change)).unwrap().plan(&yard.live, None, |_| String::new());
+        assert_eq!(plan.questions.len(), usize::from(asks), "{plan:?}");
+    }
+}
