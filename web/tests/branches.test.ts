@@ -279,3 +279,24 @@ scenario("a saved view keeps its branch, and is replaced only if asked", { layou
     await becomes(async () => (await ann.latest("branches")).current, branch);
   }
 });
+
+scenario(
+  "publishing asks about a value that was saved while one typed",
+  { layout },
+  async ({ ann, bob, cluster }) => {
+    await start(ann, "aft");
+    await ann.select("C");
+    await ann.the("attr-x").click();
+    await ann.press("End", "1");
+    await bob.select("C");
+    await bob.enter("attr-x", "800");
+    await ann.has({ "C.x": 800 });
+    await ann.press("Enter");
+    await ann.says("branch-bar", /1 step/);
+    await ann.sync();
+    assert.match(
+      cluster.command("branch", "compare", "aft"),
+      /C\.x has since been set or tied, and would become 4501/,
+    );
+  },
+);

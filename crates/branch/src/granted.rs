@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Branch;
 use crate::outset::Outset;
-use crate::step::{Part, Step, line_of, lines_of, print_of};
+use crate::step::{Part, Step, find, line_of, lines_of, print_of};
 
 /// Of each thing, only what the first step to change it found counts. Else a second try would hide a clash that nobody had seen.
 pub(crate) struct Granted<'a> {
@@ -66,10 +66,10 @@ impl<'a> Granted<'a> {
             Change::Value(shape, field) => return self.work_on_value(shape, field),
             Change::Deletion(shape) => (!self.is_as_deleted(shape), "changed"),
             Change::Creation(shape) => (matches!(self.prints.get(&line_of(shape)), Some(Some(_))), "deleted"),
-            Change::Untying(id, tie) => {
-                let goes_with_shape = lines_of(tie).iter().any(|line| self.prints.contains_key(line));
-                (!goes_with_shape && self.ties.get(&id) != Some(&true) && self.is_news(id), "changed")
-            }
+            Change::Untying(id, tie) => (
+                self.ties.get(&id) != Some(&true) && self.is_news(id) && !self.went_with_shape(tie),
+                "changed",
+            ),
             Change::Tying(tie) => (self.gone.iter().any(|old| self.succeeds(tie, old)), "removed"),
         };
         has_work.then(|| format!("has since been {deed}"))
@@ -86,6 +86,11 @@ impl<'a> Granted<'a> {
         let is_tied = || attribute.ties().any(|tie| self.is_news(tie) && !self.ties.contains_key(&tie));
         let has = if self.outsets.iter().any(|it| it.is_cut_short) { "may have" } else { "has" };
         ((is_set || is_tied()) && !self.is_as_deleted(shape)).then(|| format!("{has} since been set or tied"))
+    }
+
+    /// Whether a shape had it when the branch deleted that, which may be back by now.
+    fn went_with_shape(&self, tie: &Piece) -> bool {
+        lines_of(tie).into_iter().filter_map(|line| find(self.live, line)).any(|it| self.is_as_deleted(it))
     }
 
     fn is_as_deleted(&self, shape: ShapeView) -> bool {

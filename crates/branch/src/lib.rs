@@ -14,6 +14,7 @@ mod outset;
 mod posts;
 mod seen;
 mod shelve;
+mod sighted;
 mod stack;
 mod step;
 mod undo;

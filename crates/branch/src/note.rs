@@ -8,7 +8,8 @@ use loft_layout::{
 use rustc_hash::FxHashSet;
 
 use crate::lay::AHEAD_US;
-use crate::step::{Part, Shape, Write, find, line_of, print_of};
+use crate::sighted::Sighted;
+use crate::step::{Part, Shape, Write, find, line_of, print_as_seen};
 
 /// The kind of part that a request becomes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,7 +62,7 @@ impl<'a> Asked<'a> {
 
 /// The part for a run of requests that `shown` would take. `origin` gives one to each new shape.
 pub(crate) fn part_for(
-    (shown, live): (&mut Layout, &Layout),
+    (shown, live): (&mut Layout, Sighted),
     (kind, run): (Kind, &[&Request]),
     mut origin: impl FnMut(&str) -> Id,
 ) -> Part {
@@ -77,7 +78,7 @@ pub(crate) fn part_for(
         Kind::Delete => Part::Delete(Vec::from_iter(run.filter_map(|request| {
             let Request::Delete { shape } = request else { return None };
             let shape = Shape::of(shown.shape(shape)?);
-            let print = find(live, shape.1).map(print_of);
+            let print = find(live.layout, shape.1).map(|it| print_as_seen(it, |edit| live.had(edit)));
             Some((shape, print))
         }))),
         Kind::Write => Part::Write(run.flat_map(|request| writes_of(shown, live, request)).collect()),
@@ -85,7 +86,7 @@ pub(crate) fn part_for(
 }
 
 /// What a request writes to some effect, the strongest first.
-fn writes_of(shown: &mut Layout, live: &Layout, request: &Request) -> Vec<Write> {
+fn writes_of(shown: &mut Layout, live: Sighted, request: &Request) -> Vec<Write> {
     let Ok(authored) = shown.rehearse(Trial::writer(), 0, request) else { return Vec::new() };
     let (edit, mut holds, mut seen) = (authored.edit.priority(), shown.holds(), FxHashSet::default());
     let write = |op| {
@@ -95,15 +96,20 @@ fn writes_of(shown: &mut Layout, live: &Layout, request: &Request) -> Vec<Write>
         let is_free = attr.map_or_else(|| !found.is_frozen(), |attr| holds.on(attr) == Hold::Free);
         (is_free && seen.insert((found.slot(), field.clone()))).then(|| {
             let shape = Shape::of(found);
-            Write { replaced: replaced(found, find(live, shape.1), &field), shape, field, value }
+            Write { replaced: replaced(found, live, &field), shape, field, value }
         })
     };
     authored.edit.ops.into_iter().rev().filter_map(write).collect()
 }
 
-/// What the author sees there, unless the branch hides another value that the shape's live twin has.
-fn replaced(shown: ShapeView, twin: Option<ShapeView>, field: &Field) -> Option<Value> {
-    Some(value_of(shown, field)).filter(|seen| twin.is_none_or(|it| value_of(it, field) == *seen))
+/// What the author sees there, unless the branch hides another value that the shape's live twin has, or that
+/// has been written since they looked.
+fn replaced(shown: ShapeView, live: Sighted, field: &Field) -> Option<Value> {
+    let seen = value_of(shown, field);
+    let is_seen = |twin| {
+        value_of(twin, field) == seen && attribute_of(twin, field).is_none_or(|it| live.had(it.written()))
+    };
+    find(live.layout, line_of(shown)).is_none_or(is_seen).then_some(seen)
 }
 
 /// Live, a frozen block's ties can be removed. A branch leaves them, since it cannot tell whether it had seen the freeze.
@@ -125,16 +131,15 @@ fn removed_by(shown: &Layout, request: &Request) -> Option<Piece> {
 }
 
 /// The attributes of the live shapes that some definitions name, each with the value that it shows.
-pub(crate) fn terms_of(shown: &Layout, live: &Layout, run: &[&Request]) -> Vec<Write> {
+pub(crate) fn terms_of(shown: &Layout, live: Sighted, run: &[&Request]) -> Vec<Write> {
     let named = run
         .iter()
         .filter_map(|it| if let Request::Define { eq, .. } = it { attributes_in(eq).ok() } else { None });
     let names = std::collections::BTreeSet::from_iter(named.flatten().map(|(shape, _)| shape));
     let shapes = names.iter().filter_map(|name| shown.shape(name));
-    let pairs = shapes.filter_map(|shape| Some((shape, find(live, line_of(shape))?)));
-    let terms = pairs.flat_map(|(shape, twin)| {
+    let terms = shapes.filter(|&it| find(live.layout, line_of(it)).is_some()).flat_map(|shape| {
         shape.attributes().map(move |it| {
-            let (field, replaced) = (it.field().clone(), replaced(shape, Some(twin), it.field()));
+            let (field, replaced) = (it.field().clone(), replaced(shape, live, it.field()));
             Write { shape: Shape::of(shape), field, value: it.value(), replaced }
         })
     });

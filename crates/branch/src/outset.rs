@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use loft_layout::{Edit, Layout, Priority};
+use loft_layout::{Edit, Priority};
 use serde::{Deserialize, Serialize};
+
+use crate::sighted::Sighted;
 
 /// Each takes about 17 bytes of a step.
 const MOST_WRITERS: usize = 20_000;
@@ -20,10 +22,9 @@ pub(crate) struct Outset {
 }
 
 impl Outset {
-    pub fn of(live: &Layout) -> Self {
-        let all = live.working_writers();
-        let lasts_us =
-            all.iter().take(MOST_WRITERS).map(|&(writer, time_us)| (writer.get(), time_us)).collect();
+    pub fn of(live: Sighted) -> Self {
+        let all = live.layout.working_writers();
+        let lasts_us = all.iter().take(MOST_WRITERS).map(|&it| (it.0.get(), live.last_us(it))).collect();
         Self { lasts_us, others_us: 0, is_cut_short: all.len() > MOST_WRITERS }
     }
 

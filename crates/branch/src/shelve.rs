@@ -15,7 +15,7 @@ use crate::Branch;
 use crate::outset::Outset;
 use crate::posts::stamp_in;
 use crate::seen::Stamp;
-use crate::step::{Part, Shape, Step, Write, find, print_of};
+use crate::step::{Part, Shape, Step, Write, find, print_as_seen};
 
 const WIDE_OPS: usize = 1_000;
 
@@ -140,10 +140,9 @@ impl Shelf<'_> {
                 }
                 Op::Delete { shape } => {
                     let shape = shape_of(shape);
-                    Part::Delete(vec![(
-                        shape.clone(),
-                        find(self.live, shape.1).map(|it| self.print_as_seen(it)),
-                    )])
+                    let print =
+                        find(self.live, shape.1).map(|it| print_as_seen(it, |id| self.outset.had(id)));
+                    Part::Delete(vec![(shape, print)])
                 }
                 Op::Freeze(freeze) if freeze.mends().is_none() && !freeze.frozen().is_empty() => {
                     let shapes = freeze.frozen().iter().map(shape_of).collect();
@@ -165,13 +164,6 @@ impl Shelf<'_> {
             }
             self.step.push(part);
         }
-    }
-
-    /// It matches none if the shape has work that the edits' author may have missed.
-    fn print_as_seen(&self, shape: ShapeView) -> u64 {
-        let ties = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));
-        let mut work = shape.attributes().map(|it| it.written()).chain(ties);
-        if work.all(|it| self.outset.had(it)) { print_of(shape) } else { 0 }
     }
 
     fn shape(&self, id: Id) -> Shape {

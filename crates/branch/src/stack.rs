@@ -41,8 +41,7 @@ impl Stack {
     }
 
     pub fn lay(&mut self, step: Step) {
-        let seen = step.seen.as_ref().filter(|it| it.sum != self.sum);
-        let unseen = seen.map_or(Vec::new(), |it| it.lacking(&self.stamps, &self.unseen));
+        let unseen = self.unseen_by(&step);
         let work = unseen.iter().flat_map(|&at| Work::of(&self.steps[at]).map(move |it| (at, it)));
         let exposed = self.where_showing(true, work);
         let (stamp, mut notes) = (Stamp { time_us: step.time_us, ..stamp_in(&step.name) }, Notes::default());
@@ -51,31 +50,42 @@ impl Stack {
         self.others.extend(notes.renamed.into_iter().map(mishap));
         self.gone.extend(notes.gone);
         let last = self.steps.len();
-        self.push_laid(step);
+        self.push(step, unseen.clone());
         for (loser, work) in self.where_showing(false, exposed) {
             self.lose(loser, work, last);
         }
         for (winner, work) in self.work_on_deleted(last, &unseen) {
             self.lose(last, work, winner);
         }
-        self.unseen[last] = unseen.into();
     }
 
-    /// What the author of a new step on top has seen.
-    pub fn seen(&self) -> Seen {
-        let late = self.unseen.last().into_iter().flat_map(|places| places.iter());
-        Seen::of(&self.stamps).with_late(late.map(|&at| self.stamps[at]))
+    fn unseen_by(&self, step: &Step) -> Arc<[usize]> {
+        let seen = step.seen.as_ref().filter(|it| it.sum != self.sum);
+        seen.map_or_else(Arc::default, |it| it.lacking(&self.stamps, &self.unseen).into())
+    }
+
+    /// What the author of a new step on top has seen, given which steps they had.
+    pub fn seen(&self, had: impl Fn(Stamp, &Step) -> bool) -> Seen {
+        let stamp = |at: usize| Some(self.stamps[at]).filter(|&it| had(it, &self.steps[at]));
+        let newest = (0..self.steps.len()).rfind(|&at| stamp(at).is_some());
+        let late = newest.into_iter().flat_map(|at| self.unseen[at].iter().copied());
+        Seen::of(&Vec::from_iter((0..self.steps.len()).filter_map(stamp))).with_late(late.filter_map(stamp))
     }
 
     /// Takes a step whose parts are in the trial already.
     pub fn push_laid(&mut self, step: Step) {
+        let unseen = self.unseen_by(&step);
+        self.push(step, unseen);
+    }
+
+    fn push(&mut self, step: Step, unseen: Arc<[usize]>) {
         let stamp = stamp_in(&step.name);
         for write in step.writes() {
             self.lost.remove(&(stamp.writer, write.shape.1, write.field.clone()));
         }
         self.sum = self.sum.wrapping_add(sum_of([stamp]));
         self.stamps.push(stamp);
-        self.unseen.push(Arc::default());
+        self.unseen.push(unseen);
         self.steps.push(step);
     }
 

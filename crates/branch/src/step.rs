@@ -95,6 +95,13 @@ pub(crate) fn print_of(shape: ShapeView) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
+/// The same for somebody who had only some edits. It matches none if the shape has other work.
+pub(crate) fn print_as_seen(shape: ShapeView, had: impl Fn(Id) -> bool) -> u64 {
+    let ties = shape.constraints().map(|it| it.id()).chain(shape.checks().map(|it| it.id()));
+    let mut work = shape.attributes().map(|it| it.written()).chain(ties);
+    if work.all(had) { print_of(shape) } else { 0 }
+}
+
 impl Part {
     /// The shapes that it names.
     pub fn lines(&self) -> Vec<Id> {

@@ -1,7 +1,7 @@
 //! The live layout with a branch on top, to look at and to edit.
 
 use loft_authoring::Authoring;
-use loft_layout::{Board, Edit, Gesture, Id, Layout, Op, Priority, Refusal, Request, Role, Writer};
+use loft_layout::{Board, Edit, Gesture, Id, Layout, Op, Priority, Refusal, Request, Role, Sight, Writer};
 use rustc_hash::FxHashMap;
 
 use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
@@ -9,6 +9,7 @@ use crate::note::{Asked, check_unfrozen, part_for, pulled, terms_of};
 use crate::outset::Outset;
 use crate::posts::stamp_in;
 use crate::seen::Stamp;
+use crate::sighted::Sighted;
 use crate::stack::Stack;
 use crate::step::{Part, Step};
 use crate::undo::cancels;
@@ -134,18 +135,30 @@ impl View {
 
     /// Makes an edit on the branch, as part of the open step, at the time that a live edit would have. A refusal changes nothing.
     pub fn edit(&mut self, live: &Layout, now_us: u64, request: &Request) -> Result<(), Refusal> {
+        self.edit_from(live, now_us, request, None)
+    }
+
+    /// The same for one that was worked out from an earlier sight of its [layout](Self::layout), as a typed value is.
+    pub fn edit_from(
+        &mut self,
+        live: &Layout,
+        now_us: u64,
+        request: &Request,
+        sight: Option<&Sight>,
+    ) -> Result<(), Refusal> {
         self.branch(live).check_changeable()?;
         let (mut asked, writer) = (Asked::default(), self.writer());
         asked.add(request)?;
         self.stack.trial.layout.rehearse(writer, 0, request)?;
         asked.runs.iter().flat_map(|it| &it.1).try_for_each(|it| check_unfrozen(self.layout(), it))?;
+        let live = Sighted { layout: live, sight };
         let mut step = self.take_open_step(live, now_us);
         for (kind, run) in &asked.runs {
             let Self { stack, writer, shapes_made, .. } = self;
             let origin = |name: &str| {
                 asked.origins.get(name).copied().unwrap_or_else(|| {
                     *shapes_made += 1;
-                    Id::new(live.latest_time().max(1), writer.get(), *shapes_made & Priority::MAX_PART)
+                    Id::new(live.layout.latest_time().max(1), writer.get(), *shapes_made & Priority::MAX_PART)
                 })
             };
             let part = part_for((&mut stack.trial.layout, live), (*kind, run), origin);
@@ -234,7 +247,7 @@ impl View {
     }
 
     /// A drag has the time of its last frame. A step that has made something keeps its time, since identities come from that.
-    fn take_open_step(&mut self, live: &Layout, now_us: u64) -> Step {
+    fn take_open_step(&mut self, live: Sighted, now_us: u64) -> Step {
         let Some((mut step, _)) = self.open.take() else { return self.new_step(live, now_us) };
         if step.parts.iter().all(|it| matches!(it, Part::Write(_))) {
             step.time_us = now_us.max(step.time_us);
@@ -242,12 +255,13 @@ impl View {
         step
     }
 
-    fn new_step(&self, live: &Layout, now_us: u64) -> Step {
+    fn new_step(&self, live: Sighted, now_us: u64) -> Step {
         let laid_us = self.layout().latest_time().saturating_sub(AHEAD_US);
         let last_us = self.stack.steps.last().map_or(0, |it| it.time_us);
-        let time_us = now_us.max(live.latest_time().max(laid_us).max(last_us) + 1);
-        let outset = self.stack.steps.is_empty().then(|| Outset::of(live));
-        let (seen, live_us) = (Some(self.stack.seen()), Some(live.latest_time() + 1));
-        Step { time_us, seen, outset, live_us, ..Step::default() }
+        let time_us = now_us.max(live.layout.latest_time().max(laid_us).max(last_us) + 1);
+        let shown = Sighted { layout: self.layout(), ..live };
+        let outset = self.stack.steps.iter().all(|it| !shown.had_step(it)).then(|| Outset::of(live));
+        let seen = self.stack.seen(|stamp, step| stamp.writer == self.writer.get() || shown.had_step(step));
+        Step { time_us, seen: Some(seen), outset, live_us: Some(live.latest_us() + 1), ..Step::default() }
     }
 }

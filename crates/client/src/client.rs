@@ -202,7 +202,7 @@ impl Client {
     pub fn edit_as_shown(&mut self, request: &Request) -> Result<Applied, Refusal> {
         self.has_input = true;
         self.copy.handle_sleep_clock(uptime());
-        let applied = match self.copy.edit_branch(self.now_us(), request).transpose()? {
+        let applied = match self.copy.edit_branch(self.now_us(), request, None).transpose()? {
             Some(_) => self.copy.post_step(self.now_us()).expect("the edit has opened a step")?,
             None => self.copy.edit(self.now_us(), request)?,
         };

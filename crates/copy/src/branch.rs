@@ -1,7 +1,7 @@
 //! Working on a branch. The copy's own layout stays the live one, and each step of the branch is an ordinary edit of that.
 
 use loft_branch::{Branch, View};
-use loft_layout::{Closing, Edit, Layout, Op, Reason, Refusal, Request, Writer};
+use loft_layout::{Closing, Edit, Layout, Op, Reason, Refusal, Request, Sight, Writer};
 
 use crate::mishaps::Told;
 use crate::{Applied, Event, LocalCopy};
@@ -70,7 +70,13 @@ impl LocalCopy {
     }
 
     /// Adds a request to the open step of its branch, and gives its writer there. Gives nothing if the request is for the live layout.
-    pub fn edit_branch(&mut self, now_us: u64, request: &Request) -> Option<Result<Writer, Refusal>> {
+    /// `sight` is what its author had seen, if that is less than is shown.
+    pub fn edit_branch(
+        &mut self,
+        now_us: u64,
+        request: &Request,
+        sight: Option<&Sight>,
+    ) -> Option<Result<Writer, Refusal>> {
         if self.on_branch.is_some() && self.restores_entry(request) {
             let message = "that work was lost in the live layout, and this is a branch: restore it there";
             return Some(Err(Refusal::new(Reason::Forbidden, message)));
@@ -80,7 +86,11 @@ impl LocalCopy {
         self.clock.watch(now_us);
         let time_us = self.server_time(now_us);
         let view = &mut self.on_branch.as_mut()?.view;
-        Some(allowed.and_then(|()| view.edit(&self.layout, time_us, request)).map(|()| view.writer()))
+        Some(
+            allowed
+                .and_then(|()| view.edit_from(&self.layout, time_us, request, sight))
+                .map(|()| view.writer()),
+        )
     }
 
     fn restores_entry(&self, request: &Request) -> bool {

@@ -25,6 +25,11 @@ impl Sight {
         Self { own: Some(own.into()), ..self }
     }
 
+    /// The time of a writer's last edit, or 0 if it had none or that writer was retired.
+    pub fn last_us(&self, writer: Writer) -> u64 {
+        self.times.get(&writer).copied().unwrap_or(0)
+    }
+
     /// Whether it had an edit that `layout` has now, even if its writer was retired then, or is now. A correction is no
     /// writer's edit, and counts as had.
     pub fn includes(&self, layout: &Layout, priority: Priority) -> bool {

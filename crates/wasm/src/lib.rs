@@ -91,7 +91,7 @@ impl Timed {
             let message = format!("that was begun before this tab {now}, so nothing has changed");
             return Err(Refusal::new(Reason::Forbidden, message));
         }
-        if let Some(outcome) = self.copy.edit_branch(self.now_us, request) {
+        if let Some(outcome) = self.copy.edit_branch(self.now_us, request, sight) {
             return outcome.map(|writer| (writer, Vec::new()));
         }
         self.copy.edit_from(self.now_us, request, sight).map(|applied| (applied.writer, applied.left_out))

@@ -50,6 +50,28 @@ fn a_tie_that_a_colleague_has_removed_does_not_come_back_unasked() {
 }
 
 #[test]
+fn a_shape_that_is_deleted_and_brought_back_sheds_no_newer_tie_unasked() {
+    for tie in [
+        r#"{"op":"define","constraint":"new","eq":"A.w = C.w"}"#,
+        r#"{"op":"define","constraint":"new","eq":"C.x := 0"}"#,
+        r#"{"op":"check","check":"new","rule":"C.x <= B.x"}"#,
+    ] {
+        let mut desk = Desk::new();
+        let origin = Request::Origin { shape: "C".into(), origin: desk.live.shape("C").unwrap().id() };
+        desk.step(r#"{"op":"delete","shape":"C"}"#);
+        desk.colleague(tie);
+        let back = Request::Batch(vec![parse(r#"{"op":"create","shape":"C","kind":"box"}"#), origin]);
+        desk.view.edit(&desk.live, 0, &back.in_gesture(Gesture { number: 9, role: Role::Undo })).unwrap();
+        desk.post();
+        let questions = desk.questions();
+        assert!(
+            matches!(&questions[..], [only] if only.ends_with("would be removed")),
+            "{tie}: {questions:?}"
+        );
+    }
+}
+
+#[test]
 fn a_gap_that_is_changed_on_both_sides_is_asked_about_and_can_be_published() {
     let mut desk = Desk::new();
     desk.step(&retie("B.x = A.x + 150"));

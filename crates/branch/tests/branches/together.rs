@@ -1,6 +1,7 @@
 //! People who work on one branch, or on one name, without seeing each other.
 
 use loft_branch::Ending;
+use loft_layout::Sight;
 
 use super::*;
 
@@ -12,11 +13,19 @@ struct Person {
     live: Layout,
     view: View,
     unsent: Vec<Edit>,
+    /// What they had seen when they began their next step.
+    sight: Option<Sight>,
 }
 
 impl Person {
     fn with(live: &Layout, writer: u64) -> Self {
-        Self { writer, live: live.clone(), view: View::new(live, "b", writer), unsent: Vec::new() }
+        Self {
+            writer,
+            live: live.clone(),
+            view: View::new(live, "b", writer),
+            unsent: Vec::new(),
+            sight: None,
+        }
     }
 
     fn make(&mut self, request: &Request) {
@@ -24,9 +33,15 @@ impl Person {
     }
 
     fn step(&mut self, second: u64, edits: &str) {
-        self.view.edit(&self.live, second * 1_000_000, &parse(edits)).unwrap();
+        self.view
+            .edit_from(&self.live, second * 1_000_000, &parse(edits), self.sight.take().as_ref())
+            .unwrap();
         let post = self.view.post(&self.live).unwrap().unwrap();
         self.make(&post);
+    }
+
+    fn begin_typing(&mut self) {
+        self.sight = Some(self.view.layout().sight());
     }
 
     fn set_x(&mut self, second: u64, shape: &str, x: u64) {
@@ -261,4 +276,54 @@ fn a_late_step_without_a_mark_joins_the_branch_that_last_ended() {
     ann.set_x(10, "A", 1);
     ann.meet(&mut ben);
     assert_eq!(Vec::from_iter(Branch::all(&ben.live).map(|it| it.step_count())), [2]);
+}
+
+const SET_C: &str = r#"{"op":"set","values":{"C.x":1}}"#;
+const DELETE_C: &str = r#"{"op":"delete","shape":"C"}"#;
+
+/// The questions if Ben's work arrives before Ann begins an edit, and if it arrives before she ends it.
+fn questions_around(work: impl Fn(&mut Person), edit: &str, is_first: bool) -> [Vec<String>; 2] {
+    [true, false].map(|is_seen| {
+        let [mut ann, mut ben] = two_people();
+        if !is_first {
+            ben.step(5, r#"{"op":"set","values":{"A.y":1}}"#);
+            ann.meet(&mut ben);
+        }
+        ann.begin_typing();
+        work(&mut ben);
+        ann.meet(&mut ben);
+        ann.view.renew(&ann.live);
+        is_seen.then(|| ann.begin_typing());
+        ann.step(20, edit);
+        ann.meet(&mut ben);
+        let questions = ben.questions();
+        assert_eq!(ben.view.mishaps().count(), questions.iter().filter(|it| it.ends_with(FELL)).count());
+        questions
+    })
+}
+
+#[test]
+fn a_step_that_arrives_while_one_types_counts_as_unseen() {
+    for (edit, is_first) in [(SET_C, true), (SET_C, false), (DELETE_C, true), (DELETE_C, false)] {
+        let questions = questions_around(|ben| ben.set_x(10, "C", 7), edit, is_first);
+        assert_eq!(questions, [vec![], vec![format!("C.x = 7 {FELL}")]], "{edit}");
+    }
+}
+
+#[test]
+fn live_work_that_arrives_while_one_types_is_asked_about() {
+    let pull = |ben: &mut Person| ben.make(&parse(r#"{"op":"set","values":{"B.x":7}}"#));
+    assert_eq!(questions_around(pull, r#"{"op":"set","values":{"A.x":1}}"#, true).map(|it| it.len()), [0, 1]);
+    for (work, edit) in [
+        (r#"{"op":"set","values":{"C.x":7}}"#, SET_C),
+        (r#"{"op":"set","values":{"C.part":"new"}}"#, r#"{"op":"set","values":{"C.part":"old"}}"#),
+        (r#"{"op":"set","values":{"C.x":7}}"#, r#"{"op":"define","constraint":"c","eq":"C.x := 1"}"#),
+        (r#"{"op":"set","values":{"C.x":7}}"#, DELETE_C),
+        (r#"{"op":"check","check":"k","rule":"C.x <= 5"}"#, DELETE_C),
+    ] {
+        for is_first in [true, false] {
+            let questions = questions_around(|ben| ben.make(&parse(work)), edit, is_first);
+            assert_eq!(questions.each_ref().map(Vec::len), [0, 1], "{work}, {edit}: {questions:?}");
+        }
+    }
 }

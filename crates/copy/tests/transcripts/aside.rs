@@ -85,7 +85,13 @@ fn their_branch_only_shows_them_and_ends_in_whichever_run_sends_them() {
     let (name, plan) = (branch.name(), branch.compare().plan);
     assert_eq!((plan.deeds.len(), plan.questions.len(), plan.requests.len()), (2, 1, 0));
     script.copy.go_to_branch(script.now_us, Some(&name)).unwrap();
-    assert!(script.copy.edit_branch(script.now_us, &Request::Delete { shape: "D".into() }).unwrap().is_err());
+    assert!(
+        script
+            .copy
+            .edit_branch(script.now_us, &Request::Delete { shape: "D".into() }, None)
+            .unwrap()
+            .is_err()
+    );
 
     script.stored();
     script.save_and_feed();
