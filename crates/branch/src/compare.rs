@@ -25,7 +25,7 @@ impl Branch<'_> {
             What::Renamed { .. } => None,
         }));
         let Stack { mut trial, steps, gone, .. } = stack;
-        trial.questions.extend(losses);
+        trial.questions.extend(losses.into_iter().chain(self.awaited()));
         let granted = Granted::by(self, &steps, &gone);
         let base = Base { aims: &[], kept: &[], may_ripple: true, work_since: &|it| granted.work_since(it) };
         let (mut plan, after) = judge(&base, live, trial);

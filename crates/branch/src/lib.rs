@@ -3,6 +3,7 @@
 //! Each step is a post, so it is saved like any edit. A [`View`] lays the steps on a clone of the live layout. The requests
 //! that it took to do so are the edit that publishes the branch, so what is published is what was seen.
 
+mod awaited;
 mod compare;
 mod ending;
 mod granted;
@@ -25,4 +26,5 @@ pub use ending::Ending;
 pub use identity::{Identity, Mark, check_name};
 pub use mishap::{Mishap, What, Work};
 pub use posts::{Branch, SET_ASIDE_PREFIX, name_to_repost};
+pub use shelve::UNSEEN_PREFIX;
 pub use view::View;

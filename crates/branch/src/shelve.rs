@@ -17,6 +17,9 @@ use crate::posts::stamp_in;
 use crate::seen::Stamp;
 use crate::step::{Part, Shape, Step, Write, find, print_as_seen};
 
+/// How the names begin of the branches on which a backup keeps the edits that were saved `unseen`.
+pub const UNSEEN_PREFIX: &str = "unseen-";
+
 const WIDE_OPS: usize = 1_000;
 
 struct Shelf<'a> {
@@ -34,21 +37,26 @@ struct Shelf<'a> {
 impl Branch<'_> {
     /// The request that adds some edits to it as one step, and opens it with a note if need be, unless they change nothing.
     pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str) -> Option<Result<Request, Refusal>> {
-        self.shelve_since(u64::MAX, now_us, edits, note)
+        self.shelve_since(u64::MAX, now_us, edits, &[], note)
     }
 
-    /// The same, where their author may have missed colleagues' work since an earlier time than theirs.
+    /// The same, where their author may have missed colleagues' work since an earlier time than theirs. They may name what
+    /// `others` have made, which are colleagues' edits that go on other branches.
     pub fn shelve_since(
         &self,
         apart_us: u64,
         now_us: u64,
         edits: &[Edit],
+        others: &[&Edit],
         note: &str,
     ) -> Option<Result<Request, Refusal>> {
         let (last, (names, origins, ties)) = (edits.last()?, Default::default());
         let outset = Outset::behind(edits, apart_us.min(now_us));
         let step = Step { time_us: last.time.min(now_us), outset: Some(outset.clone()), ..Step::default() };
-        let mut shelf = Shelf { live: self.layout, now_us, outset, step, names, origins, ties };
+        let mut shelf =
+            Shelf { live: self.layout, now_us, outset, step: Step::default(), names, origins, ties };
+        others.iter().for_each(|edit| shelf.add(edit));
+        shelf.step = step;
         without_unfinished_imports(edits).for_each(|edit| shelf.add(edit));
         shelf.step.parts.first()?;
         // Doing this again replaces the step. A head has no mark until it is posted.
@@ -135,7 +143,7 @@ impl Shelf<'_> {
                 Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
                     let tie = tie.resolve(edit.priority());
                     Part::Untie(Vec::from_iter(
-                        self.ties.remove(&tie).or_else(|| pieces_of(self.live, [tie]).remove(&tie)),
+                        self.ties.get(&tie).cloned().or_else(|| pieces_of(self.live, [tie]).remove(&tie)),
                     ))
                 }
                 Op::Delete { shape } => {

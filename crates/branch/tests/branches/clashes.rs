@@ -300,3 +300,42 @@ fn all_of_a_large_import_is_shelved_or_none() {
         assert_eq!((desk.live.shape_count(), xs(&desk.live, ["C"])), (shapes, [7]));
     }
 }
+
+#[test]
+fn unseen_edits_that_reverse_a_colleagues_ask_for_those_to_be_published_first() {
+    let origin = Request::Origin { shape: "C".into(), origin: Desk::new().live.shape("C").unwrap().id() };
+    let back = Request::Batch(vec![parse(r#"{"op":"create","shape":"C","kind":"box"}"#), origin]);
+    for requests in [
+        [r#"{"op":"create","shape":"N","kind":"box"}"#, r#"{"op":"delete","shape":"N"}"#].map(parse),
+        [r#"{"op":"define","constraint":"c","eq":"C.y = A.y"}"#, r#"{"op":"remove","constraint":"c"}"#]
+            .map(parse),
+        [parse(r#"{"op":"check","check":"k","rule":"C.x <= 5"}"#), Request::Uncheck { check: "k".into() }],
+        [UNTIE, r#"{"op":"define","constraint":"ab","eq":"B.x = A.x + 100"}"#].map(parse),
+        [parse(r#"{"op":"delete","shape":"C"}"#), back],
+    ] {
+        let (mut live, mut lost_site, names) = (Desk::new().live, Desk::new().live, ["unseen-1", "unseen-2"]);
+        let edits = [0, 1].map(|at| make(&mut lost_site, 5 + at as u64, &requests[at]));
+        for (at, name) in names.iter().enumerate() {
+            let post = Branch::of(&live, name).shelve_since(
+                u64::MAX,
+                2_000_000,
+                &edits[at..=at],
+                &[&edits[1 - at]],
+                "",
+            );
+            live.author(Writer::from_random(8), 2_000_000, &post.unwrap().unwrap()).unwrap();
+        }
+        let [first, second] = names.map(|name| Branch::of(&live, name).compare().plan.questions);
+        assert_eq!(first, []);
+        assert!(
+            matches!(&second[..], [only] if only.message.contains("unseen-1")),
+            "{requests:?}: {second:?}"
+        );
+        for name in names {
+            let plan = Branch::of(&live, name).compare().plan;
+            assert!(plan.questions.iter().all(|it| !it.message.contains("unseen-")));
+            make(&mut live, 4, &Request::Batch(plan.requests));
+        }
+        assert_same(&lost_site, &live, &format!("{requests:?}"));
+    }
+}

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use loft_authoring::Authoring;
-use loft_branch::Branch;
+use loft_branch::{Branch, UNSEEN_PREFIX};
 use loft_layout::{Edit, Layout, Op, Writer};
 use loft_wire::Author;
 
@@ -25,11 +25,12 @@ pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>, apart_us: u64) -> Vec
         }
     }
     let mut steps = Vec::new();
-    for (author, edits) in by_author {
-        match shelve(layout, author, &edits, apart_us) {
+    for (&author, edits) in &by_author {
+        let others = Vec::from_iter(by_author.iter().filter(|it| *it.0 != author).flat_map(|it| it.1));
+        match shelve(layout, author, edits, &others, apart_us) {
             Some(step) => steps.push(step),
             // It is better that they show too soon than that they are lost.
-            None => gained.extend(edits),
+            None => gained.extend_from_slice(edits),
         }
     }
     gained.sort_by_key(Edit::priority);
@@ -37,9 +38,16 @@ pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>, apart_us: u64) -> Vec
     gained.into_iter().chain(steps).collect()
 }
 
-fn shelve(layout: &mut Layout, author: Author, edits: &[Edit], apart_us: u64) -> Option<Edit> {
-    let (name, now_us) = (format!("unseen-{}", author.0), layout.latest_time().max(edits.last()?.time));
-    let request = Branch::of(layout, &name).shelve_since(apart_us, now_us, edits, NOTE)?.ok()?;
+fn shelve(
+    layout: &mut Layout,
+    author: Author,
+    edits: &[Edit],
+    others: &[&Edit],
+    apart_us: u64,
+) -> Option<Edit> {
+    let (name, now_us) =
+        (format!("{UNSEEN_PREFIX}{}", author.0), layout.latest_time().max(edits.last()?.time));
+    let request = Branch::of(layout, &name).shelve_since(apart_us, now_us, edits, others, NOTE)?.ok()?;
     let writer = Writer::from_random(author.writer(rand::random()));
     Some(layout.author(writer, now_us, &request).ok()?.edit)
 }
