@@ -6,7 +6,7 @@ A rejected slope lost its pipe's level check. After two turns, Undo said that a 
 **The cause.** A check had no verdict, so its replacement always stood. An undo step forgot its rejected definitions, but not what those were to replace.
 
 **The fix.** At level 7 an edit states its checks' **premises**. A check that takes another's id, in an edit that writes its shapes, rests on those shapes moving. It awaits a verdict, and is rejected if all of them
-are frozen. The old check waits in the constraints' reserve, and comes back. One that gives way to a definition comes back if that is rejected. A freeze that arrives second, and would break such a check, is rejected.
+are frozen. The old check waits in the constraints' reserve, and comes back. One that gives way to a definition comes back if that is rejected. A freeze that arrives second, and would overrule such a check's writes, is rejected. At first that was only if the check then failed, which left one that held by chance turned.
 
 | option, not built | why not |
 |---|---|

@@ -13,3 +13,5 @@ Seeds 1000 to 1235 checked 562 publications, 463 take-backs, 392 consents, 102 r
 | 1107, 1141, 1232 | A frozen shape's values went with it, and only the breach was told | The rule was too strict: a mending brings them back |
 | 1060, 1067, 1135, 1143, 1168, 1217 | Two live turns left a value or a tie as it was, and publishing did not ask | Too strict |
 | 1014, 1078, 1102, 1206, 1040 | A turned slope changes an x, and a turn names every shape | Two older rules had to learn of turns |
+
+Of seeds 1236 to 1259, which came next, the first left a check turned under a freeze that arrived second. [That is fixed](a-turn-that-left-its-checks-turned.md).

@@ -234,6 +234,7 @@ fn a_rejected_slope_leaves_its_level_check_and_is_restored_in_its_place() {
 fn a_freeze_that_comes_second_and_would_strand_a_check_is_rejected() {
     let has_freeze = |live| meeting(live, vec![freeze(&["A", "C"])]).0.has_freezes();
     assert!(!has_freeze(vec![turn("C.y = A.y + 9", [0, 9])]));
+    assert!(!has_freeze(vec![turn("C.y >= A.y", [0, 9])]));
     assert!(!has_freeze(vec![set("A.deck", 3), uncheck(), check("A.deck >= 1")]));
     assert!(has_freeze(vec![Request::Batch(vec![uncheck(), check("C.y >= 5")])]));
     assert!(has_freeze(vec![set("C.y", 9)]));

@@ -15,7 +15,6 @@ use rustc_hash::FxHashSet;
 
 use super::op::Pinned;
 use super::{Freeze, OriginalTie, Thaw, terms_to_pin};
-use crate::equation::Outcome;
 use crate::{FreezeView, Id, Layout, Reason, Rejection, Subject, Verdicts};
 
 impl Layout {
@@ -193,14 +192,14 @@ impl Layout {
         fits.then_some(()).ok_or(Reason::Conflict)
     }
 
-    /// Whether a freeze would break a check that has been restated unheard, by overruling the writes that came with that.
+    /// Whether a freeze would overrule the writes that came with a check which has been restated unheard.
     fn strands_a_check(&self, freeze: &Freeze, shapes: &[u32]) -> bool {
         let is_stranded = |&check: &u32| {
             let is_overruled = |attr| {
                 let (raw, written) = self.solver.written(attr);
                 written >= self.checks.get(check).id.with_part(0) && raw != self.solver.value(attr)
             };
-            self.attrs_in_check(check).any(is_overruled) && self.judge_check(check) != Outcome::Holds
+            self.attrs_in_check(check).any(is_overruled)
         };
         let stranded = Vec::from_iter(shapes.iter().flat_map(|&it| self.checks.on(it)).filter(is_stranded));
         let origins = stranded.iter().flat_map(|&it| self.check_at(it).shapes()).map(|it| it.origin());
