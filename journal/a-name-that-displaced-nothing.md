@@ -12,7 +12,7 @@
 - An overdue edit can take away the tie that a name rested on. It already causes a replay, which now judges each name in it again. We had thought that a named write could then never be forgotten. It can: one that is still a source is in the replayed layout, with its value.
 - An edit that has only rejected definitions names nothing. The model's rule lacks this, and stayed silent if Cy's write was the earlier. The model had counted those notices as false, since it took the rejected definition to have displaced the write.
 
-A writer's own names still always count.
+A writer's own names still count, but for a rejected freeze's: the plans' property test lost a value that way.
 
 **The tests.** `a_write_that_only_a_rejected_definition_had_displaced_can_still_be_lost`, which was expected to fail with "nobody is told", and the three after it. The convergence test and the simulator judge names by `model::Names`, with the reference solver.
 

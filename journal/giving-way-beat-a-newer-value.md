@@ -12,4 +12,4 @@
 
 **Not built.** Dating the restore just above the undo: a copy has no way to make an edit in the past. Taking giving way out: the old fault does the same harm, and needs only one person offline.
 
-**Still open.** The tab must stay open. The author cannot undo the restored value. An undo has one age for all its values, so a later edit of one holds back the others. The last two tests of that file show those two.
+**Replaced.** The tab had to stay open, the author could not undo the restored value, and an undo had one age for all its values. [Settlement does this now](an-undo-gives-way-in-settlement.md).

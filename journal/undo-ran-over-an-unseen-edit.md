@@ -14,4 +14,4 @@
 
 **Not built.** Dating the undo just after its step. An offline drag that is cancelled is itself later than the colleague's edit, so that would not help. Withdrawing a write needs copies to keep the one beneath it.
 
-**Still open.** Only that tab knows what it undid, until it is closed or goes to a branch. Otherwise the undo stands, and both people have it in their inboxes.
+**Replaced.** Only that tab knew what it undid. [Settlement does this now](an-undo-gives-way-in-settlement.md).

@@ -153,6 +153,8 @@ pub enum Op {
     Unpost { post: Ref, name: Arc<str> },
     /// As the last op, says what some of the others stand or fall with. It needs level 7.
     Provisos(Box<[crate::Proviso]>),
+    /// Says of an undo's next so many writes which edit had chosen the values that they bring back. It needs level 7.
+    Returns { writes: u32, chosen: Priority },
 }
 
 /// The pattern of the ops that only say something about their whole edit. Applying one does nothing.
@@ -164,6 +166,7 @@ macro_rules! note_op {
             | $crate::Op::Intent(_)
             | $crate::Op::Names(_)
             | $crate::Op::Provisos(_)
+            | $crate::Op::Returns { .. }
             | $crate::Op::Close { .. }
     };
 }
@@ -206,6 +209,7 @@ impl Op {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
             Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
+            Self::Returns { chosen, .. } => chosen.time() < time,
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),

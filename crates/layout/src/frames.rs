@@ -24,7 +24,12 @@ impl Edit {
             Op::Write { field, .. } => !matches!(field, Field::Number(_) | Field::Text(_)),
             _ => matches!(
                 op,
-                Op::Start { .. } | Op::Names(_) | Op::Gesture(_) | Op::Incidental | Op::Intent(_)
+                Op::Start { .. }
+                    | Op::Names(_)
+                    | Op::Gesture(_)
+                    | Op::Incidental
+                    | Op::Intent(_)
+                    | Op::Returns { .. }
             ),
         };
         self.ops.len() >= Tuning::current().frame_from_ops && self.ops.iter().all(only_moves)

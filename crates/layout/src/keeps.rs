@@ -7,7 +7,7 @@ use loft_solver::{Attr, Con, Keep, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::unwritten::FIRST_WRITTEN;
-use crate::{CarriedKeep, Layout, Priority, Ref, Value};
+use crate::{CarriedKeep, Layout, Priority, Ref, Value, WrittenBy, takes_back};
 
 /// The contents of a keep slot, apart from any one copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,11 @@ pub struct Slot {
     pub version: Priority,
     /// The kept value, with its rank.
     pub keep: Option<(Rank, Value)>,
+}
+
+/// Whether a keep stands for the write that is its `lift`, just above an undo. A removal is never older than its keep's wish.
+pub(crate) fn stands_for_write(rank: Rank) -> bool {
+    takes_back(rank.wish) && rank.lift < rank.wish.with_part(0) && !rank.lift.writer().is_reserved()
 }
 
 impl Layout {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::forgotten::Forgotten;
-use crate::{Layout, Priority, Writer, WrittenBy, takes_back};
+use crate::{Choices, Edit, Layout, Op, Priority, Writer, WrittenBy, takes_back};
 
 /// Listing so many costs less than reading the layout to see which matter.
 const FEW_WRITERS: usize = 256;
@@ -17,6 +17,7 @@ pub struct Sight {
     forgotten: Forgotten,
     /// If it is [widened](Self::widened), its user's writers.
     own: Option<Vec<Writer>>,
+    choices: Choices,
 }
 
 impl Sight {
@@ -28,6 +29,16 @@ impl Sight {
     /// The time of a writer's last edit, or 0 if it had none or that writer was retired.
     pub fn last_us(&self, writer: Writer) -> u64 {
         self.times.get(&writer).copied().unwrap_or(0)
+    }
+
+    /// For an undo, which brings back the values of that moment.
+    pub fn returning_to(self, choices: Choices) -> Self {
+        Self { choices, ..self }
+    }
+
+    /// The ops by which an undo that was made in this sight says what it [returns](Op::Returns) to.
+    pub fn ops_returning(&self, edit: &Edit) -> Vec<Op> {
+        crate::returns::ops_returning(edit, &self.choices)
     }
 
     /// Whether it had an edit that `layout` has now, even if its writer was retired then, or is now. A correction is no

@@ -365,6 +365,7 @@ impl Edit {
                 | Op::Start { .. }
                 | Op::Gesture(_)
                 | Op::Intent(_)
+                | Op::Returns { .. }
                 | Op::Close { .. }
                 | Op::Provisos(_)
                 | Op::Incidental => {}

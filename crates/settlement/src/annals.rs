@@ -171,7 +171,7 @@ impl Annals {
     }
 
     pub fn append(&mut self, draft: OpenChapter, upto_us: u64) {
-        if !draft.has_edits() && draft.notes.tracks.is_empty() {
+        if !draft.has_edits() && draft.notes.tracks.is_empty() && draft.notes.reinstated.is_empty() {
             return;
         }
         put(&mut self.open, &(self.next_number, self.upto_us, upto_us));

@@ -33,8 +33,8 @@ use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
 use self::lost::{Aftermath, Recorder, Row, Timing, trace_winners};
-use self::notes::{Kept, Place};
-use self::replay::{Reopened, replay};
+use self::notes::{Kept, Place, Reinstatement};
+use self::replay::{Reopened, Replayed, replay};
 pub use self::stepper::RemovalOrder;
 use self::stepper::{Changes, Rule, Stepper};
 pub use self::understudy::Understudy;
@@ -247,25 +247,21 @@ impl Trailing {
         let ties = self.recall_ties(library)?;
         self.settle_up_to(bound_us, retention.is_some(), ties);
         self.reopened.judges_names = self.watch.recorder().is_some_and(|it| it.judges_names());
-        let replayed =
-            replay(&self.layout, &mut self.annals, std::mem::take(&mut self.reopened), self.order, library)?;
-        let mut amendment = OpenChapter::default();
-        amendment.notes.tracks = replayed.tracks;
-        self.annals.append(amendment, bound_us);
-        let mut severed = std::mem::take(&mut self.changes.severed);
-        severed.extend(replayed.severed);
-        self.watch
-            .recorder()
-            .into_iter()
-            .for_each(|it| it.note_replayed(&self.layout, &replayed.keeps, &severed));
-        self.end_step(bound_us, replayed.keeps);
+        let reopened = std::mem::take(&mut self.reopened);
+        let Replayed { keeps, spared, .. } = self.replay(reopened, bound_us, library)?;
+        self.end_step(bound_us, keeps);
         if has_waited {
             self.forked.end_cut();
         }
         if let Some(recorder) = self.watch.recorder() {
-            recorder.note_spared(replayed.spared);
             recorder.reject_undeleted(&self.progress.buffered);
+            recorder.note_spared(spared);
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
+            let (reinstated, from_us) = recorder.give_way(&mut self.layout);
+            self.reinstate(reinstated, from_us, library)?;
+        }
+        let severed = std::mem::take(&mut self.changes.severed);
+        if let Some(recorder) = self.watch.recorder() {
             self.settlement.rows =
                 recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
             trace_winners(&self.layout, severed, &mut self.settlement.rows, |severed, wishes| {
@@ -279,22 +275,66 @@ impl Trailing {
         Ok(std::mem::take(&mut self.settlement))
     }
 
+    /// Replays, and notes the outcome in the annals and the record. The layout has yet to take the keeps.
+    fn replay(
+        &mut self,
+        reopened: Reopened,
+        bound_us: u64,
+        library: &mut dyn Library,
+    ) -> Result<Replayed, AnnalsError> {
+        let mut replayed = replay(&self.layout, &mut self.annals, reopened, self.order, library)?;
+        let mut amendment = OpenChapter::default();
+        amendment.notes.tracks = std::mem::take(&mut replayed.tracks);
+        self.annals.append(amendment, bound_us);
+        self.changes.severed.append(&mut replayed.severed);
+        if let Some(recorder) = self.watch.recorder() {
+            recorder.note_replayed(&self.layout, &replayed.keeps, &self.changes.severed);
+        }
+        Ok(replayed)
+    }
+
+    /// Puts some keeps in their places in the past, from a time on, since later removals may have frozen what they replace.
+    fn reinstate(
+        &mut self,
+        keeps: Vec<Reinstatement>,
+        from_us: u64,
+        library: &mut dyn Library,
+    ) -> Result<(), AnnalsError> {
+        let Some(first_us) = keeps.iter().map(|it| it.rank.wish.time()).min() else {
+            return Ok(());
+        };
+        let mut amendment = OpenChapter::default();
+        amendment.notes.reinstated = keeps;
+        self.annals.append(amendment, self.bound());
+        let replayed = self.replay(Reopened::reinstating(first_us.max(from_us)), self.bound(), library)?;
+        self.settlement.corrections.retain(|it| !replayed.keeps.contains_key(&(it.shape, it.field.clone())));
+        self.correct(replayed.keeps);
+        Ok(())
+    }
+
     fn end_step(&mut self, bound_us: u64, mut keeps: BTreeMap<Place, Kept>) {
         if bound_us > self.progress.bound_us {
             (self.progress.bound_us, self.progress.overdue_removals) = (bound_us, 0);
             for place in std::mem::take(&mut self.changes.touched) {
                 keeps.entry(place).or_insert_with_key(|place| notes::kept(&self.layout, place));
             }
-            let version = Priority::new(bound_us, Priority::MAX_WRITER, Priority::MAX_PART);
-            for ((shape, field), keep) in keeps {
-                if let Some(attr) = self.layout.raw_mut().attr_for_slot(shape, &field) {
-                    let slot = Slot { version, keep };
-                    self.layout.raw_mut().merge_slot(attr, &slot);
-                    self.settlement.corrections.push(Correction { shape, field, slot });
-                }
-            }
-            self.layout.solve();
+            self.correct(keeps);
         }
+    }
+
+    fn correct(&mut self, keeps: BTreeMap<Place, Kept>) {
+        let version = Priority::new(self.bound(), Priority::MAX_WRITER, Priority::MAX_PART);
+        for ((shape, field), keep) in keeps {
+            if let Some(attr) = self.layout.raw_mut().attr_for_slot(shape, &field) {
+                let slot = Slot { version, keep };
+                match self.layout.raw().slot(attr).is_some_and(|held| held.version == version) {
+                    true => self.layout.raw_mut().set_slot(attr, Some(&slot)),
+                    false => self.layout.raw_mut().merge_slot(attr, &slot),
+                }
+                self.settlement.corrections.push(Correction { shape, field, slot });
+            }
+        }
+        self.layout.solve();
     }
 
     fn bind(&mut self, retention: Option<Retention>, library: &mut dyn Library) -> Result<(), AnnalsError> {
@@ -434,7 +474,7 @@ impl Trailing {
         if let Some((reading, recorder)) = watch {
             self.reopened.is_certain |= reading.needs_replay && self.reopened.from_us.is_some();
             if !self.reopened.is_certain {
-                recorder.end(layout, deferred, reading);
+                recorder.end(layout, deferred, edit.priority(), reading);
             }
         }
         self.layout.raw_mut().count_edit(edit);

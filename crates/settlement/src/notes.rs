@@ -17,6 +17,14 @@ pub(crate) type Kept = Option<(Rank, Value)>;
 /// The keeps that a step changed, as they were before it.
 pub(crate) type Track = BTreeMap<Place, Kept>;
 
+/// A keep that stands for a write to which an undo gives way. With no value, it withdraws the one of that rank.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reinstatement {
+    pub place: Place,
+    pub rank: Rank,
+    pub value: Option<Value>,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Notes {
     /// The write that each written attribute had before the step.
@@ -33,20 +41,26 @@ pub(crate) struct Notes {
     /// The freezes that it thawed. They are [encoded](Self::encode) after the rest, if there are any.
     #[serde(skip)]
     pub freezes: Vec<(Id, Arc<Freeze>)>,
+    /// What its cut has reinstated. That comes after the freezes, if there is any.
+    #[serde(skip)]
+    pub reinstated: Vec<Reinstatement>,
 }
 
 impl Notes {
     pub fn encode(&self) -> Vec<u8> {
-        match &self.freezes[..] {
-            [] => postcard::to_stdvec(self),
-            freezes => postcard::to_stdvec(&(self, freezes)),
+        match (&self.freezes[..], &self.reinstated[..]) {
+            ([], []) => postcard::to_stdvec(self),
+            (freezes, []) => postcard::to_stdvec(&(self, freezes)),
+            (freezes, reinstated) => postcard::to_stdvec(&(self, freezes, reinstated)),
         }
         .expect("notes are plain data")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (notes, freezes) = loft_layout::decode_extended(bytes)?;
-        Ok(Self { freezes, ..notes })
+        let (notes, rest) = postcard::take_from_bytes(bytes)?;
+        let (freezes, reinstated) =
+            if rest.is_empty() { Default::default() } else { loft_layout::decode_extended(rest)? };
+        Ok(Self { freezes, reinstated, ..notes })
     }
 
     /// Notes what an op is about to displace.

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::annals::{Annals, AnnalsError, Chapter, Edits, Library};
 use crate::deferred::Deferred;
 use crate::lost::Spared;
-use crate::notes::{self, Kept, Place, Track};
+use crate::notes::{self, Kept, Place, Reinstatement, Track};
 use crate::stepper::{Changes, RemovalOrder, Rule, Severed, Stepper};
 use crate::upstream::reaches;
 
@@ -40,6 +40,11 @@ impl Reopened {
     pub fn tracing(severed: &Severed, wishes: &BTreeSet<Priority>) -> Self {
         let from_us = severed.values().map(|it| it.removal.time()).min();
         Self { from_us, is_certain: true, traced: wishes.clone(), ..Self::default() }
+    }
+
+    /// For a replay from a time, which takes in what has been reinstated since.
+    pub fn reinstating(from_us: u64) -> Self {
+        Self { from_us: Some(from_us), is_certain: true, ..Self::default() }
     }
 
     pub fn add(&mut self, edit: &Edit, is_belated: bool) {
@@ -84,6 +89,7 @@ struct Past {
     freed: BTreeSet<Id>,
     rejected: BTreeSet<Id>,
     tracks: BTreeMap<u64, Track>,
+    reinstated: BTreeMap<loft_solver::Rank, Reinstatement>,
     /// They stay encoded until their turn, since a site that was given up on brings millions. Each says
     /// whether it is belated.
     overdue: Vec<(Priority, Box<[u8]>, bool)>,
@@ -122,12 +128,12 @@ pub(crate) fn replay(
     let deferred = Deferred::default();
     let mut stage = Stage { layout: layout.clone(), deferred, past, order, changes, spared };
     stage.take_back_structure();
-    stage.play(Rule::Bare, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
+    stage.play(Rule::Bare, 0, earlier.into_iter().map(|(_, bytes, _)| decode(bytes)))?;
     let mut places = stage.take_back_keeps();
     stage.deferred.make_all(&mut stage.layout);
     stage.spared.start(&stage.layout);
     let rule = Rule::Placed { at_us: start_us, count: &mut annals.lifts, is_last_resort: true };
-    places.extend(stage.play(rule, belated.into_iter().map(|(_, bytes, _)| decode(bytes)))?.into_keys());
+    places.extend(stage.play(rule, 0, belated.into_iter().map(|(_, bytes, _)| decode(bytes)))?.into_keys());
 
     let (mut later, mut tracks) = (later.iter().peekable(), Vec::new());
     annals.read_from(from_us, library, |mut chapter| {
@@ -146,7 +152,7 @@ pub(crate) fn replay(
                     .transpose(),
             }
         });
-        let track = stage.play(Rule::Exact, in_order)?;
+        let track = stage.play(Rule::Exact, chapter.upto_us + 1, in_order)?;
         places.extend(track.keys().cloned());
         if stage.past.tracks.remove(&chapter.number).unwrap_or_default() != track {
             tracks.push((chapter.number, track));
@@ -187,6 +193,11 @@ impl Past {
         self.constraints.extend(notes.constraints);
         self.freed.extend(notes.freed);
         self.rejected.extend(notes.rejected);
+        let withdrawn = notes.reinstated.iter().filter(|it| it.value.is_none()).map(|it| it.rank.lift);
+        let withdrawn = BTreeSet::from_iter(withdrawn);
+        let earlier = self.reinstated.values_mut().take_while(|_| !withdrawn.is_empty());
+        earlier.filter(|it| withdrawn.contains(&it.rank.lift)).for_each(|it| it.value = None);
+        self.reinstated.extend(notes.reinstated.into_iter().map(|it| (it.rank, it)));
         self.tracks.insert(chapter.number, Track::new());
         for (number, track) in notes.tracks {
             self.tracks.entry(number).and_modify(|held| *held = track);
@@ -253,17 +264,20 @@ impl Stage {
         keeps.into_keys().cloned().collect()
     }
 
-    /// Applies what can bear on a keep. Under [`Rule::Bare`], the layout may have some of that already.
+    /// Applies what can bear on a keep, and what was reinstated before `end_us`. Under [`Rule::Bare`], the layout may have some of that already.
     fn play(
         &mut self,
         rule: Rule,
+        end_us: u64,
         edits: impl Iterator<Item = Result<Edit, DecodeError>>,
     ) -> Result<Track, DecodeError> {
         let (is_again, changes) = (matches!(rule, Rule::Bare), &mut self.changes);
         let (layout, deferred) = (&mut self.layout, &mut self.deferred);
         let mut stepper = Stepper { layout, deferred, changes, rule, order: self.order };
+        let end = Priority::new(end_us, 0, 0);
         for edit in edits {
             let edit = edit?;
+            stepper.reinstate(&mut self.past.reinstated, edit.priority().min(end));
             stepper.apply(&edit.voiding(|id| self.past.rejected.contains(&id)), |layout, id, op| match op {
                 Op::Create { .. } => !is_again,
                 Op::Define { .. } => {
@@ -278,6 +292,7 @@ impl Stage {
                 self.spared.follow(stepper.layout, stepper.deferred, &edit, &self.past.rejected);
             }
         }
+        stepper.reinstate(&mut self.past.reinstated, end);
         self.deferred.shorten(&mut self.layout);
         self.changes.touched.clear();
         Ok(std::mem::take(&mut self.changes.track))

@@ -8,7 +8,7 @@ use loft_solver::{Attr, Keep, Rank};
 
 use crate::deferred::Deferred;
 use crate::lost::{Behind, behind};
-use crate::notes::{self, Place, Track, place_of};
+use crate::notes::{self, Place, Reinstatement, Track, place_of};
 use crate::upstream::group_of;
 
 /// What a removal leaves behind.
@@ -212,6 +212,20 @@ impl Stepper<'_, '_> {
             let version = self.rule.next_version(context);
             let keep = Some((Rank { wish, lift: version }, self.layout.raw().typed(attr, value)));
             self.layout.raw_mut().set_slot(attr, Some(&Slot { version, keep }));
+        }
+    }
+
+    /// Makes or withdraws those keeps that rank below a priority. The layout may have one already, or a later one.
+    pub fn reinstate(&mut self, keeps: &mut BTreeMap<Rank, Reinstatement>, below: Priority) {
+        for (rank, Reinstatement { place, value, .. }) in keeps.extract_if(..Rank::from(below), |_, _| true) {
+            let held = notes::kept(self.layout, &place).map(|(rank, _)| rank);
+            if (if value.is_some() { held < Some(rank) } else { held == Some(rank) })
+                && let Some(attr) = self.layout.raw().attr_of(place.0, &place.1)
+            {
+                self.track(place);
+                let keep = value.map(|value| (rank, value));
+                self.layout.raw_mut().set_slot(attr, Some(&Slot { version: Priority::default(), keep }));
+            }
         }
     }
 

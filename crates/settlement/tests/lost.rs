@@ -365,6 +365,16 @@ fn so_it_can_to_a_write_from_before_that_definition() {
 }
 
 #[test]
+fn a_rejected_freeze_gives_up_nothing_of_its_owners() {
+    let mut office = Office::with(&[]);
+    office.edit(ANA, "A.w 1");
+    let sign = loft_layout::Sign { name: "aft".into(), ..Default::default() };
+    office.ask(ANA, &Request::Freeze { sign: sign.into(), shapes: vec!["A".into()] });
+    office.edit(BEN, "delete A");
+    assert_eq!(office.recorded()[0], "Ana's A.w 1 to Ben");
+}
+
+#[test]
 fn a_ripple_through_a_tie_that_had_been_removed_gives_nothing_up_whoever_is_late() {
     for late in [&[][..], &[BEN], &[CY], &[BEN, CY], &[CY, BEN]] {
         let mut office = Office::with(&[LINK]);

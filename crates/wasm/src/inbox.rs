@@ -156,39 +156,6 @@ impl Listing {
 }
 
 impl Session {
-    /// Brings back the colleagues' values that an undo would have spared if it had seen them, and says so. It is no step.
-    fn give_way(&mut self, reports: &[Report]) -> Option<String> {
-        (self.copy.copy.branch().is_none() && !self.editor.is_dragging()).then_some(())?;
-        let unmeant = Vec::from_iter(reports.iter().filter_map(|it| Some((self.unmeant_loss(it)?, it))));
-        let (shape, _) = unmeant.first()?;
-        let requests =
-            self.copy.restore(&Vec::from_iter(unmeant.iter().flat_map(|it| &it.1.pieces).cloned())).requests;
-        let is_done = !requests.is_empty() && self.copy.edit(&Request::Batch(requests)).is_ok();
-        self.editor.layout_changed(self.copy.layout());
-        self.listing.is_stale |= is_done;
-        is_done.then(|| {
-            let times = unmeant.iter().flat_map(|it| &it.1.keys).filter_map(|key| match key {
-                Key::Work(write) => Some(write.time()),
-                _ => None,
-            });
-            self.editor.gave_way(self.copy.layout(), times.max().unwrap_or(0));
-            format!(
-                "A colleague’s change to {shape}, which you had not seen when you took yours back, stands."
-            )
-        })
-    }
-
-    /// The shape of a report, if its user did not mean to beat any of its values.
-    fn unmeant_loss<'a>(&self, report: &'a Report) -> Option<&'a str> {
-        let Matter::Lost { shape, values, deleted: false, .. } = &report.matter else { return None };
-        let layout = self.copy.layout();
-        let view = layout.shape(shape).filter(|_| report.kind() == "overwrote" && report.sure)?;
-        let Key::Work(first) = *report.keys.iter().min()? else { return None };
-        let is_unmeant =
-            |field| view.attribute(field).is_some_and(|it| self.editor.ran_over_unmeant(layout, first, it));
-        (!values.is_empty() && values.iter().all(|(field, _)| is_unmeant(field))).then_some(shape)
-    }
-
     /// The events that bring the page's inbox up to date.
     pub(crate) fn renew_inbox(&mut self, now_us: u64) -> Vec<Json> {
         let (copy, listing, is_dragging) = (&self.copy.copy, &mut self.listing, self.editor.is_dragging());
@@ -203,10 +170,6 @@ impl Session {
             return Vec::new();
         }
         let reports = copy.inbox();
-        if let Some(text) = self.give_way(&reports) {
-            return vec![json!({"type": "survivor", "text": text})];
-        }
-        let (copy, listing) = (&self.copy.copy, &mut self.listing);
         (listing.version, listing.renewed_us) = (copy.inbox_version(), now_us);
         listing.entries = reports.iter().flat_map(|report| report.keys.iter().copied()).collect();
 

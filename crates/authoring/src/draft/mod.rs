@@ -43,6 +43,7 @@ pub struct Authored {
     pub left_out: Vec<String>,
     replacements: Replacements,
     outset: Option<Outset>,
+    returns: Vec<Op>,
 }
 
 impl From<Edit> for Authored {
@@ -55,12 +56,19 @@ impl From<Edit> for Authored {
             left_out: Vec::new(),
             replacements: Replacements::default(),
             outset: None,
+            returns: Vec::new(),
         }
     }
 }
 
 impl Authored {
-    /// Has the edit say what needs level 7: a shift's full checksum, and which removals fall with which definitions. If the
+    /// Has an undo say what it [returns](Op::Returns) to, leaving room for the ops that may end it.
+    pub fn state_returns(&mut self) {
+        let room = (MAX_NEW_OPS / 2).saturating_sub(self.edit.ops.len());
+        self.edit.ops.extend(self.returns.drain(..).take(room));
+    }
+
+    /// Has the edit say what needs level 7: a shift's full checksum, what an undo returns to, and which removals fall with which definitions. If the
     /// author's copy has applied it, that must [keep](Layout::keep_in_reserve) the result.
     pub fn state_in_full(&mut self) -> Reserve {
         if let Some(outset) = self.outset
@@ -68,6 +76,7 @@ impl Authored {
         {
             *op = Op::Intent(outset.shift());
         }
+        self.state_returns();
         std::mem::take(&mut self.replacements).state_in(&mut self.edit)
     }
 }
@@ -238,7 +247,9 @@ fn draft(
     layout.raw_mut().release_templates(context);
     let changed = changed + layout.solve();
     outcome?;
-    Ok(Authored { edit: Edit { writer, seq, time, ops }, changed, moved, left_out, replacements, outset })
+    let edit = Edit { writer, seq, time, ops };
+    let returns = sight.map(|it| it.ops_returning(&edit)).unwrap_or_default();
+    Ok(Authored { edit, returns, changed, moved, left_out, replacements, outset })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {

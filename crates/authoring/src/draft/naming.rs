@@ -118,7 +118,7 @@ impl Draft<'_> {
         let (raw, start) = (layout.raw(), self.first_op());
         let has_fallen = |write: Priority, attr: Option<Attr>| {
             attr.is_none_or(|attr| {
-                let latest = raw.solver().written(attr).1;
+                let latest = raw.attribute_view(attr).written();
                 let is_replaced = latest != write && latest.writer() == write.writer();
                 !is_replaced && raw.write_in_force(attr) != Some(write)
             })

@@ -262,7 +262,7 @@ impl Draft<'_> {
             survey.groups.add(self.layout, attr);
             match solver.source_in_body(attr) {
                 // A writer's own earlier write needs no name.
-                _ if is_source && solver.written(attr).1.writer() == writer => {}
+                _ if is_source && self.layout.raw().attribute_view(attr).written().writer() == writer => {}
                 _ if is_source => survey.fallen.extend(nameable(self.layout, attr)),
                 Some(source) => led.push((attr, source)),
                 None => survey.exposed.push(attr),

@@ -7,7 +7,6 @@
 
 mod bring_back;
 mod frames;
-mod give_way;
 mod known;
 mod revert;
 mod room;
@@ -40,7 +39,6 @@ pub struct History {
     /// How many steps have made an edit.
     serial: u64,
     known: KnownTies,
-    undone: give_way::Undone,
     /// What had been seen when the user began to type over a value, and the same once they have entered it.
     typing: Option<Sight>,
     typed: Option<Sight>,

@@ -96,11 +96,13 @@ impl Editor {
         }
         let writes = found.into_iter().filter(|&it| !host.layout().has_constraint(it));
         edit.extend(writes.map(|it| Request::Close { key: Key::Work(it), closing: Closing::Restored }));
-        let sight = step.sight.clone().widened(&self.writers);
-        self.edit_as(host, &Request::Batch(edit), role, Some(sight), None)?;
+        let request = Request::Batch(edit);
+        let notes = Step::before(host.layout(), &request);
+        let mut sight = step.sight.clone().widened(&self.writers);
         if matches!(role, Role::Undo | Role::Cancel) {
-            self.history.undone.note(step, host.layout(), &self.writers);
+            sight = sight.returning_to(step.choices(&notes, host.layout(), reversal.is_exact));
         }
+        self.edit_as(host, &request, role, Some(sight), Some(notes))?;
         Ok(reversal)
     }
 }

@@ -50,7 +50,8 @@ impl Case<'_> {
                 continue;
             };
             let is_source = change.was_source;
-            aims.insert(name, Aim { value, is_source, may_write: is_source, is_written: false });
+            let is_written = is_source && reversal.standing.contains(&name);
+            aims.insert(name, Aim { value, is_source, may_write: is_source, is_written });
         }
         for (place, [before, after]) in fallen {
             let attribute = self.attribute(place)?;
@@ -137,6 +138,7 @@ fn writes(layout: &Layout, aims: &Aims, reversal: &Reversal) -> Vec<Request> {
     for (name, aim) in aims {
         let list = match (reversal.meant.contains(name), aim.is_written) {
             (true, false) if !may_be_locked(name) => &mut followers,
+            (false, false) if reversal.standing.contains(name) && !may_be_locked(name) => &mut followers,
             (true, true) => &mut meant,
             (false, true) => &mut incidental,
             _ => continue,
@@ -216,6 +218,7 @@ impl Editor {
             let blamed: Vec<&String> = match try_out(host, &reversal, aims, &theirs) {
                 Ok(Outcome::Works(request, tied)) => {
                     reversal.still_shown.extend(tied);
+                    reversal.is_exact = is_exact;
                     return Ok((request, reversal));
                 }
                 _ if is_exact => continue,

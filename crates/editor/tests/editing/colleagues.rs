@@ -605,32 +605,3 @@ fn a_follower_that_is_back_at_an_old_write_is_nobodys_later_work() {
         assert_eq!((ana.run(way), ana.mm(["A.x", "A.y", "C.x"])), (Json::Null, places));
     }
 }
-
-/// Ben types B.x. Ana, who has not heard, drags A, which that follows, and undoes wherever `steps` has a `u`.
-fn undo_unseen(steps: &str) -> (Desk, loft_layout::Priority) {
-    let (mut ana, mut ben) = pair(&["B.x = A.right + 200"]);
-    (ben.host.now_us, ana.host.now_us) = (1_000_000, 2_000_000);
-    ben.set("B", "x", "900");
-    let write = ben.host.layout.attribute("B.x").unwrap().written();
-    for step in steps.chars() {
-        if step == 'u' { _ = ana.run("undo") } else { ana.drag(&["A"], [50.0, 0.0]) }
-    }
-    ana.exchange(&mut ben);
-    (ana, write)
-}
-
-#[test]
-fn an_undo_gives_way_to_an_unseen_write_unless_a_later_move_stands() {
-    for steps in ["du", "dudu", "dduu", "d", "ddu", "dud", "ddudu"] {
-        let (ana, write) = undo_unseen(steps);
-        let layout = &ana.host.layout;
-        let gives_way = ana.editor.ran_over_unmeant(layout, write, layout.attribute("B.x").unwrap());
-        assert_eq!(gives_way, ana.mm(["A.x"]) == [0.0], "{steps}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the undo stands")]
-fn an_undo_gives_way_with_no_tab_to_restore_the_write() {
-    assert_eq!(undo_unseen("du").0.mm(["B.x"]), [900.0], "the undo stands");
-}

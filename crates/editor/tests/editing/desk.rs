@@ -152,7 +152,7 @@ impl Desk {
         Ruling { verdicts: self.host.layout.judge(&[]).unwrap(), ..Ruling::default() }
     }
 
-    fn rule(&mut self, ruling: &Ruling) {
+    pub fn rule(&mut self, ruling: &Ruling) {
         let layout = &mut self.host.layout;
         let verdicts = layout.apply_ruling(ruling);
         layout.solve();

@@ -10,6 +10,7 @@ mod ends;
 mod filter;
 mod frames;
 mod gestures;
+mod giving_way;
 mod history;
 mod joints;
 mod landing;

@@ -36,7 +36,10 @@ impl<'a> Names<'a> {
 
     /// Whether its own writer names some work, or a colleague whose name counts.
     pub fn gives_up(&self, work: Id) -> bool {
-        self.of(work).any(|edit| edit.writer == work.writer() || !self.spares(edit, work))
+        let freezes =
+            |edit: &Edit| matches!(edit.ops.iter().find(|op| op.subject().is_some()), Some(Op::Freeze(_)));
+        let is_final = |edit: &Edit| edit.writer == work.writer() && !(freezes(edit) && self.is_void(edit));
+        self.of(work).any(|edit| is_final(edit) || !self.spares(edit, work))
     }
 
     /// Whether a colleague names a write, and settlement has at some time found it spared by each edit that does. It may have
@@ -53,13 +56,16 @@ impl<'a> Names<'a> {
     }
 
     fn spares(&self, edit: &Edit, work: Id) -> bool {
+        self.idle.contains(&(work, edit.priority())) || self.is_void(edit)
+    }
+
+    fn is_void(&self, edit: &Edit) -> bool {
         let is_rejected = |id| self.rulings.iter().any(|it| it.verdicts.rejection(id).is_some());
         let displaces = |(id, op): (Id, &Op)| match op {
             Op::Write { .. } | Op::Delete { .. } => true,
             _ => op.subject().is_some() && !is_rejected(id),
         };
-        self.idle.contains(&(work, edit.priority()))
-            || edit.definitions().any(is_rejected) && !edit.parts().any(displaces)
+        edit.definitions().any(is_rejected) && !edit.parts().any(displaces)
     }
 }
 

@@ -97,20 +97,29 @@ impl<'a> AttributeView<'a> {
             && solver.constraints_at(self.attr).any(|con| solver.terms(con).count() == 1)
     }
 
-    /// The priority of its latest write. One that only a formula has given its shape counts as made with the shape.
+    /// The priority of its latest write, or of a [reinstated](Self::reinstated) one. One that only a formula has given its shape counts as made with the shape.
     pub fn written(&self) -> Priority {
         let Layout { shapes, solver, .. } = self.layout;
         if self.layout.is_unwritten(self.attr) {
             shapes.id(solver.owner(self.attr))
         } else {
-            solver.written(self.attr).1
+            self.reinstated().map_or(solver.written(self.attr).1, |keep| keep.rank.lift)
         }
+    }
+
+    /// The keep that stands for a write to which an undo has given way, if that outranks the undo's or any later one.
+    pub fn reinstated(&self) -> Option<loft_solver::Keep> {
+        self.stronger_keep().filter(|keep| crate::keeps::stands_for_write(keep.rank))
     }
 
     /// The removal whose keep outranks that write, if one does.
     pub fn kept(&self) -> Option<Priority> {
-        let keep = self.layout.solver.keep(self.attr)?;
-        (keep.rank > self.layout.solver.written(self.attr).1.into()).then_some(keep.rank.lift)
+        self.stronger_keep().filter(|keep| !crate::keeps::stands_for_write(keep.rank)).map(|it| it.rank.lift)
+    }
+
+    fn stronger_keep(&self) -> Option<loft_solver::Keep> {
+        let solver = &self.layout.solver;
+        solver.keep(self.attr).filter(|keep| keep.rank > solver.written(self.attr).1.into())
     }
 }
 

@@ -204,7 +204,8 @@ impl<'a> AttributeView<'a> {
     /// Whether it has the value of its latest write, as a source or by way of a constraint.
     pub fn shows_its_write(&self) -> bool {
         let solver = &self.layout.solver;
-        let (written, shown) = (solver.written(self.attr).0, solver.value(self.attr));
+        let written = self.reinstated().map_or(solver.written(self.attr).0, |keep| keep.value);
+        let shown = solver.value(self.attr);
         written == shown
             || solver.is_text(self.attr)
                 && shown != loft_solver::ERROR

@@ -24,6 +24,7 @@ mod spared;
 mod stirred;
 mod successors;
 mod tracing;
+mod undos;
 
 pub use loft_layout::{Closing, Key, NotAKey};
 

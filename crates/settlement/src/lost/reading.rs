@@ -145,6 +145,12 @@ impl<'a> Ties<'a> {
 pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
     let ((identity, field), value) = (write.place.clone(), write.value.clone());
     let wish = layout.raw().attr_of(identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
+    let reinstated = || {
+        let attribute = layout.raw().attribute_view(layout.raw().attr_of(identity, &field)?);
+        let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input)?;
+        Some(source.reinstated()?.rank.lift)
+    };
+    let wish = wish.filter(|&it| loft_layout::takes_back(it)).and_then(|_| reinstated()).or(wish);
     let winner = wish.filter(|wish| wish.time() > 0 && wish.writer() != id.writer());
     Entry { id, work: Work::Write { shape: shape(layout, identity), field, value }, winner, sure: write.sure }
 }

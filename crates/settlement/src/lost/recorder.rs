@@ -11,15 +11,16 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::causes::Causes;
-use super::open::{Open, Place, Write, watched_in};
+use super::open::{Open, Place, Write, watched_in, writes_in};
 use super::reading::{self, Ties};
-use super::spared::{covers_all, is_void, still_sources, unnaming};
+use super::spared::{always_counts, covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
 use super::successors::{self, Overdue};
 use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work};
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
+use crate::notes::Reinstatement;
 use crate::stepper::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
@@ -70,6 +71,10 @@ struct Cut {
     wrote: BTreeMap<(Place, Writer), Priority>,
     overdue: Overdue,
     causes: Causes,
+    /// The time of its earliest edit, and what its undos have written.
+    first_us: Option<u64>,
+    undone: Vec<Place>,
+    has_given_way: bool,
     /// The lost writes that have been named, and the writes that are watched again.
     forgiven: FxHashSet<Priority>,
     spared: FxHashSet<Priority>,
@@ -205,7 +210,7 @@ impl Recorder {
         let causes = std::mem::take(&mut self.cut.causes).of(layout, keeps, severed);
         self.rows.extend(
             self.gestures
-                .end_cut(layout, keeps, &causes, self.cut.is_at_level_6)
+                .rows_for_keeps(layout, keeps, &causes, self.cut.is_at_level_6)
                 .into_iter()
                 .map(|row| Row::Replaced(row.into())),
         );
@@ -220,6 +225,11 @@ impl Recorder {
         rejected: &BTreeSet<Id>,
     ) -> Reading<'a> {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
+        self.cut.first_us = Some(self.cut.first_us.map_or(edit.time, |it| it.min(edit.time)));
+        if !self.cut.is_at_level_6 && self.aftermath.undos.note(edit) {
+            self.gestures.note_undo(edit);
+            self.cut.undone.extend(writes_in(edit).map(|(_, shape, field, _)| (shape, field.clone())));
+        }
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
@@ -256,8 +266,8 @@ impl Recorder {
     }
 
     /// Once an edit is settled, watches again the colleagues' writes that it has named and not displaced.
-    pub fn end(&mut self, layout: &mut Layout, deferred: &mut Deferred, reading: Reading) {
-        let spared = still_sources(layout, deferred, reading.named);
+    pub fn end(&mut self, layout: &mut Layout, deferred: &mut Deferred, edit: Priority, reading: Reading) {
+        let spared = still_sources(layout, deferred, edit, reading.named);
         spared.into_iter().for_each(|(priority, write)| self.watch_again(priority, write));
     }
 
@@ -277,6 +287,30 @@ impl Recorder {
             self.cut.spared.insert(priority);
             self.open.insert(priority, write);
         }
+    }
+
+    /// The keeps by which undos [give way](super::undos) in a solved layout, and the time of the cut's earliest edit.
+    pub fn give_way(&mut self, layout: &mut Layout) -> (Vec<Reinstatement>, u64) {
+        let Aftermath { lost, undos, .. } = &self.aftermath;
+        let Some(first_us) = self.cut.first_us.filter(|_| !undos.is_empty()) else {
+            return Default::default();
+        };
+        let mut places = std::mem::take(&mut self.cut.undone);
+        for at in self.stirred.fallen(layout, &self.open) {
+            let place = &self.open.get(at).expect("it is open").place;
+            self.stirred.shapes.insert(place.0);
+            places.extend(undos.may_hide(at).then(|| place.clone()));
+        }
+        let keeps = undos.give_way(layout, places, [&self.open, lost]);
+        self.cut.has_given_way = !keeps.is_empty();
+        for at in keeps.iter().map(|it| it.rank.lift) {
+            if let Some(write) = self.aftermath.lost.remove(at) {
+                self.rows.push(Row::Named { first: at, last: at });
+                self.cut.forgiven.insert(at);
+                self.watch_again(at, write);
+            }
+        }
+        (keeps, first_us)
     }
 
     /// Shows the overdue writes that are open the later ones that were settled before them. Any may be the same user's.
@@ -319,7 +353,7 @@ impl Recorder {
     ) -> Vec<(Priority, Place)> {
         let (mut named, is_void) = (Vec::new(), LazyCell::new(|| is_void(edit, rejected)));
         for run in edit.named().filter(|run| run.start().with_part(0) != edit.priority()) {
-            let is_final = self.cut.is_at_level_6 || run.start().writer() == edit.writer;
+            let is_final = self.cut.is_at_level_6 || always_counts(edit, &run, rejected);
             if is_final || !*is_void {
                 let ops = (run.end().part() - run.start().part()) / Priority::PARTS_PER_OP + 1;
                 let [open, lost] =
@@ -438,12 +472,15 @@ impl Recorder {
     /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come.
     pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
         self.rejections.retain(|&id, _| is_awaited(id));
+        self.gestures.end_cut();
         let mut cut = std::mem::take(&mut self.cut);
         self.aftermath.is_upgraded = !cut.is_at_level_6;
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let untold = lost.iter().filter(|it| !cut.forgiven.contains(&it.0));
         let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
+        let gave_way = |it: &Entry| cut.has_given_way && it.winner < Some(it.id);
+        entries.retain(|it| !(gave_way(it) && self.aftermath.undos.is_borrowed(it.id)));
         let spared = BTreeSet::from_iter(lost.iter().map(|it| it.0).filter(|it| cut.spared.contains(it)));
         self.rows = unnaming(std::mem::take(&mut self.rows), &spared);
         if !cut.is_at_level_6 && !lost.is_empty() {

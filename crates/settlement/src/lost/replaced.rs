@@ -115,6 +115,9 @@ pub(crate) struct Gestures {
     /// The change and the role of each overdue edit in it.
     #[serde(skip)]
     overdue: BTreeMap<Priority, (Priority, Role)>,
+    /// The same for its undos.
+    #[serde(skip)]
+    undos: BTreeMap<Priority, (Priority, Role)>,
 }
 
 impl Gestures {
@@ -225,18 +228,17 @@ impl Gestures {
         (has_turned || row.made.is_some() || !replaces_nothing).then_some(row)
     }
 
-    /// Ends a cut with the rows for the keeps that its overdue edits have changed, before the layout has those. A keep is put
+    /// The rows for the keeps that a cut's overdue edits and undos have changed, before the layout has those. A keep is put
     /// down to the overdue edit that it ranks at, or that carried the one which it replaces, or that is its removal, or else
     /// to its entry in `causes`. Failing all those, it goes to the last one up to its removal.
-    pub fn end_cut(
-        &mut self,
+    pub fn rows_for_keeps(
+        &self,
         layout: &Layout,
         keeps: &BTreeMap<Place, Kept>,
         causes: &FxHashMap<Place, Priority>,
         is_at_level_6: bool,
     ) -> Vec<Replaced> {
-        let (overdue, mut rows) = (std::mem::take(&mut self.overdue), BTreeMap::new());
-        (self.firsts, self.retied) = Default::default();
+        let (overdue, mut rows) = (&self.overdue, BTreeMap::new());
         for (place @ (shape, field), new) in keeps {
             let old = notes::kept(layout, place);
             let Some((rank, _)) = new.as_ref().or(old.as_ref()).filter(|_| *new != old) else { continue };
@@ -245,6 +247,7 @@ impl Gestures {
                 [rank.wish].into_iter().chain(carrier).find_map(|it| overdue.get_key_value(&it.with_part(0)));
             let upstream = causes.get(place).filter(|_| !overdue.contains_key(&rank.lift.with_part(0)));
             let cause = cause.or_else(|| overdue.get_key_value(upstream?));
+            let cause = self.undos.get_key_value(&rank.wish.with_part(0)).or(cause);
             let cause = cause.or(overdue.range(..=rank.lift).next_back()).or(overdue.last_key_value());
             let Some((&edit, &(change, role))) = cause else { continue };
             let slot = layout.raw().attr_of(*shape, field).and_then(|attr| layout.raw().slot(attr));
@@ -252,6 +255,21 @@ impl Gestures {
             row.keeps.push((*shape, field.clone(), slot));
         }
         rows.into_values().collect()
+    }
+
+    pub fn end_cut(&mut self) {
+        (self.overdue, self.undos, self.firsts, self.retied) = Default::default();
+    }
+
+    /// The first edit of the gesture that the edit in hand is part of.
+    pub fn change_of(&self, edit: &Edit) -> Priority {
+        edit.gesture().and(self.latest.get(&edit.writer)).map_or(edit.priority(), |it| it.first)
+    }
+
+    /// Notes that the edit in hand may give way.
+    pub fn note_undo(&mut self, edit: &Edit) {
+        let role = edit.gesture().map_or(Role::Undo, |it| it.role);
+        self.undos.insert(edit.priority(), (self.change_of(edit), role));
     }
 
     /// The change that an edit is part of, its role, and whether that differs from the edit's before it.

@@ -1,6 +1,7 @@
 //! The writes that a colleague's edit has named, and has not displaced in the settled order. They are watched again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority, WrittenBy};
 use rustc_hash::FxHashSet;
@@ -15,6 +16,14 @@ pub(super) fn is_void(edit: &Edit, rejected: &BTreeSet<Id>) -> bool {
     !edit.ops.iter().any(|op| matches!(op, Op::Write { .. } | Op::Delete { .. }))
         && edit.definitions().next().is_some()
         && edit.definitions().all(|id| rejected.contains(&id))
+}
+
+/// Whether a name is its edit's own writer's word. A rejected freeze names what its owner had meant to keep.
+pub(super) fn always_counts(edit: &Edit, run: &RangeInclusive<Priority>, rejected: &BTreeSet<Id>) -> bool {
+    let op =
+        |id: &Id| edit.ops.get(((id.part() - edit.span().start.part()) / Priority::PARTS_PER_OP) as usize);
+    let is_unfrozen = matches!(rejected.range(edit.span()).next().and_then(op), Some(Op::Freeze(_)));
+    run.start().writer() == edit.writer && !(is_unfrozen && is_void(edit, rejected))
 }
 
 /// Whether an edit overwrites or deletes all of some writes, and so displaces them in any order.
@@ -48,11 +57,15 @@ pub(super) fn unnaming(rows: Vec<Row>, spared: &BTreeSet<Priority>) -> Vec<Row> 
 pub(super) fn still_sources(
     layout: &mut Layout,
     deferred: &mut Deferred,
+    edit: Priority,
     mut named: Vec<(Priority, Place)>,
 ) -> Vec<(Priority, Write)> {
     let mut cells = Vec::new();
     named.retain(|(write, (shape, field))| {
-        let is_uncovered = |&attr: &_| deferred.written(layout, attr).1 == *write;
+        let is_uncovered = |&attr: &_| {
+            deferred.written(layout, attr).1 == *write
+                || layout.raw().attribute_view(attr).reinstated().is_some_and(|it| it.rank.wish < edit)
+        };
         let attr = layout.raw().attr_of(*shape, field).filter(is_uncovered);
         cells.extend(attr.filter(|it| it.is_cell()));
         attr.is_some()
@@ -112,11 +125,12 @@ impl Spared {
         for (write, shape, field, _) in writes_in(edit) {
             self.writes.supersede(&(shape, field.clone()), write);
         }
+        let is_own = |run: &RangeInclusive<_>| always_counts(edit, run, rejected);
         let restored = edit.ops.iter().filter_map(|op| match *op {
             Op::Close { key: Key::Work(write), closing: Closing::Restored } => Some(write..=write),
             _ => None,
         });
-        for run in edit.named().filter(|run| run.start().writer() == edit.writer).chain(restored) {
+        for run in edit.named().filter(|run| is_own(run)).chain(restored) {
             self.writes.take_name(run.clone());
             self.places.extract_if(run, |_, _| true).for_each(drop);
         }
@@ -127,7 +141,7 @@ impl Spared {
             }
             named.extend(self.places.extract_if(run, |_, _| true));
         }
-        for (priority, write) in still_sources(layout, deferred, named) {
+        for (priority, write) in still_sources(layout, deferred, edit.priority(), named) {
             self.places.insert(priority, write.place.clone());
             self.writes.insert(priority, write);
         }
