@@ -338,7 +338,7 @@ impl<'a> Planner<'a> {
     }
 
     fn restore_values(&mut self) {
-        for (place, change) in &self.step.values {
+        for (place, change) in self.step.values.iter().filter(|(_, change)| change.is_meant) {
             let stands = |it: &AttributeView| {
                 Some(it.written()) == change.write && it.held_by().is_none() && !it.is_locked()
             };

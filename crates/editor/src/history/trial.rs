@@ -207,6 +207,7 @@ impl Editor {
             }
             let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
             let is_exact = exact.is_some();
+            reversal.standing.retain(|_| is_exact);
             let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
             let sources =
                 aims.keys().filter_map(|name| host.layout().attribute(name)).filter(|it| it.is_source());

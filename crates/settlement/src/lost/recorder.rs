@@ -74,6 +74,8 @@ struct Cut {
     /// The time of its earliest edit, and what its undos have written.
     first_us: Option<u64>,
     undone: Vec<Place>,
+    /// Each writer's first overdue write of each attribute, if it is older than an undo.
+    before_undos: BTreeMap<Place, Vec<Priority>>,
     has_given_way: bool,
     echoes_before: Option<usize>,
     /// The lost writes that have been named, and the writes that are watched again.
@@ -311,7 +313,7 @@ impl Recorder {
             self.stirred.shapes.insert(place.0);
             places.extend(undos.may_hide(at).then(|| place.clone()));
         }
-        let keeps = undos.give_way(layout, places, [&self.open, lost]);
+        let keeps = undos.give_way(layout, places, &self.cut.before_undos, [&self.open, lost]);
         self.cut.has_given_way = !keeps.is_empty();
         for at in keeps.iter().map(|it| it.rank.lift) {
             if let Some(write) = self.aftermath.lost.remove(at) {
@@ -350,6 +352,10 @@ impl Recorder {
     /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
+        for (write, shape, field, _) in writes_in(edit).take_while(|it| self.aftermath.undos.may_hide(it.0)) {
+            let there = self.cut.before_undos.entry((shape, field.clone())).or_default();
+            there.extend(there.iter().all(|it| it.writer() != edit.writer).then_some(write));
+        }
     }
 
     /// Stops watching the writes of an edit that is about to be made again.

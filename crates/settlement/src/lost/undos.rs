@@ -78,26 +78,29 @@ impl Undos {
     }
 
     /// Looks at the groups of some attributes in a solved layout, which it leaves as it was. `unnamed` has all writes that
-    /// nobody has given up.
+    /// nobody has given up, and `overdue` some that may have given one up.
     pub fn give_way(
         &self,
         layout: &mut Layout,
         places: Vec<Place>,
+        overdue: &BTreeMap<Place, Vec<Priority>>,
         unnamed: [&Open; 2],
     ) -> Vec<Reinstatement> {
         let (mut keeps, mut seen) = (Vec::new(), FxHashSet::<Attr>::default());
-        for (shape, field) in places {
+        for (shape, field) in places.into_iter().chain(overdue.keys().cloned()) {
             let Some(attr) = layout.raw().attr_of(shape, &field).filter(|it| !seen.contains(it)) else {
                 continue;
             };
             let group = group_of(layout.raw().solver(), attr);
             seen.extend(&group);
-            let hidden = Vec::from_iter(
+            let mut hidden = Vec::from_iter(
                 group.iter().flat_map(|&attr| hidden_at(layout, attr, unnamed)).map(|it| it.0),
             );
-            if !hidden.is_empty() {
-                let mut members =
-                    Vec::from_iter(group.into_iter().map(|it| self.member(layout, it, unnamed, &hidden)));
+            let late = group.iter().take_while(|_| !overdue.is_empty());
+            hidden.extend(late.filter_map(|&attr| overdue.get(&place_of(layout, attr))).flatten());
+            let members = group.into_iter().take_while(|_| !hidden.is_empty());
+            let mut members = Vec::from_iter(members.map(|it| self.member(layout, it, unnamed, &hidden)));
+            if members.iter().any(|it| it.is_stale || it.rival.is_some()) {
                 members.sort_unstable_by_key(|it| it.rank);
                 self.settle_group(layout, &members, &mut keeps);
             }
