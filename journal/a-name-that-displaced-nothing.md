@@ -21,3 +21,5 @@ A writer's own names still count, but for a rejected freeze's: the plans' proper
 **Wrong guesses.** We first judged an overdue edit's names in the trailing layout too. That has authors' keeps until the replay, and seed 315 gave a false notice. We also watched a thaw's writes again, which are nobody's work (seed 111).
 
 **The cost.** An overdue edit that displaces a colleague's write by a ripple now always causes a replay. A replay decodes its edits twice, and reads each attribute once. The trailing copy keeps its newest 8 MiB of lost writes, and its checkpoint has a new format while it has any. A running copy gives no provisional notice for these losses.
+
+**Tried and undone.** A twin's edit can be settled before its rejection, and its names then count (simulator seed 2000003533). We tried to count none where a definition's shape is already gone. That seed passed, and two others of a hundred gave notices that the rule does not call for.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::causes::Causes;
 use super::open::{Open, Place, Write, watched_in, writes_in};
 use super::reading::{self, Ties};
-use super::spared::{always_counts, covers_all, is_groundless, is_void, still_sources, unnaming};
+use super::spared::{always_counts, covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
 use super::successors::{self, Overdue};
 use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work};
@@ -373,8 +373,7 @@ impl Recorder {
         edit: &Edit,
         rejected: &BTreeSet<Id>,
     ) -> Vec<(Priority, Place)> {
-        let (mut named, is_void) =
-            (Vec::new(), LazyCell::new(|| is_void(edit, rejected) || is_groundless(edit, layout)));
+        let (mut named, is_void) = (Vec::new(), LazyCell::new(|| is_void(edit, rejected)));
         for run in edit.named().filter(|run| run.start().with_part(0) != edit.priority()) {
             let is_final = self.cut.is_at_level_6 || always_counts(edit, &run, rejected);
             if is_final || !*is_void {

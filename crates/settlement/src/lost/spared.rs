@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority, Ref, WrittenBy};
+use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority, WrittenBy};
 use rustc_hash::FxHashSet;
 
 use super::Row;
@@ -13,23 +13,9 @@ use crate::notes::place_of;
 
 /// Whether an edit could displace something only by definitions, and all of those are rejected.
 pub(super) fn is_void(edit: &Edit, rejected: &BTreeSet<Id>) -> bool {
-    only_defines(edit) && edit.definitions().all(|id| rejected.contains(&id))
-}
-
-/// The same where each names a shape that is gone. A twin's edit can be settled before that verdict.
-pub(super) fn is_groundless(edit: &Edit, layout: &Layout) -> bool {
-    let is_gone = |shape: &Ref| {
-        let shape = shape.resolve(edit.priority());
-        shape.with_part(0) != edit.priority() && layout.shape_with(shape).is_none()
-    };
-    let mut definitions = edit.ops.iter().filter(|op| op.subject().is_some());
-    only_defines(edit)
-        && definitions.all(|op| matches!(op, Op::Define { shapes, .. } if shapes.iter().any(is_gone)))
-}
-
-fn only_defines(edit: &Edit) -> bool {
     !edit.ops.iter().any(|op| matches!(op, Op::Write { .. } | Op::Delete { .. }))
         && edit.definitions().next().is_some()
+        && edit.definitions().all(|id| rejected.contains(&id))
 }
 
 /// Whether a name is its edit's own writer's word. A rejected freeze names what its owner had meant to keep.

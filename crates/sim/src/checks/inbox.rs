@@ -208,8 +208,7 @@ pub fn follow_the_rule(
         "the inboxes followed the rule"
     });
     let untold = Vec::from_iter(due.difference(&losers));
-    let namers = Vec::from_iter(untold.iter().flat_map(|it| names.of(it.priority())));
-    ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}, named in vain by {namers:?}");
+    ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
 
     for OpenEntry { side, entry, grave } in shown {
         let (key, winner) =
