@@ -21,7 +21,7 @@ from plans.histories import KNOWN, history
 from plans.rules import COUNTS, RULES
 
 # The histories that show a known issue, each with the rule that it is expected to break.
-OPEN = {("tied-meanwhile", "published"), ("rejected-freeze", "lost-is-told")}
+OPEN = {("tied-meanwhile", "published")}
 
 
 def shrink(steps: list[Json], rule: str, message: str) -> str:
