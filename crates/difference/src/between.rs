@@ -23,7 +23,7 @@ impl Difference {
     ) -> Option<Self> {
         let parts = [0, 1].map(|at| parts[at].map(|query| Part::of(query, states[at], states[1 - at])));
         let mut pairs = pairs(states[0], states[1], |layout| chosen(asked, layout));
-        let mut unplaced = None;
+        let (mut unplaced, mut assumed) = (None, None);
         for (at, other) in [(0, 1), (1, 0)] {
             let Some(part) = &parts[at] else { continue };
             // The shapes that its query has lost lead to the other part, which is then the same block.
@@ -35,11 +35,16 @@ impl Difference {
                     unplaced = unplaced.or(is_unbounded.then_some(shape));
                     same.is_some_and(|it| it.released.contains(&shape.origin()))
                 }
-                _ => true,
+                (None, shape) => {
+                    let is_doubtful =
+                        |it: &ShapeView| parts[other].is_none() && !part.matching.contains(&it.origin());
+                    assumed = assumed.or(shape.filter(is_doubtful));
+                    true
+                }
             });
         }
-        let unplaced = unplaced.map(|it| it.name().into());
-        pairs.first().map(|_| Self { unplaced, ..Self::of_pairs(states[0], states[1], &pairs) })
+        let [unplaced, assumed] = [unplaced, assumed].map(|shape| shape.map(|it| it.name().into()));
+        pairs.first().map(|_| Self { unplaced, assumed, ..Self::of_pairs(states[0], states[1], &pairs) })
     }
 
     pub(crate) fn of_pairs(from: &Layout, to: &Layout, pairs: &[Pair]) -> Self {

@@ -60,6 +60,10 @@ impl Difference {
             let why = "the release's query no longer finds its part, and nothing ties them to that";
             Question::new(Doubt::Misfit, format!("left out: {name:.80}, and any such shape: {why}"))
         }));
+        trial.questions.extend(self.assumed.iter().map(|name| {
+            let why = "the release's query no longer finds its part, and they are tied to that";
+            Question::new(Doubt::Misfit, format!("carried too: {name:.80}, and any such shape: {why}"))
+        }));
         self.take_away(now, &mut trial);
         self.add_attributes(&mut trial);
         self.bring(&mut trial);

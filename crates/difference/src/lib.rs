@@ -44,6 +44,9 @@ pub struct Difference {
     /// The id of the oldest shape that it leaves out because nothing tells whether that belongs to a released part.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unplaced: Option<String>,
+    /// The id of a shape that it makes or deletes only because that is tied to a released part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assumed: Option<String>,
 }
 
 /// What one attribute is to show.

@@ -121,8 +121,14 @@ impl Gathering {
         let is_shared =
             |&at: &usize| goes_by_distance(&aims[at].field) && !own.contains(&distances[at].unsigned_abs());
         let shared = (0..aims.len()).filter(is_shared).collect();
-        let difference =
-            Difference { untie, delete: made.into_values().collect(), make, tie, aims, unplaced: None };
+        let difference = Difference {
+            untie,
+            delete: made.into_values().collect(),
+            make,
+            tie,
+            aims,
+            ..Difference::default()
+        };
         Inverse {
             difference,
             distances,
