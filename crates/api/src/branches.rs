@@ -92,13 +92,14 @@ pub async fn discard(
 ) -> Answer {
     call.user.require(Role::Editor)?;
     let (name, is_abandoned) = (name_in(path)?, call.take_flag("abandoned")?);
-    let (author, is_agreed) = (call.user.author, call.take_flag("yes")? || is_abandoned);
+    let (author, is_agreed) = (call.user.author, call.take_flag("yes")?);
     let syncs = catch_up_by(&live, &mut call, false, live.sync()).await?;
     let publication = |branch: Branch| branch.publication().map(|it| it.0);
     let plan = move |layout: &Layout| {
         let branch = open(layout, &name)?;
         let request = if is_abandoned { branch.remove() } else { branch.discard()? };
-        if !is_agreed {
+        // `abandoned` speaks only for a branch that needs it.
+        if !is_agreed && branch.discard().is_ok() {
             check_is_own(branch, author, &gate)?;
         }
         Ok((request, (branch.identity(), publication(branch))))

@@ -47,6 +47,7 @@ fn a_branch_follows_the_live_layout_and_is_published_after_a_question() {
         refusal(&add(&cluster, "ben", "editor").0, &["branch", "discard", "aft"])
             .contains("has work by admin, ann")
     );
+    assert!(refusal(&ann, &["branch", "discard", "aft", "--abandoned"]).contains("has work by admin"));
     assert!(refusal(&ann, &["branch", "publish", "aft"]).contains("--yes"));
     api.expect(409, "branches/aft/publish?yes=true&version=0", Some(&json!({})));
     assert_eq!(live.sync().get("A.x"), 1);
