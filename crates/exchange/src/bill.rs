@@ -75,8 +75,17 @@ fn lapse(query: &Query, counted: &[ShapeView], layout: &Layout, other: &Layout) 
             .or_else(|| is_refrozen.then(|| format!("{name} is not in the same freezes")))
     });
     // Nothing says whether a shape that only the other side has is in the part.
-    let has_newcomer = || other.shapes().any(|it| is_material(&it) && layout.shape(&it.name()).is_none());
-    let cause = cause.or_else(|| missing.and(query.missing_from(other)).filter(|_| has_newcomer()))?;
+    let newcomers = || other.shapes().filter(|it| is_material(it) && layout.shape(&it.name()).is_none());
+    let gone = BTreeSet::from_iter(
+        counted.iter().filter(|it| other.shape(&it.name()).is_none()).map(|it| it.kind()),
+    );
+    let may_replace = |it: &ShapeView| {
+        gone.contains(it.kind()) && with_own_outlines.matches(it.slot()) && !matcher.matches(it.slot())
+    };
+    let cause = cause
+        .or_else(|| Some(format!("an outline has moved past {}", newcomers().find(may_replace)?.name())));
+    let cause =
+        cause.or_else(|| missing.and(query.missing_from(other)).filter(|_| newcomers().next().is_some()))?;
     Some(format!(
         "`{query:.MOST_QUOTED$}` means another part on each side. On one, {cause}: compare two releases of that part"
     ))

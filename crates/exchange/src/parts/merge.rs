@@ -180,8 +180,8 @@ impl Row {
     }
 
     /// Whether one of its values is the name of an attribute.
-    fn is_of_headings(&self, attributes: &FxHashSet<String>) -> bool {
-        let is_heading = |text: &str| is_heading_of_field(text) || attributes.contains(&text.to_lowercase());
+    fn is_of_headings(&self, is_further: impl Fn(&str) -> bool) -> bool {
+        let is_heading = |text: &str| is_heading_of_field(text) || is_further(&text.to_lowercase());
         self.stamp.is_none() && self.cells.iter().any(|cell| is_heading(&as_text(Some(&cell.value))))
     }
 
@@ -210,7 +210,7 @@ impl PartList {
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         self.read_further(layout, report)?;
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
-        let mut kept = Vec::new();
+        let (mut kept, mut last_line) = (Vec::new(), None);
         let attributes = FxHashSet::from_iter(layout.further_names().map(str::to_lowercase));
         let mut chosen = &take.0 | &leave.0;
         for row in &self.rows {
@@ -229,8 +229,10 @@ impl PartList {
                 return Err(FormatError::new(cause).on_line(*line));
             }
             let found = row.shape(layout);
-            if found.is_err() && row.is_of_headings(&attributes) {
-                return Err(FormatError::new(SECOND_TABLE).on_line(*line));
+            let follows_gap = last_line.replace(*line).is_some_and(|last| last + 1 < *line);
+            if found.is_err() && row.is_of_headings(|name| follows_gap && attributes.contains(name)) {
+                let cause = format!("{SECOND_TABLE}. The layout has no shape {}", shown(id));
+                return Err(FormatError::new(cause).on_line(*line));
             }
             knows_some |= found.is_ok() || shape_named(layout, id).is_some();
             let Ok(shape) =

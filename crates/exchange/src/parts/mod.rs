@@ -123,7 +123,10 @@ fn read_row(
     let stamp = table.stamp.map(at).filter(|cell| !cell.is_empty());
     let stamp = stamp.map(|cell| Stamp::parse(&cell).ok_or_else(damaged)).transpose()?;
     if stamp.is_none() && table.is_other_headings(record) {
-        return Err(table::SECOND_TABLE.into());
+        return Err(format!(
+            "{}. If this is a shape's row, write its id as in =\"Tag\"",
+            table::SECOND_TABLE
+        ));
     }
     let mut cells = Vec::new();
     for (name, column) in &table.fields {

@@ -33,8 +33,8 @@ const FIELDS: [(&str, &[&str]); 4] = [
 /// A heading that starts with this names an attribute exactly, whatever else it looks like.
 const EXACT: &str = "attribute:";
 pub const UNREAD: &str = "columns that were not read (to make one an attribute, head it `attribute:NAME`)";
-pub const SECOND_TABLE: &str = "a second table starts here, with other headings: import it from a file of its own. \
-     If this is a shape's row, write its id as in =\"Tag\"";
+pub const SECOND_TABLE: &str =
+    "a second table starts here, with other headings: import it from a file of its own";
 
 pub struct Table<'a> {
     text: &'a str,

@@ -279,7 +279,13 @@ fn a_valve_that_was_replaced_after_its_outline_went_is_not_cancelled() {
     let outlined = r#"{"shape":"O","kind":"frame","w":900,"h":900}
         {"shape":"V","kind":"valve","x":9,"y":9,"w":27,"h":18}"#;
     let old = open("a.jsonl", outlined).0;
-    let new = open("b.jsonl", r#"{"shape":"W","kind":"valve","x":9,"y":9,"w":27,"h":18}"#).0;
     let bill = Bill::new(r#"inside("O")"#.parse().ok(), "", Listing::Totals, false).unwrap();
-    assert!(bill.write(&live(&new), Some(&live(&old)), std::io::sink()).is_err());
+    for outline in ["", r#"{"shape":"O","kind":"frame","x":500,"w":400,"h":900}"#] {
+        let new = open(
+            "b.jsonl",
+            [outline, r#"{"shape":"W","kind":"valve","x":9,"y":9,"w":27,"h":18}"#].join("\n"),
+        )
+        .0;
+        assert!(bill.write(&live(&new), Some(&live(&old)), std::io::sink()).is_err());
+    }
 }

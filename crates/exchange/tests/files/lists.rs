@@ -355,3 +355,11 @@ fn a_shape_that_is_named_like_a_heading_hides_no_second_table() {
     import(&mut layout, "parts.csv", exported).unwrap();
     assert_eq!(["Tag.part", "V1.part"].map(|it| text(&layout, it)), ["K-8", "00123"]);
 }
+
+#[test]
+fn an_attributes_name_in_an_unknown_row_starts_a_table_only_after_a_gap() {
+    let mut layout = open("plant.jsonl", r#"{"shape":"V1","kind":"valve","insulation":"wool"}"#).0;
+    let report = import(&mut layout, "parts.csv", "id,label\nV1,Inlet\nX9,Insulation\n").unwrap();
+    assert_eq!(report.updated, Some(1));
+    assert!(import(&mut layout, "parts.csv", "id,label\nA,Inlet\n\nLine,Insulation\nV1,foam\n").is_err());
+}
