@@ -110,6 +110,15 @@ fn settling_order(a: &Edit, b: &Edit) -> std::cmp::Ordering {
     a.span().start.cmp(&b.span().start).then_with(|| b.makes_something().cmp(&a.makes_something()))
 }
 
+/// Whether an edit has the form in which servers repeat the removal of a lost edit's constraints.
+fn is_sequel(edit: &Edit) -> bool {
+    use loft_layout::Op::{Delete, Remove, Thaw, Uncheck, Unpost};
+    let only_ends = |op| {
+        matches!(op, &Remove { keep: None, .. } | Delete { .. } | Uncheck { .. } | Unpost { .. } | Thaw(_))
+    };
+    edit.seq == 1 && edit.ops.iter().all(only_ends) && edit.ops.iter().any(|op| matches!(op, Remove { .. }))
+}
+
 impl Trailing {
     /// The trailing copy of an empty layout.
     pub fn new() -> Self {
@@ -429,7 +438,9 @@ impl Trailing {
         let Progress { bound_us, rejected, overdue_removals, .. } = &mut self.progress;
         let edit =
             &*edit.voiding(|id| rejected.take(&id).inspect(|&id| draft.notes.rejected.push(id)).is_some());
-        let rule = if is_overdue && !has_past {
+        // A sequel carries no keeps, and its step in the record must move nothing. The replay has the last word.
+        let lacks_keeps = is_sequel(edit) && self.watch.recorder().is_some_and(|it| it.judges_names());
+        let rule = if is_overdue && (!has_past || lacks_keeps) {
             Rule::Placed { at_us: *bound_us, count: overdue_removals, is_last_resort: false }
         } else if self.reopened.is_certain {
             // The replay will work these keeps out.

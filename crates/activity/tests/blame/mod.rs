@@ -1,5 +1,7 @@
 //! Of edits that are settled together, each is named for what it did itself.
 
+use loft_layout::Op;
+
 use super::*;
 
 impl Yard {
@@ -89,6 +91,50 @@ fn of_offline_edits_that_arrive_together_the_one_behind_a_removed_tie_is_named()
     ] {
         let mut yard = two_boxes();
         assert_eq!(yard.set_offline(values).map(|it| yard.distance(it, "B")), distances, "{values:?}");
+    }
+}
+
+/// A lost edit ties B to A, and another edit ends that tie. Then the first is sent again, and settled with the second's
+/// sequel. Returns how far each of those two is said to have moved B.
+fn resend(lost: &str, ending: &str, sequel_writer: u64) -> [i64; 2] {
+    let mut yard = Yard::new();
+    yard.play(1, r#"{"op":"create","shape":"B","kind":"box"}"#);
+    yard.play(1, r#"{"op":"create","shape":"A","kind":"box"}"#);
+    let mut site = yard.live.clone();
+    let [lost, orphan] = [(2, lost), (4, ending)].map(|(writer, json)| {
+        site.author(Writer::from_random(writer), yard.tick(), &parse_edit(json).unwrap()).unwrap().edit
+    });
+    let ops = orphan.ops.iter().filter_map(|op| match *op {
+        Op::Remove { constraint, .. } => Some(Op::Remove { constraint, keep: None }),
+        Op::Delete { .. } => Some(op.clone()),
+        _ => None,
+    });
+    let sequel =
+        Edit { writer: Writer::from_random(sequel_writer), seq: 1, time: orphan.time, ops: ops.collect() };
+    let changes = [&lost, &sequel].map(|it| ChangeId(it.priority()));
+    yard.take(orphan);
+    yard.cut();
+    yard.take(lost);
+    yard.take(sequel);
+    yard.cut();
+    for layout in [&yard.live, yard.trailing.layout()] {
+        let b = layout.shape("B").unwrap();
+        assert!(b.attributes().any(|it| *it.field() == Field::X && it.value() == Value::Number(100_000)));
+    }
+    changes.map(|it| yard.distance(it, "B"))
+}
+
+#[test]
+fn a_sequel_moves_nothing_and_its_lost_tie_is_named_once() {
+    let tie = r#"{"op":"define","constraint":"c","eq":"B.x = A.x + 100"}"#;
+    let set_and_tie = r#"{"op":"batch","edits":[{"op":"set","values":{"A.x":40}},
+        {"op":"define","constraint":"c","eq":"B.x = A.x + 60"}]}"#;
+    for lost in [tie, set_and_tie] {
+        for ending in [REMOVE, r#"{"op":"delete","shape":"A"}"#] {
+            for writer in [3, 5] {
+                assert_eq!(resend(lost, ending, writer), [100, 0], "{lost} {ending} {writer}");
+            }
+        }
     }
 }
 

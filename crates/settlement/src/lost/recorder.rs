@@ -177,7 +177,9 @@ impl Recorder {
         if is_overdue && !self.cut.is_at_level_6 {
             self.cut.causes.note(layout, edit);
         }
-        let Some(row) = self.gestures.row(layout, edit, is_overdue, written) else { return };
+        let Some(row) = self.gestures.row(layout, edit, is_overdue, self.cut.is_at_level_6, written) else {
+            return;
+        };
         if !self.cut.is_at_level_6 {
             self.gestures.note_ties(edit, &row);
         }

@@ -139,6 +139,7 @@ impl Gestures {
         layout: &Layout,
         edit: &Edit,
         is_overdue: bool,
+        is_at_level_6: bool,
         written: impl Fn(Attr) -> (i64, Priority),
     ) -> Option<Replaced> {
         let (change, role, has_turned) = self.follow(edit);
@@ -146,7 +147,9 @@ impl Gestures {
         let (here, made) = (edit.priority(), makes.then(|| edit.span()));
         let own_from =
             if change == here { here } else { change.max(*self.firsts.get(&edit.writer).unwrap_or(&here)) };
-        self.overdue.extend(is_overdue.then_some((here, (change, role))));
+        // A sequel repeats what is settled, so a keep that changes is put down to the lost edits that came with it.
+        let is_repeat = !is_at_level_6 && !self.overdue.is_empty() && crate::is_sequel(edit);
+        self.overdue.extend((is_overdue && !is_repeat).then_some((here, (change, role))));
         let mut row = Replaced { made, ..Replaced::nothing(change, here, role) };
         let (mut ended, mut rewritten) = (FxHashSet::default(), smallvec::SmallVec::<[_; 4]>::new());
         let with_write = |(shape, field): Place| {
