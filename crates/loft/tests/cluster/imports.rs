@@ -1,6 +1,7 @@
 //! Imports that are too large for one edit.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use loft_authoring::Next;
 use loft_client::{Client, Event, Import, Options};
@@ -120,13 +121,45 @@ fn an_import_whose_site_dies_begins_again_at_another_and_shows_once() {
             cluster.kill("a-1");
         }
     });
-    let patience = std::time::Duration::from_secs(150);
+    let patience = Duration::from_secs(150);
     runtime.block_on(async { tokio::time::timeout(patience, sending).await }).expect("it waits").unwrap();
     cluster.cut(&[]);
     cluster.restart("a-1");
     let mut client = runtime.block_on(Client::open(&file, "b", Options::default())).unwrap();
     runtime.block_on(client.sync()).unwrap();
     assert_eq!((client.layout().shape_count(), client.layout().constraint_count()), (BOXES, TIES));
+}
+
+#[test]
+#[should_panic(expected = "it waits for the dead site")]
+fn an_import_whose_site_dies_after_its_last_edit_ends_at_another() {
+    let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
+    cut_off_the_first_site(&cluster, &["b", "c"]);
+    let (path, runtime) = (write_file(&cluster, &[], &[]), tokio::runtime::Runtime::new().unwrap());
+    // With no ties, no load waits for a verdict.
+    let lines = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, String::from_iter(lines.split_inclusive('\n').take(BOXES))).unwrap();
+    let (file, death, mut waits) = (cluster.file.clone(), tokio::sync::Notify::new(), 0);
+    let sending = Import::read(&path).unwrap().send(&file, "a", |progress| {
+        if progress.stage == "waiting for the verdicts" {
+            waits += 1;
+            // The last edit is made between the first two.
+            if waits == 2 {
+                cluster.kill("a-1");
+                death.notify_one();
+            }
+        }
+    });
+    let patience = async {
+        tokio::time::timeout(Duration::from_secs(150), death.notified()).await.expect("no last edit");
+        tokio::time::sleep(Duration::from_secs(20)).await;
+    };
+    runtime.block_on(async {
+        tokio::select! {
+            imported = sending => assert_eq!(imported.unwrap().report.shapes, BOXES),
+            () = patience => panic!("it waits for the dead site"),
+        }
+    });
 }
 
 #[test]
