@@ -43,3 +43,4 @@ My first wait for a reading took any page for the last word, and a late page of 
 | that, with no excuse for lost history | 9,100, from 601000000, 602000000 and 1000010000 | 1 |
 | cd3312c4, with all of those fixes | CI's | 5, which are the last four rows above |
 | dd908d80, with the checker's changes | CI's, and the planted faults | 0 |
+| 42d02648 | 5,700 of CI's | 0 |
