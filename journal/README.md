@@ -174,6 +174,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 ## Bug notes
 
 - [A backup of nothing](a-backup-of-nothing.md)
+- [A backup that did not lead back](a-backup-that-did-not-lead-back.md)
 - [A backup through a neighbour](a-backup-through-a-neighbour.md)
 - [A backup whose layout went on](a-backup-whose-layout-went-on.md)
 - [A backup with a hole](a-backup-with-a-hole.md)
@@ -203,6 +204,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A clock that was reset](a-clock-that-was-reset.md)
 - [A clone that was blamed for its original](a-clone-blamed-for-its-original.md)
 - [A colleague who looked like a problem](a-colleague-who-looked-like-a-problem.md)
+- [A colleague's branch was discarded unasked](a-colleagues-branch-discarded-unasked.md)
 - [A command that chose a full server](a-command-that-chose-a-full-server.md)
 - [A command that did not wake its layout](a-command-that-did-not-wake-its-layout.md)
 - [A command was refused by its own first try](a-command-was-refused-by-its-own-first-try.md)
@@ -219,6 +221,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A date that jumped after a restart](a-date-that-jumped-after-a-restart.md)
 - [A date that jumped for a moment](a-date-that-jumped-for-a-moment.md)
 - [A deaf site that kept winning](a-deaf-site-that-kept-winning.md)
+- [A deck in capitals](a-deck-in-capitals.md)
 - [A deletion that became permanent](a-deletion-that-became-permanent.md)
 - [A deletion that let a definition in](a-deletion-that-let-a-definition-in.md)
 - [A deposit that was dropped](a-deposit-that-was-dropped.md)
@@ -237,6 +240,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A folder taken for old twice](a-folder-taken-for-old-twice.md)
 - [A folder that lacked a layout](a-folder-that-lacked-a-layout.md)
 - [A folder that mixed its days](a-folder-that-mixed-its-days.md)
+- [A follower past a fork or a restore](a-follower-past-a-fork-or-a-restore.md)
 - [A follower with a wrong mirror](a-follower-with-a-wrong-mirror.md)
 - [A forker's definition without a verdict](a-forkers-definition-without-a-verdict.md)
 - [A mending left out a formula in error](a-formula-in-error-was-not-mended.md)
@@ -259,6 +263,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A late rejection lost in a patch](a-late-rejection-lost-in-a-patch.md)
 - [A late twin in the wrong cut](a-late-twin-in-the-wrong-cut.md)
 - [A layout that can always be opened](a-layout-that-can-always-be-opened.md)
+- [A layout that slept through an upgrade](a-layout-that-slept-through-an-upgrade.md)
 - [A length that was a text](a-length-that-was-a-text.md)
 - [A list and a colleague at once](a-list-and-a-colleague-at-once.md)
 - [A list that dropped lost work](a-list-that-dropped-lost-work.md)
@@ -269,6 +274,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A lock that won unheard](a-lock-that-won-unheard.md)
 - [A log deleted under a running server](a-log-deleted-under-a-running-server.md)
 - [A lone server's old folder](a-lone-servers-old-folder.md)
+- [A loss that was closed from another shape](a-loss-closed-from-another-shape.md)
 - [A loss that stayed open on a returned shape](a-loss-that-stayed-open-on-a-returned-shape.md)
 - [A loss with no shape](a-loss-with-no-shape.md)
 - [A lost write that showed on a double](a-lost-write-that-showed-on-a-double.md)
@@ -278,7 +284,9 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A restore landed a micrometre off](a-micrometre-off.md)
 - [A mirror that rounded the wrong way](a-mirror-that-rounded-the-wrong-way.md)
 - [A move that was cancelled at once](a-move-that-was-cancelled-at-once.md)
+- [A moved block seated an open valve](a-moved-block-seated-an-open-valve.md)
 - [A moved server at its old address](a-moved-server-at-its-old-address.md)
+- [A name that displaced nothing](a-name-that-displaced-nothing.md)
 - [A name that was used again](a-name-that-was-used-again.md)
 - [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
 - [A namesake that arrived](a-namesake-that-arrived.md)
@@ -321,10 +329,15 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A release that the upgrade turned](a-release-that-the-upgrade-turned.md)
 - [A release through the third site](a-release-through-the-third-site.md)
 - [A reload just after a drag](a-reload-just-after-a-drag.md)
+- [A removal was blamed for a drag, and one laptop for another](a-removal-blamed-for-a-drag.md)
+- [A removal that came first](a-removal-that-came-first.md)
 - [A removal that came late](a-removal-that-came-late.md)
+- [A removal that was crowded out](a-removal-that-was-crowded-out.md)
+- [A renamed layout that was kept](a-renamed-layout-that-was-kept.md)
 - [A repeat after a deletion](a-repeat-after-a-deletion.md)
 - [A repeat published a namesake](a-repeat-published-a-namesake.md)
 - [A repeated import that hid a rejection](a-repeat-that-hid-a-rejection.md)
+- [A repeat that matched](a-repeat-that-matched.md)
 - [A replacement that trusted an old disk](a-replacement-that-trusted-an-old-disk.md)
 - [A request that outlived its place](a-request-that-outlived-its-place.md)
 - [A restart that waited for a sleeper](a-restart-that-waited-for-a-sleeper.md)
@@ -362,14 +375,17 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A second table with a title](a-second-table-with-a-title.md)
 - [A secret from before the upgrade](a-secret-from-before-the-upgrade.md)
 - [A seed that no ruling named](a-seed-that-no-ruling-named.md)
+- [A sequel that seemed to move a shape](a-sequel-that-seemed-to-move.md)
 - [A server that slept through edits](a-server-that-slept-through-edits.md)
 - [A server that woke in the past](a-server-that-woke-in-the-past.md)
 - [A server two hops away](a-server-two-hops-away.md)
 - [A shape as it was deleted](a-shape-as-it-was-deleted.md)
+- [A shape called Tag](a-shape-called-tag.md)
 - [A shape returned without a colleague's work](a-shape-returned-without-a-colleagues-work.md)
 - [A clone's shape that came too late](a-shape-that-came-too-late.md)
 - [A shape that the history forgot](a-shape-that-the-history-forgot.md)
 - [A sign-in that lasted the old time](a-sign-in-that-lasted-the-old-time.md)
+- [A sister's list and a stranger](a-sisters-list-and-a-stranger.md)
 - [A site with no majority to ask](a-site-with-no-majority-to-ask.md)
 - [A slope that came late](a-slope-that-came-late.md)
 - [A slope that changed its length](a-slope-that-changed-its-length.md)
@@ -386,13 +402,16 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A sync after a rollback that leaves no trace](a-sync-after-an-unseen-rollback.md)
 - [A sync that missed a new site](a-sync-that-missed-a-new-site.md)
 - [A sync that waited for an unsaved batch](a-sync-that-waited-for-an-unsaved-batch.md)
+- [A sync that waited through a cut](a-sync-that-waited-through-a-cut.md)
 - [A sync without one side of a fork](a-sync-without-one-side.md)
 - [Whose tab is it?](a-tab-and-its-user.md)
 - [A tab deleted another tab's stored edit](a-tab-deleted-another-tabs-edit.md)
+- [A tab lacked its browser's saved edits](a-tab-without-its-browsers-edits.md)
 - [A tee at the foot of a riser](a-tee-at-a-risers-foot.md)
 - [A test that trusted two clocks](a-test-that-trusted-two-clocks.md)
 - [A thaw that hid a loss](a-thaw-that-hid-a-loss.md)
 - [A thin link full of repeats](a-thin-link-full-of-repeats.md)
+- [A third reading of the changed tests](a-third-reading-of-the-changed-tests.md)
 - [A thread that was resolved twice came back](a-thread-resolved-twice-came-back.md)
 - [A fix brought back a tie that the sister had removed](a-tie-that-a-sister-had-removed.md)
 - [A tie that moved a colleague's shape](a-tie-that-moved-a-colleagues-shape.md)
@@ -401,7 +420,9 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A time that stood still](a-time-that-stood-still.md)
 - [A time that was read late](a-time-that-was-read-late.md)
 - [A timeout that forgot the import](a-timeout-that-forgot-the-import.md)
+- [A turn left a frozen block's checks turned](a-turn-that-left-its-checks-turned.md)
 - [A turn stripped a frozen block's ties](a-turn-that-stripped-a-frozen-block.md)
+- [A valve that was cancelled after a thaw](a-valve-cancelled-after-a-thaw.md)
 - [A valve over half a tee](a-valve-over-half-a-tee.md)
 - [A valve that a slope left behind](a-valve-that-a-slope-left-behind.md)
 - [A valve that one part lacks](a-valve-that-one-part-lacks.md)
@@ -420,6 +441,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A write that a later deletion took](a-write-that-a-later-deletion-took.md)
 - [A write that followed from the first](a-write-that-followed-from-the-first.md)
 - [A writer who was forgotten](a-writer-who-was-forgotten.md)
+- [Abandoned was taken for yes](abandoned-was-taken-for-yes.md)
 - [Abandoning one of two sites](abandoning-one-of-two-sites.md)
 - [Advice for another interface](advice-for-another-interface.md)
 - [Advice that needed an arbiter](advice-that-needed-an-arbiter.md)
@@ -428,11 +450,13 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An address that restarted, and forgot](an-address-that-restarted-and-forgot.md)
 - [An API that was weaker than its manual](an-api-weaker-than-its-manual.md)
 - [An apply that brought back a deleted shape](an-apply-that-brought-back-a-deleted-shape.md)
+- [An apply that reached the next block](an-apply-that-reached-the-next-block.md)
 - [An arbiter that a hung server remembered](an-arbiter-that-a-hung-server-remembered.md)
 - [An arbiter that made way for nothing](an-arbiter-that-made-way-for-nothing.md)
 - [An attribute and its twin](an-attribute-and-its-twin.md)
 - [An edit that was left without the tab that it rested on](an-edit-left-without-its-tab.md)
 - [An eighth server on an empty folder](an-eighth-server-on-an-empty-folder.md)
+- [An elbow below a fitting](an-elbow-below-a-fitting.md)
 - [An empty folder that handed over](an-empty-folder-that-handed-over.md)
 - [An empty folder that looked copied](an-empty-folder-that-looked-copied.md)
 - [An end that was mended by drawing](an-end-that-was-mended-by-drawing.md)
@@ -440,6 +464,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An erasure that took honest work](an-erasure-that-took-honest-work.md)
 - [An export that asked one server for ever](an-export-that-asked-one-server-for-ever.md)
 - [An export with too many attributes](an-export-with-too-many-attributes.md)
+- [An honest resender without news](an-honest-resender-without-news.md)
 - [An id came back untold](an-id-came-back-untold.md)
 - [An id meant a colleague's shape on a branch](an-id-meant-a-colleagues-shape-on-a-branch.md)
 - [An import that came twice](an-import-that-came-twice.md)
@@ -447,6 +472,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A large import was said to create older shapes](an-import-that-created-older-shapes.md)
 - [An import that died with its server, and one whose answer was lost](an-import-that-died-with-its-server.md)
 - [An import that the browser repeated](an-import-that-the-browser-repeated.md)
+- [An import that waited for its site](an-import-that-waited-for-its-site.md)
 - [An import that was repeated](an-import-that-was-repeated.md)
 - [An import that was repeated without a key](an-import-without-a-key.md)
 - [An old cut by a new rule](an-old-cut-by-a-new-rule.md)
@@ -455,13 +481,18 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An old seed before the first ruling](an-old-seed-before-the-first-ruling.md)
 - [An old tab that was told to sign in](an-old-tab-that-was-told-to-sign-in.md)
 - [An older copy that handed over](an-older-copy-that-handed-over.md)
+- [An outline that moved past a changed shape](an-outline-that-moved-past-a-changed-shape.md)
 - [An overlap that an import hid](an-overlap-that-an-import-hid.md)
+- [An undo gives way in settlement](an-undo-gives-way-in-settlement.md)
 - [An undo that was on no path](an-undo-on-no-path.md)
 - [An undo that went to a namesake](an-undo-that-went-to-a-namesake.md)
 - [An undo vanished after two publications](an-undo-vanished-after-two-publications.md)
 - [An undo vanished from a published branch](an-undo-vanished-from-a-published-branch.md)
+- [Delete and Undo on a branch stripped colleagues' ties](an-undone-deletion-on-a-branch.md)
 - [Anchors that stay or go](anchors-that-stay-or-go.md)
 - [Another reading of the changed tests](another-reading-of-the-changed-tests.md)
+- [Applies and restores that left things out untold](applies-and-restores-that-left-things-out-untold.md)
+- [Applies and restores that found nothing to do, or did not ask](applies-that-found-nothing-to-do.md)
 - [An archived layout was reported as a sign-out](archived-was-called-signed-out.md)
 - [Backspace in a box deleted a shape](backspace-deleted-a-shape.md)
 - [Bills of a part](bills-of-a-part.md)
@@ -485,6 +516,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Edits that were set aside for a node that never served](edits-set-aside-for-a-node-that-never-served.md)
 - [`elsewhere`, by who said so](elsewhere-by-who-said-so.md)
 - [Ends that a script opened](ends-that-a-script-opened.md)
+- [Equal writes gave a false notice](equal-writes-gave-a-false-notice.md)
 - [Reading what people type](equations-as-they-were-meant.md)
 - [Error values that an edit could not hold](error-values-in-an-edit.md)
 - [Every server waited to hear of a seed](every-server-waited-to-hear-of-a-seed.md)
@@ -497,6 +529,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Forbidden while catching up](forbidden-while-catching-up.md)
 - [Forms that said more than they did](forms-that-said-more-than-they-did.md)
 - [Losses that were found and never told](found-and-never-told.md)
+- [Four more ways for typing to go astray](four-more-ways-for-typing-to-go-astray.md)
+- [Four take-backs that did not ask](four-take-backs-that-did-not-ask.md)
 - [Four things that the editor said, or did not](four-things-that-the-editor-said.md)
 - [Plans overlooked further attributes](further-attributes-in-a-plan.md)
 - [Giving way beat a newer value](giving-way-beat-a-newer-value.md)
@@ -505,6 +539,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A turn was half undone, or taken back without its ties](half-a-turn.md)
 - [Handed-back deletions were forgotten](handed-back-deletions-were-forgotten.md)
 - [An edit that was handed back for naming a twin's shape](handed-back-for-a-twins-shape.md)
+- [History that went with one disk](history-that-went-with-one-disk.md)
 - [Hung and slow disks that stopped settlement](hung-and-slow-disks.md)
 - [Joints that two undos lost](joints-that-two-undos-lost.md)
 - [Judged twice after a patch](judged-twice-after-a-patch.md)
@@ -535,9 +570,11 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One steel for another](one-steel-for-another.md)
 - [Only the loser is told](only-the-loser-is-told.md)
 - [Operations that stopped](operations-that-stopped.md)
+- [Own edits that stay out of sight](own-edits-that-stay-out-of-sight.md)
 - [Papers beyond the part](papers-beyond-the-part.md)
 - [Part lists that wrote what nobody typed](part-lists-that-wrote-what-nobody-typed.md)
 - [Pictures that hid things](pictures-that-hid-things.md)
+- [Plans among colleagues](plans-among-colleagues.md)
 - ["Published" and "discarded" were half true](published-and-discarded-were-half-true.md)
 - [Published twice across an upgrade](published-twice-across-an-upgrade.md)
 - [Publishing did more than its review](publishing-did-more-than-its-review.md)
@@ -548,6 +585,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Rejections that a backup left out](rejections-that-a-backup-leaves-out.md)
 - [A release while a site's servers change](releases-while-servers-change.md)
 - [Requests landed wherever the copy stood](requests-landed-where-the-copy-stood.md)
+- [Discard, Thaw and a comment reached a namesake](requests-reached-a-namesake.md)
 - [Restored, but not back](restored-but-not-back.md)
 - [Rights where the change is made](rights-where-the-change-is-made.md)
 - [Roles that a restore gave back](roles-that-a-restore-gave-back.md)
@@ -560,6 +598,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Saving unseen](saving-unseen.md)
 - [Settlement that gave up](settlement-that-gave-up.md)
 - [Sheets that showed bare pipe](sheets-that-showed-bare-pipe.md)
+- [Sign out could be cancelled in another tab](sign-out-could-be-cancelled.md)
 - [Signing out at every address](signing-out-at-every-address.md)
 - [Signing out beside another tab's edits](signing-out-beside-another-tab.md)
 - [Signing out of one layout](signing-out-of-one-layout.md)
@@ -572,6 +611,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Strangers who took every connection](strangers-who-took-every-connection.md)
 - [A run that was killed after `synced` had not stored it](synced-and-not-stored.md)
 - [Three reads with `sync=true` were of the live layout](synced-reads-of-the-live-layout.md)
+- [Take-backs that still differed from a replay](take-backs-that-still-differed-from-a-replay.md)
 - [A repeated take-back did more](taken-back-again-and-again.md)
 - [Texts added like lengths](texts-added-like-lengths.md)
 - [The busier author won on a branch](the-busier-author-won-on-a-branch.md)
@@ -580,6 +620,8 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [The first clocks that a server hears](the-first-clocks-that-a-server-hears.md)
 - [The inbox passed its limit](the-inbox-passed-its-limit.md)
 - [The last of a run of edits](the-last-of-a-run-of-edits.md)
+- [The order of publishing dropped a deletion that was saved unseen](the-order-of-unseen-branches.md)
+- [The simulator at level 7](the-simulator-at-level-7.md)
 - [Three faults of the comments card](three-faults-of-the-comments-card.md)
 - [Three faults of the latest fixes](three-faults-of-the-latest-fixes.md)
 - [Three fork seeds in 25,000](three-fork-seeds-in-twenty-five-thousand.md)
@@ -605,12 +647,15 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Two shapes with one identity in one equation](two-shapes-with-one-identity-in-one-equation.md)
 - [Two shapes with one identity](two-shapes-with-one-identity.md)
 - [Two ways to a layout led nowhere](two-ways-to-a-layout.md)
+- [Typed files that were misread untold](typed-files-that-were-misread-untold.md)
 - [Typing after the news](typing-after-the-news.md)
+- [On a branch, typing or a cut counted as having seen newer work](typing-on-a-branch.md)
 - [Typing vanished with its shape](typing-on-a-deleted-shape.md)
 - [Undo blamed a colleague who had done nothing](undo-blamed-an-old-write.md)
 - [Undo of a replacement left neither constraint](undo-of-a-replacement.md)
 - [Undo on a branch took colleagues' work](undo-on-a-branch-took-colleagues-work.md)
 - [Undo ran over an edit that it had not seen](undo-ran-over-an-unseen-edit.md)
+- [Unseen edits behind a twin's](unseen-edits-behind-a-twins.md)
 - [Upgrades under load](upgrades-under-load.md)
 - [Values that were not as typed](values-that-were-not-as-typed.md)
 - [Verdicts after five seconds in doubt](verdicts-after-five-seconds-in-doubt.md)
@@ -625,6 +670,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [What a folder rests on](what-a-folder-rests-on.md)
 - [What a history left out](what-a-history-left-out.md)
 - [What a server showed as it stopped serving](what-a-server-showed-as-it-stopped.md)
+- [What a branch of shelved edits left out](what-a-shelf-left-out.md)
 - [What an old folder cannot know](what-an-old-folder-cannot-know.md)
 - [What backups and damage still hid](what-backups-and-damage-still-hid.md)
 - [What fuzzing found](what-fuzzing-found.md)
