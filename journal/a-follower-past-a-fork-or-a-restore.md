@@ -1,6 +1,6 @@
 # A follower past a fork or a restore
 
-**Found by** a fixer, from reading the code. Both have now been shown.
+**Found by** a developer, from reading the code. Both have now been shown.
 
 ## A late rejection
 

@@ -1,6 +1,6 @@
 # The simulator at level 7
 
-**Found by** a fixer, who saw that no seed ran a new rule of the record.
+**Found by** a developer, who saw that no seed ran a new rule of the record.
 
 **How it showed.** The simulated register had no level, so every cut was one of level 6. Copies at servers were told level 7 from the start, and most copies behind relays never were. No real cluster is in that state.
 
