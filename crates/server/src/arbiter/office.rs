@@ -156,8 +156,9 @@ impl Office {
     pub fn ask_cut(&mut self, cx: &Context, vector: &Vector, time_us: u64) {
         let ledger = cx.replica.ledger();
         let edits = Reach { batches: vector.iter().collect(), time_us: time_us.min(ledger.latest_us) };
-        let has_crossed =
-            vector.rulings < self.cut_number && edits.time_us <= self.rulings.last_cut().time_us;
+        let in_hand = self.hearing.as_ref().and_then(|(decision, _)| decision.cut);
+        let cut_us = in_hand.map_or(self.rulings.last_cut().time_us, |cut| cut.bound_us);
+        let has_crossed = vector.rulings < self.cut_number && edits.time_us <= cut_us;
         if !has_crossed && ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
             let [least_us, most_us] = self.asked_us.unwrap_or([edits.time_us; 2]);
             self.asked_us = Some([least_us.min(edits.time_us), most_us.max(edits.time_us)]);

@@ -108,14 +108,12 @@ pub fn may_have_dropped_one(history: &History, edits: &[usize]) -> bool {
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
 /// asked for while the edit was on its way.
 pub fn nothing_overdue(history: &History) -> Checked {
+    let (hurried, asked) = (history.hurried_us.len(), history.syncs_sent);
+    ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
     let is_an_edits = |&time_us: &u64| history.saved.ones().any(|it| history.edits[it].edit.time == time_us);
     let is_least = |&bound_us: &u64| {
         history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|it| it.bound_us + 1 == bound_us))
     };
-    // A request that comes while the judge has a cut in hand is given another, which goes a microsecond further.
-    let (repeats, firsts): (Vec<u64>, Vec<u64>) = history.hurried_us.iter().copied().partition(is_least);
-    let (hurried, asked) = (firsts.len().max(repeats.len()), history.syncs_sent);
-    ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
     let too_far = history.hurried_us.iter().find(|it| !is_an_edits(it) && !is_least(it));
     ensure!(too_far.is_none(), Check::Settlement, "no sync needed a cut up to {too_far:?}");
     let bounds_us = history.rulings.iter().filter_map(|ruled| Some(ruled.decision.cut?.bound_us));
