@@ -537,6 +537,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Guards that were weaker than the manual](guards-weaker-than-the-manual.md)
 - [Half a number](half-a-number.md)
 - [A turn was half undone, or taken back without its ties](half-a-turn.md)
+- [Half of a turn gave way](half-of-a-turn-gave-way.md)
 - [Handed-back deletions were forgotten](handed-back-deletions-were-forgotten.md)
 - [An edit that was handed back for naming a twin's shape](handed-back-for-a-twins-shape.md)
 - [History that went with one disk](history-that-went-with-one-disk.md)

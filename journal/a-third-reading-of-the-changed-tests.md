@@ -65,3 +65,7 @@ None has a test that is expected to fail.
 - Two sites that are cut off can each make one small import.
 - On a branch, a frozen shape's input stays held until its tie's removal is published.
 - From reading only: a release during an upgrade fails with "different digests" if the layout has a problem that 0.4.0 does not know. Two concurrent turns leave both sets of checks. A follower misses a freeze that a fork vacates. A large edit that both sides of a cut save at different levels counts as a fork. A ruling's history can go with the arbiter's disk, if the voters got a snapshot in its place.
+
+## What was done about it
+
+The repeated cut is fixed, and `nothing_overdue` has its limit back. The two stale lines are mended. The README now lists the admitted faults, but for the three seeds and the ruling's history. The commits on types, releases and imports did not land.

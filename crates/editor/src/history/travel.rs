@@ -99,7 +99,8 @@ impl Editor {
         let request = Request::Batch(edit);
         let notes = Step::before(host.layout(), &request);
         let mut sight = step.sight.clone().widened(&self.writers);
-        if matches!(role, Role::Undo | Role::Cancel) {
+        // Each value gives way by itself, which would leave half of a turn.
+        if matches!(role, Role::Undo | Role::Cancel) && !step.is_rigid {
             sight = sight.returning_to(step.choices(&notes, host.layout(), reversal.is_exact));
         }
         self.edit_as(host, &request, role, Some(sight), Some(notes))?;

@@ -300,3 +300,46 @@ fn gestures_that_were_taken_back_unseen_leave_no_trace_however_the_edits_arrive(
     }
     assert_eq!(corrected.len(), 2);
 }
+
+#[test]
+fn the_undo_of_a_turn_stands_whole_and_the_colleague_is_told() {
+    let mut yard = Yard::new(&[]);
+    yard.at(ANA).select(&["A"]);
+    assert!(yard.at(ANA).turn("clockwise"));
+    assert_eq!(yard.settled(["A.x", "A.y"]), [20.0, -20.0]);
+    yard.at(BEN).set("A", "x", "25");
+    yard.fiddle(ANA, &[], "u");
+    assert_eq!((yard.settled(["A.x", "A.y"]), yard.told()), ([0.0, 0.0], vec![[BEN, ANA]]));
+}
+
+#[test]
+#[should_panic(expected = "his undo is reverted")]
+fn a_cancelled_drag_gives_way_to_a_colleagues_undo() {
+    let mut yard = Yard::new(&[]);
+    yard.at(BEN).set("A", "x", "800");
+    assert_eq!(yard.settled(["A.x"]), [800.0]);
+    yard.fiddle(ANA, &["A"], "c");
+    yard.fiddle(BEN, &[], "u");
+    assert_eq!(yard.settled(["A.x"]), [0.0], "his undo is reverted");
+}
+
+#[test]
+#[should_panic(expected = "the leader has moved")]
+fn a_cancelled_drag_gives_way_to_a_new_tie() {
+    let mut yard = Yard::new(&[]);
+    assert!(yard.at(BEN).define("B.x = A.x + 900"));
+    yard.fiddle(ANA, &["B"], "c");
+    assert_eq!(yard.settled(["A.x"]), [0.0], "the leader has moved");
+}
+
+#[test]
+#[should_panic(expected = "it has a weight")]
+fn an_undo_gives_way_to_an_emptying() {
+    let mut yard = Yard::new(&[]);
+    yard.at(BEN).edit(json!({"op": "set", "values": {"A.weight": 12}}));
+    assert_eq!(yard.settled(["A.weight"]), [12.0]);
+    assert!(yard.at(BEN).set("A", "weight", "") && yard.at(ANA).set("A", "weight", "5"));
+    yard.fiddle(ANA, &[], "u");
+    yard.settled([]);
+    assert_eq!(yard.live.get("A.weight"), None, "it has a weight");
+}

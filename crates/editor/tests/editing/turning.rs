@@ -20,7 +20,7 @@ const ROUNDS: [&[&str]; 5] = [
 ];
 
 impl Desk {
-    fn turn(&mut self, turn: &str) -> bool {
+    pub fn turn(&mut self, turn: &str) -> bool {
         self.call("turn", json!({ "turn": turn })) == true
     }
 
