@@ -248,6 +248,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A formula that gave a frozen shape an attribute](a-formula-that-gave-a-frozen-shape-an-attribute.md)
 - [A full disk and a restart, and a disk that stayed slow](a-full-disk-and-a-restart.md)
 - [A full node that looked dead](a-full-node-that-looked-dead.md)
+- [A head before its log](a-head-before-its-log.md)
 - [A heal that filled a disk](a-heal-that-filled-a-disk.md)
 - [A hello that cost the whole feed](a-hello-that-cost-the-whole-feed.md)
 - [A hello with a new field](a-hello-with-a-new-field.md)

@@ -185,7 +185,7 @@ impl Chain {
 
     /// How many rulings have left the consensus log.
     pub fn compacted(&self) -> u64 {
-        self.head.number - self.committed.len() as u64
+        self.head.number.saturating_sub(self.committed.len() as u64)
     }
 
     pub fn len(&self) -> usize {
