@@ -23,3 +23,5 @@
 **Still open.** Two people can bring a rigid group to one place from different ends. Whether two such writes are equal depends on the layout at that moment, so finding it takes a solve after each edit.
 
 **The write from beyond the reach.** We looked again, now that the trailing copy remembers more. That is bounded too, and the bound in the earlier note holds for any bounded memory. It stays a known issue.
+
+**The fix was undone.** Seed 1004 of the plans' check then failed. Ann and Ben each turned a block, apart, and Ben turned it again. His first turn was an echo of hers, so her turn ceased to show and she was not told, though he had never seen it. A silent loss is worse than a false notice. Counting only a third person's change was not tried.

@@ -34,38 +34,12 @@ impl<'a> Names<'a> {
         self.edits.iter().filter(move |edit| edit.named().any(|run| run.contains(&work)))
     }
 
-    /// Whether its own writer names some work, or a colleague whose name counts, or its echo is given up.
+    /// Whether its own writer names some work, or a colleague whose name counts.
     pub fn gives_up(&self, work: Id) -> bool {
         let freezes =
             |edit: &Edit| matches!(edit.ops.iter().find(|op| op.subject().is_some()), Some(Op::Freeze(_)));
         let is_final = |edit: &Edit| edit.writer == work.writer() && !(freezes(edit) && self.is_void(edit));
-        self.of(work).any(|edit| is_final(edit) || !self.spares(edit, work)) || self.has_given_up_echo(work)
-    }
-
-    /// Whether another writer's next gesture at a write's attribute gave that the same value, which somebody then changed
-    /// knowingly: by an edit that names it, or by that writer's next gesture there. An undo does not count.
-    pub fn has_given_up_echo(&self, write: Id) -> bool {
-        let mut writes = Vec::new();
-        for edit in self.edits {
-            writes.extend(edit.parts().filter(|it| it.0 >= write).filter_map(|(at, op)| {
-                let Op::Write { shape, field, value } = op else { return None };
-                Some((at, (shape.resolve(edit.priority()), field), value, edit))
-            }));
-        }
-        writes.sort_by_key(|it| (it.0.writer(), it.0));
-        let Some(&(_, place, value, _)) = writes.iter().find(|it| it.0 == write) else { return false };
-        writes.retain(|it| it.1 == place && it.0.writer() != write.writer());
-        let gesture = |edit: &Edit| edit.gesture().map(|it| it.number).ok_or(edit.priority());
-        let is_meant = |edit: &Edit| !crate::takes_back(edit.span().start);
-        writes.chunk_by(|a, b| a.0.writer() == b.0.writer()).any(|own| {
-            let first = own.iter().take_while(|it| gesture(it.3) == gesture(own[0].3)).count();
-            let is_named = |echo: Id| {
-                self.of(echo)
-                    .any(|it| it.priority() != echo.with_part(0) && is_meant(it) && !self.is_void(it))
-            };
-            own[..first].iter().any(|it| it.2 == value && is_named(it.0))
-                || own[first - 1].2 == value && own.get(first).is_some_and(|it| is_meant(it.3))
-        })
+        self.of(work).any(|edit| is_final(edit) || !self.spares(edit, work))
     }
 
     /// Whether a colleague names a write, and settlement has at some time found it spared by each edit that does. It may have

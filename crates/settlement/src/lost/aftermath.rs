@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::echoes::Echoes;
 use super::open::Open;
 use super::undos::Undos;
 
@@ -16,12 +15,11 @@ pub(crate) struct Aftermath {
     /// Whether the last cut was of level 7. A ruling without a cut does not say.
     pub(super) is_upgraded: bool,
     pub(super) undos: Undos,
-    pub(super) echoes: Echoes,
 }
 
 impl Aftermath {
     pub fn is_empty(&self) -> bool {
-        self.lost.len() == 0 && !self.is_upgraded && self.undos.is_empty() && self.echoes.is_empty()
+        self.lost.len() == 0 && !self.is_upgraded && self.undos.is_empty()
     }
 
     /// Forgets the oldest of all that there is no room for.

@@ -5,14 +5,13 @@
 //! or check is lost if it was rejected, or went with a deleted shape and no edit has removed or named it.
 //!
 //! A colleague's name does not count if settlement has found the write still a source just after that edit, or if the edit
-//! has only rejected definitions. A write is also given up with an equal one that was made apart from it.
+//! has only rejected definitions.
 //!
 //! A shape's first values are not watched, but for the lost ones that are restored with it.
 //! Nor is an edit that has no list of names, since the release that made it did not name all that it displaced.
 
 mod aftermath;
 mod causes;
-mod echoes;
 mod grave;
 mod open;
 mod provisional;

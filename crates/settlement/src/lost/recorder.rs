@@ -77,7 +77,6 @@ struct Cut {
     /// Each writer's first overdue write of each attribute, if it is older than an undo.
     before_undos: BTreeMap<Place, Vec<Priority>>,
     has_given_way: bool,
-    echoes_before: Option<usize>,
     /// The lost writes that have been named, and the writes that are watched again.
     forgiven: FxHashSet<Priority>,
     spared: FxHashSet<Priority>,
@@ -237,20 +236,11 @@ impl Recorder {
         }
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
-        if !is_void(edit, rejected) && !self.cut.is_at_level_6 {
-            let Aftermath { lost, echoes, .. } = &mut self.aftermath;
-            self.cut.echoes_before.get_or_insert(echoes.len());
-            let given_up = echoes.take(edit, self.gestures.change_of(edit), &[&self.open, lost]);
-            self.give_up(given_up);
-        }
         let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
         self.open.take_writes(edit, restores, sure);
-        let mut echoed = Vec::new();
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
-            self.aftermath.echoes.repeated_by(first..=last).for_each(|write| echoed.push(write));
             needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6;
         }
-        self.give_up(echoed);
         let (mut last, mut origin) = (None, None);
         for (write, shape, field, _) in watched_in(edit, restores) {
             self.aftermath.lost.supersede(&(shape, field.clone()), write);
@@ -335,20 +325,14 @@ impl Recorder {
         forked: &Forked,
         library: &mut dyn Library,
     ) -> Result<(), AnnalsError> {
-        let overdue = std::mem::take(&mut self.cut.overdue);
-        let repeated = successors::meet(&mut self.open, overdue, layout, annals, forked, library)?;
-        let given_up = self.aftermath.echoes.recall(repeated, annals, library)?;
-        self.give_up(given_up);
-        Ok(())
-    }
-
-    /// Lets go of writes whose echoes have been given up.
-    fn give_up(&mut self, writes: Vec<Priority>) {
-        for write in writes {
-            self.open.remove(write);
-            self.rows
-                .extend(self.aftermath.lost.remove(write).map(|_| Row::Named { first: write, last: write }));
-        }
+        successors::meet(
+            &mut self.open,
+            std::mem::take(&mut self.cut.overdue),
+            layout,
+            annals,
+            forked,
+            library,
+        )
     }
 
     /// Notes that an edit may be settled after later ones.
@@ -499,9 +483,6 @@ impl Recorder {
         self.gestures.end_cut();
         let mut cut = std::mem::take(&mut self.cut);
         self.aftermath.is_upgraded = !cut.is_at_level_6;
-        if cut.echoes_before.is_some_and(|before| before < self.aftermath.echoes.len()) {
-            self.aftermath.echoes.trim([&self.open, &self.aftermath.lost]);
-        }
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
         let untold = lost.iter().filter(|it| !cut.forgiven.contains(&it.0));

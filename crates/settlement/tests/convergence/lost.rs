@@ -217,8 +217,6 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
         }
         // A running copy cannot tell whether a name counts, and leaves all that is named to the record.
         let all_named = BTreeSet::from_iter(run.edits_and_rulings().0.iter().flat_map(named).map(Key::Work));
-        let (edits, rulings) = run.edits_and_rulings();
-        let names = Names::new(&edits, &rulings, Vec::new());
         spared += open.keys().filter(|key| all_named.contains(key)).count();
         for (writer, copy) in (1..).zip(&mut run.copies[1..]) {
             while copy.provisional.is_due() {
@@ -226,9 +224,7 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
             }
             let own = open.keys().copied().filter(|key| key.priority().writer().get() == writer);
             let own = own.filter(|key| !all_named.contains(key));
-            // It cannot see an echo either, and withdraws such a notice when the record has none.
-            let found =
-                copy.provisional.entries().filter(|it| !names.has_given_up_echo(it.id)).map(Entry::key);
+            let found = copy.provisional.entries().map(Entry::key);
             assert_eq!(Vec::from_iter(found), Vec::from_iter(own), "seed {seed}, writer {writer}");
         }
     }

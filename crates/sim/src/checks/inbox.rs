@@ -182,8 +182,6 @@ pub fn follow_the_rule(
     let cuts = cuts.map(|ruled| ruled.cut.ones().map(|it| &history.edits[it].edit).collect());
     let names = Names::new(&placed.edits, &rulings, cuts.collect());
     let is_given_up = |id: Id| {
-        let is_old = |it: &Edit| it.span().contains(&id) && was_cut_at_level_6(history, it);
-        let is_old_echo = || names.of(id).next().is_none() && placed.edits.iter().any(is_old);
         let is_told = [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id)));
         // A known issue: an edit that has had to move gave it up in its first place, where it had no verdict.
         let has_moved = |edit: &Edit| placed.moved.iter().any(|it| it.priority() == edit.priority());
@@ -191,7 +189,7 @@ pub fn follow_the_rule(
             return true;
         }
         (names.gives_up(id) || names.of(id).any(|edit| was_cut_at_level_6(history, edit)))
-            && !(is_told && (names.was_spared(id) || is_old_echo()))
+            && !(is_told && names.was_spared(id))
     };
     let mut lost = lost_work(&edits, at_rest, follows_lines(history));
     lost.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(id)));
@@ -259,7 +257,7 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
     lost_work(&kept, at_rest, follows_lines(history)).contains(&entry.key())
 }
 
-/// Every name counts in such a cut, and no echo does.
+/// Every name counts in such a cut.
 fn was_cut_at_level_6(history: &History, edit: &Edit) -> bool {
     let last = history.rulings.iter().rfind(|ruled| ruled.decision.cut.is_some_and(|cut| !cut.is_whole));
     last.is_some_and(|ruled| ruled.cut.ones().any(|it| history.edits[it].edit.priority() == edit.priority()))
