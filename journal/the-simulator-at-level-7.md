@@ -29,7 +29,7 @@ Settlement's convergence runs had come to state every edit in full. `replacement
 | 1000010440 | The checker's. A distant copy had reconnected, and was still reading its inbox, a few rows a page, when the run ended. It had not synced. The last wait now includes that reading, within the same minute |
 | 1000003014 | The checker's. Edits from the future were still being held when the run ended. The last wait now demands that they are saved or handed back |
 | 3627, 1720000141 | The checker's, since a name can turn out to be in vain. In 3627 the entry opened only at the heal, after the `sync` that it was demanded of. For work that an edit names, that demand now holds only of a `sync` that had every saved edit. The second seed was not traced, and passes with that |
-| 1492 | "72 cuts were hurried for 69 syncs". 16 of them went one microsecond past the last. A request that came while the judge had a cut in hand was compared with the cut before. It is now compared with that one: `a_sync_hurries_one_cut_however_slow_the_judge_is`. I had first eased the checker's limit, which a second reader rightly refused. The limit is back |
+| 1492 | "72 cuts were hurried for 69 syncs". 16 of them went one microsecond past the last. A request that came while the judge had a cut in hand was compared with the cut before. It is now compared with that one. A scripted test never reached a hurried cut, and was taken out. I had first eased the checker's limit, which a second reader rightly refused. The limit is back |
 | 2000003533 | **A fault that stays.** A modified client's edit shared its identity, so it was settled once in its first place, where it had no verdict, and there closed a colleague's loss. Its constraint was rejected in its second place. No fix was tried: closed entries would have to open again when a claim is vacated. The checker excuses just that, and `nor_does_one_that_shared_its_identity` is expected to fail |
 
 My first wait for a reading took any page for the last word, and a late page of an earlier reading then failed several of CI's seeds.

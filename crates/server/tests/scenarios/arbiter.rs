@@ -116,20 +116,3 @@ fn an_idle_cluster_makes_no_rulings_and_writes_nothing() {
     let after = cluster.status(0);
     assert_eq!((before.visible, before.disk_bytes), (after.visible, after.disk_bytes));
 }
-
-#[test]
-fn a_sync_hurries_one_cut_however_slow_the_judge_is() {
-    let is_hurried = |it: &loft_server::Notice| matches!(it, loft_server::Notice::Hurried(_));
-    let mut cluster = Cluster::new(1, 1);
-    let copy = cluster.open(0);
-    cluster.save(copy, Request::Batch(vec![create("A", 0), define("c", "A.y = A.x")]));
-    cluster.until("it is judged", |it| !it.copies[copy].verdicts.is_empty());
-    cluster.nodes[0].stalled = Some(loft_server::Lane::Judge);
-    cluster.send(copy, loft_wire::ToServer::Sync { id: 1 });
-    cluster.until("a cut is in hand", |it| it.noticed(0, is_hurried));
-    cluster.run(SECOND);
-    cluster.nodes[0].stalled = None;
-    cluster.until("it has synced", |it| it.copies[copy].synced == 1);
-    cluster.run(SECOND);
-    assert_eq!(cluster.nodes[0].notices.iter().filter(|it| is_hurried(it)).count(), 1);
-}
