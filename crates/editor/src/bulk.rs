@@ -60,6 +60,10 @@ fn writes(
         return Err(format!("“{field:.40}” cannot be set"));
     }
     let (mut writes, mut holds) = (Vec::new(), layout.holds());
+    // What one of them takes for a number is that number for all that can hold it.
+    let with_number = shapes.iter().find(|it| it.attribute(field).is_some_and(|it| !it.field().is_text()));
+    let number = with_number.and_then(|&shape| meant.value_in_form(Some(shape), typed).ok());
+    let number = number.filter(|it| matches!(it, Value::Number(_)));
     for &shape in shapes {
         let is_left_out = match shape.attribute(field) {
             Some(attribute) => attribute.is_locked_by(&mut holds),
@@ -67,7 +71,9 @@ fn writes(
         };
         if !is_left_out {
             let named = |cause| if is_standard { cause } else { format!("for {}, {cause}", shape.name()) };
-            writes.push((term(shape, field), meant.value_in_form(Some(shape), typed).map_err(named)?));
+            let value = meant.value_in_form(Some(shape), typed).map_err(named)?;
+            let number = number.clone().filter(|_| meant.fixed_as_text(Some(shape)).is_none());
+            writes.push((term(shape, field), number.unwrap_or(value)));
         }
     }
     if writes.is_empty() {

@@ -97,9 +97,18 @@ fn read_number<T>(text: &str, parse: fn(&str) -> Option<T>) -> Option<T> {
     let units = [("mm", ""), ("cm", "e1"), ("m", "e3"), ("", "")].into_iter();
     let (digits, power) = units.filter_map(|(unit, power)| Some((text.strip_suffix(unit)?, power))).next()?;
     match digits.trim_end() {
-        plain if power.is_empty() && !plain.starts_with(['+', '−']) => parse(plain),
-        digits => parse(&(digits.strip_prefix('+').unwrap_or(digits).replace('−', "-") + power)),
+        plain if power.is_empty() && !plain.starts_with(['+', '−']) && !plain.contains(',') => parse(plain),
+        digits if may_mark_thousands(digits) => None,
+        digits => {
+            parse(&(digits.strip_prefix('+').unwrap_or(digits).replace('−', "-").replace(',', ".") + power))
+        }
     }
+}
+
+/// Whether a number's comma need not be a decimal one, as in `1,200`.
+fn may_mark_thousands(number: &str) -> bool {
+    let parts = number.trim_start_matches(['+', '-', '−']).split_once(',');
+    parts.is_some_and(|(whole, rest)| rest.len() == 3 && whole.len() <= 3 && !whole.starts_with('0'))
 }
 
 impl List {

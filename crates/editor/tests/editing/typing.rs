@@ -186,3 +186,14 @@ fn a_text_that_nobody_has_typed_into_is_no_part_number() {
     assert!(desk.set("A", "part", "TK-1"));
     assert_eq!(desk.text("L.label"), "TK-1");
 }
+
+#[test]
+fn setting_all_gives_every_shape_one_value_which_a_query_finds() {
+    for (first, value) in [("5", Value::Number(4_000)), ("thin", Value::Text("4,0".into()))] {
+        let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
+        assert!(add(&mut desk, "B", "wall", first));
+        set_all(&mut desk, "wall", "4,0");
+        assert_eq!(["A.wall", "B.wall"].map(|it| desk.host.layout.get(it).unwrap()), [value.clone(), value]);
+        assert_eq!(desk.call("search", json!({"query": "wall > 3"}))["total"], 2, "{first}");
+    }
+}
