@@ -155,6 +155,9 @@ pub enum Op {
     Provisos(Box<[crate::Proviso]>),
     /// Says of an undo's next so many writes which edit had chosen the values that they bring back. It needs level 7.
     Returns { writes: u32, chosen: Priority },
+    /// Says that an undo takes back its writer's edits after a time. `heard` has the last edit of each colleague who has
+    /// been heard from since. It needs level 7.
+    Undoes { since_us: u64, heard: Box<[Priority]> },
 }
 
 /// The pattern of the ops that only say something about their whole edit. Applying one does nothing.
@@ -167,6 +170,7 @@ macro_rules! note_op {
             | $crate::Op::Names(_)
             | $crate::Op::Provisos(_)
             | $crate::Op::Returns { .. }
+            | $crate::Op::Undoes { .. }
             | $crate::Op::Close { .. }
     };
 }
@@ -210,6 +214,7 @@ impl Op {
             }
             Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
             Self::Returns { chosen, .. } => chosen.time() < time,
+            Self::Undoes { heard, .. } => heard.len() <= crate::returns::MAX_HEARD,
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),

@@ -30,6 +30,7 @@ impl Edit {
                     | Op::Incidental
                     | Op::Intent(_)
                     | Op::Returns { .. }
+                    | Op::Undoes { .. }
             ),
         };
         self.ops.len() >= Tuning::current().frame_from_ops && self.ops.iter().all(only_moves)

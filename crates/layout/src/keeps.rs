@@ -19,7 +19,7 @@ pub struct Slot {
 }
 
 /// Whether a keep stands for the write that is its `lift`, just above an undo. A removal is never older than its keep's wish.
-pub(crate) fn stands_for_write(rank: Rank) -> bool {
+pub fn stands_for_write(rank: Rank) -> bool {
     takes_back(rank.wish) && rank.lift < rank.wish.with_part(0) && !rank.lift.writer().is_reserved()
 }
 

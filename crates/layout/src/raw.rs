@@ -22,7 +22,7 @@ pub use crate::edit::{LATEST_TIME, does_one_thing, is_name, op_priority, require
 pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
 pub use crate::field::{HIDDEN, PIPE_KIND, shorthand};
 pub use crate::freezes::{Missing, Original, OriginalTie};
-pub use crate::keeps::Slot;
+pub use crate::keeps::{Slot, stands_for_write};
 pub use crate::names::ops_naming;
 pub use crate::records::{AttrRecord, ConstraintRecord, ShapeRecord};
 pub use crate::registry::derived;

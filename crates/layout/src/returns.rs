@@ -2,22 +2,49 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{AttributeView, Edit, Id, Op, Priority, ShapeView};
+use crate::{AttributeView, Edit, Id, Op, Priority, ShapeView, WrittenBy};
 
 /// For some attributes, by shape and name: the edit that chose the value which an undo is to bring back.
 pub type Choices = FxHashMap<(Id, Box<str>), Priority>;
 
-/// The ops that say so for each of an edit's writes. One that is not listed counts as chosen with the newest that is.
-pub(crate) fn ops_returning(edit: &Edit, choices: &Choices) -> Vec<Op> {
-    let Some(&newest) = choices.values().max() else { return Vec::new() };
-    let all = Vec::from_iter(edit.ops.iter().filter_map(|op| {
-        let Op::Write { shape, field, .. } = op else { return None };
-        Some(*choices.get(&(shape.resolve(edit.priority()), field.name().into())).unwrap_or(&newest))
-    }));
-    all.chunk_by(PartialEq::eq).map(|run| Op::Returns { writes: run.len() as u32, chosen: run[0] }).collect()
+/// An undo lists no more colleagues than this, and so may give way to others.
+pub(crate) const MAX_HEARD: usize = 64;
+
+/// All that an undo says of itself.
+#[derive(Clone, Debug, Default)]
+pub struct Undoing {
+    /// When its values were chosen.
+    pub choices: Choices,
+    /// It takes back its writer's edits after this time.
+    pub since_us: u64,
+    /// The last edit of each colleague who has been heard from since, the newest first. It gives way to nothing up to those.
+    pub heard: Vec<Priority>,
+}
+
+impl Undoing {
+    /// The ops that say so. A write that is not listed counts as chosen with the newest that is.
+    pub(crate) fn ops(&self, edit: &Edit) -> Vec<Op> {
+        let Some(&newest) = self.choices.values().max() else { return Vec::new() };
+        let all = Vec::from_iter(edit.ops.iter().filter_map(|op| {
+            let Op::Write { shape, field, .. } = op else { return None };
+            Some(*self.choices.get(&(shape.resolve(edit.priority()), field.name().into())).unwrap_or(&newest))
+        }));
+        let heard = self.heard.iter().copied().filter(|it| it.writer() != edit.writer).take(MAX_HEARD);
+        let step = all.first().map(|_| Op::Undoes { since_us: self.since_us, heard: heard.collect() });
+        let run = |run: &[Priority]| Op::Returns { writes: run.len() as u32, chosen: run[0] };
+        step.into_iter().chain(all.chunk_by(PartialEq::eq).map(run)).collect()
+    }
 }
 
 impl Edit {
+    /// What it says that it [undoes](Op::Undoes).
+    pub fn undoes(&self) -> Option<(u64, &[Priority])> {
+        self.ops.iter().rev().find_map(|op| {
+            let Op::Undoes { since_us, heard } = op else { return None };
+            Some((*since_us, &**heard))
+        })
+    }
+
     /// If it is an undo that says so, each of its writes with the edit that had chosen that value.
     pub fn returns(&self) -> impl Iterator<Item = (Priority, Priority)> {
         let chosen = self.ops.iter().take_while(|_| crate::takes_back(self.span().start)).filter_map(|op| {

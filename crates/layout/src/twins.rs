@@ -366,6 +366,7 @@ impl Edit {
                 | Op::Gesture(_)
                 | Op::Intent(_)
                 | Op::Returns { .. }
+                | Op::Undoes { .. }
                 | Op::Close { .. }
                 | Op::Provisos(_)
                 | Op::Incidental => {}

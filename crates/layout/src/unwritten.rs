@@ -92,8 +92,9 @@ impl Layout {
     /// Whether a further attribute has been [taken away](Value::Absent), and nothing names it or keeps it at a value.
     #[inline]
     pub(crate) fn is_absent(&self, attr: Attr) -> bool {
+        let written = || self.attribute_view(attr).written_value();
         self.solver.wished(attr) == 0
-            && self.solver.pin(attr).map_or_else(|| self.solver.written(attr).0, |pin| pin.value) == ABSENT
+            && self.solver.pin(attr).map_or_else(written, |pin| pin.value) == ABSENT
             && self.solver.column(attr).is_some()
             && !self.is_named(attr)
     }

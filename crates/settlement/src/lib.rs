@@ -266,7 +266,7 @@ impl Trailing {
             recorder.reject_undeleted(&self.progress.buffered);
             recorder.note_spared(spared);
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
-            let (reinstated, from_us) = recorder.give_way(&mut self.layout);
+            let (reinstated, from_us) = recorder.give_way(&mut self.layout, &self.changes.severed);
             self.reinstate(reinstated, from_us, library)?;
         }
         let severed = std::mem::take(&mut self.changes.severed);

@@ -70,6 +70,8 @@ pub(crate) struct Ended {
     pub removal: Priority,
     /// The wish at which its keep ranks.
     pub wish: Priority,
+    /// Whether it computed another attribute than its follower, and one that had no keep.
+    pub was_turned: bool,
     pub behind: Option<Box<Behind>>,
 }
 
@@ -168,10 +170,16 @@ impl Stepper<'_, '_> {
             let inputs = terms.filter(|it| *it != freed).collect();
             let read =
                 solver.terms(con).skip(solver.adjustable(con)).map(|it| place_of(self.layout, it)).collect();
+            let freed_attr = self.layout.raw().attr_of(freed.0, &freed.1);
+            let was_turned =
+                solver.terms(con).next() != freed_attr && notes::kept(self.layout, &freed).is_none();
             let Changes { severed, traced, .. } = &mut *self.changes;
             let traced = traced.get(&wish).and_then(|_| self.layout.raw().attr_of(freed.0, &freed.1));
             let behind = traced.map(|attr| behind(self.layout, severed, attr).into());
-            severed.insert(freed, Ended { constraint: id, inputs, read, removal: priority, wish, behind });
+            severed.insert(
+                freed,
+                Ended { constraint: id, inputs, read, removal: priority, wish, was_turned, behind },
+            );
         }
         let keep = own.and_then(|own| {
             self.track(place(&own));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Refusal, Request, Role};
+use loft_layout::{Refusal, Request, Role, Undoing};
 use loft_settlement::lost::{Closing, Key};
 
 use super::revert::{Deed, Reversal};
@@ -101,7 +101,10 @@ impl Editor {
         let mut sight = step.sight.clone().widened(&self.writers);
         // Each value gives way by itself, which would leave half of a turn.
         if matches!(role, Role::Undo | Role::Cancel) && !step.is_rigid {
-            sight = sight.returning_to(step.choices(&notes, host.layout(), reversal.is_exact));
+            let choices = step.choices(&notes, host.layout(), reversal.is_exact);
+            // A drag that is cancelled has come to nothing, even for what it has hidden on its own screen.
+            let heard = if role == Role::Undo { step.sight.news(host.layout()) } else { Vec::new() };
+            sight = sight.undoing(Undoing { choices, since_us: step.latest_us, heard });
         }
         self.edit_as(host, &request, role, Some(sight), Some(notes))?;
         Ok(reversal)

@@ -1,143 +1,19 @@
 //! An undo or a cancelled drag gives way to the colleagues' edits that it had not seen. No editor has a part in that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use loft_layout::{Edit, Layout, Priority, Ruling, Writer, WrittenBy};
-use loft_settlement::lost::{Entry, Row, Work};
-use loft_settlement::{Retention, Trailing};
+use loft_editor::Host;
+use loft_layout::{Closing, Layout, Request};
+use loft_settlement::Retention;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value as Json, json};
 
-use crate::desk::{Desk, seeds};
+use crate::desk::seeds;
+use crate::yard::{ANA, BEN, CY, Yard};
 
-const ANA: usize = 0;
-const BEN: usize = 1;
-const CY: usize = 2;
-const SEEDS: [u64; 3] = [2, 3, 4];
 const LINK: &str = "B.x = A.right + 200";
-
-/// Three people who are offline but for when they send or hear, and the servers.
-struct Yard {
-    desks: [Desk; 3],
-    now_us: u64,
-    live: Layout,
-    trailing: Trailing,
-    retention: Retention,
-    library: BTreeMap<String, Vec<u8>>,
-    /// Each cut's edits and ruling, and how many of those each person has had.
-    log: Vec<(Vec<Edit>, Ruling)>,
-    heard: [usize; 3],
-    open: BTreeMap<Priority, Entry>,
-}
-
-impl Yard {
-    fn new(equations: &[&str]) -> Self {
-        let live = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations).host.layout;
-        Self {
-            desks: SEEDS.map(|seed| Desk::opening(&live, seed)),
-            now_us: live.latest_time(),
-            trailing: Trailing::rebase(live.clone()),
-            live,
-            retention: Retention { volume_bytes: 300, ..Retention::ALL },
-            library: BTreeMap::new(),
-            log: Vec::new(),
-            heard: [0; 3],
-            open: BTreeMap::new(),
-        }
-    }
-
-    /// Somebody's desk, a second later.
-    fn at(&mut self, who: usize) -> &mut Desk {
-        self.now_us += 1_000_000;
-        self.desks[who].host.now_us = self.now_us;
-        &mut self.desks[who]
-    }
-
-    fn cut(&mut self, edits: Vec<Edit>) {
-        for edit in &edits {
-            self.live.apply(edit);
-            self.trailing.add(Edit::decode_new(&edit.encode()).unwrap());
-        }
-        let mut ruling = Ruling { verdicts: self.live.judge(&[]).unwrap(), ..Ruling::default() };
-        self.trailing.note(&ruling);
-        self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
-        self.now_us += 1_000_000;
-        let cut = self.trailing.cut(self.now_us, Some(self.retention), &mut self.library).unwrap();
-        ruling.corrections = cut.corrections;
-        self.live.apply_ruling(&ruling);
-        self.live = Layout::load(&self.live.checkpoint()).unwrap();
-        assert_eq!(self.live.digest(), self.trailing.layout().digest());
-        self.trailing.layout().self_check().unwrap();
-        self.log.push((edits, ruling));
-        self.record(&cut.rows);
-    }
-
-    fn record(&mut self, rows: &[Row]) {
-        let opened = |row: &Row| if let Row::Lost(it) = row { Some((it.id, (**it).clone())) } else { None };
-        self.open.extend(rows.iter().filter_map(opened));
-        self.open.retain(|id, entry| {
-            !rows.iter().any(|row| match (row, &entry.work) {
-                (Row::Named { first, last }, _) => (first..=last).contains(&id),
-                (Row::Wrote { shape, field, write }, Work::Write { shape: on, field: at, .. }) => {
-                    (on.identity(), at, id.writer()) == (*shape, field, write.writer()) && id < write
-                }
-                _ => false,
-            })
-        });
-    }
-
-    /// Settles all that some people have done, in one cut.
-    fn send(&mut self, people: &[usize]) {
-        let edits = people.iter().flat_map(|&who| std::mem::take(&mut self.desks[who].host.edits)).collect();
-        self.cut(edits);
-    }
-
-    fn hear(&mut self, who: usize) {
-        for (edits, ruling) in &self.log[std::mem::replace(&mut self.heard[who], self.log.len())..] {
-            self.desks[who].receive(edits);
-            self.desks[who].rule(ruling);
-        }
-    }
-
-    /// Some values, once everybody has everything.
-    fn settled<const N: usize>(&mut self, names: [&str; N]) -> [f64; N] {
-        self.send(&[ANA, BEN, CY]);
-        for who in [ANA, BEN, CY] {
-            self.hear(who);
-            assert_eq!(self.desks[who].host.layout.digest(), self.live.digest());
-        }
-        self.desks[ANA].mm(names)
-    }
-
-    /// The loser and the winner of each entry that shows.
-    fn told(&self) -> Vec<[usize; 2]> {
-        let who = |op: Priority| SEEDS.iter().position(|&it| Writer::from_random(it) == op.writer()).unwrap();
-        let shown = self.open.values().filter(|it| !it.is_moot(&self.live));
-        shown.map(|it| [who(it.id), who(it.winner.unwrap())]).collect()
-    }
-
-    /// Drags a shape for each `d`, undoes for each `u`, redoes for each `r`, and cancels a drag for each `c`.
-    fn fiddle(&mut self, who: usize, shapes: &[&str], steps: &str) {
-        for step in steps.chars() {
-            let desk = self.at(who);
-            match step {
-                'd' => desk.drag(shapes, [50.0, 30.0]),
-                'u' => assert_eq!(desk.run("undo"), Json::Null),
-                'r' => assert_eq!(desk.run("redo"), Json::Null),
-                _ => {
-                    desk.select(shapes);
-                    desk.call("beginDrag", json!({"handle": null}));
-                    for delta in [[20, 30], [50, 0]] {
-                        desk.call("dragTo", json!({"delta": delta, "snap": false}));
-                    }
-                    desk.run("cancelDrag");
-                }
-            }
-        }
-    }
-}
 
 #[test]
 fn an_undo_gives_way_to_an_unseen_write_unless_a_later_move_stands() {
@@ -313,7 +189,6 @@ fn the_undo_of_a_turn_stands_whole_and_the_colleague_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "his undo is reverted")]
 fn a_cancelled_drag_gives_way_to_a_colleagues_undo() {
     let mut yard = Yard::new(&[]);
     yard.at(BEN).set("A", "x", "800");
@@ -324,7 +199,6 @@ fn a_cancelled_drag_gives_way_to_a_colleagues_undo() {
 }
 
 #[test]
-#[should_panic(expected = "the leader has moved")]
 fn a_cancelled_drag_gives_way_to_a_new_tie() {
     let mut yard = Yard::new(&[]);
     assert!(yard.at(BEN).define("B.x = A.x + 900"));
@@ -333,7 +207,6 @@ fn a_cancelled_drag_gives_way_to_a_new_tie() {
 }
 
 #[test]
-#[should_panic(expected = "it has a weight")]
 fn an_undo_gives_way_to_an_emptying() {
     let mut yard = Yard::new(&[]);
     yard.at(BEN).edit(json!({"op": "set", "values": {"A.weight": 12}}));
@@ -342,4 +215,67 @@ fn an_undo_gives_way_to_an_emptying() {
     yard.fiddle(ANA, &[], "u");
     yard.settled([]);
     assert_eq!(yard.live.get("A.weight"), None, "it has a weight");
+}
+
+#[test]
+fn an_undo_does_not_give_way_to_a_write_that_had_reached_it() {
+    let mut yard = Yard::new(&[]);
+    yard.at(BEN).set("A", "x", "800");
+    yard.fiddle(ANA, &["A"], "d");
+    assert_eq!(yard.settled(["A.x"]), [50.0]);
+    for steps in ["u", "c"] {
+        yard.fiddle(ANA, &["A"], steps);
+        assert_eq!((yard.settled(["A.x"]), yard.told()), ([0.0], vec![[BEN, ANA]]));
+    }
+}
+
+#[test]
+fn an_undo_does_not_give_way_to_a_loss_that_was_dismissed() {
+    let mut yard = Yard::new(&[]);
+    yard.at(BEN).set("A", "x", "800");
+    yard.fiddle(ANA, &["A"], "d");
+    yard.send(&[ANA, BEN]);
+    let key = yard.open.values().next().unwrap().key();
+    yard.at(BEN).host.edit(&Request::Close { key, closing: Closing::DismissedByLoser }).unwrap();
+    yard.fiddle(ANA, &[], "u");
+    assert_eq!(yard.settled(["A.x"]), [0.0]);
+}
+
+#[test]
+fn nobody_is_told_of_a_return_to_a_value_that_was_knowingly_replaced() {
+    for (steps, is_first) in ["c", "du"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut yard = Yard::new(&[]);
+        yard.at(ANA).set("A", "x", "100");
+        yard.settled([]);
+        yard.fiddle(ANA, &["A"], if is_first { steps } else { "" });
+        yard.at(BEN).set("A", "x", "800");
+        yard.send(&[BEN]);
+        yard.hear(CY);
+        yard.at(CY).set("A", "x", "900");
+        yard.fiddle(ANA, &["A"], if is_first { "" } else { steps });
+        assert_eq!((yard.settled(["A.x"]), yard.told()), ([900.0], vec![]), "{steps} {is_first}");
+    }
+}
+
+#[test]
+fn a_value_that_an_undo_returns_to_is_not_lost_untold_for_being_a_colleagues() {
+    let mut yard = Yard::new(&[]);
+    yard.at(CY).set("A", "x", "100");
+    yard.send(&[CY]);
+    yard.hear(ANA);
+    yard.at(BEN).set("A", "x", "800");
+    yard.fiddle(ANA, &["A"], "c");
+    assert_eq!((yard.settled(["A.x"]), yard.told()), ([800.0], vec![[ANA, BEN]]));
+}
+
+#[test]
+fn a_cancelled_drag_gives_way_where_a_colleague_has_moved_and_untied_its_shape() {
+    for first in [ANA, BEN, CY] {
+        let mut yard = Yard::new(&[LINK]);
+        yard.at(BEN).set("A", "x", "800");
+        yard.at(BEN).edit(json!({"op": "remove", "constraint": "c1"}));
+        yard.fiddle(ANA, &["B"], "c");
+        yard.send(&[first]);
+        assert_eq!((yard.settled(["A.x", "B.x"]), yard.told()), ([800.0, 1100.0], vec![]));
+    }
 }

@@ -28,3 +28,5 @@ mod together;
 mod truth;
 mod turning;
 mod typing;
+mod undoing_apart;
+mod yard;

@@ -201,10 +201,15 @@ impl<'a> AttributeView<'a> {
         solver.constraints_at(attr).filter(adjusts).map(|con| solver.priority(con))
     }
 
+    /// The raw value of its [write](Self::written).
+    pub(crate) fn written_value(&self) -> i64 {
+        self.reinstated().map_or(self.layout.solver.written(self.attr).0, |keep| keep.value)
+    }
+
     /// Whether it has the value of its latest write, as a source or by way of a constraint.
     pub fn shows_its_write(&self) -> bool {
         let solver = &self.layout.solver;
-        let written = self.reinstated().map_or(solver.written(self.attr).0, |keep| keep.value);
+        let written = self.written_value();
         let shown = solver.value(self.attr);
         written == shown
             || solver.is_text(self.attr)

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::open::Open;
 use super::undos::Undos;
+use super::witnesses::Witnesses;
 
 /// About how much memory the lost writes may take. The record has them all.
 const MOST_LOST_BYTES: usize = 8 << 20;
@@ -15,6 +16,7 @@ pub(crate) struct Aftermath {
     /// Whether the last cut was of level 7. A ruling without a cut does not say.
     pub(super) is_upgraded: bool,
     pub(super) undos: Undos,
+    pub(super) witnesses: Witnesses,
 }
 
 impl Aftermath {

@@ -12,6 +12,7 @@
 
 mod aftermath;
 mod causes;
+mod giving_way;
 mod grave;
 mod open;
 mod provisional;
@@ -25,6 +26,7 @@ mod stirred;
 mod successors;
 mod tracing;
 mod undos;
+mod witnesses;
 
 pub use loft_layout::{Closing, Key, NotAKey};
 

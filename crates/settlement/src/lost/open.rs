@@ -79,7 +79,9 @@ pub(super) fn watched_in(
 
 impl Open {
     /// Takes in an edit's writes. Those that it names itself only replace their writer's earlier ones.
-    pub fn take_writes(&mut self, edit: &Edit, restores: bool, sure: bool) {
+    /// Before level 7, an emptying is held as the empty value, and no restored value is watched.
+    pub fn take_writes(&mut self, edit: &Edit, is_at_level_7: bool, sure: bool) {
+        let restores = is_at_level_7 && loft_layout::restores_work(&edit.ops);
         let (here, is_watched) = (edit.priority(), edit.has_names());
         let mut own = edit.named().filter(|run| run.start().with_part(0) == here).peekable();
         let mut ahead = watched_in(edit, restores).map(|(_, shape, ..)| shape);
@@ -91,7 +93,7 @@ impl Open {
             let is_open = is_watched && own.peek().is_none_or(|run| !run.contains(&priority));
             let write = is_open.then(|| Write {
                 place: (shape, field.clone()),
-                value: value.or_empty(field).shown(),
+                value: if is_at_level_7 { value.clone() } else { value.or_empty(field) }.shown(),
                 sure,
                 later: Vec::new(),
             });

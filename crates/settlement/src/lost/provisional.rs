@@ -6,9 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use loft_layout::{
-    Edit, Id, Layout, Op, Priority, Reason, Ref, Template, Verdict, Writer, WrittenBy, restores_work,
-};
+use loft_layout::{Edit, Id, Layout, Op, Priority, Reason, Ref, Template, Verdict, Writer, WrittenBy};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::open::{HIGHEST, Open};
@@ -65,7 +63,7 @@ impl Provisional {
             return;
         }
         self.writers.insert(edit.writer);
-        self.open.take_writes(edit, restores_work(&edit.ops), true);
+        self.open.take_writes(edit, true, true);
         for (_, id) in self.open.listed(here..=here.with_part(Priority::MAX_PART)) {
             self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
         }

@@ -10,7 +10,7 @@ use super::open::{Place, Write};
 use super::{Entry, Shape, Thing, Work};
 
 pub(super) fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
-    layout.raw().attr_of(shape, field).is_some_and(|attr| layout.raw().shown(attr) == *value)
+    layout.raw().attr_of(shape, field).is_some_and(|attr| layout.raw().shown(attr) == value.or_empty(field))
 }
 
 /// What an attribute's value moves with.
@@ -143,7 +143,7 @@ impl<'a> Ties<'a> {
 
 /// The entry for a write that does not show. Its winner is the colleague's wish that holds the attribute now, if one does.
 pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
-    let ((identity, field), value) = (write.place.clone(), write.value.clone());
+    let ((identity, field), value) = (write.place.clone(), write.value.or_empty(&write.place.1));
     let wish = layout.raw().attr_of(identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
     let reinstated = || {
         let attribute = layout.raw().attribute_view(layout.raw().attr_of(identity, &field)?);

@@ -16,11 +16,11 @@ use super::reading::{self, Ties};
 use super::spared::{always_counts, covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
 use super::successors::{self, Overdue};
-use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work};
+use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work, giving_way};
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
-use crate::notes::Reinstatement;
+use crate::notes::{Reinstatement, place_of};
 use crate::stepper::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
@@ -71,12 +71,11 @@ struct Cut {
     wrote: BTreeMap<(Place, Writer), Priority>,
     overdue: Overdue,
     causes: Causes,
-    /// The time of its earliest edit, and what its undos have written.
+    /// The time of its earliest edit.
     first_us: Option<u64>,
+    /// What its undos have written, and the definitions that may have come after undos which hide them.
     undone: Vec<Place>,
-    /// Each writer's first overdue write of each attribute, if it is older than an undo.
-    before_undos: BTreeMap<Place, Vec<Priority>>,
-    has_given_way: bool,
+    tied: Vec<Id>,
     /// The lost writes that have been named, and the writes that are watched again.
     forgiven: FxHashSet<Priority>,
     spared: FxHashSet<Priority>,
@@ -234,10 +233,13 @@ impl Recorder {
             self.gestures.note_undo(edit);
             self.cut.undone.extend(writes_in(edit).map(|(_, shape, field, _)| (shape, field.clone())));
         }
+        if !self.cut.is_at_level_6 {
+            self.aftermath.witnesses.note(edit);
+        }
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
-        self.open.take_writes(edit, restores, sure);
+        self.open.take_writes(edit, !self.cut.is_at_level_6, sure);
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
             needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6;
         }
@@ -294,7 +296,7 @@ impl Recorder {
     }
 
     /// The keeps by which undos [give way](super::undos) in a solved layout, and the time of the cut's earliest edit.
-    pub fn give_way(&mut self, layout: &mut Layout) -> (Vec<Reinstatement>, u64) {
+    pub fn give_way(&mut self, layout: &mut Layout, severed: &Severed) -> (Vec<Reinstatement>, u64) {
         let Aftermath { lost, undos, .. } = &self.aftermath;
         let Some(first_us) = self.cut.first_us.filter(|_| !undos.is_empty()) else {
             return Default::default();
@@ -305,8 +307,11 @@ impl Recorder {
             self.stirred.shapes.insert(place.0);
             places.extend(undos.may_hide(at).then(|| place.clone()));
         }
-        let keeps = undos.give_way(layout, places, &self.cut.before_undos, [&self.open, lost]);
-        self.cut.has_given_way = !keeps.is_empty();
+        let ties = self.cut.tied.iter().filter_map(|&id| layout.raw().find_constraint(id));
+        places.extend(
+            ties.filter_map(|con| layout.raw().solver().terms(con).next()).map(|it| place_of(layout, it)),
+        );
+        let keeps = giving_way::give_way(layout, undos, places, severed, [&self.open, lost]);
         for at in keeps.iter().map(|it| it.rank.lift) {
             if let Some(write) = self.aftermath.lost.remove(at) {
                 self.rows.push(Row::Named { first: at, last: at });
@@ -338,10 +343,7 @@ impl Recorder {
     /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
-        for (write, shape, field, _) in writes_in(edit).take_while(|it| self.aftermath.undos.may_hide(it.0)) {
-            let there = self.cut.before_undos.entry((shape, field.clone())).or_default();
-            there.extend(there.iter().all(|it| it.writer() != edit.writer).then_some(write));
-        }
+        self.cut.tied.extend(edit.definitions().take_while(|&id| self.aftermath.undos.may_hide(id)));
     }
 
     /// Stops watching the writes of an edit that is about to be made again.
@@ -463,6 +465,11 @@ impl Recorder {
                     self.open.remove(write);
                     self.aftermath.lost.remove(write);
                 }
+                if let (Key::Work(write), Closing::DismissedByLoser) = (key, closing)
+                    && !self.cut.is_at_level_6
+                {
+                    self.aftermath.undos.dismiss(write);
+                }
                 self.cut.closed.push(Row::Closed { key, closing, by: id.writer() });
             }
             _ => {}
@@ -485,10 +492,16 @@ impl Recorder {
         self.aftermath.is_upgraded = !cut.is_at_level_6;
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
-        let untold = lost.iter().filter(|it| !cut.forgiven.contains(&it.0));
+        let Aftermath { undos, witnesses, .. } = &self.aftermath;
+        let mut hearing = witnesses.hearing();
+        let untold = lost.iter().filter(|(at, Write { place: (shape, field), .. })| {
+            let last_lost = self.contests.get(shape).and_then(|it| it.get(field)).map(|it| it.newest_lost);
+            let attribute = layout.raw().attr_of(*shape, field).map(|it| layout.raw().attribute_view(it));
+            !cut.forgiven.contains(at)
+                && !attribute.is_some_and(|it| hearing.is_no_loss(undos, *at, it, last_lost))
+        });
+        let untold = Vec::from_iter(untold).into_iter();
         let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
-        let gave_way = |it: &Entry| cut.has_given_way && it.winner < Some(it.id);
-        entries.retain(|it| !(gave_way(it) && self.aftermath.undos.is_borrowed(it.id)));
         let spared = BTreeSet::from_iter(lost.iter().map(|it| it.0).filter(|it| cut.spared.contains(it)));
         self.rows = unnaming(std::mem::take(&mut self.rows), &spared);
         if !cut.is_at_level_6 && !lost.is_empty() {

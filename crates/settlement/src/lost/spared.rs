@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority, WrittenBy};
+use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority, Value, WrittenBy};
 use rustc_hash::FxHashSet;
 
 use super::Row;
@@ -77,7 +77,8 @@ pub(super) fn still_sources(
     let raw = layout.raw();
     let watched = |(write, place): (Priority, Place)| {
         let attr = raw.attr_of(place.0, &place.1).filter(|&attr| raw.write_in_force(attr) == Some(write))?;
-        Some((write, Write { place, value: raw.shown(attr), sure: true, later: Vec::new() }))
+        let value = if raw.is_absent(attr) { Value::Absent } else { raw.shown(attr) };
+        Some((write, Write { place, value, sure: true, later: Vec::new() }))
     };
     named.into_iter().filter_map(watched).collect()
 }
