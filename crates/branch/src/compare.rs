@@ -24,12 +24,13 @@ impl Branch<'_> {
             What::Lost { work, .. } => Some(work.question(&stack.trial.layout)),
             What::Renamed { .. } => None,
         }));
-        let Stack { mut trial, steps, gone, .. } = stack;
+        let granted = Granted::by(self, &stack.steps, &stack.gone);
+        let aims = &stack.displaced(|cause| granted.is_news(cause));
+        let mut trial = stack.trial;
         trial.questions.extend(losses.into_iter().chain(self.awaited()));
-        let granted = Granted::by(self, &steps, &gone);
-        let base = Base { aims: &[], kept: &[], may_ripple: true, work_since: &|it| granted.work_since(it) };
+        let base = Base { aims, kept: &[], may_ripple: true, work_since: &|it| granted.work_since(it) };
         let (mut plan, after) = judge(&base, live, trial);
-        add_freezes(&steps, &after, &mut plan);
+        add_freezes(&stack.steps, &after, &mut plan);
         if let Err(refusal) = self.check_changeable() {
             plan.requests.clear();
             plan.questions.insert(0, Question::new(Doubt::Misfit, refusal.message));

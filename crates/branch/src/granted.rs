@@ -106,7 +106,8 @@ impl<'a> Granted<'a> {
         (id == old_id || !has_own_forerunner()) && lines_of(new) == lines_of(old)
     }
 
-    fn is_news(&self, edit: Priority) -> bool {
+    /// Whether a live edit is one that the branch began without.
+    pub fn is_news(&self, edit: Priority) -> bool {
         self.published.is_none_or(|it| it.with_part(0) != edit.with_part(0))
             && !self.outsets.iter().all(|it| it.had(edit))
     }

@@ -5,6 +5,7 @@
 
 mod awaited;
 mod compare;
+mod displaced;
 mod ending;
 mod granted;
 mod identity;

@@ -22,7 +22,7 @@ pub(crate) struct Stack {
     pub stamps: Vec<Stamp>,
     sum: u64,
     /// For each step, the places of the earlier ones that its author lacked.
-    unseen: Vec<Arc<[usize]>>,
+    pub unseen: Vec<Arc<[usize]>>,
     /// The lost values, by writer, origin and field. One ends when its loser writes the attribute again.
     lost: BTreeMap<(u64, Id, Field), Mishap>,
     /// The other mishaps.

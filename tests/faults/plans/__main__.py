@@ -6,7 +6,7 @@ Each seed starts a cluster of one server, and two people take turns at about 25 
 the last, so a seed always gives the same history. From seed 1000 on, they also turn the layout, work apart and on branches,
 and edit between a preview and the consent to it. The oracle is only exports, previews and questions: it has no solver.
 It prints how many seeds broke each rule, and an example. With --shrink that comes with the fewest steps that show it.
-It exits with 1 unless just the known issues showed, and with 2 if a history could not be run.
+It exits with 1 if a rule was broken, and with 2 if a history could not be run.
 """
 
 import argparse
@@ -19,9 +19,6 @@ from plans.colleagues import play
 from plans.desks import Json
 from plans.histories import KNOWN, history
 from plans.rules import COUNTS, RULES
-
-# The histories that show a known issue, each with the rule that it is expected to break.
-OPEN = {("tied-meanwhile", "published")}
 
 
 def shrink(steps: list[Json], rule: str, message: str) -> str:
@@ -72,10 +69,7 @@ def main() -> None:
     not_run = [seed for seed in seeds if results[seed] is None]
     if not_run:
         print(f"not run: {not_run}")
-    broken = {(seed, rule) for rule in rules for seed in failed[rule]}
-    surprises = broken ^ {(seed, rule) for seed, rule in OPEN if seed in seeds and rule in rules}
-    print(f"not as expected: {surprises or 'none'}")
-    sys.exit(1 if surprises else 2 if not_run else 0)
+    sys.exit(1 if any(failed.values()) else 2 if not_run else 0)
 
 
 if __name__ == "__main__":

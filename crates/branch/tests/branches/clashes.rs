@@ -339,3 +339,55 @@ fn unseen_edits_that_reverse_a_colleagues_ask_for_those_to_be_published_first() 
         assert_same(&lost_site, &live, &format!("{requests:?}"));
     }
 }
+
+fn set_widths(desk: &mut Desk) {
+    desk.step(r#"{"op":"set","values":{"A.w":10}}"#);
+    desk.step(r#"{"op":"set","values":{"B.w":20}}"#);
+}
+
+#[test]
+fn a_value_that_a_colleagues_tie_makes_give_way_to_a_later_one_is_asked_about() {
+    let mut desk = Desk::new();
+    set_widths(&mut desk);
+    desk.colleague(r#"{"op":"define","constraint":"w","eq":"A.w = B.w"}"#);
+    assert_eq!(desk.questions(), ["A.w would be 20, and not 10"]);
+}
+
+#[test]
+fn so_it_is_if_the_tie_is_on_the_branch_until_it_is_set_knowingly() {
+    let mut ann = Desk::new();
+    let mut ben = Desk { live: ann.live.clone(), view: View::new(&ann.live, "b", 5) };
+    ben.view.edit(&ben.live, 0, &parse(r#"{"op":"define","constraint":"w","eq":"A.w = B.w"}"#)).unwrap();
+    let post = ben.view.post(&ben.live).unwrap().unwrap();
+    ann.step(r#"{"op":"set","values":{"C.x":1}}"#);
+    set_widths(&mut ann);
+    ann.live.apply(&make(&mut ben.live, 7, &post));
+    assert_eq!(ann.questions(), ["A.w would be 20, and not 10"]);
+    ann.view.renew(&ann.live);
+    set_widths(&mut ann);
+    assert_eq!(ann.questions(), [""; 0]);
+}
+
+#[test]
+fn so_it_is_if_a_colleague_holds_the_term_that_had_given_way() {
+    for hold in [
+        r#"{"op":"define","constraint":"lock","eq":"C.w := 0"}"#,
+        r#"{"op":"freeze","freeze":"f","shapes":["C"]}"#,
+    ] {
+        let mut desk = Desk::new();
+        desk.colleague(r#"{"op":"define","constraint":"sum","eq":"C.w = B.w - A.w"}"#);
+        set_widths(&mut desk);
+        assert_eq!(desk.questions(), [""; 0]);
+        desk.colleague(hold);
+        assert!(desk.questions().iter().any(|it| it.starts_with("A.w ")), "{hold}: {:?}", desk.questions());
+    }
+}
+
+#[test]
+fn one_that_its_author_saw_give_way_is_not_asked_about() {
+    let mut desk = Desk::new();
+    desk.step(r#"{"op":"set","values":{"A.x":10}}"#);
+    desk.step(r#"{"op":"set","values":{"B.x":500}}"#);
+    desk.colleague(r#"{"op":"define","constraint":"ca","eq":"C.x = A.x"}"#);
+    assert_eq!(desk.questions(), ["C.x has since been set or tied, and would become 400"]);
+}

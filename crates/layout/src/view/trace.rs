@@ -1,7 +1,7 @@
 //! Following the plan: back from a value to its source, and onwards to all that a write would move.
 
 use loft_solver::{Attr, Con, Flow};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{AttributeView, ConstraintView};
 use crate::{Id, Layout};
@@ -152,6 +152,38 @@ impl Layout {
         let mut visited = Default::default();
         let sources = attributes.flat_map(|it| self.solver.sources_behind(it.attr, &mut visited));
         sources.map(|attr| self.attribute_view(attr)).collect()
+    }
+
+    /// For each of these attributes, the greatest rating among the constraints and freezes that make it give way, if any has one.
+    pub fn greatest_behind<'a>(
+        &'a self,
+        attributes: impl Iterator<Item = AttributeView<'a>>,
+        rate: impl Fn(Id) -> Option<usize>,
+    ) -> FxHashMap<Attr, usize> {
+        let (solver, mut flow, mut holds) = (&self.solver, self.solver.flow(), self.holds());
+        let mut followers = FxHashMap::from_iter(attributes.map(|it| (it.attr, Vec::new())));
+        let (mut stack, mut rated) = (Vec::from_iter(followers.keys().copied()), Vec::new());
+        while let Some(attr) = stack.pop() {
+            let Some(con) = solver.constraints_at(attr).find(|&con| flow.output(con) == attr) else {
+                let freeze = self.freeze_holding(holds.on(attr));
+                rated.extend(freeze.and_then(|it| rate(it.id())).map(|rating| (rating, attr)));
+                continue;
+            };
+            rated.extend(rate(solver.priority(con)).map(|rating| (rating, attr)));
+            for input in solver.terms(con).take(solver.adjustable(con)) {
+                stack.extend((!followers.contains_key(&input)).then_some(input));
+                followers.entry(input).or_default().push(attr);
+            }
+        }
+        rated.sort_by_key(|it| it.0);
+        let mut greatest = FxHashMap::default();
+        while let Some((rating, attr)) = rated.pop() {
+            if let Some(next) = followers.remove(&attr) {
+                greatest.insert(attr, rating);
+                rated.extend(next.into_iter().map(|it| (rating, it)));
+            }
+        }
+        greatest
     }
 
     /// These attributes, and all that could follow from them whichever way the plan went.
