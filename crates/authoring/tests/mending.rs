@@ -283,6 +283,17 @@ fn a_second_loosening_overwrites_nothing_that_followed_the_first_or_a_thaw() {
 }
 
 #[test]
+fn a_thaw_that_loses_to_a_loosening_says_so() {
+    let mut layout = frozen_unheard(vec![define("c", "B.x := A.x")], &["B"], Vec::new());
+    let thaw = layout.clone().author(Writer::from_random(3), 99, &Request::Thaw { freeze: "aft".into() });
+    let removal = untie().with_loosening(&layout).into_owned();
+    settle(&mut layout, removal);
+    layout.apply(&thaw.unwrap().edit);
+    let message = layout.judge(&[]).unwrap().rejected[0].message();
+    assert!(message.contains("a tie to it was removed"), "{message}");
+}
+
+#[test]
 fn a_formula_that_was_defined_unheard_gives_a_frozen_shape_no_attribute() {
     let layout = frozen_unheard(Vec::new(), &["A"], vec![set("A.deck"), define("c", "B.w := A.deck")]);
     assert_eq!(layout.get("A.deck"), None, "A has gained an attribute");

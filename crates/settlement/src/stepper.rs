@@ -70,8 +70,8 @@ pub(crate) struct Ended {
     pub removal: Priority,
     /// The wish at which its keep ranks.
     pub wish: Priority,
-    /// Whether it computed another attribute than its follower, and one that had no keep.
-    pub was_turned: bool,
+    /// If it computed another attribute than its follower, the keep which that had.
+    pub turned: Option<notes::Kept>,
     pub behind: Option<Box<Behind>>,
 }
 
@@ -171,14 +171,13 @@ impl Stepper<'_, '_> {
             let read =
                 solver.terms(con).skip(solver.adjustable(con)).map(|it| place_of(self.layout, it)).collect();
             let freed_attr = self.layout.raw().attr_of(freed.0, &freed.1);
-            let was_turned =
-                solver.terms(con).next() != freed_attr && notes::kept(self.layout, &freed).is_none();
+            let turned = (solver.terms(con).next() != freed_attr).then(|| notes::kept(self.layout, &freed));
             let Changes { severed, traced, .. } = &mut *self.changes;
             let traced = traced.get(&wish).and_then(|_| self.layout.raw().attr_of(freed.0, &freed.1));
             let behind = traced.map(|attr| behind(self.layout, severed, attr).into());
             severed.insert(
                 freed,
-                Ended { constraint: id, inputs, read, removal: priority, wish, was_turned, behind },
+                Ended { constraint: id, inputs, read, removal: priority, wish, turned, behind },
             );
         }
         let keep = own.and_then(|own| {

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use loft_editor::Host;
-use loft_layout::{Closing, Layout, Request};
+use loft_layout::{Closing, Layout, Request, Value};
 use loft_settlement::Retention;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value as Json, json};
 
-use crate::desk::seeds;
+use crate::desk::{Desk, seeds};
 use crate::yard::{ANA, BEN, CY, Yard};
 
 const LINK: &str = "B.x = A.right + 200";
@@ -278,4 +278,40 @@ fn a_cancelled_drag_gives_way_where_a_colleague_has_moved_and_untied_its_shape()
         yard.send(&[first]);
         assert_eq!((yard.settled(["A.x", "B.x"]), yard.told()), ([800.0, 1100.0], vec![]));
     }
+}
+
+/// Ana takes a step and undoes it, not having seen that Ben has moved her selection. Returns whether that shows, and who is told.
+fn undone_over(step: impl Fn(&mut Desk), equations: &[&str]) -> (bool, Vec<[usize; 2]>) {
+    let mut yard = Yard::new(equations);
+    yard.at(ANA).select(&["A"]);
+    step(yard.at(ANA));
+    yard.send(&[ANA]);
+    yard.hear(BEN);
+    let shape = yard.at(ANA).selected().remove(0);
+    assert!(yard.at(BEN).set(&shape, "x", "25"));
+    yard.fiddle(ANA, &[], "u");
+    yard.settled([]);
+    (yard.live.get(&format!("{shape}.x")) == Some(Value::Number(25_000)), yard.told())
+}
+
+/// The same for the undos of a turn, of a new shape, and of the removal of a lock.
+fn undos_that_do_more_than_write() -> [(bool, Vec<[usize; 2]>); 3] {
+    [
+        undone_over(|desk| assert!(desk.turn("clockwise")), &[]),
+        undone_over(|desk| _ = desk.run("duplicate"), &[]),
+        undone_over(|desk| _ = desk.call("remove", json!({"constraint": "c1"})), &["A.x = 0"]),
+    ]
+}
+
+#[test]
+fn a_colleague_is_told_of_whatever_an_undo_does_not_give_way_to() {
+    for (shows, told) in undos_that_do_more_than_write() {
+        assert_eq!(told.contains(&[BEN, ANA]), !shows);
+    }
+}
+
+#[test]
+#[should_panic(expected = "his value is reverted")]
+fn an_undo_that_turns_deletes_or_locks_gives_way_too() {
+    assert!(undos_that_do_more_than_write().iter().any(|it| it.0), "his value is reverted");
 }

@@ -42,8 +42,8 @@ fn yard() -> Yard {
 struct Day {
     yard: Yard,
     story: String,
-    /// Who chose each mark.
-    authors: BTreeMap<Mark, usize>,
+    /// Who chose each mark, and for which attribute.
+    authors: BTreeMap<Mark, (usize, String)>,
     /// The marks that their authors have undone, that anybody has replaced in plain sight, and that an inbox has had.
     undone: BTreeSet<Mark>,
     replaced: BTreeSet<Mark>,
@@ -98,6 +98,7 @@ impl Day {
     fn work(&mut self, who: usize, deed: &str, subject: &str, new: Mark) {
         let desk = self.yard.at(who);
         let (before, unsent) = (marks(&desk.host.layout), desk.host.edits.len());
+        let at_home = Self::at_home(&self.authors, &desk.host.layout);
         match deed {
             "set" => _ = desk.set(subject, "x", &new.to_string()),
             "weigh" => _ = desk.set("A", "weight", &new.to_string()),
@@ -108,13 +109,25 @@ impl Day {
         }
         let after = marks(&desk.host.layout);
         self.meant.extend_from_slice(&desk.host.edits[unsent..]);
-        self.authors.extend(after.contains(&new).then_some((new, who)));
+        self.replaced.extend(&at_home - &Self::at_home(&self.authors, &desk.host.layout));
+        let home = if deed == "weigh" { "A.weight".into() } else { format!("{subject}.x") };
+        self.authors.extend(after.contains(&new).then_some((new, (who, home))));
         for gone in before.difference(&after) {
             self.replaced.insert(*gone);
-            self.undone.extend((deed == "undo" && self.authors.get(gone) == Some(&who)).then_some(gone));
+            self.undone.extend(
+                (deed == "undo" && self.authors.get(gone).is_some_and(|it| it.0 == who)).then_some(gone),
+            );
         }
         self.redone.extend(after.difference(&before).filter(|_| deed == "redo"));
         self.undone.retain(|it| deed != "redo" || !after.contains(it));
+    }
+
+    /// The marks that show where they were written.
+    fn at_home(authors: &BTreeMap<Mark, (usize, String)>, layout: &Layout) -> BTreeSet<Mark> {
+        authors
+            .iter()
+            .filter_map(|(own, (_, home))| mark(&layout.get(home)?).filter(|it| it == own))
+            .collect()
     }
 
     fn read_inboxes(&mut self) {
@@ -184,4 +197,10 @@ fn undos_among_ties_make_nothing_up_and_lose_nothing_untold() {
         day.check_that_undos_stand();
         day.check_other_orders(seed);
     }
+}
+
+#[test]
+#[should_panic(expected = "the order matters")]
+fn the_shapes_of_a_tie_that_is_undone_rest_alike_in_any_order() {
+    Day::of(4792, &["tie", "tie", "undo", "undo", "undo", "redo"]).check_other_orders(4792);
 }

@@ -92,7 +92,8 @@ impl Yard {
 
     pub fn hear(&mut self, who: usize) {
         for (edits, ruling) in &self.log[std::mem::replace(&mut self.heard[who], self.log.len())..] {
-            self.desks[who].receive(edits);
+            let others = edits.iter().filter(|it| it.writer != Writer::from_random(SEEDS[who]));
+            self.desks[who].receive(&Vec::from_iter(others.cloned()));
             self.desks[who].rule(ruling);
         }
     }

@@ -48,7 +48,9 @@ impl Rejection {
         let cause = match (self.subject, self.reason) {
             (_, Reason::Unknown) => "its verdict is older than the servers' record",
             (Subject::Thaw, Reason::Missing) => "it has been thawed already",
-            (Subject::Thaw, _) => "it was loosened or mended at the same time. Thaw it again",
+            (Subject::Thaw, _) => {
+                "it was mended, or a tie to it was removed, at the same time. Thaw it again"
+            }
             (Subject::Mending, Reason::Duplicate) => "it has been mended already",
             (Subject::Mending, _) => "it, or what is tied to it, was changed at the same time",
             (_, Reason::Duplicate) => "another freeze took that name at the same time",

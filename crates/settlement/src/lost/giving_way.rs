@@ -7,23 +7,26 @@
 use std::collections::BTreeSet;
 
 use loft_layout::raw::{Slot, stands_for_write};
-use loft_layout::{Layout, Priority, Value, WrittenBy};
+use loft_layout::{Layout, Priority, Value, WrittenBy, takes_back};
 use loft_solver::{Attr, Con, Rank};
 use rustc_hash::FxHashSet;
 
 use super::open::{Open, Place};
 use super::undos::{Undo, Undos};
-use crate::notes::{Reinstatement, place_of};
+use crate::notes::{Kept, Reinstatement, place_of};
 use crate::stepper::Severed;
 use crate::upstream::group_of;
 
 /// When a value was chosen, unless that has been taken back.
 type Age = Option<Priority>;
 
-/// A value, with the write or removal that a keep for it would stand for.
+/// A write or a keep.
 #[derive(Clone)]
 struct Wish {
+    /// The op that its value is from.
+    at: Priority,
     age: Age,
+    /// The write or removal that a keep for it would stand for.
     author: Priority,
     value: Value,
 }
@@ -103,34 +106,66 @@ impl Case<'_> {
     fn member(&self, layout: &Layout, attr: Attr) -> Member {
         let (raw, view) = (layout.raw(), layout.raw().attribute_view(attr));
         let ((value, written), slot) = (raw.solver().written(attr), raw.slot(attr));
-        let (write, keep) = ((raw.typed(attr, value), written), slot.clone().and_then(|it| it.keep));
-        let (rank, value) =
-            keep.clone().filter(|it| it.0 > written.into()).unwrap_or((written.into(), write.0.clone()));
-        let wish_of = |rank: Rank| if stands_for_write(rank) { rank.lift } else { rank.wish };
-        let wish = if rank == written.into() { written } else { wish_of(rank) };
-        let own = Wish { age: self.age(wish), author: view.kept().unwrap_or(view.written()), value };
+        let (write, is_source) = (self.written(written, &raw.typed(attr, value)), view.is_source());
+        let keep = slot.clone().and_then(|it| it.keep);
+        let stronger = |keep: &Kept| {
+            keep.as_ref().filter(|it| it.0 > written.into()).map_or_else(|| write.clone(), |it| self.kept(it))
+        };
+        let rank = keep.as_ref().map(|it| it.0).unwrap_or_default().max(written.into());
+        let own = stronger(&keep);
+        let undragged =
+            view.kept().and_then(|_| self.before_drag(&place_of(layout, attr), own.at)).map(stronger);
+        let (was_dragged, age) = (undragged.is_some(), undragged.as_ref().unwrap_or(&own).age);
 
-        let writes = hidden_at(layout, attr, self.unnamed).map(|(at, value)| (at, at, value.clone()));
-        let keep = keep
-            .filter(|it| it.0 < rank && !stands_for_write(it.0) && it.0.lift.writer() != written.writer());
-        let is_given_up = self.unnamed.iter().all(|it| it.get(wish).is_none());
-        let rivals = writes.chain(keep.map(|(rank, value)| (rank.wish, rank.lift, value)));
-        let rivals = rivals.filter_map(|(at, author, value)| {
-            let age = self.age(at);
-            let is_newer = age > own.age || age == own.age && is_given_up && at == author;
-            let counts = at == wish || is_newer && (own.age.is_none() || !self.is_passed_over(author));
-            (age.is_some() && counts).then_some(Wish { age, author, value })
-        });
-        let was_dragged =
-            view.kept().and_then(|_| self.severed.get(&place_of(layout, attr))).is_some_and(|it| {
-                let from = self.undos.chosen(wish).max(view.shape().id());
-                it.was_turned && it.wish == wish && from.time() < it.constraint.time() && it.constraint < wish
-            });
-        let beneath =
-            was_dragged.then(|| Wish { age: self.age(written), author: written, value: write.0.clone() });
-        let rival = rivals.chain(beneath).max_by_key(|it| (it.age, it.author));
+        let is_given_up = self.unnamed.iter().all(|it| it.get(own.at).is_none());
+        // An undo writes followers too, and names those writes itself. One is a source only if its tie has gone.
+        let only_followed = is_given_up && is_source && own.author == written && takes_back(written);
+        let counts = |it: &Wish| {
+            let is_write = it.at == it.author;
+            let comes_first = it.age > age
+                || is_write && (it.age == age && is_given_up || only_followed && takes_back(it.at));
+            let is_passed_over = || self.is_passed_over(it.at) || self.is_passed_over(it.author);
+            it.age.is_some() && (it.at == own.at || comes_first && (age.is_none() || !is_passed_over()))
+        };
+        let is_undoers = |op: Priority| {
+            self.undos.descent(written).any(|it| it.0.edit.writer() == op.writer()) || self.undos.includes(op)
+        };
+        let keep = keep.filter(|it| it.0 < rank && !stands_for_write(it.0) && !is_undoers(it.0.lift));
+        let writes = hidden_at(layout, attr, self.unnamed).map(|(at, value)| self.written(at, value));
+        let rivals = writes.chain(keep.map(|it| self.kept(&it))).filter(counts).chain(undragged);
+        let rival = rivals.max_by_key(|it| (it.age, it.author));
         let is_stale = view.reinstated().is_some() && (own.age.is_none() || is_given_up && rival.is_some());
-        Member { attr, write, slot, rank, own, is_source: view.is_source(), rival, is_stale, was_dragged }
+        Member {
+            attr,
+            write: (write.value, written),
+            slot,
+            rank,
+            own,
+            is_source,
+            rival,
+            is_stale,
+            was_dragged,
+        }
+    }
+
+    fn written(&self, at: Priority, value: &Value) -> Wish {
+        Wish { at, age: self.age(at), author: at, value: value.clone() }
+    }
+
+    fn kept(&self, (rank, value): &(Rank, Value)) -> Wish {
+        Wish {
+            author: rank.lift,
+            ..self.written(if stands_for_write(*rank) { rank.lift } else { rank.wish }, value)
+        }
+    }
+
+    /// The keep that an attribute had, if it [was dragged](Member::was_dragged) by a wish.
+    fn before_drag(&self, place: &Place, wish: Priority) -> Option<&Kept> {
+        let ended = self.severed.get(place).filter(|it| it.wish == wish && it.constraint < wish)?;
+        ended
+            .turned
+            .as_ref()
+            .filter(|_| self.undos.chosen(wish).max(place.0).time() < ended.constraint.time())
     }
 
     /// The constraints that do not compute their followers, and that were defined between a source's choice and its return.
@@ -234,7 +269,7 @@ fn put_back<'a>(layout: &mut Layout, members: impl Iterator<Item = &'a Member>) 
 impl Member {
     /// Whether an undo has it rank higher than where its value was chosen.
     fn is_overrated(&self) -> bool {
-        loft_layout::takes_back(self.rank.wish) && self.own.age < Some(self.rank.wish)
+        takes_back(self.rank.wish) && self.own.age < Some(self.rank.wish)
     }
 
     fn made(&self, layout: &Layout) -> Priority {

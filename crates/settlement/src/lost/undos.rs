@@ -74,6 +74,11 @@ impl Undos {
         self.dismissed.contains(&write)
     }
 
+    /// Whether an op's edit is one of them.
+    pub fn includes(&self, op: Priority) -> bool {
+        self.runs.range(op.with_part(0)..=op.with_part(Priority::MAX_PART)).next().is_some()
+    }
+
     /// Whether any is later than an op.
     pub fn may_hide(&self, op: Priority) -> bool {
         self.runs.last_key_value().is_some_and(|(&first, _)| first > op)

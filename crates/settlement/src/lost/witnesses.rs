@@ -64,6 +64,11 @@ impl Hearing<'_> {
     ) -> bool {
         let Some((undo, _)) = undos.descent(write).next() else { return false };
         let (chosen, grounds) = (undos.chosen(write), grounds_of(attribute));
+        let last = grounds.iter().copied().max().unwrap_or_default();
+        // What counts of a return to a newer value is what its author knew.
+        let grounds = Vec::from_iter(
+            grounds.into_iter().map(|it| Some(undos.chosen(it)).filter(|&at| at > chosen).unwrap_or(it)),
+        );
         let winner = grounds.iter().copied().max().unwrap_or_default();
         let knew = if attribute.is_source() && attribute.kept().is_none() {
             chosen.time() <= self.seen_us(winner, chosen.writer())
@@ -74,7 +79,7 @@ impl Hearing<'_> {
                 && grounds.iter().all(|&it| it < chosen || it.time() <= self.seen_us(winner, it.writer()))
         };
         let is_replaced = chosen.time() == 0 || knew && last_lost.is_none_or(|it| it.with_part(0) != chosen);
-        is_replaced && (winner.with_part(0) < write || self.seen_us(winner, write.writer()) <= undo.since_us)
+        is_replaced && (last.with_part(0) < write || self.seen_us(last, write.writer()) <= undo.since_us)
     }
 }
 
