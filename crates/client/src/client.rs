@@ -210,6 +210,12 @@ impl Client {
         Ok(applied)
     }
 
+    /// The values of some attributes, with `None` for what is missing. An id means what it would in an [`edit`](Self::edit).
+    pub fn get(&mut self, attributes: &[String]) -> Vec<Option<loft_layout::Value>> {
+        let meant = self.given.meant_attributes(&self.copy, attributes);
+        meant.iter().map(|name| self.layout().get(name)).collect()
+    }
+
     /// Whether this client and a colleague have each defined a constraint with a verdict's id, so that the id alone does not
     /// say whose verdict it is.
     pub fn has_rival(&self, verdict: &Verdict, is_own: bool) -> bool {

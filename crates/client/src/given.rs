@@ -1,14 +1,16 @@
 //! The ids that a script gave, and that have gone to a colleague's shape, constraint or check.
 //!
-//! A script's edit may have been written before it could hear of that. So in its edits such an id goes on meaning its own,
-//! as it would have a moment earlier, until the script has used the new id or has finished a sync since. If its own has been
+//! A script's request may have been written before it could hear of that. So in its requests such an id goes on meaning its own,
+//! as it would have a moment earlier, until an edit has used the new id or a sync has finished since. If its own has been
 //! deleted or rejected, the id means nothing until then.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
-use loft_layout::{Handle, Id, Request, Subject, WrittenBy, attributes_in, identity_in, split_attribute};
+use loft_layout::{
+    Handle, Id, Request, Subject, Value, WrittenBy, attributes_in, identity_in, split_attribute,
+};
 use loft_settlement::lost::{Key, Thing, holder, namesakes};
 
 #[derive(Default)]
@@ -88,6 +90,18 @@ impl Given {
                 self.lost.clear();
             }
             _ => {}
+        }
+    }
+
+    /// The attributes that a script means to read. A new id among them counts for this reading alone.
+    pub(crate) fn meant_attributes(&mut self, copy: &LocalCopy, attributes: &[String]) -> Vec<String> {
+        let values = attributes.iter().map(|name| (name.clone(), Value::Absent)).collect();
+        let heeded = self.heeded.clone();
+        let meant = self.meant(copy, &Request::Set { values });
+        self.heeded = heeded;
+        match meant {
+            Some(Request::Set { values }) => values.into_iter().map(|(name, _)| name).collect(),
+            _ => attributes.to_vec(),
         }
     }
 

@@ -83,10 +83,18 @@ pub fn with_restoration(object: ObjectWriter, back: Option<&Restoration>) -> Obj
 
 /// The values of some attributes, each once, with `null` for those that the layout lacks.
 pub fn values(layout: &Layout, attributes: &[String], id: Option<&str>) -> ObjectWriter {
+    values_from(attributes.iter().map(|name| (name, layout.get(name))), id)
+}
+
+/// The same, of attributes that have been read.
+pub fn values_from<'a>(
+    read: impl Iterator<Item = (&'a String, Option<Value>)>,
+    id: Option<&str>,
+) -> ObjectWriter {
     let mut seen = std::collections::BTreeSet::new();
     let values =
-        attributes.iter().filter(|name| seen.insert(*name)).fold(ObjectWriter::default(), |values, name| {
-            values.value(name, &layout.get(name).unwrap_or(Value::Error))
+        read.filter(|(name, _)| seen.insert(*name)).fold(ObjectWriter::default(), |values, (name, value)| {
+            values.value(name, &value.unwrap_or(Value::Error))
         });
     plain("values", id).raw("values", &values.finish())
 }

@@ -242,7 +242,9 @@ impl Session {
                 );
                 event::plain("inbox", id).raw("entries", &format!("[{}]", entries.join(",")))
             }
-            Ok(Command::Get(attributes)) => event::values(self.client.layout(), &attributes, id),
+            Ok(Command::Get(attributes)) => {
+                event::values_from(attributes.iter().zip(self.client.get(&attributes)), id)
+            }
             Ok(Command::Digest) => event::digest(&self.client.layout().digest(), id),
             Ok(Command::BadQuery(error)) => event::bad_query(&error, id),
             Ok(Command::Find(query)) => event::found(self.client.layout(), &query, id),

@@ -28,3 +28,21 @@ fn an_id_means_nothing_once_the_scripts_own_is_gone() {
     }
     edits.into_iter().for_each(|edit| ann.sync().save(edit));
 }
+
+#[test]
+fn a_renamed_id_means_one_shape_in_edits_and_in_get() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (mut ann, mut ben) = (cluster.copy("a"), cluster.copy("a"));
+    ben.ask(json!({"op": "offline"}), "offline");
+    ann.save_box("V-1", 1);
+    ann.sync();
+    ben.edit(json!({"op": "create", "shape": "V-1", "kind": "box", "x": 2}));
+    ben.ask(json!({"op": "online"}), "online");
+    let (old, new) = ("'V-1'.x", format!("'{}'.x", ben.hear("renamed")["to"].as_str().unwrap()));
+    assert_eq!(ben.get(old), 2);
+    let both = ben.ask(json!({"op": "get", "attrs": [old, new]}), "values");
+    assert_eq!(both["values"], json!({old: 1, &new: 2}));
+    ben.edit(json!({"op": "set", "values": {old: 3}}));
+    assert_eq!([ben.get(old), ben.get(&new)], [3, 3]);
+    assert_eq!(ben.sync().get(old), 1);
+}
