@@ -37,6 +37,8 @@ pub enum Record {
     },
     /// The number behind some `null`. That is judged as an error all the same.
     OutOfRange,
+    /// A fitting outside the part that the file has.
+    Lack,
 }
 
 type Fields<'a> = BTreeMap<String, &'a RawValue>;
@@ -67,6 +69,8 @@ impl Record {
             take_text(&mut fields, "out_of_range")?;
             take::<f64>(&mut fields, "value")?.ok_or("\"value\" is missing")?;
             Ok(Record::OutOfRange)
+        } else if fields.contains_key("lacks") {
+            take_text(&mut fields, "lacks").and(take_text(&mut fields, "pipe")).map(|_| Record::Lack)
         } else {
             Err("not a shape, a constraint or a check".into())
         }

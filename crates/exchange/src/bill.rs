@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 
+use loft_formats::Lack;
 use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Field, Layout, ShapeView, Value, format_mm, parse_mm};
-use loft_piping::Fittings;
 use loft_query::{Matcher, Query};
 
 use crate::export::parts::{ERROR, guarded, write_rows};
-use crate::{Exported, Imprint, Shortfall};
+use crate::{Exported, Imprint, Shortfall, lacks};
 
 const KEYS: [&str; 3] = ["kind", "part", "bore"];
 const TOTALS: [&str; 2] = ["quantity", "length_mm"];
@@ -31,6 +31,8 @@ pub struct Bill {
     listing: Listing,
     /// Whether it is written as JSON, and not as CSV.
     pub is_json: bool,
+    /// The fittings that the layout's files lack. They come off its pipes, and are not counted.
+    pub lacks: Vec<Lack>,
 }
 
 /// What a bill's rows are.
@@ -141,7 +143,7 @@ impl Bill {
             }
             keys.extend(keys.iter().all(|key| key != name).then(|| name.into()));
         }
-        Ok(Bill { query, keys, listing, is_json })
+        Ok(Bill { query, keys, listing, is_json, lacks: Vec::new() })
     }
 
     /// Writes it. With `since`, totals are differences from that one's, and a cut list is refused.
@@ -229,7 +231,7 @@ impl Bill {
     }
 
     fn totals(&self, layout: &Layout, shapes: &[ShapeView]) -> BTreeMap<Vec<Cell>, Total> {
-        let (fittings, mut totals) = (Fittings::of(layout), BTreeMap::new());
+        let (fittings, mut totals) = (lacks::fittings(layout, &self.lacks), BTreeMap::new());
         for &shape in shapes {
             let total = totals.entry(self.key(shape)).or_insert(NOTHING);
             total.quantity += 1;
@@ -268,14 +270,15 @@ impl Bill {
     }
 
     fn cuts(&self, layout: &Layout, shapes: &[ShapeView]) -> Vec<Vec<Cell>> {
-        let (fittings, mut groups) = (Fittings::of(layout), BTreeMap::<_, Vec<_>>::new());
+        let (fittings, mut groups) = (lacks::fittings(layout, &self.lacks), BTreeMap::<_, Vec<_>>::new());
         for &pipe in shapes.iter().filter(|shape| shape.kind() == PIPE_KIND) {
             groups.entry(self.key(pipe)).or_default().push(pipe);
         }
-        let id = |shape: Option<ShapeView>| shape.map_or(Cell::Empty, |it| Cell::Text(it.name().into()));
+        let id = |name: Option<&str>| name.map_or(Cell::Empty, |it| Cell::Text(it.into()));
         let mut rows = Vec::new();
         for (key, pipe) in groups.iter().flat_map(|(key, pipes)| pipes.iter().map(move |&pipe| (key, pipe))) {
-            let mut add = |cells: [Cell; 4]| rows.push([&key[..], &[id(Some(pipe))], &cells].concat());
+            let mut add =
+                |cells: [Cell; 4]| rows.push([&key[..], &[id(Some(&pipe.name()))], &cells].concat());
             let Some(pieces) = fittings.pieces(pipe) else {
                 add([Cell::Empty, Cell::Error, Cell::Empty, Cell::Empty]);
                 continue;

@@ -2,7 +2,7 @@
 
 use std::io::BufRead;
 
-use loft_formats::{FormatError, Lines, OutOfRange};
+use loft_formats::{Footnotes, FormatError, Lines};
 use loft_layout::{Crew, Request, Size};
 
 use crate::requests::Requests;
@@ -17,7 +17,7 @@ const JOB_LINES: usize = 200;
 struct Stretch {
     shapes: Requests,
     ties: Requests,
-    numbers: OutOfRange,
+    footnotes: Footnotes,
     tally: Tally,
 }
 
@@ -25,7 +25,7 @@ impl Stretch {
     fn read(lines: &[(usize, Result<String, FormatError>)]) -> Result<Self, FormatError> {
         let mut stretch = Self::default();
         for (line, text) in lines {
-            let read = text.as_ref().map_err(Clone::clone).and_then(|text| stretch.numbers.read_line(text));
+            let read = text.as_ref().map_err(Clone::clone).and_then(|text| stretch.footnotes.read_line(text));
             let Some(request) = read.map_err(|error| error.on_line(*line))? else { continue };
             stretch.tally.count(&request);
             let is_shape = matches!(request, Request::Create { .. });
@@ -37,7 +37,7 @@ impl Stretch {
     fn append(&mut self, next: Stretch) -> Result<(), FormatError> {
         self.shapes.append(next.shapes);
         self.ties.append(next.ties);
-        self.numbers.append(next.numbers);
+        self.footnotes.append(next.footnotes);
         self.tally.add(next.tally);
         self.tally.check_room(Size::default(), Size::MOST)
     }
@@ -61,14 +61,15 @@ pub(crate) fn read(input: impl BufRead) -> Result<(Requests, Tally), FormatError
         Crew::for_items(size_bytes / 100)
             .try_in_order(round.chunks(JOB_LINES), Stretch::read, |next| whole.append(next?))?;
     }
-    let Stretch { mut shapes, ties, numbers, tally } = whole;
-    if !numbers.is_empty() {
+    let Stretch { mut shapes, ties, footnotes, mut tally } = whole;
+    if footnotes.has_numbers() {
         let complete = |(mut shape, line)| {
-            numbers.put_in(&mut shape);
+            footnotes.put_in(&mut shape);
             (shape, line)
         };
         shapes = shapes.iter().map(complete).collect();
     }
     shapes.append(ties);
+    tally.lacks = footnotes.lacks;
     Ok((shapes, tally))
 }

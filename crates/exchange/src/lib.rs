@@ -25,6 +25,7 @@ mod drawio;
 mod export;
 mod facings;
 mod import;
+mod lacks;
 mod layout_file;
 mod parts;
 mod plan;

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::sync::Arc;
 
-use loft_formats::FormatError;
+use loft_formats::{FormatError, Lack};
 use serde::Serialize;
 
 use crate::CellName;
@@ -42,6 +42,9 @@ pub struct Report {
     pub offers: Vec<Offer>,
     /// Two corners of what encloses the new shapes, in whole millimetres.
     pub bounds: Option<[[i64; 2]; 2]>,
+    /// The fittings that the file of a part lacks. A note tells of them.
+    #[serde(skip)]
+    pub lacks: Vec<Lack>,
     /// Whatever else its user should know.
     pub notes: Vec<Note>,
 }

@@ -1,7 +1,7 @@
 //! Counting what an import's requests make.
 
 use loft_editor::look::has_symbol;
-use loft_formats::FormatError;
+use loft_formats::{FormatError, Lack};
 use loft_layout::{Field, Request, Size, Value, shown_values};
 
 use crate::{Area, Report};
@@ -15,6 +15,7 @@ pub(crate) struct Tally {
     errors: usize,
     misspelt_kinds: Vec<String>,
     area: Option<Area>,
+    pub lacks: Vec<Lack>,
 }
 
 impl Tally {
@@ -65,6 +66,10 @@ impl Tally {
         for kind in &self.misspelt_kinds {
             report.note("kinds that are drawn as boxes, since they are not spelt as Loft's are", kind);
         }
+        for Lack { fitting, pipe, .. } in &self.lacks {
+            report.note("fittings of its pipes that the file lacks", format_args!("{fitting} in {pipe}"));
+        }
+        report.lacks = self.lacks;
         (report.shapes, report.constraints, report.checks) = (self.shapes, self.constraints, self.checks);
         report.errors = self.errors;
         report.bounds = self.area.map(|area| [area.min, area.max].map(|corner| corner.map(|at| at / 1000)));

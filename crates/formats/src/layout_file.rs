@@ -11,6 +11,7 @@ use loft_layout::{
 };
 
 use crate::edit::{read_check, read_constraint, read_shape};
+use crate::lack::{LACKS, Lack};
 use crate::{FormatError, Lines, Object, ObjectWriter};
 
 const OUT_OF_RANGE: &str = "out_of_range";
@@ -31,7 +32,7 @@ pub struct LayoutFile {
 /// Reads a whole layout file, or names its first bad line.
 pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     let (mut shapes, mut constraints) = (LayoutFile::default(), LayoutFile::default());
-    let (mut lines, mut numbers) = (Lines::new(input), OutOfRange::default());
+    let (mut lines, mut numbers) = (Lines::new(input), Footnotes::default());
     while let Some((line, text)) = lines.next_line().map_err(|error| FormatError::new(error.to_string()))? {
         let read = text.and_then(|text| numbers.read_line(text)).map_err(|error| error.on_line(line))?;
         let Some(edit) = read else { continue };
@@ -46,19 +47,28 @@ pub fn read_layout(input: impl BufRead) -> Result<LayoutFile, FormatError> {
     Ok(shapes)
 }
 
-/// The numbers that a file's `null`s stand for, by attribute.
+/// The lines of a file that are not edits.
 #[derive(Default)]
-pub struct OutOfRange(BTreeMap<String, i64>);
+pub struct Footnotes {
+    /// The numbers that its `null`s stand for, by attribute.
+    numbers: BTreeMap<String, i64>,
+    /// The fittings that it lacks.
+    pub lacks: Vec<Lack>,
+}
 
-impl OutOfRange {
-    /// Reads one line. It keeps such a number, and returns anything else as an edit.
+impl Footnotes {
+    /// Reads one line. It keeps a footnote, and returns anything else as an edit.
     pub fn read_line(&mut self, text: &str) -> Result<Option<Request>, FormatError> {
         match Object::parse(text)? {
             object if object.has("shape") => read_shape(object).map(Some),
             object if object.has("constraint") => read_constraint(object).map(Some),
             object if object.has("check") => read_check(object).map(Some),
             object if object.has(OUT_OF_RANGE) => {
-                self.0.extend([read_out_of_range(object)?]);
+                self.numbers.extend([read_out_of_range(object)?]);
+                Ok(None)
+            }
+            object if object.has(LACKS) => {
+                self.lacks.push(Lack::read(object)?);
                 Ok(None)
             }
             _ => Err(FormatError::new(r#"the object has no "shape", "constraint" or "check""#)),
@@ -67,20 +77,21 @@ impl OutOfRange {
 
     /// Takes those of later lines.
     pub fn append(&mut self, later: Self) {
-        self.0.extend(later.0);
+        self.numbers.extend(later.numbers);
+        self.lacks.extend(later.lacks);
     }
 
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Whether any is a number.
+    pub fn has_numbers(&self) -> bool {
+        !self.numbers.is_empty()
     }
 
-    /// Gives a shape its own.
+    /// Gives a shape its numbers.
     pub fn put_in(&self, shape: &mut Request) {
         let Request::Create { shape, values, .. } = shape else { return };
         for at in (0..values.len()).rev() {
             if let (field, Value::Error) = &values[at]
-                && let Some(&number) = self.0.get(&attribute_name(shape, field))
+                && let Some(&number) = self.numbers.get(&attribute_name(shape, field))
             {
                 values.insert(at + 1, (field.clone(), Value::Number(number)));
             }

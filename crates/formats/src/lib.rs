@@ -13,6 +13,7 @@
 mod edit;
 pub mod event;
 mod freeze;
+mod lack;
 mod layout_file;
 mod lines;
 mod object;
@@ -21,8 +22,9 @@ mod writer;
 
 pub use edit::{MAX_BATCH_DEPTH, edit_json, parse_edit, pass_over_envelope, read_edit, read_sign};
 pub use freeze::{freeze_json, freeze_where, with_breaches, with_freezes};
+pub use lack::Lack;
 pub use layout_file::{
-    LayoutFile, OutOfRange, check_json, check_line, constraint_json, constraint_line, out_of_range_lines,
+    Footnotes, LayoutFile, check_json, check_line, constraint_json, constraint_line, out_of_range_lines,
     read_layout, shape_json, shape_line, write_layout, write_part, write_shown,
 };
 pub use lines::{Lines, MAX_LINE_BYTES};

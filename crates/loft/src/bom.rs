@@ -66,10 +66,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn count(args: &Args) -> Result<Written> {
     let listing = if args.cuts { Listing::Cuts } else { Listing::Totals };
-    let bill =
+    let mut bill =
         Bill::new(args.part.query(), &args.by.join(","), listing, args.json).map_err(anyhow::Error::msg)?;
-    let (stock, mut file) =
-        (Stock { layout: &layout_from(&args.from)?, release: None, part: None }, Vec::new());
+    let layout;
+    (layout, bill.lacks) = layout_from(&args.from)?;
+    let (stock, mut file) = (Stock { layout: &layout, release: None, part: None }, Vec::new());
     let exported = bill.write(&stock, None, &mut file)?;
     Ok(Written {
         file,

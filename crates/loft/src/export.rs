@@ -10,6 +10,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use loft_client::{Client, Import, Options};
 use loft_durable::write_over;
 use loft_exchange::{ExportOptions, Exported, Format, Imprint, Paper, Reduction, export_with};
+use loft_formats::Lack;
 use loft_layout::Layout;
 use loft_query::{Area, Query};
 use tokio::time::timeout;
@@ -57,6 +58,9 @@ pub struct Output {
     pub title: Option<String>,
     #[arg(skip)]
     pub release: Option<Imprint>,
+    /// The fittings that the layout's own files lacked.
+    #[arg(skip)]
+    pub lacks: Vec<Lack>,
 }
 
 /// Which shapes an export has.
@@ -84,7 +88,9 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     args.output.format()?;
     if let Some(first) = args.from.first() {
         args.output.title.get_or_insert(first.file_stem().unwrap_or_default().display().to_string());
-        return args.output.write(&layout_from(&args.from)?);
+        let layout;
+        (layout, args.output.lacks) = layout_from(&args.from)?;
+        return args.output.write(&layout);
     }
     let cluster = args.cluster.find_now()?;
     args.output.title.get_or_insert(cluster.layout.clone());
@@ -102,13 +108,15 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     args.output.write(&layout)
 }
 
-/// The layout that importing some files gives.
-pub fn layout_from(paths: &[PathBuf]) -> Result<Layout> {
-    let mut layout = Layout::new();
+/// The layout that importing some files gives, and the fittings that they lack.
+pub fn layout_from(paths: &[PathBuf]) -> Result<(Layout, Vec<Lack>)> {
+    let (mut layout, mut lacks) = (Layout::new(), Vec::new());
     for path in paths {
-        eprintln!("{}: {}", path.display(), Import::read(path)?.apply(&mut layout)?);
+        let imported = Import::read(path)?.apply(&mut layout)?;
+        eprintln!("{}: {imported}", path.display());
+        lacks.extend(imported.report.lacks);
     }
-    Ok(layout)
+    Ok((layout, lacks))
 }
 
 impl Output {
@@ -130,6 +138,7 @@ impl Output {
             title: self.title.clone().unwrap_or_default(),
             paper: self.paper,
             scale: self.scale,
+            lacks: self.lacks.clone(),
             ..ExportOptions::default()
         };
         let write = |file: &mut dyn Write| export_with(layout, format, query.as_ref(), &options, file);

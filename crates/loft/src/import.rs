@@ -92,13 +92,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         written = checked(imported.is_unchecked);
         imported
     } else {
-        let output = Output { output: args.output, ..Output::default() };
+        let mut output = Output { output: args.output, ..Output::default() };
         output.format()?;
-        let mut layout = layout_from(args.into.as_slice())?;
+        let (mut layout, lacks) = layout_from(args.into.as_slice())?;
         if args.dry_run {
             return show_preview(&import.preview(&layout)?, written);
         }
         let imported = import.apply(&mut layout)?;
+        output.lacks = [lacks, imported.report.lacks.clone()].concat();
         written = output.write(&layout)?;
         imported
     };

@@ -20,7 +20,7 @@ use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, split_attribute};
 use loft_solver::Solver;
 
-pub use self::cuts::{Fittings, Piece, with_their_fittings};
+pub use self::cuts::{Fittings, Piece, Seat, with_their_fittings};
 pub use self::ends::EndView;
 pub use self::flow::{BENT_VALVES, FACING, FACINGS, VALVE_TYPE};
 pub use self::geometry::{Area, Line, Point, ROUNDING};

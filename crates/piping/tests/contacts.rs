@@ -49,11 +49,12 @@ impl Yard {
 
     /// Each piece between its fittings, as in `2265 V, V 2265`.
     fn cuts(&self, pipe: &str) -> String {
-        let Some(pieces) = Fittings::of(&self.0).pieces(self.0.shape(pipe).unwrap()) else {
+        let fittings = Fittings::of(&self.0);
+        let Some(pieces) = fittings.pieces(self.0.shape(pipe).unwrap()) else {
             return "?".into();
         };
         let words = pieces.iter().map(|piece| {
-            let [from, to] = piece.between.map(|it| it.map(|it| it.name()).unwrap_or_default());
+            let [from, to] = piece.between.map(Option::unwrap_or_default);
             format!("{from} {} {to}", format_mm(piece.length)).trim().to_owned()
         });
         Vec::from_iter(words).join(", ")

@@ -60,6 +60,7 @@ pub struct Query {
     text: String,
     condition: Condition,
     leash: Option<Leash>,
+    is_of_old_release: bool,
 }
 
 /// Why a text is not a query.
@@ -82,7 +83,12 @@ impl FromStr for Query {
     type Err = QueryError;
 
     fn from_str(text: &str) -> Result<Self, QueryError> {
-        Ok(Self { condition: parser::parse(text)?, text: text.trim().into(), leash: None })
+        Ok(Self {
+            condition: parser::parse(text)?,
+            text: text.trim().into(),
+            leash: None,
+            is_of_old_release: false,
+        })
     }
 }
 
@@ -121,6 +127,7 @@ impl Query {
             text: format!("touches({area})"),
             condition: Condition::Place(Reach::Touches, Region::Area(area)),
             leash: None,
+            is_of_old_release: false,
         }
     }
 
@@ -130,6 +137,7 @@ impl Query {
             text: format!("mentions {}", quoted(words)),
             condition: Condition::mentions(words),
             leash: None,
+            is_of_old_release: false,
         }
     }
 
@@ -149,6 +157,7 @@ impl Query {
             text,
             condition: Condition::All(vec![self.condition, other.condition]),
             leash: self.leash.or(other.leash),
+            is_of_old_release: self.is_of_old_release || other.is_of_old_release,
         }
     }
 
@@ -166,7 +175,12 @@ impl Query {
     /// The same as it was read before 0.5.0, when a text was rounded to meet a number. Releases of that time need it.
     pub fn rounding_texts(mut self) -> Self {
         self.condition.round_texts();
-        self
+        Self { is_of_old_release: true, ..self }
+    }
+
+    /// Whether it has the [query of such a release](Self::rounding_texts) in it.
+    pub fn is_of_old_release(&self) -> bool {
+        self.is_of_old_release
     }
 
     /// The first rectangle that it asks every shape to touch. A picture is cut to that.

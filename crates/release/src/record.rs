@@ -36,7 +36,7 @@ pub struct Release {
     /// Which shapes it has, unless it has all. Its snapshot is of the whole layout even so.
     #[serde(rename = "where", default, skip_serializing_if = "Option::is_none")]
     pub part: Option<Query>,
-    /// Whether that query heeds every digit of a text, as it does since 0.5.0.
+    /// Whether that query heeds every digit of a text, and its file names the fittings that it lacks, as since 0.5.0.
     #[serde(rename = "exact", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_exact: bool,
     /// A sentence about a name in that query that was perhaps misspelt.

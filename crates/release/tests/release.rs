@@ -332,7 +332,10 @@ fn a_released_part_keeps_its_bytes_whichever_rule_turned_its_fittings() {
     let snapshot = std::fs::read(format!("{folder}/snapshot")).unwrap();
     for (name, part) in [("drains", "system = ballast"), ("redrawn", "part = KW-7")] {
         let reopened = |file: &str| {
-            let (mut layout, part) = (Layout::load(&snapshot).unwrap(), part.parse().unwrap());
+            let (mut layout, part) = (
+                Layout::load(&snapshot).unwrap(),
+                part.parse::<loft_query::Query>().unwrap().rounding_texts(),
+            );
             digest_of_file(file.as_bytes()).unwrap().open_part(&mut layout, &part).ok()?;
             let mut again = Vec::new();
             loft_exchange::export(&layout, loft_exchange::Format::Jsonl, Some(&part), &mut again).unwrap();
@@ -345,7 +348,6 @@ fn a_released_part_keeps_its_bytes_whichever_rule_turned_its_fittings() {
 }
 
 #[test]
-#[should_panic(expected = "one digest for two cut lists")]
 fn a_parts_digest_covers_the_fittings_of_its_pipes() {
     let bare = edited(Layout::new(), r#"{"op":"create","shape":"P","kind":"pipe","x2":900,"bore":50}"#);
     let cut = edited(bare.clone(), r#"{"op":"create","shape":"V","kind":"valve","y":-9,"w":27,"h":18}"#);

@@ -57,7 +57,8 @@ impl Ruler {
 
 impl Desk {
     pub fn cuts(&self, pipe: &str) -> Vec<f64> {
-        let pieces = Fittings::of(&self.host.layout).pieces(self.host.layout.shape(pipe).unwrap());
+        let fittings = Fittings::of(&self.host.layout);
+        let pieces = fittings.pieces(self.host.layout.shape(pipe).unwrap());
         pieces.expect("it has a length").iter().map(|piece| piece.length as f64 / 1000.0).collect()
     }
 

@@ -20,7 +20,8 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::str::FromStr;
 
-use loft_layout::Layout;
+use loft_formats::Lack;
+use loft_layout::{Layout, ShapeView};
 use loft_query::Query;
 
 use self::imprint::Imprint;
@@ -157,6 +158,8 @@ pub struct ExportOptions {
     pub paper: Paper,
     /// Their scale, unless it is to be chosen.
     pub scale: Option<Reduction>,
+    /// The fittings that the layout's own files lacked.
+    pub lacks: Vec<Lack>,
 }
 
 /// Writes a layout, or the shapes that match a query and the constraints and checks among them.
@@ -179,7 +182,9 @@ pub fn export_with(
 ) -> io::Result<Exported> {
     let output = &mut BufWriter::with_capacity(1 << 16, output);
     let write: fn(&Sheet, &mut BufWriter<_>) -> io::Result<Option<Shortfall>> = match format {
-        Format::Jsonl | Format::ShownJsonl => return layout_file(layout, format, query, output),
+        Format::Jsonl | Format::ShownJsonl => {
+            return layout_file(layout, format, query, &options.lacks, output);
+        }
         Format::Svg => |sheet, output| svg::write(sheet, output).map(|()| None),
         Format::Dxf => |sheet, output| dxf::write(sheet, output).map(|()| None),
         Format::Drawio => |sheet, output| drawio::write(sheet, output).map(|()| None),
@@ -200,17 +205,21 @@ fn layout_file(
     layout: &Layout,
     format: Format,
     query: Option<&Query>,
-    output: impl Write,
+    lacks: &[Lack],
+    mut output: impl Write,
 ) -> io::Result<Exported> {
     let mut is_held = vec![query.is_none(); layout.shape_slots() as usize];
     let hold =
         |query: &Query| query.shapes(layout).inspect(|shape| is_held[shape.slot() as usize] = true).count();
     let shapes = query.map_or(layout.shape_count(), hold);
-    loft_formats::write_part(
-        layout,
-        |shape| is_held[shape.slot() as usize],
-        format == Format::Jsonl,
-        output,
-    )?;
+    let holds = |shape: ShapeView| is_held[shape.slot() as usize];
+    loft_formats::write_part(layout, holds, format == Format::Jsonl, &mut output)?;
+    // An old release's file keeps its bytes.
+    if query.map_or(!lacks.is_empty(), |it| !it.is_of_old_release()) {
+        crate::lacks::of_part(layout, lacks, holds)
+            .iter()
+            .try_for_each(|it| writeln!(output, "{}", it.line()))?;
+        output.flush()?;
+    }
     Ok(Exported { shapes, ..Exported::default() })
 }

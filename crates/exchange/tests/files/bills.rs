@@ -176,12 +176,37 @@ fn a_difference_is_refused_once_the_released_query_means_another_part() {
 }
 
 #[test]
-#[should_panic(expected = "the file lacks its fittings")]
 fn the_export_of_a_part_has_the_cut_list_of_that_part() {
-    let ((layout, _), mut file) = (open("spool.jsonl", SPOOL), Vec::new());
-    loft_exchange::export(&layout, Format::Jsonl, Some(&"id = P1".parse().unwrap()), &mut file).unwrap();
-    let cuts = |layout: &Layout| rows(&live(layout), None, Some("id = P1"), "", Listing::Cuts);
-    assert_eq!(cuts(&open("part.jsonl", file).0), cuts(&layout), "the file lacks its fittings");
+    let astray = r#"{"shape":"Q","kind":"pipe","y1":9000,"x2":900,"y2":9000}
+        {"shape":"W","kind":"valve","x":300,"y":8990,"w":270,"h":180}"#;
+    let (layout, _) = open("spool.jsonl", format!("{SPOOL}{astray}"));
+    assert!(rows(&live(&layout), None, Some("id = Q"), "", Listing::Cuts)[1].contains("#error"));
+    for part in ["id = P1", "id = Q", "kind = pipe", "not kind = flange"] {
+        let (query, mut file) = (part.parse().unwrap(), Vec::new());
+        loft_exchange::export(&layout, Format::Jsonl, Some(&query), &mut file).unwrap();
+        let (alone, report) = open("part.jsonl", &file);
+        assert!(report.notes.iter().any(|it| it.text.ends_with("that the file lacks")), "{part}");
+        for listing in [Listing::Cuts, Listing::Totals] {
+            let (mut bill, mut list) =
+                (Bill::new(Some(query.clone()), "", listing, false).unwrap(), Vec::new());
+            bill.lacks = report.lacks.clone();
+            bill.write(&live(&alone), None, &mut list).unwrap();
+            let whole = rows(&live(&layout), None, Some(part), "", listing);
+            assert_eq!(Vec::from_iter(str::from_utf8(&list).unwrap().lines()), whole, "{part}");
+        }
+        let options = loft_exchange::ExportOptions { lacks: report.lacks, ..Default::default() };
+        let mut again = Vec::new();
+        loft_exchange::export_with(&alone, Format::Jsonl, None, &options, &mut again).unwrap();
+        assert_eq!(again, file, "{part}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the file lacks its fittings")]
+fn so_has_that_of_an_old_release() {
+    let (part, mut file) = ("id = P1".parse::<loft_query::Query>().unwrap().rounding_texts(), Vec::new());
+    loft_exchange::export(&open("spool.jsonl", SPOOL).0, Format::Jsonl, Some(&part), &mut file).unwrap();
+    assert_eq!(open("part.jsonl", file).1.lacks.len(), 2, "the file lacks its fittings");
 }
 
 #[test]

@@ -58,18 +58,14 @@ pub fn run(Args { file, digest, layout, part }: &Args) -> Result<ExitCode> {
         let mut expected = Vec::new();
         let bytes = std::fs::read(file).with_context(|| format!("cannot read {name}"))?;
         let text = String::from_utf8_lossy(&bytes);
+        let (layout, lacks) = layout_from(std::slice::from_ref(whole))?;
         let options = ExportOptions {
+            lacks,
             release: Imprint::find(&text, &digest.to_string()),
             columns: Columns::of(&text),
             ..ExportOptions::default()
         };
-        loft_exchange::export_with(
-            &layout_from(std::slice::from_ref(whole))?,
-            format,
-            query.as_ref(),
-            &options,
-            &mut expected,
-        )?;
+        loft_exchange::export_with(&layout, format, query.as_ref(), &options, &mut expected)?;
         if let Some(line) = first_difference(&expected, &bytes[..], format)? {
             let export =
                 if query.is_some() { "export of that part" } else { "export with no --region or --where" };

@@ -70,13 +70,13 @@ pub(super) async fn make(
             found = find(node, roster) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
-        let level = crate::level::known(node);
+        let is_exact = crate::level::known(node) >= Level::EXACT_PARTS;
         let (contents, problems, doubt) = match part.clone() {
             None if contents.problems == 0 => (contents, Vec::new(), None),
             part => {
                 with_stored(node, contents.state, move |layout| {
                     let problems = survey(layout, part.as_ref())?;
-                    part.iter().try_for_each(|part| ready_part(layout, part, level))?;
+                    let part = part.map(|part| ready_part(layout, part, is_exact)).transpose()?;
                     let contents =
                         part.iter().fold(contents, |all, part| all.of_part(layout, part, problems.len()));
                     Ok::<_, Problem>((contents, problems, part.and_then(|part| part.doubt(layout))))
@@ -97,7 +97,7 @@ pub(super) async fn make(
             time,
             sites,
             part: part.clone(),
-            is_exact: part.is_some(),
+            is_exact: is_exact && part.is_some(),
             doubt,
             contents,
             accepted,
@@ -121,17 +121,19 @@ pub(super) async fn make(
     Err(late("the cluster's servers kept changing".into()))
 }
 
-/// Makes a part what every node of a cluster at this level will take it for.
-fn ready_part(layout: &mut Layout, part: &Query, level: Level) -> Result<(), Problem> {
-    let is_upgraded = level >= Level::EXACT_PARTS;
+/// Makes a part what every node of the cluster will take it for.
+fn ready_part(layout: &mut Layout, part: Query, is_upgraded: bool) -> Result<Query, Problem> {
+    let older = part.clone().rounding_texts();
     let slots = |part: &Query| Vec::from_iter(part.shapes(layout).map(|it| it.slot()));
-    if !is_upgraded && slots(part) != slots(&part.clone().rounding_texts()) {
+    if !is_upgraded && slots(&part) != slots(&older) {
         return Err(Problem::malformed(
             "nothing was released: 0.4.0 rounds a number in this query, and would pick other shapes. Put it in quotes, or finish `loft cluster upgrade`",
         ));
     }
-    state_facings(layout, part, if is_upgraded { FacingRule::SeatsFirst } else { FacingRule::Majority });
-    Ok(())
+    let (part, rule) =
+        if is_upgraded { (part, FacingRule::SeatsFirst) } else { (older, FacingRule::Majority) };
+    state_facings(layout, &part, rule);
+    Ok(part)
 }
 
 /// What has been seen while waiting for problems to pass.
@@ -335,8 +337,9 @@ mod tests {
         let (mut layout, values) = (Layout::new(), vec![("steel".into(), Value::Text("1.4401".into()))]);
         let tank = Request::Create { shape: "T".into(), kind: "tank".into(), values };
         layout.author(Writer::from_random(1), 0, &tank).unwrap();
-        let mut is_ready =
-            |part: &str, level| ready_part(&mut layout, &part.parse().unwrap(), Level(level)).is_ok();
+        let mut is_ready = |part: &str, level| {
+            ready_part(&mut layout, part.parse().unwrap(), Level(level) >= Level::EXACT_PARTS).is_ok()
+        };
         assert!(!is_ready("steel = 1.4404", 6));
         assert!(is_ready(r#"steel = "1.4404""#, 6) && is_ready("steel = 1.4404", 7));
     }
