@@ -169,6 +169,10 @@ impl Test {
                 texts.contains(text) || !numbers.is_empty() && near().is_some_and(|it| it.iter().any(is_it))
             }
             Self::Rounded(test) => match (&**test, number_in(text)) {
+                // Nor was a decimal comma read then.
+                (Self::Among(list), _) if text.contains(',') => list.texts.contains(text),
+                (Self::Beyond(_, _, Constant { number: Some(_), .. }), _) if text.contains(',') => false,
+                _ if text.contains(',') => test.passes_text(text, room),
                 (Self::Among(list), Some(number)) if list.unquoted_numbers.contains_key(&number) => true,
                 (Self::Beyond(..), Some(number)) => test.passes_number(number),
                 _ => test.passes_text(text, room),

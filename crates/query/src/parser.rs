@@ -204,7 +204,8 @@ impl<'a> Parser<'a> {
     fn constant(&mut self) -> Read<Constant> {
         if let Token::Quoted(text) = self.peek(0).clone() {
             self.next += 1;
-            return Ok(Constant { number: number_in(&text), text, is_quoted: true });
+            let number = number_in(&text).filter(|_| !text.contains(','));
+            return Ok(Constant { number, text, is_quoted: true });
         }
         let (first, mut words) = (self.next, Vec::new());
         while let &Token::Word(word) = self.peek(0)

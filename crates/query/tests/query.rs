@@ -75,6 +75,17 @@ fn every_digit_of_a_text_counts() {
     }
 }
 
+#[test]
+fn a_decimal_comma_is_read_but_not_in_an_older_release() {
+    let walls = [("A", "4,0"), ("B", "4,000"), ("C", "4.0")];
+    let requests = walls.map(|(id, wall)| create(id, "valve", &[("wall", text(wall))])).to_vec();
+    let mut layout = Layout::new();
+    layout.author(Writer::from_random(7), 1_000, &Request::Batch(requests)).unwrap();
+    for query in ["wall > 3", "wall = 4"].map(|it| it.parse::<Query>().unwrap()) {
+        assert_eq!([found(&layout, &query), found(&layout, &query.rounding_texts())], ["A C", "C"]);
+    }
+}
+
 fn assert_finds(cases: &[(&str, &str)]) {
     let layout = sample();
     for (query, ids) in cases {
