@@ -113,6 +113,7 @@ impl Draft<'_> {
                 Undo::DropPost(id, post) => layout.raw_mut().remove_post(id, &post.name),
                 Undo::RestorePost(id, post) => layout.raw_mut().add_post(id, *post),
                 Undo::RestoreCheck(record) => drop(layout.raw_mut().add_check(*record)),
+                Undo::DropFurther(id, field) if layout.raw().attr_of(id, &field).is_none() => {}
                 Undo::DropFurther(id, field) => {
                     let shape = layout.raw().find_shape(id).expect("restored");
                     layout.raw_mut().drop_further(shape, &field)
