@@ -280,6 +280,58 @@ fn a_definition_on_two_shapes_with_one_identity_is_refused() {
 }
 
 #[test]
+fn a_write_that_a_replay_finds_knowingly_displaced_is_not_lost() {
+    [133_430, 134_944, 144_477, 146_532].into_iter().for_each(assert_passes);
+}
+
+#[test]
+fn a_refused_edit_is_taken_back_though_its_new_attribute_is_gone() {
+    assert_passes(3_300_131_798);
+}
+
+#[test]
+#[should_panic(expected = "no inbox has")]
+fn lost_work_is_in_an_inbox_after_a_fork() {
+    assert_passes(2_300_130_133);
+}
+
+#[test]
+#[should_panic(expected = "which is not lost or was dismissed")]
+fn an_inbox_has_only_what_was_lost() {
+    assert_passes(300_133_311);
+}
+
+#[test]
+#[should_panic(expected = "has another record")]
+fn servers_have_one_record_after_a_fork() {
+    assert_passes(3_000_130_887);
+}
+
+#[test]
+#[should_panic(expected = "serves without the saved edits")]
+fn a_server_that_wakes_beside_a_rolled_back_disk_catches_up() {
+    assert_passes(405_130_800);
+}
+
+#[test]
+#[should_panic(expected = "twice")]
+fn a_verdict_is_reported_once_after_a_fork() {
+    assert_passes(2_000_135_664);
+}
+
+#[test]
+#[should_panic(expected = "has changed, with the breaches")]
+fn a_fork_changes_no_freeze_without_a_breach() {
+    assert_passes(3_300_131_518);
+}
+
+#[test]
+#[should_panic(expected = "has 1 unsaved edits")]
+fn a_copy_saves_though_no_server_has_all_that_it_saw() {
+    assert_passes(300_133_254);
+}
+
+#[test]
 fn seeds_with_thin_and_lossy_lines_keep_every_promise() {
     let seeds = (0..45).map(|seed| loft_sim::FIRST_THIN_SEED + seed + seed % 3 * FIRST_CHANGING_SEED);
     passing(seeds);

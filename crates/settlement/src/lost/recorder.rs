@@ -277,8 +277,11 @@ impl Recorder {
         spared.into_iter().for_each(|(priority, write)| self.watch_again(priority, write));
     }
 
-    /// The same for those that a replay has found.
+    /// The same for those that a replay has found. It overrules the cut in hand, which judged before the keeps were right.
     pub fn note_spared(&mut self, spared: Spared) {
+        for write in spared.displaced.into_iter().filter(|it| self.cut.spared.remove(it)) {
+            self.open.remove(write);
+        }
         spared.writes.iter().for_each(|(priority, write)| self.watch_again(priority, write.clone()));
     }
 

@@ -90,6 +90,8 @@ pub(crate) struct Spared {
     named_edits: FxHashSet<Priority>,
     places: BTreeMap<Priority, Place>,
     pub(super) writes: Open,
+    /// Those that a name has displaced.
+    pub(super) displaced: BTreeSet<Priority>,
 }
 
 impl Spared {
@@ -142,7 +144,9 @@ impl Spared {
             }
             named.extend(self.places.extract_if(run, |_, _| true));
         }
+        self.displaced.extend(named.iter().filter(|_| !is_void).map(|it| it.0));
         for (priority, write) in still_sources(layout, deferred, edit.priority(), named) {
+            self.displaced.remove(&priority);
             self.places.insert(priority, write.place.clone());
             self.writes.insert(priority, write);
         }
