@@ -11,4 +11,4 @@ half way can be repeated at once. If both go on, the later to end is refused.
 
 **Test.** `one_that_awaits_its_verdict_claims_its_ids`.
 
-**Cost.** At a cut-off site, a second drawing with the same cell ids is refused until the heal. Two sites that have not heard of each other can still each import one file, as they can a small one.
+**Cost.** At a cut-off site, a second drawing with the same cell ids is refused until the heal. Two sites that had not heard of each other could still each import one file: see [the next entry](an-import-from-two-sites.md).

@@ -10,4 +10,4 @@
 
 **Test.** `an_import_whose_site_dies_begins_again_at_another_and_shows_once`.
 
-**Cost.** The importer holds all its loads to the end. If the site dies after the last edit is made, that may be saved, so the import still waits for the site, as any verdict on its edits does. `an_import_whose_site_dies_after_its_last_edit_ends_at_another` is expected to fail.
+**Cost.** The importer holds all its loads to the end. If the site dies after the last edit is made, that may be saved, so the import still waited for the site, until it could be [withdrawn](an-import-that-could-not-be-withdrawn.md).

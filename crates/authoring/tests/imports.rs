@@ -1,7 +1,7 @@
 //! Imports that arrive in loads behind a curtain.
 
 use loft_authoring::{Authoring, Delivery, Next, Rehearsal, Sweeper};
-use loft_layout::{Edit, Layout, Reason, Refusal, Request, Ruling, Value, Writer};
+use loft_layout::{Edit, ImportStep, Layout, Reason, Refusal, Request, Ruling, Value, Writer};
 
 fn writer(number: u64) -> Writer {
     Writer::from_random(number)
@@ -47,8 +47,12 @@ fn file() -> Vec<Request> {
 }
 
 fn rehearsed(layout: &Layout) -> Delivery {
+    rehearsal_of(&file(), layout)
+}
+
+fn rehearsal_of(file: &[Request], layout: &Layout) -> Delivery {
     let (mut clone, mut rehearsal) = (layout.clone(), Rehearsal::new(layout, writer(1)));
-    file().chunks(2).for_each(|load| rehearsal.add(&mut clone, load.to_vec()).unwrap());
+    file.chunks(2).for_each(|load| rehearsal.add(&mut clone, load.to_vec()).unwrap());
     rehearsal.finish(&clone)
 }
 
@@ -244,4 +248,101 @@ fn a_layout_that_forgets_what_it_does_not_show_keeps_nothing_of_a_hidden_one() {
     assert_eq!(held(&layout), [true; 3]);
     layout.forget_unshown();
     assert_eq!((held(&layout), shown(&layout)), ([false; 3], shown(&hull())));
+}
+
+/// All the edits of an import at a site that hears of nothing.
+fn apart(by: u64) -> (Vec<Edit>, Delivery) {
+    let (mut layout, mut delivery, mut edits) = (hull(), rehearsed(&hull()), Vec::new());
+    while let Ok(Next::Make(request)) = delivery.next(&layout, writer(by)) {
+        edits.push(make(&mut layout, by, &request).unwrap());
+    }
+    (edits, delivery)
+}
+
+#[test]
+fn of_two_that_were_made_apart_one_shows_whenever_they_are_judged() {
+    for order in [[2, 3], [3, 2]] {
+        for between in ["nothing", "a proposal", "a ruling"] {
+            let (mut arbiter, mut imports, mut proposals) = (hull(), order.map(apart), Vec::new());
+            imports[0].0.iter().for_each(|edit| _ = arbiter.apply(edit));
+            match between {
+                "a proposal" => proposals.push(arbiter.judge_after(&[])),
+                "a ruling" => judge(&mut arbiter),
+                _ => {}
+            }
+            imports[1].0.iter().for_each(|edit| _ = arbiter.apply(edit));
+            proposals.push(arbiter.judge_after(&Vec::from_iter(&proposals)));
+            for verdicts in proposals {
+                arbiter.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
+            }
+            arbiter.solve();
+            assert_eq!(shown(&arbiter), shown(&as_one_edit()), "{order:?}, {between}");
+            let ends = [0, 1].map(|it| imports[it].1.next(&arbiter, writer(order[it])).err());
+            assert_eq!(Vec::from_iter(ends.iter().flatten().map(|it| it.reason)), [Reason::Duplicate]);
+            assert!(between == "nothing" || ends[0].is_none());
+            sweep(&mut arbiter);
+            assert_eq!((shown(&arbiter), arbiter.hidden_shape_count()), (shown(&as_one_edit()), 0));
+        }
+    }
+}
+
+#[test]
+fn one_that_was_given_up_keeps_no_other_out() {
+    let (mut arbiter, [(mut first, _), (second, _)]) = (hull(), [2, 3].map(apart));
+    let last = first.pop().unwrap();
+    first.iter().for_each(|edit| _ = arbiter.apply(edit));
+    sweep(&mut arbiter);
+    second.iter().chain([&last]).for_each(|edit| _ = arbiter.apply(edit));
+    judge(&mut arbiter);
+    assert_eq!(shown(&arbiter), shown(&as_one_edit()));
+}
+
+#[test]
+fn a_hidden_one_gives_an_older_shape_no_attribute() {
+    let check = Request::Check { check: "light".into(), rule: "Hull.mass <= 1".into() };
+    let (mut layout, file) = (hull(), [create("A", 10), define("mass", "Hull.mass := A.x * 2"), check]);
+    let last = load(&mut layout, 2, &mut rehearsal_of(&file, &hull()));
+    let mut taken = layout.clone();
+    make(&mut taken, 3, &create("A", 0)).unwrap();
+    taken.apply(&make(&mut layout, 2, &last).unwrap());
+    for mut copy in [Layout::load(&layout.snapshot()).unwrap(), layout] {
+        assert_eq!((copy.get("Hull.mass"), shown(&copy)), (None, shown(&hull())));
+        judge(&mut copy);
+        assert_eq!(copy.get("Hull.mass"), Some(Value::Number(20)));
+    }
+    judge(&mut taken);
+    assert_eq!(taken.get("Hull.mass"), None);
+}
+
+#[test]
+fn it_is_not_tied_to_a_shape_that_has_taken_a_deleted_ones_id() {
+    let mut layout = hull();
+    let mut delivery = rehearsed(&layout);
+    make(&mut layout, 3, &Request::Delete { shape: "Hull".into() }).unwrap();
+    make(&mut layout, 3, &create("Hull", 9)).unwrap();
+    let last = load(&mut layout, 2, &mut delivery);
+    assert_eq!(make(&mut layout, 2, &last).unwrap_err().reason, Reason::Unknown);
+}
+
+#[test]
+fn it_is_tied_to_the_shape_that_it_was_rehearsed_on_though_that_has_lost_its_id() {
+    let mut layout = hull();
+    let last = load(&mut layout, 2, &mut rehearsed(&hull()));
+    let meant = layout.shape("Hull").unwrap().id();
+    layout.apply(&Layout::new().author(writer(3), 1, &create("Hull", 9)).unwrap().edit);
+    make(&mut layout, 2, &last).unwrap();
+    judge(&mut layout);
+    assert!(layout.constraint("tie").unwrap().shapes().any(|it| it.id() == meant));
+}
+
+#[test]
+fn one_that_was_withdrawn_before_it_arrived_claims_nothing_and_never_shows() {
+    let mut arbiter = hull();
+    make(&mut arbiter, 3, &Request::Import(ImportStep::Withdraw(writer(2)))).unwrap();
+    judge(&mut arbiter);
+    sweep(&mut arbiter);
+    apart(2).0.iter().for_each(|edit| _ = arbiter.apply(edit));
+    assert_eq!(arbiter.claims("A"), [false; 3]);
+    judge(&mut arbiter);
+    assert_eq!(shown(&arbiter), shown(&hull()));
 }

@@ -10,7 +10,9 @@ use loft_authoring::{Delivery, Next};
 use loft_cluster::ClusterFile;
 use loft_exchange::{Choices, ImportOptions, Incoming, Plan, Report};
 use loft_formats::FormatError;
-use loft_layout::{Hanging, Layout, Reason, Refusal, Rejection, Request, Value, Writer};
+use loft_layout::{
+    Hanging, Id, ImportStep, Layout, Reason, Refusal, Rejection, Request, Value, Writer, WrittenBy,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Client, Event, Options, Side, heavy};
@@ -20,6 +22,9 @@ const SITES_WAIT: Duration = Duration::from_secs(15);
 
 /// How long a large import waits for a node that has its first loads, while another could save it from the start.
 const UNSERVED_WAIT: Duration = Duration::from_secs(5);
+
+/// How often it looks for the verdict on a curtain, of which no event tells.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A file that has been read and found well formed.
 pub struct Import {
@@ -193,8 +198,13 @@ impl Import {
             return Ok(imported);
         }
 
-        let mut sending =
-            Sending { client: &mut client, imported: &mut imported, progress: &mut progress, verdicts: 0 };
+        let mut sending = Sending {
+            client: &mut client,
+            imported: &mut imported,
+            progress: &mut progress,
+            verdicts: 0,
+            can_withdraw: false,
+        };
         let sent = if plan.is_large() {
             sending.in_loads(&mut plan, cluster, site).await
         } else {
@@ -217,6 +227,8 @@ struct Sending<'a, P> {
     progress: P,
     /// How many of its constraints have been judged.
     verdicts: usize,
+    /// Whether the try in hand began at a level at which the arbiter heeds a withdrawal.
+    can_withdraw: bool,
 }
 
 impl<P: FnMut(Progress)> Sending<'_, P> {
@@ -247,16 +259,48 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         let delivery = rehearsed.map_err(FormatError::from)?;
         while !self.deliver(delivery.clone()).await? {
             (self.progress)(Progress::at("its site is out of reach; beginning again"));
+            let curtain = self.client.layout().curtain_of(self.client.writer());
+            if let Some(ended) = curtain.filter(|it| it.hanging == Hanging::Pending)
+                && !self.withdraw(ended.id, cluster, site).await?
+            {
+                let rejected = self.client.layout().rejections_once_judged(ended.id.writer());
+                let news = rejected.into_iter().flatten().filter(|it| !self.imported.rejected.contains(it));
+                let news = Vec::from_iter(news);
+                self.imported.rejected.extend(news);
+                break;
+            }
             *self.client = Client::open(cluster, site, Options::default()).await?;
             self.imported.rejected.clear();
         }
         Ok(())
     }
 
-    /// Gives `false` if it has stopped before its last edit, since no node serves the client. What it has sent never shows.
+    /// Sees to it that a try whose last edit may be saved never shows. Gives `false` if it has shown already.
+    async fn withdraw(&mut self, curtain: Id, cluster: &ClusterFile, site: &str) -> Result<bool> {
+        loop {
+            *self.client = Client::open(cluster, site, Options::default()).await?;
+            self.make(&Request::Import(ImportStep::Withdraw(curtain.writer()))).await??;
+            let writer = self.client.writer();
+            while self.is_served(writer).await? {
+                // Rulings come in order, so any that accepts the try is here too.
+                if self.hanging(writer) == Some(Hanging::Abandoned) {
+                    let is_up = matches!(self.hanging(curtain.writer()), None | Some(Hanging::Raised));
+                    return Ok(!(is_up && self.client.layout().has_seen(curtain)));
+                }
+                timeout(LOOK_INTERVAL, self.hear()).await.ok().transpose()?;
+            }
+        }
+    }
+
+    fn hanging(&self, writer: Writer) -> Option<Hanging> {
+        self.client.layout().curtain_of(writer).map(|it| it.hanging)
+    }
+
+    /// Gives `false` if it has stopped before its verdict, since no node serves the client.
     async fn deliver(&mut self, mut delivery: Delivery) -> Result<bool> {
         self.make(&delivery.start()).await??;
         delivery.has_dormant_ties = self.client.level() >= loft_wire::Level::DORMANT_TIES;
+        self.can_withdraw = delivery.has_dormant_ties;
         let writer = self.client.writer();
         let is_given_up =
             |layout: &Layout| layout.curtain_of(writer).is_some_and(|it| it.hanging == Hanging::Abandoned);
@@ -291,12 +335,12 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         Ok(true)
     }
 
-    /// Waits a while if the client can only deposit. Once the last edit is made, that may have been saved, so it must go on.
+    /// Waits a while if the client can only deposit. Once the last edit is made, it must go on unless that can be withdrawn.
     async fn is_served(&mut self, writer: Writer) -> Result<bool> {
         let deadline = Instant::now() + UNSERVED_WAIT;
-        let is_loading =
-            |layout: &Layout| layout.curtain_of(writer).is_some_and(|it| it.hanging == Hanging::Down);
-        while self.client.is_depositing() && is_loading(self.client.layout()) {
+        let can_withdraw = self.can_withdraw;
+        let may_stop = |it| it == Hanging::Down || it == Hanging::Pending && can_withdraw;
+        while self.client.is_depositing() && self.hanging(writer).is_some_and(may_stop) {
             if timeout_at(deadline, self.hear()).await.ok().transpose()?.is_none() {
                 return Ok(false);
             }

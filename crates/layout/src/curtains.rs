@@ -10,6 +10,9 @@
 //! The edit with that lock also ties the import to older shapes. Until its verdict, the curtain is **rising**: it claims its
 //! ids, and those ties are **dormant**, so they move nothing and keep nothing out. The arbiter wakes them on a clone to judge them.
 //! Before level 7 they were in force, and they still are after a lock whose gap is 0.
+//!
+//! The arbiter rejects that lock, and the ties with it, if one of the import's ids is taken by then, or if the import is **withdrawn**.
+//! Another curtain says so by naming its writer, which takes no sight of the import.
 
 use std::ops::RangeInclusive;
 
@@ -19,7 +22,7 @@ use loft_solver::Con;
 use crate::apply::Context;
 use crate::constraints::Queue;
 use crate::waiting::Obstacles;
-use crate::{Id, Layout, Priority, Verdict, Writer, WrittenBy};
+use crate::{Field, Id, Layout, Priority, Reason, Rejection, Value, Verdict, Writer, WrittenBy};
 
 /// The id and the kind of a curtain.
 pub const CURTAIN: &str = "\0curtain";
@@ -32,6 +35,11 @@ pub const ABANDONED: &str = "\0curtain abandoned";
 #[inline]
 pub fn is_reserved(name: &str) -> bool {
     name.starts_with(CURTAIN)
+}
+
+/// The texts of a curtain that withdraws a writer's import.
+pub fn withdrawal_of(writer: Writer) -> Value {
+    Value::Text(format!("not {}", writer.get()))
 }
 
 /// What has become of a curtain.
@@ -210,7 +218,47 @@ impl Layout {
 
     /// Whether something is hidden behind a rising curtain, so that its id is taken.
     fn is_claimed(&self, id: Id) -> bool {
-        self.rising.iter().any(|lock| lock.writer() == id.writer()) && self.is_hidden(id)
+        self.rising.iter().any(|lock| lock.writer() == id.writer())
+            && self.is_hidden(id)
+            && !self.is_withdrawn(id.writer())
+    }
+
+    fn is_withdrawn(&self, writer: Writer) -> bool {
+        let mut labels = self.shapes.registry.given(CURTAIN).filter_map(|it| self.attr(it, &Field::Label));
+        labels.any(|label| self.shown(label) == withdrawal_of(writer))
+    }
+
+    /// The rejections of the raising locks that must not be accepted, and of the ties that came with them.
+    pub(crate) fn fallen_imports(&self) -> Vec<Rejection> {
+        let (mut locks, mut standing, mut fallen) = (self.rising.clone(), Vec::new(), Vec::new());
+        locks.sort_unstable();
+        for lock in locks {
+            let Some(cause) = self.objection_to(lock, &standing) else {
+                standing.push(lock.writer());
+                continue;
+            };
+            for con in self.pending_with(&[lock]) {
+                let (id, constraint) = (self.solver.priority(con), self.constraints.given_name(con.0).into());
+                let reason = if id == lock { cause.reason } else { Reason::Conflict };
+                fallen.push(Rejection { id, constraint, reason, ..cause.clone() });
+            }
+        }
+        fallen
+    }
+
+    /// Why an import cannot show beside those of some writers. A `Duplicate` names an id that is taken.
+    fn objection_to(&self, lock: Id, standing: &[Writer]) -> Option<Rejection> {
+        let con = self.find_constraint(lock)?;
+        if !self.solver.is_active(con) || self.solver.equation(con).1 == 0 {
+            return self.clash(con);
+        }
+        let (reason, with) = if self.is_withdrawn(lock.writer()) {
+            (Reason::Conflict, ABANDONED)
+        } else {
+            let taken = self.ids_shared(lock.writer(), &|id| standing.contains(&id.writer()));
+            (Reason::Duplicate, taken.into_iter().flatten().next()?)
+        };
+        Some(Rejection { with: vec![with.into()], ..Rejection::blameless(lock, RAISED.into(), reason) })
     }
 
     /// Whether an import that awaits its verdict has a shape, a constraint and a check with an id.
@@ -311,7 +359,10 @@ impl Layout {
 
     /// The ids of the shapes, the constraints and the checks that a writer has made, and that something else has too, which shows or is claimed.
     pub(crate) fn contested_ids(&self, writer: Writer) -> [Vec<&str>; 3] {
-        let is_claimed = |id| self.is_claimed(id);
+        self.ids_shared(writer, &|id| self.is_claimed(id))
+    }
+
+    fn ids_shared(&self, writer: Writer, is_claimed: &dyn Fn(Id) -> bool) -> [Vec<&str>; 3] {
         [
             self.shapes.registry.contested(writer, is_claimed, |slot| self.shapes.id(slot)),
             self.constraints.contested(writer, is_claimed, |slot| self.solver.priority(Con(slot))),

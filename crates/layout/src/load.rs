@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Edit, Id, Op, Priority, Ref, Run, WrittenBy};
+use crate::{DecodeError, Edit, Id, Op, Priority, Ref, Run, Writer, WrittenBy};
 
 /// One step. Each is an edit, but for `Raise`, which starts one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub enum ImportStep {
     Abandon(Id),
     /// Takes away a curtain that is raised, or so many of the shapes behind one that is abandoned.
     Sweep(Id, usize),
+    /// Keeps another writer's import from being accepted from now on, though it may not have arrived. It needs level 7, and is
+    /// its own writer's last edit.
+    Withdraw(Writer),
 }
 
 /// An edit that was rehearsed on a clone of the layout, where each load was made one microsecond after the last.

@@ -17,7 +17,7 @@ pub use self::write::RawMut;
 pub use crate::apply::{Context, FETCHED_OPS};
 pub use crate::bounds::{MAX_ATTRIBUTES, MAX_DECODED_BYTES, TOO_HEAVY, TOO_MANY_PARTS, decoded_bytes};
 pub use crate::checks::{CheckRecord, Compiled};
-pub use crate::curtains::{ABANDONED, CURTAIN, RAISED};
+pub use crate::curtains::{ABANDONED, CURTAIN, RAISED, withdrawal_of};
 pub use crate::edit::{LATEST_TIME, does_one_thing, is_name, op_priority, require, start_of};
 pub use crate::equation::{Form, Outcome, Slotted, Statement, check_term_count};
 pub use crate::field::{HIDDEN, PIPE_KIND, shorthand};

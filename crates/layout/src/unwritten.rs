@@ -90,13 +90,31 @@ impl Layout {
     }
 
     /// Whether a further attribute has been [taken away](Value::Absent), and nothing names it or keeps it at a value.
+    /// So is one that only a hidden import gives.
     #[inline]
     pub(crate) fn is_absent(&self, attr: Attr) -> bool {
-        let written = || self.attribute_view(attr).written_value();
+        let has_no_value = || {
+            self.attribute_view(attr).written_value() == ABSENT
+                || self.shapes.registry.hidden.len() > 0
+                    && self.is_unwritten(attr)
+                    && !self.slot_versions.contains_key(&self.solver.cell(attr).unwrap_or(attr))
+                    && self.is_named(attr)
+        };
         self.solver.wished(attr) == 0
-            && self.solver.pin(attr).map_or_else(written, |pin| pin.value) == ABSENT
+            && self.solver.pin(attr).map_or_else(has_no_value, |pin| pin.value == ABSENT)
             && self.solver.column(attr).is_some()
-            && !self.is_named(attr)
+            && !self.is_named_openly(attr)
+    }
+
+    /// As [`is_named`](Self::is_named), leaving out what a hidden import says of an older shape and is not in force.
+    fn is_named_openly(&self, attr: Attr) -> bool {
+        let (attr, shape) = (self.solver.cell(attr).unwrap_or(attr), self.solver.owner(attr));
+        let counts = |id| !self.is_hidden(id) || self.shapes.registry.hidden.contains(shape);
+        let is_in =
+            |check| counts(self.checks.get(check).id) && self.attrs_in_check(check).any(|it| it == attr);
+        self.solver.constraints_at(attr).next().is_some()
+            || self.waiting.at(attr).any(|con| counts(self.solver.priority(con)))
+            || self.checks.on(shape).into_iter().any(is_in)
     }
 
     /// Removes those of some attributes that are unwritten, and that nothing holds any more.

@@ -5,7 +5,7 @@
 use loft_solver::{ClashKind, Con};
 use serde::{Deserialize, Serialize};
 
-use crate::curtains::{RAISED, is_reserved};
+use crate::curtains::is_reserved;
 use crate::ruling::block_of;
 use crate::{
     Id, Layout, MAX_NAMED, Reason, Rejection, Ruling, Subject, Verdict, VerdictState, Verdicts, Writer,
@@ -178,6 +178,7 @@ impl Layout {
     fn needs_a_clone(&self, in_flight: &[&Verdicts]) -> bool {
         !self.unjudged_freezes().is_empty()
             || self.has_dormant_ties()
+            || !self.fallen_imports().is_empty()
             || in_flight.iter().any(|it| it.voids_any())
             || !self.prying().is_empty()
     }
@@ -186,8 +187,6 @@ impl Layout {
     pub(crate) fn judge_definitions(&self, in_flight: &[&Verdicts]) -> Option<Verdicts> {
         let mut verdicts = Verdicts::default();
         for (&edit, definitions) in &self.unjudged {
-            // An import's ties to the layout fall with the lock that was to raise its curtain.
-            let mut fall = None::<Rejection>;
             for definition in definitions {
                 let id = edit.with_part(definition.part);
                 let con = self.find_constraint(id);
@@ -200,11 +199,7 @@ impl Layout {
                 verdicts.list(id);
                 if let Some((EarlyEnd::Missing, name)) = definition.ended.as_deref() {
                     verdicts.rejected.push(Rejection::blameless(id, name.clone(), Reason::Missing));
-                } else if let Some((con, fall)) = con.zip(fall.as_ref()) {
-                    let constraint = self.constraints.given_name(con.0).into();
-                    verdicts.rejected.push(Rejection { id, constraint, ..fall.clone() });
                 } else if let Some(clash) = con.and_then(|con| self.clash(con)) {
-                    fall = (clash.constraint == RAISED).then(|| clash.clone());
                     verdicts.rejected.push(clash);
                 }
             }

@@ -31,7 +31,8 @@ impl Level {
     pub const STEADY_SLOPES: Self = Self(7);
     /// The first at which servers take [deposits](crate::Dialled::Depositing).
     pub const DEPOSITS: Self = Self(7);
-    /// The first at which the ties of a large import are out of force until it shows.
+    /// The first at which the ties of a large import are out of force until it shows, and the arbiter rejects one that is
+    /// withdrawn or whose ids are taken.
     pub const DORMANT_TIES: Self = Self(7);
     /// The first at which a layout that starts from a release gets only what that shows.
     pub const BARE_SISTERS: Self = Self(7);

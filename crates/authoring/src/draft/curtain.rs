@@ -1,6 +1,6 @@
 //! The requests of an import that arrives behind a curtain.
 
-use loft_layout::raw::{ABANDONED, CURTAIN, RAISED, Statement};
+use loft_layout::raw::{ABANDONED, CURTAIN, RAISED, Statement, withdrawal_of};
 use loft_layout::{
     Curtain, Field, Hanging, Id, ImportStep, Op, Reason, Ref, Refusal, Request, Template, Value, WrittenBy,
 };
@@ -33,7 +33,12 @@ impl Draft<'_> {
 
     pub(super) fn import_step(&mut self, step: &ImportStep) -> Result<(), Refusal> {
         match *step {
-            ImportStep::Lower => self.lower(),
+            ImportStep::Lower => self.lower(Value::Text(self.context.edit.writer_number().to_string())),
+            ImportStep::Withdraw(writer) => {
+                let curtain = Curtain { id: self.next_priority(), hanging: Hanging::Down };
+                self.lower(withdrawal_of(writer))?;
+                self.lock(curtain, ABANDONED, 0)
+            }
             ImportStep::Load(id, ref load) => {
                 self.own_curtain(id)?;
                 if !self.ops.is_empty() {
@@ -63,9 +68,8 @@ impl Draft<'_> {
         own.filter(|it| (it.id, it.hanging) == (id, Hanging::Down)).ok_or_else(crate::import::given_up)
     }
 
-    /// Its texts name its writer, so that no two imports start with the same ops.
-    fn lower(&mut self) -> Result<(), Refusal> {
-        let writer = Value::Text(self.context.edit.writer_number().to_string());
+    /// Its texts name a writer, so that no two imports start with the same ops.
+    fn lower(&mut self, writer: Value) -> Result<(), Refusal> {
         let value = |field: &Field| if field.is_text() { writer.clone() } else { Value::empty(field) };
         let values = Field::standard(CURTAIN).iter().map(value).collect();
         self.push(Op::Create { name: CURTAIN.into(), kind: CURTAIN.into(), values })

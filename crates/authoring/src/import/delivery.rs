@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use loft_layout::{Hanging, Id, ImportStep, Layout, Load, Refusal, Request, Writer};
+use loft_layout::{Hanging, Id, ImportStep, Layout, Load, Reason, Refusal, Request, Writer};
 
 use super::given_up;
 use super::rehearsal::{GESTURE, LOAD_WEIGHT};
@@ -105,7 +105,7 @@ impl Delivery {
                 Next::Make(Request::Import(ImportStep::Sweep(curtain, 1)))
             }
             (Stage::Raising, None) => Next::Done,
-            _ => return Err(given_up()),
+            _ => return Err(forestalled(layout, writer).unwrap_or_else(given_up)),
         })
     }
 
@@ -122,4 +122,13 @@ impl Delivery {
         self.given += 1;
         Request::Import(ImportStep::Load(curtain, Box::new(Load { times: self.times.clone(), ..load })))
     }
+}
+
+/// The refusal of an import that the arbiter has rejected for one of its ids.
+fn forestalled(layout: &Layout, writer: Writer) -> Option<Refusal> {
+    let rejections = layout.rejections_once_judged(writer)?;
+    let id = rejections.iter().find(|it| it.reason == Reason::Duplicate)?.with.first()?;
+    let message =
+        format!("another import or a colleague took the id {id} at the same time. Nothing has changed");
+    Some(Refusal::new(Reason::Duplicate, message))
 }

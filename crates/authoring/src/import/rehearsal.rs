@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Crew, Edit, Gesture, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer};
+use loft_layout::{
+    Crew, Edit, Gesture, Handle, Id, Layout, Load, Op, Priority, Refusal, Request, Role, Writer,
+};
 use rustc_hash::FxHashSet;
 
 use super::Delivery;
@@ -100,14 +102,24 @@ impl Rehearsal {
     /// Ends it, given the layout on which it was made.
     pub fn finish(mut self, layout: &Layout) -> Delivery {
         let (raw, withheld) = (layout.raw(), self.withheld(layout));
-        self.loads.extend(self.last.map(packed));
+        self.loads.extend(self.last.take().map(packed));
         let (mut flow, mut ties) = (raw.solver().flow(), Vec::new());
         for id in withheld {
             let load = &mut self.loads[(id.time() - self.first_us) as usize];
             load.withheld.push((id.part() / Priority::PARTS_PER_OP) as usize);
             let constraint = raw.find_constraint(id).map(|con| raw.view_of(con, &mut flow).request_for(None));
-            ties.extend(constraint.or_else(|| Some(layout.check_with(id)?.request())));
+            let tie = constraint.or_else(|| Some(layout.check_with(id)?.request()));
+            ties.extend(tie.map(|it| it.with_shapes(|name| self.lasting_id(layout, name))));
         }
         Delivery::new(self.loads, ties)
+    }
+
+    /// What the last edit calls a shape. By then an older one's id may be another's.
+    fn lasting_id(&self, layout: &Layout, name: &str) -> String {
+        match layout.shape(name).filter(|it| !self.has_made(it.id())) {
+            Some(older) if older.double_of().is_some() => Handle::first(older.id()).lasting_id(name),
+            Some(older) => older.handle().lasting_id(name),
+            None => name.into(),
+        }
     }
 }

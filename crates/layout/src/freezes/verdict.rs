@@ -41,8 +41,15 @@ impl Layout {
         }
         let mut trial = self.clone();
         in_flight.iter().for_each(|verdicts| drop(trial.apply_verdicts(verdicts, |_, _| true)));
+        let fallen = trial.fallen_imports();
+        // A lock goes after its ties, which are dormant only while it is there.
+        fallen.iter().rev().for_each(|it| trial.remove(it.id, None));
         trial.wake_ties();
-        trial.judge_in_turn()
+        let mut verdicts = trial.judge_in_turn();
+        verdicts.rejected.extend(fallen);
+        verdicts.rejected.sort_by_key(|it| it.id);
+        verdicts.rejected.dedup_by_key(|it| it.id);
+        verdicts
     }
 
     /// The accepted freeze that hides an attribute, unless something accepted names that, so that it shows anyway.

@@ -131,35 +131,53 @@ fn an_import_whose_site_dies_begins_again_at_another_and_shows_once() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for the dead site")]
 fn an_import_whose_site_dies_after_its_last_edit_ends_at_another() {
+    lose_the_site_of_an_ended_import(2);
+}
+
+#[test]
+fn so_does_one_whose_last_edit_has_had_time_to_be_saved() {
+    lose_the_site_of_an_ended_import(50);
+}
+
+fn lose_the_site_of_an_ended_import(last_wait: usize) {
     let mut cluster = Cluster::start(&["--servers", "1", "--allow-faults"]);
     cut_off_the_first_site(&cluster, &["b", "c"]);
     let (path, runtime) = (write_file(&cluster, &[], &[]), tokio::runtime::Runtime::new().unwrap());
     // With no ties, no load waits for a verdict.
     let lines = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, String::from_iter(lines.split_inclusive('\n').take(BOXES))).unwrap();
-    let (file, death, mut waits) = (cluster.file.clone(), tokio::sync::Notify::new(), 0);
+    let (file, mut waits) = (cluster.file.clone(), 0);
     let sending = Import::read(&path).unwrap().send(&file, "a", |progress| {
         if progress.stage == "waiting for the verdicts" {
             waits += 1;
             // The last edit is made between the first two.
-            if waits == 2 {
+            if waits == last_wait {
                 cluster.kill("a-1");
-                death.notify_one();
             }
         }
     });
-    let patience = async {
-        tokio::time::timeout(Duration::from_secs(150), death.notified()).await.expect("no last edit");
-        tokio::time::sleep(Duration::from_secs(20)).await;
-    };
+    let patience = Duration::from_secs(150);
+    let imported = runtime.block_on(async { tokio::time::timeout(patience, sending).await });
+    assert_eq!(imported.expect("it waits for the dead site").unwrap().report.shapes, BOXES);
+
+    // Not even with all its ids free again does the first try show.
+    let mut client = runtime.block_on(Client::open(&file, "b", Options::default())).unwrap();
     runtime.block_on(async {
-        tokio::select! {
-            imported = sending => assert_eq!(imported.unwrap().report.shapes, BOXES),
-            () = patience => panic!("it waits for the dead site"),
+        while client.layout().shape_count() < BOXES {
+            _ = tokio::time::timeout(Duration::from_millis(50), client.next()).await;
         }
     });
+    let deletions = (0..BOXES).map(|it| Request::Delete { shape: format!("B{it}") });
+    client.edit_as_shown(&Request::Batch(deletions.collect())).unwrap();
+    runtime.block_on(async { while !matches!(client.next().await.unwrap(), Event::Saved { .. }) {} });
+    cluster.cut(&[]);
+    cluster.restart("a-1");
+    eventually("the first try has its verdict", || {
+        runtime.block_on(client.sync()).unwrap();
+        client.layout().unjudged_count() == 0
+    });
+    assert_eq!(client.layout().shape_count(), 0);
 }
 
 #[test]
