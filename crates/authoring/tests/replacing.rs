@@ -281,3 +281,20 @@ fn a_tie_that_shows_a_derived_id_is_replaced_under_that() {
     judge(&mut layout);
     assert_eq!((layout.constraint_count(), rules(&layout)), (3, before));
 }
+
+#[test]
+fn a_freeze_that_comes_second_and_would_strand_a_constraint_that_holds_by_chance_is_rejected() {
+    let has_freeze = |live, shapes| meeting(vec![live], vec![freeze(shapes)]).0.has_freezes();
+    let turn = Request::Batch(vec![remove("gap"), set("A.y", 9), set("B.y", 9), define("gap", "B.y = A.y")]);
+    assert!(has_freeze(set("A.x", 9), &["A", "B"]));
+    assert!(has_freeze(turn.clone(), &["A"]));
+    assert!(!has_freeze(turn, &["A", "B"]));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "both turns' checks stay")]
+fn two_concurrent_turns_leave_one_set_of_checks() {
+    let (layout, _) = meeting(vec![turn("C.x = A.x", [0, 9])], vec![turn("C.right = A.right", [0, -9])]);
+    assert_eq!(layout.check_count(), 1, "both turns' checks stay");
+}

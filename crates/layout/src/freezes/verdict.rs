@@ -195,31 +195,45 @@ impl Layout {
                 && !self.is_pinned_for_good(attr)
                 && self.is_named(attr)
         });
-        let fits = !hides_a_term && !self.strands_a_check(freeze, &slots) && self.is_sound_alone(id);
+        let fits = !hides_a_term && !self.strands_a_tie(freeze, &slots) && self.is_sound_alone(id);
         fits.then_some(()).ok_or(Reason::Conflict)
     }
 
-    /// Whether a freeze would overrule the writes that came with a check which has been restated unheard.
-    fn strands_a_check(&self, freeze: &Freeze, shapes: &[u32]) -> bool {
-        let is_stranded = |&check: &u32| {
-            let is_overruled = |attr| {
-                let (raw, written) = self.solver.written(attr);
-                written >= self.checks.get(check).id.with_part(0) && raw != self.solver.value(attr)
-            };
-            self.attrs_in_check(check).any(is_overruled)
+    /// Whether a freeze would overrule the writes that came with a tie which has been restated unheard. That is any check of
+    /// its shapes, or a constraint among them. One that leads outside takes the other shape along.
+    fn strands_a_tie(&self, freeze: &Freeze, shapes: &[u32]) -> bool {
+        let is_overruled = |attr, tie: Id| {
+            let (raw, written) = self.solver.written(attr);
+            written >= tie.with_part(0) && raw != self.solver.value(attr)
         };
-        let stranded = Vec::from_iter(shapes.iter().flat_map(|&it| self.checks.on(it)).filter(is_stranded));
-        let origins = stranded.iter().flat_map(|&it| self.check_at(it).shapes()).map(|it| it.origin());
-        let named =
-            BTreeMap::from_iter(stranded.iter().map(|&it| (self.checks.given_name(it), self.checks.get(it))));
+        let (frozen, mut stranded, mut named) = (FxHashSet::from_iter(shapes), BTreeMap::new(), Vec::new());
+        for check in shapes.iter().flat_map(|&it| self.checks.on(it)) {
+            let tie = self.checks.get(check);
+            if self.attrs_in_check(check).any(|attr| is_overruled(attr, tie.id)) {
+                named.extend(self.check_at(check).shapes().map(|it| it.origin()));
+                stranded
+                    .insert((true, self.checks.given_name(check)), (tie.compiled.template.clone(), tie.gap));
+            }
+        }
+        for con in shapes.iter().flat_map(|&it| self.constraints_on(it)) {
+            if self.solver.terms(con).all(|attr| frozen.contains(&self.solver.owner(attr)))
+                && self.solver.terms(con).any(|attr| is_overruled(attr, self.solver.priority(con)))
+            {
+                let tie = self.constraint_record(con);
+                named.extend(tie.shapes.iter().map(|&it| self.shapes.lines.origin_of(it)));
+                stranded
+                    .insert((false, self.constraints.given_name(con.0)), ((*tie.template).clone(), tie.gap));
+            }
+        }
         let is_restated = |old: &OriginalTie| {
-            old.is_check
-                && named
-                    .get(&*old.name)
-                    .is_some_and(|new| (&new.compiled.template, new.gap) != (&old.template, old.gap))
+            let new = stranded.get(&(old.is_check, &*old.name));
+            new.is_some_and(|(template, gap)| (template, *gap) != (&old.template, old.gap))
         };
         !stranded.is_empty()
-            && freeze.blueprint.ties(&origins.collect()).is_ok_and(|all| all.iter().any(is_restated))
+            && freeze
+                .blueprint
+                .ties(&named.into_iter().collect())
+                .is_ok_and(|all| all.iter().any(is_restated))
     }
 
     pub(super) fn is_wholly_sound(&self, id: Id) -> bool {
