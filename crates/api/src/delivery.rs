@@ -74,8 +74,8 @@ impl Live {
     }
 
     /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after mendings too,
-    /// and ends the pins whose ties were removed unheard.
-    pub async fn sweep(&self, sweeper: &mut Sweeper) -> Result<(), Problem> {
+    /// and ends the pins whose ties were removed unheard. Those two show, so they wait while the layout is archived.
+    pub async fn sweep(&self, sweeper: &mut Sweeper, is_archived: bool) -> Result<(), Problem> {
         if self.read(Sweeper::is_needed).await? {
             self.sync().await?;
             let mut looking = sweeper.clone();
@@ -84,9 +84,12 @@ impl Live {
         loop {
             let (asked, may_loosen) = (sweeper.clone(), self.host.level() >= loft_wire::Level::LOOSENING);
             let next = move |layout: &Layout| {
-                let is_loose = may_loosen && layout.freezes().any(|it| !it.loose_pins().is_empty());
-                let spares = || loft_authoring::deleting_spares(layout);
-                asked.next(layout).or_else(spares).or(is_loose.then_some(Request::Loosen))
+                let is_loose = || may_loosen && layout.freezes().any(|it| !it.loose_pins().is_empty());
+                match asked.next(layout) {
+                    None if !is_archived => loft_authoring::deleting_spares(layout)
+                        .or_else(|| is_loose().then_some(Request::Loosen)),
+                    next => next,
+                }
             };
             let Some(request) = self.read(next).await? else { return Ok(()) };
             if matches!(request, Request::Import(ImportStep::Abandon(_))) {

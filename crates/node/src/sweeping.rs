@@ -14,7 +14,9 @@ pub async fn sweep(node: Arc<Node>) {
         tokio::time::sleep(Duration::from_micros(LOOK_INTERVAL_US)).await;
         if inspect(&node, |server| server.is_arbiter()).await != Some(true) {
             sweeper = Sweeper::default();
-        } else if let Err(problem) = crate::live::of(&node).sweep(&mut sweeper).await {
+        } else if let Err(problem) =
+            crate::live::of(&node).sweep(&mut sweeper, node.gate.guarded().is_archived).await
+        {
             tracing::debug!("clearing up after an import must wait: {problem:?}");
         }
     }
