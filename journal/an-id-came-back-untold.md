@@ -10,4 +10,4 @@
 
 **Test.** `a_script_hears_that_its_shape_has_its_id_back`.
 
-**Cost.** None. An id that comes back between two runs is not told.
+**Cost.** None. An id that comes back between two runs needed [another fix](an-id-came-back-between-runs.md).

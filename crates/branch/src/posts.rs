@@ -222,7 +222,8 @@ impl<'a> Branch<'a> {
         posts.map(|it| Request::Unpost { name: it.name.into() }).chain(kept).collect()
     }
 
-    pub(crate) fn steps(&self) -> impl Iterator<Item = PostView<'a>> + use<'a> {
+    /// The posts of its steps, in the order in which they are laid.
+    pub fn steps(&self) -> impl Iterator<Item = PostView<'a>> + use<'a> {
         let undos = self.late_undos().filter(|&it| mark_in(it) == Some(self.mark));
         let mut steps = Vec::from_iter(self.own_posts("steps/").chain(undos));
         steps.sort_by_key(|it| it.name.rsplit('/').next());

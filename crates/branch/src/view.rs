@@ -1,7 +1,9 @@
 //! The live layout with a branch on top, to look at and to edit.
 
 use loft_authoring::Authoring;
-use loft_layout::{Board, Edit, Gesture, Id, Layout, Op, Priority, Refusal, Request, Role, Sight, Writer};
+use loft_layout::{
+    Board, Edit, Gesture, Id, Layout, Op, Piece, Priority, Refusal, Request, Role, Sight, Writer,
+};
 use rustc_hash::FxHashMap;
 
 use crate::lay::{AHEAD_US, Notes, lay, writer_in_views};
@@ -61,6 +63,17 @@ impl View {
     /// What has befallen anybody's steps.
     pub fn mishaps(&self) -> impl Iterator<Item = &Mishap> {
         self.stack.mishaps()
+    }
+
+    /// What makes each shape, constraint and check of the branch, after the name of its step's post.
+    pub fn pieces(&self) -> impl Iterator<Item = (&str, &Piece)> {
+        self.stack.steps.iter().flat_map(|step| {
+            let pieces = step.parts.iter().flat_map(|part| match part {
+                Part::Create(pieces) | Part::Tie(pieces) => &pieces[..],
+                _ => &[],
+            });
+            pieces.map(|piece| (step.name.as_str(), piece))
+        })
     }
 
     /// What it shows, solved.

@@ -68,7 +68,11 @@ fn with_ids(request: &Request, rename: &impl Fn(Thing, &str) -> String) -> Reque
 impl Given {
     /// What earlier runs have told is known.
     pub(crate) fn recall(&mut self, memos: &[Memo]) {
-        let renamed = |memo: &Memo| if let Memo::Notice(Key::Name(id), _) = memo { Some(*id) } else { None };
+        let renamed = |memo: &Memo| match memo {
+            Memo::Notice(Key::Name(id), _) => Some(*id),
+            Memo::Renaming(told) => Some(told.thing),
+            _ => None,
+        };
         self.heeded.extend(memos.iter().filter_map(renamed));
     }
 

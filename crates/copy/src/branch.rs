@@ -52,6 +52,7 @@ impl LocalCopy {
         let view = name.map(|name| View::new(&self.layout, name, seed));
         let told = Told::recalling(self.inbox.told().iter().map(|it| it.0));
         self.on_branch = view.map(|view| Box::new(OnBranch { view, told, laid_us: now_us, lag: Lag::None }));
+        self.recall_renamings();
         Ok(())
     }
 

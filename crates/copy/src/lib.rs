@@ -61,7 +61,7 @@ pub use config::Config;
 pub use copy::LocalCopy;
 pub use dialer::Dialer;
 pub use loft_record::{Matter, Report, Side};
-pub use mishaps::Renaming;
+pub use mishaps::{Renaming, ToldId};
 pub use output::{Action, Applied, Event, Link, Record, STRANDED, Store, set_aside_message};
 pub use stored::{Folded, Keep, Owner, StoredCopy};
 pub use telling::Memo;

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_branch::{Mishap, View, What, Work};
+use loft_authoring::numbered_id;
+use loft_branch::{Branch, Mishap, View, What, Work};
 use loft_layout::{Handle, Id, Layout, Piece, Request, WrittenBy};
 use loft_record::{Matter, Report, Side};
 use loft_settlement::lost::{Key, Thing, holder};
+use serde::{Deserialize, Serialize};
 
 use crate::{Event, LocalCopy, Memo};
 
@@ -32,6 +34,17 @@ pub struct Renaming {
     pub from: String,
     /// The one that it got.
     pub to: String,
+}
+
+/// A renaming, as a later run recalls it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ToldId {
+    /// An identity for what was renamed. The recalled [`Renaming`] has it too.
+    pub thing: Id,
+    /// That of the post of the step which made it.
+    post: Id,
+    /// The number that its id was given, unless it has its own back.
+    number: Option<u32>,
 }
 
 fn given_by(piece: &Piece) -> Option<(Thing, &String)> {
@@ -108,16 +121,61 @@ impl LocalCopy {
         all.filter(move |(key, _)| key.1 == thing).map(|(_, renamings)| &renamings[..])
     }
 
+    /// Has the branch that it has just gone to begin with the ids that were last told.
+    pub(crate) fn recall_renamings(&mut self) {
+        let Some(mut on_branch) = self.on_branch.take() else { return };
+        let posts = BTreeSet::from_iter(self.telling.ids.values().map(|it| it.post));
+        let recalled = |(step, piece): (&str, &Piece)| {
+            let (post, (thing, from)) =
+                (self.own_post(step).filter(|it| posts.contains(it))?, given_by(piece)?);
+            let given: Given = (step.into(), thing, from.clone());
+            let told = self.telling.ids.get(&identity_of(post, &given))?;
+            Some((
+                given,
+                vec![Renaming { id: told.thing, from: from.clone(), to: numbered_id(from, told.number?) }],
+            ))
+        };
+        on_branch.told.renamings = on_branch.view.pieces().filter_map(recalled).collect();
+        self.on_branch = Some(on_branch);
+    }
+
+    /// The renamings that are worth recalling: those of open branches, but for any that has ended.
+    pub(crate) fn standing_ids(&self) -> Vec<ToldId> {
+        let mut posts = BTreeSet::new();
+        Branch::all(&self.layout).for_each(|branch| posts.extend(branch.steps().map(|it| it.id)));
+        self.telling
+            .ids
+            .values()
+            .copied()
+            .filter(|it| it.number.is_some() && posts.contains(&it.post))
+            .collect()
+    }
+
+    /// Notes the ids that things have by now, and gives a memo for each that is new.
+    fn note_ids(&mut self, told: &Told) -> Vec<Event> {
+        let mut memos = Vec::new();
+        for (given, renamings) in &told.renamings {
+            let (Some(post), Some(last)) = (self.own_post(&given.0), renamings.last()) else { continue };
+            let number =
+                last.to.rsplit_once('_').filter(|_| last.to != given.2).and_then(|it| it.1.parse().ok());
+            let id = ToldId { thing: identity_of(post, given), post, number };
+            if self.telling.ids.insert(id.thing, id) != Some(id) && self.config.journal {
+                memos.push(Event::Memo(Memo::Renaming(id)));
+            }
+        }
+        memos
+    }
+
     pub(crate) fn tell_mishaps(&mut self) {
         let Some(mut on_branch) = self.on_branch.take() else { return };
         let (view, told) = (&on_branch.view, &mut on_branch.told);
         let state = (view.generation(), view.step_count());
         if std::mem::replace(&mut told.looked, state) != state {
-            let news = self.news_of(view, told);
+            let (news, memos) = (self.news_of(view, told), self.note_ids(told));
             // A sync ends after its notices.
             let synced = self.events.iter().position(|it| matches!(it, Event::Synced { .. }));
             let later = self.events.split_off(synced.unwrap_or(self.events.len()));
-            self.events.extend(news.into_iter().chain(later));
+            self.events.extend(news.into_iter().chain(memos).chain(later));
         }
         self.on_branch = Some(on_branch);
     }

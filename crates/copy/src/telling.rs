@@ -7,6 +7,7 @@ use loft_record::{Matter, Report, Side};
 use loft_settlement::lost::Key;
 use serde::{Deserialize, Serialize};
 
+use crate::mishaps::ToldId;
 use crate::{Event, LocalCopy};
 
 const LOOK_EVERY_US: u64 = 100_000;
@@ -28,6 +29,8 @@ pub enum Memo {
     Rejection(Id),
     /// A word of belated edits that has been.
     Belated(Id),
+    /// The id that something on a branch was last told to have.
+    Renaming(ToldId),
 }
 
 #[derive(Clone, Default)]
@@ -39,6 +42,8 @@ pub(crate) struct Telling {
     tickets: VecDeque<(Priority, u64)>,
     /// The words of belated edits that have been told.
     belated: BTreeSet<Id>,
+    /// The last renaming of each own thing on any branch.
+    pub(crate) ids: BTreeMap<Id, ToldId>,
     /// A sync that has ended, and waits for its notices.
     pub(crate) synced: Option<u64>,
 }
@@ -82,6 +87,7 @@ impl LocalCopy {
                 Memo::Notice(key, side) => self.inbox.recall_told((key, side)),
                 Memo::Rejection(id) => _ = heard.insert(id),
                 Memo::Belated(id) => _ = self.telling.belated.insert(id),
+                Memo::Renaming(told) => _ = self.telling.ids.insert(told.thing, told),
             }
         }
         let mut distinct = BTreeSet::new();
@@ -104,7 +110,15 @@ impl LocalCopy {
             self.inbox.told().iter().copied().chain(on_branch).map(|(key, side)| Memo::Notice(key, side));
         let rejections = self.layout.rejections_of(self.inbox.writers()).map(|it| Memo::Rejection(it.id));
         let belated = self.layout.belated().map(|(word, ..)| Memo::Belated(word));
-        self.inbox.writers().map(Memo::Writer).chain(notices).chain(rejections).chain(belated).collect()
+        let ids = self.standing_ids().into_iter().map(Memo::Renaming);
+        self.inbox
+            .writers()
+            .map(Memo::Writer)
+            .chain(notices)
+            .chain(rejections)
+            .chain(belated)
+            .chain(ids)
+            .collect()
     }
 
     pub(crate) fn adopt(&mut self, writer: Writer) {

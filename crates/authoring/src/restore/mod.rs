@@ -11,7 +11,7 @@ use loft_layout::{
     attributes_in, split_attribute,
 };
 
-pub use self::refit::{Fit, Refitter, free_id};
+pub use self::refit::{Fit, Refitter, free_id, numbered_id};
 use crate::draft::{Authoring, refused_ties};
 
 /// What can be made now of some pieces.

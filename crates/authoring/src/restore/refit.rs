@@ -20,8 +20,12 @@ fn stem(id: &str) -> &str {
 
 /// An id like another, which is not taken.
 pub fn free_id(id: &str, is_taken: impl Fn(&str) -> bool) -> String {
-    let id = plain(id);
-    (2..).map(|count| format!("{id:.40}_{count}")).find(|id| !is_taken(id)).expect("ids are endless")
+    (2..).map(|number| numbered_id(id, number)).find(|id| !is_taken(id)).expect("ids are endless")
+}
+
+/// One of those that [`free_id`] tries.
+pub fn numbered_id(id: &str, number: u32) -> String {
+    format!("{:.40}_{number}", plain(id))
 }
 
 /// What a constraint or a check that was put by comes to now.

@@ -220,6 +220,29 @@ fn consent_outlasts_unrelated_work_and_no_change_of_the_result() {
 }
 
 #[test]
+fn a_script_hears_once_of_an_id_that_came_back_between_its_runs() {
+    let ((cluster, mut ann), dir) = (with_branch(), tempfile::tempdir().unwrap());
+    let options = ["--dir", dir.path().to_str().unwrap(), "--branch", "aft"];
+    let run = |options| Copy::open_with(&cluster.path(), "a", options);
+    let assert_quiet = |mut ben: Copy| {
+        assert!(!ben.sync().has_heard(|it| it["event"] == "renamed"));
+        ben.end();
+    };
+    let mut ben = run(&options[..]);
+    ben.save_box("N", 1);
+    ann.save_box("N", 2);
+    assert_eq!(ben.sync().hear("renamed")["to"], "N_2");
+    ben.end();
+    assert_quiet(run(&options));
+    assert_quiet(run(&options[..2]));
+    ann.save(json!({"op": "delete", "shape": "N"}));
+    let mut ben = run(&options);
+    assert!(ben.sync().has_heard(|it| it["event"] == "renamed" && it["shape"] == "N_2" && it["to"] == "N"));
+    ben.end();
+    assert_quiet(run(&options));
+}
+
+#[test]
 fn a_script_hears_that_its_shape_has_its_id_back() {
     let (cluster, mut ann) = with_branch();
     let mut ben = on_aft(&cluster);
