@@ -29,7 +29,9 @@ pub(crate) async fn restate(node: Arc<Node>) {
     let mut tried = None;
     loop {
         let mut pause = LOOK_INTERVAL;
-        if inspect(&node, |server| server.status().arbiter).await.flatten() == Some(node.seat()) {
+        if inspect(&node, |server| server.status().arbiter).await.flatten() == Some(node.seat())
+            && !node.gate.guarded().is_archived
+        {
             let (found, took) = until_ok(|| live.read(look)).await;
             if found.is_some() && found != tried {
                 until_ok(|| attempt(&live)).await;
