@@ -211,6 +211,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A command whose server froze](a-command-whose-server-froze.md)
 - [A comparison that did not wait](a-comparison-that-did-not-wait.md)
 - [A connection that only answers](a-connection-that-only-answers.md)
+- [A constraint stayed turned by chance](a-constraint-stayed-turned-by-chance.md)
 - [A constraint that was taken back](a-constraint-that-was-taken-back.md)
 - [A copy of an open end](a-copy-of-an-open-end.md)
 - [A copy that stayed away](a-copy-that-stayed-away.md)
@@ -221,6 +222,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A date that jumped after a restart](a-date-that-jumped-after-a-restart.md)
 - [A date that jumped for a moment](a-date-that-jumped-for-a-moment.md)
 - [A deaf site that kept winning](a-deaf-site-that-kept-winning.md)
+- [A decimal comma made two types](a-decimal-comma-made-two-types.md)
 - [A deck in capitals](a-deck-in-capitals.md)
 - [A deletion that became permanent](a-deletion-that-became-permanent.md)
 - [A deletion that let a definition in](a-deletion-that-let-a-definition-in.md)
@@ -288,6 +290,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A moved block seated an open valve](a-moved-block-seated-an-open-valve.md)
 - [A moved server at its old address](a-moved-server-at-its-old-address.md)
 - [A name that displaced nothing](a-name-that-displaced-nothing.md)
+- [A name that was judged too soon](a-name-that-was-judged-too-soon.md)
 - [A name that was used again](a-name-that-was-used-again.md)
 - [A namesake that was taken for a double](a-namesake-taken-for-a-double.md)
 - [A namesake that arrived](a-namesake-that-arrived.md)
@@ -302,6 +305,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A number behind a null](a-number-behind-a-null.md)
 - [A number that came back by chance](a-number-that-came-back-by-chance.md)
 - [A part with two readings](a-part-with-two-readings.md)
+- [A part without its fittings](a-part-without-its-fittings.md)
 - [A partition too narrow for a patch](a-partition-too-narrow-for-a-patch.md)
 - [A patch across a colleague's fork](a-patch-across-a-colleagues-fork.md)
 - [A patch that was shown too soon](a-patch-that-was-shown-too-soon.md)
@@ -313,6 +317,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A query that outlived its request](a-query-that-outlived-its-request.md)
 - [A rebuilding that waited for the past](a-rebuilding-that-waited-for-the-past.md)
 - [A recall that came too late](a-recall-that-came-too-late.md)
+- [A refusal that dropped an attribute which was not there](a-refusal-that-dropped-nothing.md)
 - [A refused export that destroyed a file](a-refused-export-that-destroyed-a-file.md)
 - [A rejected formula's hidden write](a-rejected-formulas-hidden-write.md)
 - [A rejection that came before its edit](a-rejection-before-its-edit.md)
@@ -342,6 +347,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A replacement that trusted an old disk](a-replacement-that-trusted-an-old-disk.md)
 - [A request that outlived its place](a-request-that-outlived-its-place.md)
 - [A restart that waited for a sleeper](a-restart-that-waited-for-a-sleeper.md)
+- [A restated slope that was not taken back](a-restated-slope-that-was-not-taken-back.md)
 - [A resting folder that nobody looked at](a-resting-folder-that-nobody-looked-at.md)
 - [A resting machine and an unfit program](a-resting-machine-and-an-unfit-program.md)
 - [A restore moved a shape away from the release](a-restore-away-from-the-release.md)
@@ -390,6 +396,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A site with no majority to ask](a-site-with-no-majority-to-ask.md)
 - [A slope that came late](a-slope-that-came-late.md)
 - [A slope that changed its length](a-slope-that-changed-its-length.md)
+- [A slope that returned after its thaw](a-slope-that-returned-after-its-thaw.md)
 - [A slope that was unlocked](a-slope-that-was-unlocked.md)
 - [A slow clock that pushed the time ahead](a-slow-clock-that-pushed-the-time.md)
 - [A small edit with a large cost](a-small-edit-with-a-large-cost.md)
@@ -400,6 +407,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A stored copy that was replaced by half a fork](a-stored-copy-replaced-by-half-a-fork.md)
 - [A tab that has seen more than its cluster](a-stranded-tab.md)
 - [A survivor that showed too much](a-survivor-that-showed-too-much.md)
+- [A sweep of 91,000 seeds](a-sweep-of-91000-seeds.md)
 - [A sync after a rollback that leaves no trace](a-sync-after-an-unseen-rollback.md)
 - [A sync that missed a new site](a-sync-that-missed-a-new-site.md)
 - [A sync that waited for an unsaved batch](a-sync-that-waited-for-an-unsaved-batch.md)
@@ -410,6 +418,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A tab lacked its browser's saved edits](a-tab-without-its-browsers-edits.md)
 - [A tee at the foot of a riser](a-tee-at-a-risers-foot.md)
 - [A test that trusted two clocks](a-test-that-trusted-two-clocks.md)
+- [A thaw that blamed a mending](a-thaw-that-blamed-a-mending.md)
 - [A thaw that hid a loss](a-thaw-that-hid-a-loss.md)
 - [A thin link full of repeats](a-thin-link-full-of-repeats.md)
 - [A third reading of the changed tests](a-third-reading-of-the-changed-tests.md)
@@ -423,6 +432,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A timeout that forgot the import](a-timeout-that-forgot-the-import.md)
 - [A turn left a frozen block's checks turned](a-turn-that-left-its-checks-turned.md)
 - [A turn stripped a frozen block's ties](a-turn-that-stripped-a-frozen-block.md)
+- [A type that stays fixed](a-type-that-stays-fixed.md)
 - [A valve that was cancelled after a thaw](a-valve-cancelled-after-a-thaw.md)
 - [A valve over half a tee](a-valve-over-half-a-tee.md)
 - [A valve that a slope left behind](a-valve-that-a-slope-left-behind.md)
@@ -442,6 +452,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [A write that a later deletion took](a-write-that-a-later-deletion-took.md)
 - [A write that followed from the first](a-write-that-followed-from-the-first.md)
 - [A writer who was forgotten](a-writer-who-was-forgotten.md)
+- [A zero from a hidden import](a-zero-from-a-hidden-import.md)
 - [Abandoned was taken for yes](abandoned-was-taken-for-yes.md)
 - [Abandoning one of two sites](abandoning-one-of-two-sites.md)
 - [Advice for another interface](advice-for-another-interface.md)
@@ -466,18 +477,24 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An export that asked one server for ever](an-export-that-asked-one-server-for-ever.md)
 - [An export with too many attributes](an-export-with-too-many-attributes.md)
 - [An honest resender without news](an-honest-resender-without-news.md)
+- [An id came back between two runs](an-id-came-back-between-runs.md)
 - [An id came back untold](an-id-came-back-untold.md)
 - [An id meant a colleague's shape on a branch](an-id-meant-a-colleagues-shape-on-a-branch.md)
+- [An import from two sites](an-import-from-two-sites.md)
 - [An import that came twice](an-import-that-came-twice.md)
 - [An import that claimed to have seen](an-import-that-claimed-to-have-seen.md)
+- [An import that could not be withdrawn](an-import-that-could-not-be-withdrawn.md)
 - [A large import was said to create older shapes](an-import-that-created-older-shapes.md)
 - [An import that died with its server, and one whose answer was lost](an-import-that-died-with-its-server.md)
 - [An import that the browser repeated](an-import-that-the-browser-repeated.md)
 - [An import that waited for its site](an-import-that-waited-for-its-site.md)
 - [An import that was repeated](an-import-that-was-repeated.md)
+- [An import tied to a namesake](an-import-tied-to-a-namesake.md)
 - [An import that was repeated without a key](an-import-without-a-key.md)
+- [An old client that an upgrade stranded](an-old-client-that-an-upgrade-stranded.md)
 - [An old cut by a new rule](an-old-cut-by-a-new-rule.md)
 - [An old edit in a form that nodes refuse](an-old-edit-in-a-form-that-nodes-refuse.md)
+- [An old id after a hand-over](an-old-id-after-a-hand-over.md)
 - [An old id fell to a colleague's namesake](an-old-id-fell-to-a-colleagues-namesake.md)
 - [An old seed before the first ruling](an-old-seed-before-the-first-ruling.md)
 - [An old tab that was told to sign in](an-old-tab-that-was-told-to-sign-in.md)
@@ -486,10 +503,13 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [An overlap that an import hid](an-overlap-that-an-import-hid.md)
 - [An undo gives way in settlement](an-undo-gives-way-in-settlement.md)
 - [An undo that was on no path](an-undo-on-no-path.md)
+- [An undo stands in for a choice](an-undo-stands-in-for-a-choice.md)
 - [An undo that went to a namesake](an-undo-that-went-to-a-namesake.md)
 - [An undo vanished after two publications](an-undo-vanished-after-two-publications.md)
 - [An undo vanished from a published branch](an-undo-vanished-from-a-published-branch.md)
 - [Delete and Undo on a branch stripped colleagues' ties](an-undone-deletion-on-a-branch.md)
+- [An unseen freeze is made in another place](an-unseen-freeze-in-another-place.md)
+- [An upgrade edited an archived layout](an-upgrade-edited-an-archived-layout.md)
 - [Anchors that stay or go](anchors-that-stay-or-go.md)
 - [Another reading of the changed tests](another-reading-of-the-changed-tests.md)
 - [Applies and restores that left things out untold](applies-and-restores-that-left-things-out-untold.md)
@@ -527,6 +547,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Faults that were healed before the judging](faults-that-were-healed-before-the-judging.md)
 - [Cut lists named fittings that the sheets did not](fittings-had-no-ids-on-sheets.md)
 - [Fittings that came off nothing](fittings-that-came-off-nothing.md)
+- [Five faults of fittings](five-faults-of-fittings.md)
 - [Forbidden while catching up](forbidden-while-catching-up.md)
 - [Forms that said more than they did](forms-that-said-more-than-they-did.md)
 - [Losses that were found and never told](found-and-never-told.md)
@@ -566,6 +587,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [One checkpoint after another](one-checkpoint-after-another.md)
 - [One cloning that counted as several forks](one-cloning-that-counted-as-several-forks.md)
 - [One deletion that rejected a freeze](one-deletion-that-rejected-a-freeze.md)
+- [One id for reading and writing](one-id-for-reading-and-writing.md)
 - [One judge for plans](one-judge-for-plans.md)
 - [One misfit dropped a whole `set`](one-misfit-dropped-a-whole-set.md)
 - [One name for life](one-name-for-life.md)
@@ -633,6 +655,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Three slips of the page](three-slips-of-the-page.md)
 - [Three small untruths, and a list that is refused](three-small-untruths.md)
 - [Three wrong clocks of five](three-wrong-clocks-of-five.md)
+- [A tie made one of a branch's values displace another](tied-meanwhile.md)
 - [Ties that did not come back](ties-that-did-not-come-back.md)
 - [Ties that nobody could see](ties-that-nobody-could-see.md)
 - [Who won, and when an entry is over](tracing-and-closing-entries.md)
@@ -641,6 +664,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Two backups beside an empty site](two-backups-beside-an-empty-site.md)
 - [Two checks that misread forks](two-checks-that-misread-forks.md)
 - [Two counts that overflow](two-counts-that-overflow.md)
+- [Two fixes that were left out](two-fixes-for-unseen-edits-that-were-left-out.md)
 - [Two machines with one name](two-machines-with-one-name.md)
 - [Two mendings left two shapes](two-mendings-at-once.md)
 - [Two parts that compared as equal](two-parts-that-compared-as-equal.md)
@@ -648,6 +672,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Two seeds that were traced, and stay open](two-seeds-that-stay-open.md)
 - [Two shapes with one identity in one equation](two-shapes-with-one-identity-in-one-equation.md)
 - [Two shapes with one identity](two-shapes-with-one-identity.md)
+- [Two turns leave two sets of checks](two-turns-and-two-sets-of-checks.md)
 - [Two ways to a layout led nowhere](two-ways-to-a-layout.md)
 - [Typed files that were misread untold](typed-files-that-were-misread-untold.md)
 - [Typing after the news](typing-after-the-news.md)

@@ -15,3 +15,11 @@ Seeds 1000 to 1235 checked 562 publications, 463 take-backs, 392 consents, 102 r
 | 1014, 1078, 1102, 1206, 1040 | A turned slope changes an x, and a turn names every shape | Two older rules had to learn of turns |
 
 Of seeds 1236 to 1259, which came next, the first left a check turned under a freeze that arrived second. [That is fixed](a-turn-that-left-its-checks-turned.md).
+
+Seeds 5000 to 5439 checked about 1,000 publications and 850 take-backs. Eight broke a rule.
+
+| seeds | what showed | outcome |
+|---|---|---|
+| 5007, 5241, 5323, 5335 | A late freeze left a constraint turned | [Fixed](a-constraint-stayed-turned-by-chance.md) |
+| 5144, 5190, 5324 | A new live tie displaced a branch's value | [Fixed](tied-meanwhile.md), but for 5144 |
+| 5187 | A turned shape was deleted, and restored from an earlier release. Taking back the turn did nothing | Right, since the shape was where it had been. The rule `distance` is too strict there, and is unchanged |
