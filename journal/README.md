@@ -156,6 +156,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 - [A group of yards, on separate machines](a-group-of-yards.md)
 - [What the record cost the main job](what-the-record-cost-the-main-job.md)
+- [What the fixes since 0.4.0 cost the main job](what-correctness-cost-the-main-job.md)
 - [What grew in a server](what-grew-in-a-server.md)
 - [Three things that a server cannot know](three-things-a-server-cannot-know.md)
 - [Limits that no fix removes](limits-that-no-fix-removes.md)

@@ -11,3 +11,5 @@
 | Undo brings a fitting back 16 mm off a pipe that has been sloped since | Its old tie returns, and any offset within the bore is accepted |
 
 The same tester held 164 cut lists from random gestures in two tabs against a calculation of its own, and all agreed.
+
+The attempt's own tests showed two more, which are open too. A 60 mm valve that is dragged onto a redrawn pipe is cut for as 180 mm. Undoing a valve's deletion after a colleague's mirror changes the cut list.
