@@ -41,4 +41,4 @@ The site must still have been in touch for the full time, and most of its machin
 **That was withdrawn.** Giving up lost no edit, but it cost answers: two machines that stalled for half a minute left a saved edit out of a release.
 Servers are given up after the full time again, and [`sync` waits for them even then](checking-the-fifth-round.md).
 
-**Later.** The survivor no longer shows what only its own disk holds, and [deposits](saving-unseen.md) have replaced entrusting.
+**Later.** The survivor no longer shows what only its own disk holds, and [deposits](bugs/saving-unseen.md) have replaced entrusting.

@@ -10,7 +10,7 @@ A site that is cut off must go on saving and showing, and may die before the hea
 
 | option | against it |
 |---|---|
-| The copy reloads from the other site, and makes its edits again | It goes back, and its own saved edits vanish until the site returns. A tab [offers that](a-stranded-tab.md), and its user chooses |
+| The copy reloads from the other site, and makes its edits again | It goes back, and its own saved edits vanish until the site returns. A tab [offers that](bugs/a-stranded-tab.md), and its user chooses |
 | The copy carries X across | This would cover most cases. But an editor could then write in a colleague's name, so the feed needs signatures. It also lacks a batch's dependencies, and a snapshot has no batches at all. Not built |
 | The other site stores E unseen until X comes | A second kind of saved edit, which trimming, patches and changes of servers must all keep. Not built |
 | Show nothing until another site has it | A round trip on each save, and a cut-off site would stop |

@@ -27,7 +27,7 @@ A changed width upstream had no author at all. No other program could learn what
 A cursor also has its cut's bound, since a cluster that is restored from an older backup gives the same numbers again. An import is one change: the edit that raises its curtain, whose row has the counts.
 
 Within a cut, a drag's frames stand where its first does. So a constraint that is removed between two of them is named for a part of the move. A row after every structural edit would be exact, but at the peak nearly every frame would give one.
-[Both kinds of wrong blame](a-removal-blamed-for-a-drag.md) were taken up later.
+[Both kinds of wrong blame](bugs/a-removal-blamed-for-a-drag.md) were taken up later.
 
 ## Making one shape's list quick
 

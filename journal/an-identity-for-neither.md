@@ -1,7 +1,7 @@
 # An identity for neither
 
-**Problem.** A modified client can give two things [one identity](two-shapes-with-one-identity.md), and no server can tell which a colleague meant. The first to come kept it, so work landed on the wrong shape,
-and [the judge and the trailing copy could disagree](a-forkers-definition-without-a-verdict.md) on which was first. Renaming both had been turned down because the colleague's edit is then lost.
+**Problem.** A modified client can give two things [one identity](bugs/two-shapes-with-one-identity.md), and no server can tell which a colleague meant. The first to come kept it, so work landed on the wrong shape,
+and [the judge and the trailing copy could disagree](bugs/a-forkers-definition-without-a-verdict.md) on which was first. Renaming both had been turned down because the colleague's edit is then lost.
 But a loss that is told and can be brought back is what any unseen deletion costs, and a wrong landing is silent.
 
 **Rule.** Overlapping claims are both vacated, and each edit moves to a place that follows from its contents. The set of places is the least one that is closed under that, so no order changes it.

@@ -7,7 +7,7 @@ each, since one whose reason fails is a bug. The KB numbers are that review's.
 |---|---|---|
 | The history keeps less than 400 days at peak load (KB11) | 400 days at 3,000 edits a second are 10^11 edits, or about 100 GiB thinned. The default disk budget is 4 GiB. | Every answer says how far it has thinned or forgotten. A larger budget keeps more, and a backup holds the history. |
 | A lone server cannot recover from damage (KB48) | No other disk has the bytes. Serving the sound prefix would drop acknowledged edits in silence. | It refuses to start, keeps the damaged folder, and a backup restores. |
-| The disk budget is not a bound (KB49) | A site that is cut off must go on saving, and settlement needs all of that: see [settlement that gave up](settlement-that-gave-up.md). Releases are promised for ever. | Status and an alert name a folder past its budget. A server stops saving while there is still room to settle. |
+| The disk budget is not a bound (KB49) | A site that is cut off must go on saving, and settlement needs all of that: see [settlement that gave up](bugs/settlement-that-gave-up.md). Releases are promised for ever. | Status and an alert name a folder past its budget. A server stops saving while there is still room to settle. |
 | An editor can slow the cluster (KB52) | An edit that is slow to solve is a legal edit, and every copy must solve it. A limit by time would give different answers on different machines. | Limits on size and rate, and three forks in an hour bar a user. An administrator can remove the user. |
 | Nodes are trusted, and hold the secret (KB57) | Surviving a lying server takes four at a site and signed edits. That is another design, and the brief's faults are crashes and partitions. | A node that is taken out is refused by name. Changing the secret shuts out a stolen one. |
 | A backup is not encrypted (KB60) | A key that is kept beside the backup protects nothing, and one that is lost loses the backup. Keys would be a feature. | Only its owner can read the file, and the manual says what it holds. |

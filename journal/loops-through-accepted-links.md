@@ -1,6 +1,6 @@
 # Loops through accepted links
 
-**Found by** the model tester `t-core`, as what was left of [loops that meet at a heal](loops-that-meet-at-a-heal.md). A model fixed that tester's case, and a narrower one is open.
+**Found by** the model tester `t-core`, as what was left of [loops that meet at a heal](bugs/loops-that-meet-at-a-heal.md). A model fixed that tester's case, and a narrower one is open.
 
 **How it showed.** One site chains 4,000 boxes, and another ties each to the first. If the later site's links reached the arbiter first, copies and servers stalled for 5 to 10 s.
 

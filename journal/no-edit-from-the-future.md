@@ -37,7 +37,7 @@ with the same stamps, and can be made to receive them at the same moment, by hea
 
 - A party could refuse to stamp until it has heard most clocks. That gives up saving at a cut-off site, or offline, which matters more than fairness.
 - The first 20 ms after a suspension could be closed by asking a peer before each stamp, which puts a round trip before every edit is shown. A boot clock that counts suspension would close it where the system has one, but not for a paused virtual machine.
-- In the third row, four wrong clocks are less likely than one, and the median of those in reach would be right more often. It would also let [three wrong clocks of nine](three-wrong-clocks-of-five.md) push the time for good,
+- In the third row, four wrong clocks are less likely than one, and the median of those in reach would be right more often. It would also let [three wrong clocks of nine](bugs/three-wrong-clocks-of-five.md) push the time for good,
   where one slow clock costs fairness only until a sixth server is heard. So that is a choice of which run to be wrong in, and today's takes the smaller harm.
 - The second row is now bounded: such an edit is saved only once its time has nearly come, and otherwise handed back. It can still beat what colleagues did between its making and its saving.
 

@@ -6,7 +6,7 @@ Figures are from release builds without LTO, on a 32-core EPYC that other work k
 ## Why not just stop them
 
 A start cannot tell an intact disk from one that went back with no trace. So after a stop `sync` needs all nine servers, and verdicts eight
-([why](a-sync-after-an-unseen-rollback.md)). Among 1,000 machines some are always dead.
+([why](bugs/a-sync-after-an-unseen-rollback.md)). Among 1,000 machines some are always dead.
 
 | option | verdict |
 |---|---|

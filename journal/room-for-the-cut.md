@@ -1,6 +1,6 @@
 # Room for the cut that ends a wait
 
-**Found by** the model testers `stall` and `disk`, on real small disks. [Two](disks-of-unequal-size.md) [earlier](a-heal-that-filled-a-disk.md) fixes had left these.
+**Found by** the model testers `stall` and `disk`, on real small disks. [Two](bugs/disks-of-unequal-size.md) [earlier](bugs/a-heal-that-filled-a-disk.md) fixes had left these.
 
 **How it showed.** A site with larger disks filled those of another, whose servers then stopped until they got space.
 

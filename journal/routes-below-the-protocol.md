@@ -1,7 +1,7 @@
 # Routes below the protocol
 
-**The problem.** Each feature had grown its own way round a link that is down, and each went one or two hops: votes [through a peer](no-arbiter-through-the-third-site.md), changes that were forwarded,
-[questions and shares](a-ring-of-four-sites.md) for `sync`, marks by hearsay, the judge's reads, an arbiter that made way for a better-placed one, and a flood of requests for a release's findings.
+**The problem.** Each feature had grown its own way round a link that is down, and each went one or two hops: votes [through a peer](bugs/no-arbiter-through-the-third-site.md), changes that were forwarded,
+[questions and shares](bugs/a-ring-of-four-sites.md) for `sync`, marks by hearsay, the judge's reads, an arbiter that made way for a better-placed one, and a flood of requests for a release's findings.
 A ring of six stopped `sync`, and a line of five stopped changes to the register. Two tests were expected to fail for that.
 
 **The rule.** `Context::send` takes a route when the link is down. The protocol's test of reach is an echo, which now works end to end, so it sees a full mesh whenever two-way links join the servers at all. Every detour above is deleted.

@@ -30,7 +30,7 @@ Loft could ask for the user's details with the access token while that lasts, or
 **What a model tester found in my first version.** A server that restarted while it was cut off forgot the token that it had yet to record, so it now keeps that in its folder.
 Removing the provider for a moment dropped every token, and they now wait. A refusal with `access_denied` ended nothing. An answer after 10 s was lost with its new token, so a
 renewal now waits 60 s. It also saw that a user whose sign-ins have been ended gets a new one that lasts at least as long, even if `--expires` has been lowered.
-[That is mended](a-sign-in-that-lasted-the-old-time.md).
+[That is mended](bugs/a-sign-in-that-lasted-the-old-time.md).
 
 **Tests.** `crates/loft/tests/cluster/provider.rs`, against a mock. No hosted provider has been tried.
 

@@ -41,7 +41,7 @@ Rates are from the first run that showed the bug.
 | server | A server without its site filled its disk | One unsaved batch pinned the log while other sites kept sending | 1 in 120,000 |
 | server | A copy differed from its server: a judged definition was pending again | It put an edit back on a snapshot that had it, since the writer was retired and `Saved` came after `CaughtUp` | 2 in 120,000 |
 
-[The server's side of these](what-the-simulator-found-in-the-server.md) has the fixes. No seed has lost a saved edit, or differed from the
+[The server's side of these](bugs/what-the-simulator-found-in-the-server.md) has the fixes. No seed has lost a saved edit, or differed from the
 replay in priority order.
 
 **100,000 clean seeds are not proof.** After the last two bugs were found, and before they were fixed, an unrelated change

@@ -1,7 +1,7 @@
 # The smallest disk sets the reach
 
 **The problem.** All servers must keep the same volumes of past edits, and the arbiter's budget said how many. A heal could then fill a smaller disk
-(`a_disk_that_is_smaller_than_its_budget_…` overflowed). [Three](disks-of-unequal-size.md) [earlier](a-heal-that-filled-a-disk.md) [fixes](room-for-the-cut.md) had each left this.
+(`a_disk_that_is_smaller_than_its_budget_…` overflowed). [Three](bugs/disks-of-unequal-size.md) [earlier](bugs/a-heal-that-filled-a-disk.md) [fixes](room-for-the-cut.md) had each left this.
 
 **The rule.** Each server reports how many bytes of volumes it has room for. A cut keeps the least that a serving server last reported.
 

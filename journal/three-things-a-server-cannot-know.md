@@ -18,7 +18,7 @@ Copy a lone server's folder and cluster file. In one run the machine then dies, 
 The bytes, the clocks and the silence are the same. Growing cannot have changed the copy, which the cluster did not have at hand.
 
 A person could be asked at each start from a copy. But a machine's snapshot does not show as a copy, so they would have to be asked at every start of a lone server, which could then not come back from a power cut unaided.
-[The other ways out](a-lone-servers-old-folder.md#why-the-rest-has-no-fix) fail too. A cluster that began with more than one server is not affected, since no one folder of it is a majority.
+[The other ways out](bugs/a-lone-servers-old-folder.md#why-the-rest-has-no-fix) fail too. A cluster that began with more than one server is not affected, since no one folder of it is a majority.
 
 ## That it has forgotten no verdict
 

@@ -48,7 +48,7 @@ drags theirs. So each step keeps the writer table from its start, and a value th
 
 Two people who undo one deletion while apart cannot be stopped. The later shape shows a derived id, so its author's tab can tell, and removes it.
 
-The two-person seeded test (see [who had seen what](who-had-seen-what.md)) found that undo moved a colleague's value by 0.001 mm in two
+The two-person seeded test (see [who had seen what](bugs/who-had-seen-what.md)) found that undo moved a colleague's value by 0.001 mm in two
 ways, both through an equation of three terms that rounds. At seed 882 a restored constraint had to flow another way, since one term had been
 locked. At seed 527 writing all the anchors back left the rounding on the wrong term. At seed 7298 a restored constraint took its first
 follower again, which was by then a colleague's source, so it now comes back flowing as it last did. At seed 7329 undo had made a colleague's

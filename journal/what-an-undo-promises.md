@@ -42,6 +42,6 @@ The exemption for work that the undoer had knowingly replaced is narrower. Any r
 
 Neither range played a part in the work. About 1.7 million earlier seeds did: each run showed a few new causes, and took two minutes on eight cores.
 
-**Left open, and [fixed later](an-undo-on-no-path.md).** The stricter test did not pass 60,000 fresh seeds reliably. Ten seeds were kept. In most, the undo only removes a constraint, and so is on no path to the value afterwards:
+**Left open, and [fixed later](bugs/an-undo-on-no-path.md).** The stricter test did not pass 60,000 fresh seeds reliably. Ten seeds were kept. In most, the undo only removes a constraint, and so is on no path to the value afterwards:
 the loser hears, and the undoer does not. Blaming any removal in the same group would also blame the undoer for each follower that a colleague's late drag takes along, and was not tried.
 In some others, such as 22087996, 23002092, 28127049 and 29103433, the undoer's own step gave an attribute a number that the colleague had typed long before. Taking that step back is right, but the test no longer lets it through.

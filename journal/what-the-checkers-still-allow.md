@@ -1,7 +1,7 @@
 # What the checkers still allow
 
 A review of 0.2.0 listed fifteen ways in which checks excused a failure, as KB67 to KB81. A model that had written none of the checkers read them all again, took out each allowance that might go, and ran seeds.
-That found [one fault](a-verdict-that-came-back.md) in the product.
+That found [one fault](bugs/a-verdict-that-came-back.md) in the product.
 
 | | excuse at 0.2.0 | now |
 |---|---|---|
@@ -14,7 +14,7 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 | KB73 | Faults that were left out | Unseen rollbacks, lasting faults and wrong clocks are in. **Narrowed:** a seed that might roll a disk back had held only witnesses to promise 6. 9 to 11 stay |
 | KB74 | Only seeds that pass | Gone. Each failure of a long run has a test |
 | KB75 | `--any-overdue` | Gone. 12 stays |
-| KB76 | `elsewhere`, and copied folders | [Gone](faults-that-were-healed-before-the-judging.md) |
+| KB76 | `elsewhere`, and copied folders | [Gone](bugs/faults-that-were-healed-before-the-judging.md) |
 | KB77 | Stalls, thinned histories, unjudged notices | Gone, there too. 13 stays |
 | KB78 | The undo test's exemptions | The four that were listed are gone or narrower. **Narrowed** three more: see 14 to 17 |
 | KB79 | Planted faults that seeds miss | No excuse, but a limit of the seeds. Most have a scripted test. Not planted again |
@@ -30,10 +30,10 @@ That found [one fault](a-verdict-that-came-back.md) in the product.
 | 3 | After a fork, a copy may repeat a colleague's verdict, unchanged | The constraint goes out of sight and comes back, as promise 3 allows. Repeats had not been looked for at all |
 | 4 | A layout with both sides' batches is not compared with a rebuild until it is at rest | Promise 2: the second side arrives with the mending |
 | 5 | A clone that has met its twin may not show its unsaved edits | They are about to be handed back. At every change it must show all that it has made and called saved. That leaves out edits from its folder, since a new run starts from what its server has |
-| 6 | It may take a loaded edit for unsaved, if its server lacks part of another of its edits, and this one comes after that or changes nothing | It waits for a `sync`, and the marks check the outcome. [The check was wrong without it](two-checks-that-misread-forks.md) |
+| 6 | It may take a loaded edit for unsaved, if its server lacks part of another of its edits, and this one comes after that or changes nothing | It waits for a `sync`, and the marks check the outcome. [The check was wrong without it](bugs/two-checks-that-misread-forks.md) |
 | 7 | An edit that was handed back need not be saved or judged. One that writes to a shape which was never saved leaves no mark, and must not be called saved | That is what `unconfirmed` says. Without the second, 2 of 3,000 seeds fail |
 | 8 | A belated edit takes the last resort, and each edit counts for 1,000 bytes more in its cause | Promise 2. The bytes bound what servers note beside an edit, which the checker cannot see. So a reach that is somewhat too short would pass |
-| 9 | While a disk of its site has gone back unseen, a server that is no witness may serve without a saved edit. `sync` is still checked | [No fix is possible](a-sync-after-an-unseen-rollback.md) |
+| 9 | While a disk of its site has gone back unseen, a server that is no witness may serve without a saved edit. `sync` is still checked | [No fix is possible](bugs/a-sync-after-an-unseen-rollback.md) |
 | 10 | Time is not checked if most of a site's clocks have jumped | The promise on clocks |
 | 11 | A constraint with an error value need not hold | Promise 2. The reference solver must give the same error |
 | 12 | The judge takes either order for an edit that a `belated` notice can be about | Promise 2 |

@@ -1,7 +1,7 @@
 # Withdrawn before retired
 
 **The problem.** A cancellation had to do two things: stop counting the new servers for their site, and take them off the arbiter's panel. The hand-over needs the majorities of two sites,
-which a dead new set denies while it counts. So with one or two sites they were retired first, while they were still voters. [Two](a-voter-that-was-retired-first.md) [fixes](a-ruling-that-only-the-retired-held.md)
+which a dead new set denies while it counts. So with one or two sites they were retired first, while they were still voters. [Two](bugs/a-voter-that-was-retired-first.md) [fixes](bugs/a-ruling-that-only-the-retired-held.md)
 then taught the consensus log to do without voters, and still left a state that never ended: the ruling on no disk but the retired ones', which nobody listens to.
 
 **The rule.** No voter is ever retired. A cancellation, or the abandoning of a site, *withdraws* servers: they count for no site, and go on answering. The arbiter hands over, and then retires them.

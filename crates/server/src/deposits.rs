@@ -2,7 +2,7 @@
 //!
 //! A **deposit** is a batch that holds edits in custody, with what they rest on. It is replicated like any batch, and the
 //! ledger keeps it, through checkpoints and patches, until a later batch **releases** it: that one has the edits as its own.
-//! Any server may make that. See journal/saving-unseen.md.
+//! Any server may make that. See journal/bugs/saving-unseen.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
