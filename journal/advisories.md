@@ -65,3 +65,8 @@ tokio-tungstenite stays at 0.29, which axum uses: 0.30 would put two WebSocket i
 
 What could be seen is how far behind we are. `cargo update --dry-run` offers one patch release each of `bitflags`, `errno`, `fixedbitset`, `http`, `jni-sys` with its macros, `log`, `slab` and `syn`, and none for any crate that does TLS, QUIC or
 compression. It would also add three font crates. We know of no advisory that it would clear, so it was not taken. `npm outdated` in `web/` lists only tools for tests and lints. The lock files of `bench/` and `experiments/` were not looked at.
+
+## At 0.6.0
+
+A model compared `Cargo.lock` with the RustSec database of 2027-01-01, by reading and not with `cargo audit`. Besides the two above it names RUSTSEC-2026-0574 to 0582 (`heapless`, through `rstar`), and
+`chrono`, `humantime` and `ttf-parser` as unmaintained. It judged none reachable. Only `humantime` is a direct dependency. `rsa` comes with `openidconnect` and has had RUSTSEC-2023-0071, which needs a private key: Loft only verifies.

@@ -1,6 +1,6 @@
 # Three things that a server cannot know
 
-Each of these was a known issue, and is now a [limit](../docs/promises.md#what-a-server-cannot-know). Each argument gives two runs that look the same to the program, within the faults that are covered, and that need different answers.
+Each of these was a known issue, and is now a [limit](../docs/promises.md#what-no-program-can-know). Each argument gives two runs that look the same to the program, within the faults that are covered, and that need different answers.
 
 ## That its memory is still right
 
