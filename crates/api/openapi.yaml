@@ -1392,11 +1392,11 @@ components:
       required: [name, kind, shapes, message]
       properties:
         name: { type: string, description: What a release accepts it by., examples: ["check:k1"] }
-        kind: { enum: [check, waiting, error, negative, flat, branch, fitting, loose, overlap, through, double, breach] }
+        kind: { enum: [check, waiting, error, unset, negative, flat, branch, fitting, loose, overlap, through, double, breach] }
         freeze: { type: string, description: The freeze that is breached. }
         check: { type: string, description: The check that is broken. }
         constraint: { type: string, description: The constraint that waits. }
-        attr: { type: string, description: "The attribute that is an error, negative or zero, holds a loose branch, or is a loose end's mount." }
+        attr: { type: string, description: "The attribute that is an error, unset, negative or zero, holds a loose branch, or is a loose end's mount." }
         declare: { type: string, description: "The text to give a reason, if the end or fitting is meant to be open." }
         undeclare: { type: string, description: "The text to empty, since the end or fitting is joined." }
         shape: { type: string, description: "The fitting that is loose, or the shape in breach." }
@@ -1518,6 +1518,7 @@ components:
         thread: { type: string, description: "From `comments`: the thread that it is about." }
         later: { type: array, items: { $ref: "#/components/schemas/Edit" }, description: "From `inbox/restore`: ties to shapes that are still deleted." }
         left_out: { type: array, items: { type: string }, description: "From `inbox/restore` or a `mend`: why each part that it lacks would be refused." }
+        held: { type: array, items: { type: string }, description: "The attributes that a `set` or a `move` cannot give their values, since they are locked or frozen." }
 
     Edit:
       description: Atomic. No copy shows part of one.

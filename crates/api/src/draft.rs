@@ -24,6 +24,9 @@ pub struct Draft {
     /// What a mending has left out. It is not sealed.
     #[serde(skip)]
     pub left_out: Vec<String>,
+    /// The attributes that it cannot give their values, since they are locked or frozen. It is not sealed.
+    #[serde(skip)]
+    pub held: Vec<String>,
     pub(crate) id: EditId,
     pub(crate) edit: Bytes,
     /// What it was made on top of.
@@ -35,9 +38,9 @@ impl Draft {
         if level >= Level::FULL_EDITS {
             authored.state_in_full();
         }
-        let Authored { edit, changed, moved, left_out, .. } = authored;
+        let Authored { edit, changed, moved, left_out, held, .. } = authored;
         let id = EditId { writer: edit.writer, seq: edit.seq };
-        Self { changed, moved, left_out, id, edit: edit.encode().into(), needs }
+        Self { changed, moved, left_out, held, id, edit: edit.encode().into(), needs }
     }
 
     /// Whose edit it is.

@@ -64,8 +64,11 @@ pub(crate) fn drafted(seal: &Seal, draft: &Draft) -> Result<ObjectWriter, Proble
     if sealed.len() > MAX_DRAFT_BYTES {
         return Err(Problem::too_large("the edit's draft", MAX_DRAFT_BYTES));
     }
-    let left_out = Some(&draft.left_out).filter(|it| !it.is_empty());
-    Ok(event::plain("drafted", None).field("draft", &sealed).optional("left_out", left_out))
+    let [left_out, held] = [&draft.left_out, &draft.held].map(|it| (!it.is_empty()).then_some(it));
+    Ok(event::plain("drafted", None)
+        .field("draft", &sealed)
+        .optional("left_out", left_out)
+        .optional("held", held))
 }
 
 pub async fn save(
@@ -131,7 +134,7 @@ fn draft_in(body: &str) -> Result<String, Problem> {
     }
     let sealed = object.require("draft", Object::take_str)?;
     // One from `inbox/restore` or `comments`, or with a plan, has these too.
-    ["later", "left_out", "thread"]
+    ["later", "left_out", "held", "thread"]
         .into_iter()
         .chain(plans::FIELDS)
         .for_each(|name| _ = object.take_raw(name));

@@ -202,6 +202,7 @@ impl LocalCopy {
             changed: authored.changed,
             moved: authored.moved,
             left_out: authored.left_out,
+            held: authored.held,
             edit,
         })
     }

@@ -77,6 +77,8 @@ pub struct Applied {
     pub moved: usize,
     /// In words, each tie that a mending could not bring back, or had to remove.
     pub left_out: Vec<String>,
+    /// The attributes that a `set` or a `move` could not give their values, since they are locked or frozen.
+    pub held: Vec<String>,
     /// The encoded edit.
     pub edit: Bytes,
 }

@@ -169,7 +169,7 @@ impl Bill {
         }
         let part = stock.part.or(since.and_then(|it| it.part));
         let shapes = self.shapes(stock.layout, part);
-        let mut counted = shapes.len();
+        let (mut counted, mut unplaced) = (shapes.len(), self.unplaced(stock.layout, part, &shapes));
         let (own, mut rows) = match (self.listing, since) {
             (Listing::Cuts, Some(_)) => return refuse("a cut list cannot be a difference".into()),
             (Listing::Cuts, None) => (CUTS.to_vec(), self.cuts(stock.layout, &shapes)),
@@ -180,6 +180,7 @@ impl Bill {
             (Listing::Totals, Some(since)) => {
                 let earlier = self.shapes(since.layout, since.part.or(stock.part));
                 counted += earlier.len();
+                unplaced = unplaced.or(self.unplaced(since.layout, since.part.or(stock.part), &earlier));
                 let rows =
                     self.differences(self.totals(since.layout, &earlier), self.totals(stock.layout, &shapes));
                 ([&TOTALS[..], &SIDES].concat(), rows)
@@ -201,6 +202,7 @@ impl Bill {
         if self.is_json { write_json(&columns, &rows, output) } else { write_csv(&columns, &rows, output) }?;
         output.flush()?;
         let shortfall = (unmeasured > 0).then_some(Shortfall::Unmeasured(unmeasured));
+        let shortfall = shortfall.or(unplaced.map(Shortfall::Unplaced));
         let note = self.query.as_ref().and_then(|query| query.doubt(stock.layout));
         Ok(Exported { shapes: counted, left_out: Vec::new(), shortfall, note })
     }
@@ -218,6 +220,15 @@ impl Bill {
         let mut matchers = Vec::from_iter(by_middles);
         let wanted = |shape: &ShapeView| matchers.iter_mut().all(|it| it.matches(shape.slot()));
         layout.shapes().filter(is_material).filter(wanted).collect()
+    }
+
+    /// The id of the first of its shapes that it lists only since an error leaves open where that is.
+    fn unplaced(&self, layout: &Layout, part: Option<&Query>, shapes: &[ShapeView]) -> Option<String> {
+        let listed = || shapes.iter().filter(|it| self.listing == Listing::Totals || it.kind() == PIPE_KIND);
+        part.into_iter().chain(&self.query).find_map(|query| {
+            let mut matcher = Matcher::surely_by_middles(query, layout);
+            Some(listed().find(|shape| !matcher.matches(shape.slot()))?.name().into())
+        })
     }
 
     fn key(&self, shape: ShapeView) -> Vec<Cell> {

@@ -11,7 +11,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Check => "check",
         ProblemKind::Waiting => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
-        ProblemKind::Loose => "attr",
+        ProblemKind::Loose | ProblemKind::Unset => "attr",
         ProblemKind::Overlap | ProblemKind::Through => "shape",
         ProblemKind::Fitting | ProblemKind::Double | ProblemKind::Breach => "shape",
     };

@@ -128,6 +128,8 @@ impl<'a> Raw<'a> {
         fn typed(attr: Attr, raw: i64) -> Value = typed;
         /// Whether it exists only because a constraint, a check or a keep names it.
         fn is_unwritten(attr: Attr) -> bool = is_unwritten;
+        /// Whether it shows an empty value that nobody gave it.
+        fn is_unset(attr: Attr) -> bool = is_unset;
         /// Whether it has been taken away, and does not show.
         fn is_absent(attr: Attr) -> bool = is_absent;
         /// Whether a constraint or a check names it.

@@ -27,6 +27,18 @@ impl Layout {
         self.solver.written(attr).1 < FIRST_WRITTEN
     }
 
+    /// Whether an attribute shows an empty value that nobody gave it, and that no constraint computes. Solve first.
+    #[inline]
+    pub(crate) fn is_unset(&self, attr: Attr) -> bool {
+        attr.is_cell() && self.solver.column(attr).is_some() && {
+            let view = self.attribute_view(attr);
+            view.is_source()
+                && view.kept().is_none()
+                && (self.is_unwritten(attr) || view.written_value() == ABSENT)
+                && !self.is_absent(attr)
+        }
+    }
+
     /// The attribute, which is added unwritten if the shape lacks it and may have it. Name it or give it a slot next.
     pub(crate) fn attr_or_unwritten(&mut self, shape: u32, field: &Field) -> Option<Attr> {
         self.attr(shape, field).or_else(|| {

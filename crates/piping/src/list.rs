@@ -93,12 +93,20 @@ impl Plant<'_> {
         for (field, attr) in self.raw().attrs(shape) {
             let raw = self.solver().value(attr);
             let is_error = raw == ERROR || !(field.is_text() || in_range(raw));
-            if !(is_error || raw < 0 && matches!(field, Field::W | Field::H | Field::Bore)) {
+            let is_unset = raw == 0 && self.raw().is_unset(attr);
+            if !(is_error || is_unset || raw < 0 && matches!(field, Field::W | Field::H | Field::Bore)) {
                 continue;
             }
             let subject = self.raw().attr_name(attr);
             let (kind, by, message) = if is_error {
                 (ProblemKind::Error, None, format!("the value of {subject} is an error"))
+            } else if is_unset {
+                let empty = if field.is_text() { "the empty text" } else { "0" };
+                (
+                    ProblemKind::Unset,
+                    None,
+                    format!("{subject} has been given no value, and counts as {empty}"),
+                )
             } else {
                 (ProblemKind::Negative, Some(-raw), format!("{subject} is {} mm, below zero", format_mm(raw)))
             };

@@ -14,6 +14,8 @@ pub enum ProblemKind {
     Waiting,
     /// An attribute has the error value.
     Error,
+    /// An attribute that nobody has given a value shows as 0 or the empty text, since an equation names it.
+    Unset,
     /// A width, height or bore is below zero.
     Negative,
     /// A shape has no width or no height.
@@ -45,6 +47,7 @@ impl ProblemKind {
             Self::Check => "check",
             Self::Waiting => "waiting",
             Self::Error => "error",
+            Self::Unset => "unset",
             Self::Negative => "negative",
             Self::Flat => "flat",
             Self::Branch => "branch",

@@ -417,3 +417,34 @@ fn what_the_upgrade_declared_is_listed_once_it_has_left_its_mount() {
     edit(&mut layout, 1, &[open(&["V.sits_open"])]);
     assert_eq!(listed(&layout), []);
 }
+
+#[test]
+fn an_attribute_that_is_read_and_that_nobody_has_written_is_a_problem() {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[shape("C", "box", &[0, 900, 400, 50])]);
+    let mut laptop = layout.clone();
+    edit(&mut layout, 1, &[delete("C")]);
+    for request in [define("reach", "A.reach := C.w"), define("place", "B.x := A.reach + 100")] {
+        layout.apply(&edit(&mut laptop, 2, &[request]));
+    }
+    assert_eq!(listed(&laptop), []);
+    layout.solve();
+    let unset = vec![("unset:A.reach".to_owned(), None)];
+    assert_eq!(listed(&layout), unset);
+
+    let mut emptier = layout.clone();
+    edit(&mut layout, 1, &[set("A.reach", 0)]);
+    assert_eq!(listed(&layout), []);
+    edit(&mut layout, 1, &[Request::Set { values: vec![("A.reach".into(), Value::Absent)] }]);
+    assert_eq!(listed(&layout), unset);
+    edit(&mut emptier, 1, &[Request::Remove { constraint: "place".into() }]);
+    assert_eq!((listed(&emptier), emptier.get("A.reach")), (Vec::new(), None));
+}
+
+#[test]
+fn a_value_that_a_removed_formula_has_left_is_none() {
+    let mut layout = two_boxes();
+    edit(&mut layout, 1, &[define("reach", "A.reach := A.x"), define("place", "B.y := A.reach")]);
+    edit(&mut layout, 1, &[Request::Remove { constraint: "reach".into() }]);
+    assert_eq!(listed(&layout), []);
+}

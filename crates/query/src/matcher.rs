@@ -31,14 +31,22 @@ enum Node<'a> {
     Kind(Judge<'a>),
     Attribute(Column, Judge<'a>),
     Texts(Judge<'a>),
-    Place(Reach, Area),
-    Middle(Area),
+    Place(Place),
     /// It holds for a shape whose first freeze is one of some, or whose slot is.
     Freeze {
         layout: &'a Layout,
         firsts: FxHashSet<Option<Id>>,
         shared: FxHashSet<u32>,
     },
+}
+
+struct Place {
+    reach: Reach,
+    area: Area,
+    /// Whether the area is an outline whose place is an error.
+    is_lost: bool,
+    /// For a bill, which goes by middles, whether it holds where a place is an error.
+    if_lost: Option<bool>,
 }
 
 /// A test, with its latest answers by the keys of their texts.
@@ -124,14 +132,22 @@ impl<'a> Matcher<'a> {
     }
 
     /// One for which a shape `touches` only the region that has its middle, so regions that lie side by side share no shape.
+    /// But one whose place is an error may be anywhere, and matches if it would somewhere.
     pub fn by_middles(query: &'a Query, layout: &'a Layout) -> Self {
         Self::new(query, layout).going_by_middles()
     }
 
     /// Makes it go [by middles](Self::by_middles).
     pub fn going_by_middles(mut self) -> Self {
-        self.root.go_by_middles();
+        self.root.go_by_middles(true);
         self
+    }
+
+    /// The same, but a shape whose place is an error matches only if its place does not matter.
+    pub fn surely_by_middles(query: &'a Query, layout: &'a Layout) -> Self {
+        let mut matcher = Self::new(query, layout);
+        matcher.root.go_by_middles(false);
+        matcher
     }
 
     /// The places in a [block](Scan) of slots whose shapes match.
@@ -196,23 +212,27 @@ impl<'a> Node<'a> {
             Condition::Is(Subject::Words, test) => Self::Any(
                 [Self::Kind, Self::Texts, Self::Id].map(|node| node(Judge::new(test, leash))).into(),
             ),
-            Condition::Place(reach, Region::Area(area)) => Self::Place(*reach, *area),
+            Condition::Place(reach, Region::Area(area)) => {
+                Self::Place(Place { reach: *reach, area: *area, is_lost: false, if_lost: None })
+            }
             Condition::Place(reach, Region::Shape(id)) => match outlines.shape(id) {
                 Some(shape) => {
                     let scan = &mut outlines.scan();
                     scan.go_to(shape.slot() / u64::BITS, u64::MAX);
-                    Self::Place(*reach, Area::between(ends(scan, shape.slot() as usize % BLOCK_SLOTS).1))
+                    let place = shape.slot() as usize % BLOCK_SLOTS;
+                    let (area, is_lost) = (Area::between(ends(scan, place).1), is_lost(scan, place));
+                    Self::Place(Place { reach: *reach, area, is_lost, if_lost: None })
                 }
                 None => Self::Any(Vec::new()),
             },
         }
     }
 
-    fn go_by_middles(&mut self) {
+    fn go_by_middles(&mut self, if_lost: bool) {
         match self {
-            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(Self::go_by_middles),
-            Self::Not(part) => part.go_by_middles(),
-            Self::Place(Reach::Touches, area) => *self = Self::Middle(*area),
+            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(|it| it.go_by_middles(if_lost)),
+            Self::Not(part) => part.go_by_middles(!if_lost),
+            Self::Place(place) => place.if_lost = Some(if_lost),
             _ => {}
         }
     }
@@ -269,20 +289,29 @@ impl<'a> Node<'a> {
                 #[inline(always)]
                 |key| judge.passes_text(key, scan),
             ),
-            Self::Middle(area) => those(among, |place| {
-                let [from, to] = ends(scan, place).1;
-                (0..2).all(|axis| (2 * area.min[axis]..2 * area.max[axis]).contains(&(from[axis] + to[axis])))
-            }),
-            Self::Place(Reach::Inside, area) => {
-                those(among, |it| area.contains(Area::between(ends(scan, it).1)))
-            }
-            Self::Place(Reach::Touches, area) => those(among, |place| {
-                // A slanting pipe can pass by, though its bounds do not.
-                let (is_pipe, ends) = ends(scan, place);
-                area.meets(Area::between(ends)) && !(is_pipe && area.is_beside(ends))
-            }),
+            Self::Place(region) => those(among, |place| region.has(scan, place)),
         }
     }
+}
+
+impl Place {
+    #[inline]
+    fn has(&self, scan: &Scan, place: usize) -> bool {
+        let (area, (is_pipe, ends @ [from, to])) = (self.area, ends(scan, place));
+        match (self.reach, self.if_lost) {
+            (_, Some(holds)) if self.is_lost || is_lost(scan, place) => holds,
+            (Reach::Inside, _) => area.contains(Area::between(ends)),
+            (Reach::Touches, Some(_)) => {
+                (0..2).all(|axis| (2 * area.min[axis]..2 * area.max[axis]).contains(&(from[axis] + to[axis])))
+            }
+            // A slanting pipe can pass by, though its bounds do not.
+            (Reach::Touches, None) => area.meets(Area::between(ends)) && !(is_pipe && area.is_beside(ends)),
+        }
+    }
+}
+
+fn is_lost(scan: &Scan, place: usize) -> bool {
+    scan.geometry(place).1.contains(&Cell::Error)
 }
 
 #[inline(always)]

@@ -21,7 +21,8 @@ use loft_layout::raw::{
 };
 use loft_layout::{
     Edit, FIRST_OP_TAKING_BACK, Intent, Layout, MAX_EDIT_BYTES, MAX_NAME_BYTES, MAX_NESTING, MAX_NEW_OPS,
-    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Replacements, Request, Reserve, Sight, Size, Writer,
+    MAX_OPS, Op, Outset, Priority, Reason, Ref, Refusal, Replacements, Request, Reserve, Sight, Size, Value,
+    Writer,
 };
 use loft_solver::RelationId;
 use rustc_hash::FxHashMap;
@@ -41,6 +42,8 @@ pub struct Authored {
     pub moved: usize,
     /// In words, each tie that a mending could not bring back, or had to remove.
     pub left_out: Vec<String>,
+    /// The attributes that a `set` or a `move` could not give their values, since they are locked or frozen.
+    pub held: Vec<String>,
     replacements: Replacements,
     outset: Option<Outset>,
     returns: Vec<Op>,
@@ -54,6 +57,7 @@ impl From<Edit> for Authored {
             changed: 0,
             moved: 0,
             left_out: Vec::new(),
+            held: Vec::new(),
             replacements: Replacements::default(),
             outset: None,
             returns: Vec::new(),
@@ -110,6 +114,8 @@ struct Draft<'a> {
     has_thaw: bool,
     loosens: bool,
     left_out: Vec<String>,
+    /// The attributes that were held when they were asked to have these values.
+    held: Vec<(String, Value)>,
     /// If the edit is a shift, where it has found what it writes.
     outset: Option<Outset>,
 }
@@ -223,6 +229,7 @@ fn draft(
         has_thaw: false,
         loosens: false,
         left_out: Vec::new(),
+        held: Vec::new(),
         outset: request.is_shift().then(Outset::default),
     };
     let start = if request.takes_back() { Some(FIRST_OP_TAKING_BACK + start.unwrap_or(0)) } else { start };
@@ -237,6 +244,7 @@ fn draft(
         draft.solve();
         look(draft.layout);
     }
+    let held = if outcome.is_ok() { draft.held_names() } else { Vec::new() };
     let replacements = draft.replacements();
     if outcome.is_err() || !keep {
         draft.roll_back();
@@ -249,7 +257,7 @@ fn draft(
     outcome?;
     let edit = Edit { writer, seq, time, ops };
     let returns = sight.map(|it| it.ops_returning(&edit)).unwrap_or_default();
-    Ok(Authored { edit, returns, changed, moved, left_out, replacements, outset })
+    Ok(Authored { edit, returns, changed, moved, left_out, held, replacements, outset })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {

@@ -121,7 +121,31 @@ impl Draft<'_> {
             }
         }
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
+        self.note_held(&writes);
         self.write_together(writes)
+    }
+
+    /// Lists those of some writes that will not show, for a lock or a freeze.
+    fn note_held(&mut self, writes: &[Write]) {
+        let (layout, mut holds) = (&*self.layout, self.layout.holds());
+        for Write { shape, attr, field, value } in writes.iter().filter(|_| writes.len() > 1) {
+            let is_frozen =
+                || layout.has_freezes() && layout.shape_at(*shape).is_some_and(|it| it.is_frozen());
+            if attr.is_some_and(|attr| holds.on(attr) != Hold::Free) || is_frozen() {
+                let name = attribute_name(&layout.raw().shape_name(*shape), field.name());
+                self.held.push((name, value.clone()));
+            }
+        }
+    }
+
+    /// The names of the attributes that were held, and that do not show the last value that was asked for. Solve first.
+    pub(super) fn held_names(&mut self) -> Vec<String> {
+        let (mut seen, mut held) = (FxHashSet::default(), std::mem::take(&mut self.held));
+        held.reverse();
+        held.retain(|(name, value)| {
+            seen.insert(name.clone()) && self.layout.get(name).unwrap_or(Value::Absent) != *value
+        });
+        held.into_iter().rev().map(|(name, _)| name).collect()
     }
 
     pub(super) fn place(&mut self, values: &[Placed]) -> Result<(), Refusal> {
@@ -159,11 +183,12 @@ impl Draft<'_> {
                 }
             }
             for &(attr, name, shape, field, distance) in raw.solver().fetching(&positions, |it| Some(it.0)) {
+                let value = Value::Number(raw.solver().value(attr).saturating_add(distance));
                 if holds.on(attr) != Hold::Free {
                     locked.push((shape, Some(attr)));
+                    self.held.push((raw.attr_name(attr), value));
                     continue;
                 }
-                let value = Value::Number(raw.solver().value(attr).saturating_add(distance));
                 check_value(name, field, &value)?;
                 writes.push(Write { shape, attr: Some(attr), field: field.clone(), value });
             }

@@ -115,6 +115,8 @@ impl Exported {
 pub enum Shortfall {
     /// So many rows of a bill have no length.
     Unmeasured(usize),
+    /// A bill counts the shape with this id, which may not be in its region.
+    Unplaced(String),
     /// So many attributes have no column.
     Columns(usize),
     /// No font has this character.
@@ -132,6 +134,11 @@ impl fmt::Display for Shortfall {
             Self::Unmeasured(rows) => write!(
                 formatter,
                 "the length is #error in {rows} of the rows, since a place is an error or a fitting may or may not be in a pipe: see the problem list"
+            ),
+            Self::Unplaced(id) => write!(
+                formatter,
+                "{:.80} is counted and may lie outside the region, since a place is an error: see the problem list",
+                id.escape_default().to_string()
             ),
             Self::Font(char) => write!(
                 formatter,

@@ -105,6 +105,34 @@ fn a_difference_has_only_what_changed_and_names_both_releases() {
 }
 
 #[test]
+fn a_shape_whose_place_is_an_error_is_in_the_bill_of_every_region_and_that_is_said() {
+    let file = r#"
+{"shape":"Block","kind":"frame","x":10000,"y":0,"w":10000,"h":5000}
+{"shape":"P","kind":"pipe","x1":11000,"y1":1000,"x2":15000,"y2":1000,"bore":50}
+{"shape":"V","kind":"valve","x":12000,"y":3000,"w":100,"h":100}"#;
+    let outcome = |file: &str, query: &str| {
+        let (layout, _) = open("block.jsonl", file);
+        let bill = Bill::new(query.parse().ok(), "id", Listing::Totals, false).unwrap();
+        let exported = bill.write(&live(&layout), None, Vec::new()).unwrap();
+        (exported.shapes, exported.shortfall.is_some())
+    };
+    let regions = ["touches(10000, 0, 20000, 5000)", "inside(10000, 0, 20000, 5000)", "touches(\"Block\")"];
+    for region in regions {
+        let opposite = &format!("not {region}");
+        assert_eq!([region, opposite].map(|it| outcome(file, it)), [(2, false), (0, false)]);
+        for broken in ["15000", "12000"].map(|number| file.replace(number, "null")) {
+            assert_eq!([region, opposite].map(|it| outcome(&broken, it)), [(2, true), (1, true)], "{region}");
+            assert_eq!(outcome(&broken, &format!("{region} and kind = pump")), (0, false));
+        }
+    }
+    assert_eq!(
+        outcome(&file.replace("12000", "null"), &format!("{} or kind = valve", regions[0])),
+        (2, false)
+    );
+    assert_eq!(outcome(&file.replace(r#""x":10000"#, r#""x":null"#), regions[2]), (2, true));
+}
+
+#[test]
 fn a_length_that_cannot_be_known_is_no_number() {
     let (layout, _) = open("spool.jsonl", SPOOL.replace("-500", "null"));
     let (bill, mut file) = (Bill::new(None, "", Listing::Totals, true).unwrap(), Vec::new());

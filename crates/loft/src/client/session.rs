@@ -290,12 +290,13 @@ impl Session {
     fn answer_edit(&mut self, made: Result<(Applied, Vec<String>), Refusal>, id: Option<&str>) -> Result<()> {
         Ok(match made {
             Err(refusal) => self.answers.print(event::refused(&refusal, id)),
-            Ok((Applied { ticket, left_out: ties, .. }, mut left_out)) => {
+            Ok((Applied { ticket, left_out: ties, held, .. }, mut left_out)) => {
                 left_out.extend(ties);
                 self.ids.insert(ticket, id.map(str::to_owned));
-                let left_out = (!left_out.is_empty()).then_some(left_out);
-                self.answers
-                    .print_once_stored(ticket, event::plain("applied", id).optional("left_out", left_out))
+                let [left_out, held] = [left_out, held].map(|it| (!it.is_empty()).then_some(it));
+                let answer =
+                    event::plain("applied", id).optional("left_out", left_out).optional("held", held);
+                self.answers.print_once_stored(ticket, answer)
             }
         }?)
     }

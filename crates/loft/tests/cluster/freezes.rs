@@ -173,6 +173,34 @@ fn a_rejected_freeze_is_in_its_owners_inbox() {
 }
 
 #[test]
+fn an_edit_that_is_held_in_part_names_what_is_held() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (mut desk, api) = (cluster.copy("a"), Api::at(&cluster, "a-1"));
+    for shape in ["Frozen", "Locked", "Rider", "Free"] {
+        desk.save(json!({"op": "create", "shape": shape, "kind": "box"}));
+    }
+    desk.save(json!({"op": "define", "constraint": "lock", "eq": "Locked.x := 0"}));
+    desk.save(json!({"op": "define", "constraint": "ride", "eq": "Rider.x := Free.x"}));
+    desk.save(json!({"op": "freeze", "freeze": "aft", "shapes": ["Frozen"]}));
+    let set = |values| json!({"op": "set", "values": values});
+    for (edit, held) in [
+        (set(json!({"Frozen.x": 7, "Frozen.new": "a", "Free.y": 8})), json!(["Frozen.new", "Frozen.x"])),
+        (set(json!({"Locked.x": 7, "Locked.y": 8})), json!(["Locked.x"])),
+        (set(json!({"Locked.x": 0, "Frozen.y": 0, "Free.y": 9})), json!(null)),
+        (json!({"op": "move", "shapes": ["Frozen", "Rider", "Free"], "dx": 5, "dy": 0}), json!(["Frozen.x"])),
+    ] {
+        desk.sync();
+        let drafted = api.post("drafts", &edit);
+        for answer in [&drafted, &desk.ask(edit.clone(), "applied")] {
+            let mut listed = answer["held"].clone();
+            listed.as_array_mut().into_iter().for_each(|names| names.sort_by_key(|it| it.to_string()));
+            assert_eq!(listed, held, "{edit}");
+        }
+        assert_eq!(api.post("edits", &drafted)["event"], "saved");
+    }
+}
+
+#[test]
 fn a_mending_names_the_tie_that_it_leaves_out() {
     let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
     let [mut desk, mut laptop] = [cluster.copy("a"), cluster.copy("a")];
