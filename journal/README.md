@@ -104,6 +104,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Undo among colleagues](undo-among-colleagues.md)
 - [Undo and Bring it back go by origin](undo-by-origin.md)
 - [What an undo promises](what-an-undo-promises.md)
+- [An undo is an ordinary edit](an-undo-is-an-ordinary-edit.md)
 - [Who moved it: activity by going back](activity.md)
 - [A forecast of settlement](a-forecast-of-settlement.md)
 - [Taking a change back, restoring shapes, and sisters](taking-back.md)

@@ -31,3 +31,5 @@ A hidden write that is a source there gets a keep just above the undo. Such a ke
 **The cost.** About 20 bytes for each run of an undo's values of one age. A walk of the group for each undo, and a replay when one gives way. The trailing copy remembers 131,072 such runs. The colleague's value comes back with settlement, and so not during a cut. Until the level is raised, an undo stands, and both are told.
 
 **What it leaves.** Only values give way. An undo that deletes a shape or defines a constraint again is an ordinary edit in that part, and whoever loses by it is told.
+
+**Withdrawn** at level 8: [an undo is an ordinary edit](../an-undo-is-an-ordinary-edit.md).

@@ -33,3 +33,5 @@
 
 - A keep that was reinstated under a tie stays when that is removed. So a few of 5,000 seeds with undone ties rest elsewhere in another order of arrival, as does one with two emptyings made apart (4710). All copies agree in any one order. Seed 4792 is expected to fail. A fix would have the replay decide giving way afresh at each removal, which was not tried.
 - An undo that turns, deletes or locks is an ordinary edit, and the colleague is told. That has an expected failure too.
+
+**Withdrawn** at level 8: [an undo is an ordinary edit](../an-undo-is-an-ordinary-edit.md).

@@ -1,7 +1,7 @@
 /** Undo, deletion and colleagues: where shared editors usually go wrong. */
 
 import assert from "node:assert/strict";
-import { box, type Scene, scenario, tie } from "./harness/scenario";
+import { box, scenario, tie } from "./harness/scenario";
 import { becomes } from "./harness/wait";
 
 const layout = [box("A", 450, 150), box("B", 700, 300)];
@@ -329,7 +329,7 @@ scenario(
 );
 
 scenario(
-  "an undo and a cancelled drag give way to edits that they had not seen",
+  "an undo and a cancelled drag beat earlier edits that they had not seen, and both people are told",
   { layout: [box("A", 450, 150), box("B", 450, 300), box("C", 450, 450)] },
   async ({ ann, bob }) => {
     await ann.move("A", [50, 0]);
@@ -347,72 +347,13 @@ scenario(
       await ann.has({ "B.x": 550 });
       await ann.press("Escape");
     });
-    // The first of these two moves stands, and is later than Bob's.
     for (const _ of [1, 2]) await ann.move("C", [50, 0]);
     await ann.undo();
     await ann.has({ "A.x": 450, "B.x": 450, "C.x": 500 });
     await ann.setOnline(true);
-    await ann.has({ "A.x": 800, "B.x": 800, "C.x": 500 });
-    await ann.says("losses-open", /^1 lost/);
-    await bob.has({ "A.x": 800, "B.x": 800, "C.x": 500 });
-    await bob.says("losses-open", /^1 lost/);
+    for (const tab of [ann, bob]) {
+      await tab.says("losses-open", /^3 lost/);
+      await tab.has({ "A.x": 450, "B.x": 450, "C.x": 500 });
+    }
   },
 );
-
-/** Bob types A.x = 800. Ann, who is offline, does `first`, and then cancels a drag of A. */
-async function cancelOverUnseen({ ann, bob }: Scene, first?: () => Promise<void>): Promise<void> {
-  await ann.setOnline(false);
-  await bob.select("A");
-  await bob.enter("attr-x", "800");
-  await bob.has({ "A.x": 800 });
-  await bob.sync();
-  await first?.();
-  await ann.drag("A", [100, 30], async () => {
-    await ann.has({ "A.x": 550 });
-    await ann.press("Escape");
-  });
-  await ann.has({ "A.x": 450 });
-}
-
-const alone = { layout: [box("A", 450, 150)] };
-
-for (const [deed, x] of [
-  ["correction", 700],
-  ["undo", 450],
-] as const) {
-  scenario(`a reinstated value gives way to its author's ${deed}`, alone, async (scene) => {
-    const { ann, bob } = scene;
-    await cancelOverUnseen(scene);
-    await bob.setOnline(false);
-    await bob.the("canvas").focus();
-    await (deed === "undo" ? bob.undo() : bob.enter("attr-x", String(x)));
-    await bob.has({ "A.x": x });
-    await ann.setOnline(true);
-    await ann.has({ "A.x": 800 });
-    await ann.sync();
-    await bob.setOnline(true);
-    for (const tab of [ann, bob]) await tab.has({ "A.x": x });
-  });
-}
-
-scenario("Esc gives way to an unseen value after a later edit of another", alone, async (scene) => {
-  const { ann, bob } = scene;
-  await cancelOverUnseen(scene, async () => {
-    await ann.select("A");
-    await ann.enter("attr-y", "100");
-    await ann.has({ "A.y": 100 });
-  });
-  await ann.setOnline(true);
-  for (const tab of [ann, bob]) await tab.has({ "A.x": 800, "A.y": 100 });
-});
-
-scenario("its author can undo a value that Esc has given way to", alone, async (scene) => {
-  const { ann, bob } = scene;
-  await cancelOverUnseen(scene);
-  await ann.setOnline(true);
-  await ann.has({ "A.x": 800 });
-  for (const tab of [ann, bob]) await tab.sync();
-  await bob.the("canvas").focus();
-  await bob.undo();
-  for (const tab of [ann, bob]) await tab.has({ "A.x": 450 });
-});

@@ -97,7 +97,6 @@ impl Host for Solo {
         if self.states_in_full {
             self.layout.keep_in_reserve(authored.state_in_full());
         }
-        authored.state_returns();
         let edit = authored.edit;
         self.lost.note_own(&self.layout, &edit);
         self.edits.push(edit);

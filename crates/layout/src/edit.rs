@@ -153,12 +153,16 @@ pub enum Op {
     Unpost { post: Ref, name: Arc<str> },
     /// As the last op, says what some of the others stand or fall with. It needs level 7.
     Provisos(Box<[crate::Proviso]>),
-    /// Says of an undo's next so many writes which edit had chosen the values that they bring back. It needs level 7.
+    /// Says of an undo's next so many writes which edit had chosen the values that they bring back. Only release 0.5.0
+    /// says this and the next, and only a cut of level 7 reads them.
     Returns { writes: u32, chosen: Priority },
     /// Says that an undo takes back its writer's edits after a time. `heard` has the last edit of each colleague who has
-    /// been heard from since. It needs level 7.
+    /// been heard from since.
     Undoes { since_us: u64, heard: Box<[Priority]> },
 }
+
+/// The most colleagues that an [`Op::Undoes`] lists.
+const MAX_HEARD: usize = 64;
 
 /// The pattern of the ops that only say something about their whole edit. Applying one does nothing.
 #[macro_export]
@@ -214,7 +218,7 @@ impl Op {
             }
             Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
             Self::Returns { chosen, .. } => chosen.time() < time,
-            Self::Undoes { heard, .. } => heard.len() <= crate::returns::MAX_HEARD,
+            Self::Undoes { heard, .. } => heard.len() <= MAX_HEARD,
             Self::Given { shape, by, .. } => past(shape) && past(by),
             Self::Freeze(freeze) => freeze.is_valid(time),
             Self::Thaw(thaw) => thaw.is_valid(time),

@@ -51,7 +51,6 @@ mod registry;
 mod removed;
 mod replacements;
 mod request;
-mod returns;
 mod routes;
 mod ruling;
 mod runs;
@@ -101,7 +100,6 @@ pub use posts::{Board, COMMENTS, MAX_POST_BYTES, Post, PostView, commenter};
 pub use registry::{identity_in, parse_identity};
 pub use replacements::{Premise, Proviso, Replacements, Reserve, VoidRemoval};
 pub use request::{Placed, Reason, Refusal, Request};
-pub use returns::{Choices, Undoing};
 pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,
     Verdicts, decode_extended,

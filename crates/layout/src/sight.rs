@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::forgotten::Forgotten;
-use crate::{Edit, Layout, Op, Priority, Undoing, Writer, WrittenBy, takes_back};
+use crate::{Layout, Priority, Writer, WrittenBy, takes_back};
 
 /// Listing so many costs less than reading the layout to see which matter.
 const FEW_WRITERS: usize = 256;
@@ -17,7 +17,6 @@ pub struct Sight {
     forgotten: Forgotten,
     /// If it is [widened](Self::widened), its user's writers.
     own: Option<Vec<Writer>>,
-    undoing: Undoing,
 }
 
 impl Sight {
@@ -29,25 +28,6 @@ impl Sight {
     /// The time of a writer's last edit, or 0 if it had none or that writer was retired.
     pub fn last_us(&self, writer: Writer) -> u64 {
         self.times.get(&writer).copied().unwrap_or(0)
-    }
-
-    /// For an undo, which brings back the values of that moment.
-    pub fn undoing(self, undoing: Undoing) -> Self {
-        Self { undoing, ..self }
-    }
-
-    /// The ops by which an undo that was made in this sight says what it [returns](Op::Returns) to.
-    pub fn ops_returning(&self, edit: &Edit) -> Vec<Op> {
-        self.undoing.ops(edit)
-    }
-
-    /// The last edit of each writer of whom a layout has more than this had, the newest first.
-    pub fn news(&self, layout: &Layout) -> Vec<Priority> {
-        let lasts =
-            layout.known_writers().0.into_iter().map(|(writer, us)| Priority::new(us, writer.get(), 0));
-        let mut news = Vec::from_iter(lasts.filter(|&it| !self.includes(layout, it)));
-        news.sort_unstable_by(|a, b| b.cmp(a));
-        news
     }
 
     /// Whether it had an edit that `layout` has now, even if its writer was retired then, or is now. A correction is no

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use loft_settlement::Retention;
-use loft_wire::{Position, StreamId, Vector, bounded_count};
+use loft_wire::{Level, Position, StreamId, Vector, bounded_count};
 use serde::{Deserialize, Serialize};
 
 use crate::deposits::Custody;
@@ -73,10 +73,20 @@ pub struct Cut {
     /// How the record is kept. A cut from before release 0.4.0 has none, and writes nothing there: servers come to that
     /// release at different cuts, and must all begin their record at the same.
     pub terms: Option<loft_record::Terms>,
+    /// The level whose rules it goes by. All before level 7 count as level 6.
+    pub level: Level,
+}
+
+impl Cut {
+    /// The level of those that were made before there was a seventh.
+    pub const OLDEST_LEVEL: Level = Level(6);
+
     /// Whether the record gets all that its edits replaced. Before level 7, a cut dropped what it had no memory for.
     /// Twins are then told apart by [all of their ops](loft_settlement::Printing), too.
     /// And lost work is followed onto a shape that has come back.
-    pub is_whole: bool,
+    pub fn is_whole(&self) -> bool {
+        self.level >= Level::WHOLE_CUTS
+    }
 }
 
 /// A ruling, with the parts that concern servers and not layouts.

@@ -220,7 +220,7 @@ pub(crate) mod stored_cut {
     use loft_record::Terms;
     use loft_settlement::RemovalOrder::{OldestFirst, WaitingFirst};
     use loft_settlement::Retention;
-    use loft_wire::bounded_count;
+    use loft_wire::{Level, bounded_count};
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::item::Cut;
@@ -233,18 +233,23 @@ pub(crate) mod stored_cut {
         WaitingFirst(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention),
         Recorded(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
         Whole(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
+        /// From level 8 on.
+        AtLevel(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms, Level),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
         let stored = cut.map_or(
             Stored::None,
-            |Cut { bound_us, step_edits, grace_us, retention, order, terms, is_whole }| match (
+            |Cut { bound_us, step_edits, grace_us, retention, order, terms, level }| match (
                 retention, order, terms,
             ) {
                 (None, ..) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
                 (Some(it), OldestFirst, _) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
                 (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
-                (Some(it), WaitingFirst, Some(terms)) if is_whole => {
+                (Some(it), WaitingFirst, Some(terms)) if level > Level::WHOLE_CUTS => {
+                    Stored::AtLevel(bound_us, step_edits, grace_us, it, terms, level)
+                }
+                (Some(it), WaitingFirst, Some(terms)) if level == Level::WHOLE_CUTS => {
                     Stored::Whole(bound_us, step_edits, grace_us, it, terms)
                 }
                 (Some(it), WaitingFirst, Some(terms)) => {
@@ -257,7 +262,11 @@ pub(crate) mod stored_cut {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
         let stored = Stored::deserialize(deserializer)?;
-        let is_whole = matches!(stored, Stored::Whole(..));
+        let level = match stored {
+            Stored::AtLevel(.., level) => level,
+            Stored::Whole(..) => Level::WHOLE_CUTS,
+            _ => Cut::OLDEST_LEVEL,
+        };
         let (bound_us, step_edits, grace_us, retention, order, terms) = match stored {
             Stored::None => return Ok(None),
             Stored::WithoutRetention(bound, step, grace) => (bound, step, grace, None, OldestFirst, None),
@@ -266,11 +275,12 @@ pub(crate) mod stored_cut {
                 (bound, step, grace, Some(it), WaitingFirst, None)
             }
             Stored::Recorded(bound, step, grace, it, terms)
-            | Stored::Whole(bound, step, grace, it, terms) => {
+            | Stored::Whole(bound, step, grace, it, terms)
+            | Stored::AtLevel(bound, step, grace, it, terms, _) => {
                 (bound, step, grace, Some(it), WaitingFirst, Some(terms))
             }
         };
-        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms, is_whole }))
+        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms, level }))
     }
 
     #[test]
@@ -278,6 +288,19 @@ pub(crate) mod stored_cut {
         for stored in [&[1, 7, 8, 9][..], &[2, 7, 8, 9, 5, 6]] {
             let cut = deserialize(&mut postcard::Deserializer::from_bytes(stored)).unwrap();
             assert_eq!(cut.map(|cut| (cut.bound_us, cut.order)), Some((7, OldestFirst)));
+        }
+    }
+
+    #[test]
+    fn a_cut_keeps_its_level_and_has_a_new_form_only_from_level_8() {
+        let terms = [7, 8, 9, 5, 6, 1, 2, 3, 4];
+        for (tag, ending, level) in [(4, &[][..], 6), (5, &[], 7), (6, &[8], 8)] {
+            let stored = [&[tag][..], &terms, ending].concat();
+            let cut = deserialize(&mut postcard::Deserializer::from_bytes(&stored)).unwrap();
+            assert_eq!(cut.map(|cut| cut.level), Some(Level(level)));
+            let mut again = postcard::Serializer { output: postcard::ser_flavors::StdVec::new() };
+            serialize(&cut, &mut again).unwrap();
+            assert_eq!(postcard::ser_flavors::Flavor::finalize(again.output).unwrap(), stored);
         }
     }
 }
@@ -304,7 +327,7 @@ mod tests {
             retention: None,
             order: Default::default(),
             terms: None,
-            is_whole: false,
+            level: Cut::OLDEST_LEVEL,
         };
         let refusals = [
             is_refused(|it: &mut Ledger| it.rulings.count = MAX),

@@ -12,6 +12,7 @@ mod claims;
 mod deferred;
 mod forerunner;
 mod forked;
+mod level_7;
 pub mod lost;
 mod notes;
 mod replay;
@@ -32,8 +33,9 @@ use self::claims::Step;
 use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
+use self::level_7::Level7;
 use self::lost::{Aftermath, Recorder, Row, Timing, trace_winners};
-use self::notes::{Kept, Place, Reinstatement};
+use self::notes::{Kept, Place};
 use self::replay::{Reopened, Replayed, replay};
 pub use self::stepper::RemovalOrder;
 use self::stepper::{Changes, Rule, Stepper};
@@ -97,6 +99,7 @@ pub struct Trailing {
     deferred: Deferred,
     forked: Forked,
     watch: Watch,
+    level_7: Level7,
     /// Of the cut in hand.
     order: RemovalOrder,
     changes: Changes,
@@ -189,6 +192,11 @@ impl Trailing {
         self.watch.recorder().into_iter().for_each(Recorder::record_as_at_level_6);
     }
 
+    /// Has the cut that is about to begin go by the rules of release 0.5.0, under which an undo gives way.
+    pub fn settle_as_at_level_7(&mut self) {
+        self.watch.recorder().into_iter().for_each(Recorder::settle_as_at_level_7);
+    }
+
     /// Takes out what the [steps](Self::step) of the cut in hand have replaced, if that takes at least so much memory.
     pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<lost::Replaced>> {
         self.watch.recorder()?.take_replaced(least_bytes)
@@ -266,13 +274,12 @@ impl Trailing {
             recorder.reject_undeleted(&self.progress.buffered);
             recorder.note_spared(spared);
             recorder.meet_successors(&self.layout, &self.annals, &self.forked, library)?;
-            let (reinstated, from_us) = recorder.give_way(&mut self.layout, &self.changes.severed);
-            self.reinstate(reinstated, from_us, library)?;
         }
+        self.give_way(library)?;
         let severed = std::mem::take(&mut self.changes.severed);
         if let Some(recorder) = self.watch.recorder() {
-            self.settlement.rows =
-                recorder.end_cut(&mut self.layout, |id| self.progress.rejected.contains(&id));
+            let is_awaited = |id| self.progress.rejected.contains(&id);
+            self.settlement.rows = recorder.end_cut(&mut self.layout, is_awaited, self.level_7.excuses());
             trace_winners(&self.layout, severed, &mut self.settlement.rows, |severed, wishes| {
                 let reopened = Reopened::tracing(severed, wishes);
                 Ok(replay(&self.layout, &mut self.annals, reopened, self.order, library)?.severed)
@@ -300,25 +307,6 @@ impl Trailing {
             recorder.note_replayed(&self.layout, &replayed.keeps, &self.changes.severed);
         }
         Ok(replayed)
-    }
-
-    /// Puts some keeps in their places in the past, from a time on, since later removals may have frozen what they replace.
-    fn reinstate(
-        &mut self,
-        keeps: Vec<Reinstatement>,
-        from_us: u64,
-        library: &mut dyn Library,
-    ) -> Result<(), AnnalsError> {
-        let Some(first_us) = keeps.iter().map(|it| it.rank.wish.time()).min() else {
-            return Ok(());
-        };
-        let mut amendment = OpenChapter::default();
-        amendment.notes.reinstated = keeps;
-        self.annals.append(amendment, self.bound());
-        let replayed = self.replay(Reopened::reinstating(first_us.max(from_us)), self.bound(), library)?;
-        self.settlement.corrections.retain(|it| !replayed.keeps.contains_key(&(it.shape, it.field.clone())));
-        self.correct(replayed.keeps);
-        Ok(())
     }
 
     fn end_step(&mut self, bound_us: u64, mut keeps: BTreeMap<Place, Kept>) {
@@ -461,8 +449,12 @@ impl Trailing {
             }
             recorder.note_replaced(layout, edit, is_overdue, |attr| deferred.written(layout, attr));
             // Twins' edits that have had to move are settled in any order, even within their cut.
-            if is_overdue || layout.has_seen(edit.priority()) {
+            let is_out_of_order = is_overdue || layout.has_seen(edit.priority());
+            if is_out_of_order {
                 recorder.note_overdue(edit);
+            }
+            if recorder.has_undos_give_way() {
+                self.level_7.note(edit, is_out_of_order, recorder);
             }
             let timing = match is_overdue {
                 false => Timing::OnTime,
@@ -517,7 +509,7 @@ impl Trailing {
     pub fn checkpoint(&self) -> Vec<u8> {
         let layout = self.layout.checkpoint();
         let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
-        let aftermath = aftermath.filter(|it| !it.is_empty());
+        let aftermath = aftermath.filter(|it| !it.is_empty()).map(|it| (it, &self.level_7));
         let format = if aftermath.is_some() { FORMAT } else { 3 };
         let mut bytes =
             postcard::to_stdvec(&(format, &self.progress, &self.annals, &self.forked, &self.watch))
@@ -560,13 +552,13 @@ impl Trailing {
         let (vacated, rest) =
             if version < 3 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         forked.vacated = vacated;
-        let (aftermath, rest) =
-            if version < 4 { (Aftermath::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        let ((aftermath, level_7), rest): ((Aftermath, _), _) =
+            if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         if let Some(recorder) = watch.recorder() {
             recorder.aftermath = aftermath;
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;
-        Ok((Self { progress, annals, forked, watch, ..Self::default() }, rest))
+        Ok((Self { progress, annals, forked, watch, level_7, ..Self::default() }, rest))
     }
 }

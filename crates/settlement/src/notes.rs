@@ -17,7 +17,7 @@ pub(crate) type Kept = Option<(Rank, Value)>;
 /// The keeps that a step changed, as they were before it.
 pub(crate) type Track = BTreeMap<Place, Kept>;
 
-/// A keep that stands for a write to which an undo gives way. With no value, it withdraws the one of that rank.
+/// A keep that stands for a write to which an undo [gave way](crate::level_7). With no value, it withdraws the one of that rank.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Reinstatement {
     pub place: Place,

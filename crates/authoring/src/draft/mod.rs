@@ -46,7 +46,6 @@ pub struct Authored {
     pub held: Vec<String>,
     replacements: Replacements,
     outset: Option<Outset>,
-    returns: Vec<Op>,
 }
 
 impl From<Edit> for Authored {
@@ -60,19 +59,12 @@ impl From<Edit> for Authored {
             held: Vec::new(),
             replacements: Replacements::default(),
             outset: None,
-            returns: Vec::new(),
         }
     }
 }
 
 impl Authored {
-    /// Has an undo say what it [returns](Op::Returns) to, leaving room for the ops that may end it.
-    pub fn state_returns(&mut self) {
-        let room = (MAX_NEW_OPS / 2).saturating_sub(self.edit.ops.len());
-        self.edit.ops.extend(self.returns.drain(..).take(room));
-    }
-
-    /// Has the edit say what needs level 7: a shift's full checksum, what an undo returns to, and which removals fall with which definitions. If the
+    /// Has the edit say what needs level 7: a shift's full checksum, and which removals fall with which definitions. If the
     /// author's copy has applied it, that must [keep](Layout::keep_in_reserve) the result.
     pub fn state_in_full(&mut self) -> Reserve {
         if let Some(outset) = self.outset
@@ -80,7 +72,6 @@ impl Authored {
         {
             *op = Op::Intent(outset.shift());
         }
-        self.state_returns();
         std::mem::take(&mut self.replacements).state_in(&mut self.edit)
     }
 }
@@ -256,8 +247,7 @@ fn draft(
     let changed = changed + layout.solve();
     outcome?;
     let edit = Edit { writer, seq, time, ops };
-    let returns = sight.map(|it| it.ops_returning(&edit)).unwrap_or_default();
-    Ok(Authored { edit, returns, changed, moved, left_out, held, replacements, outset })
+    Ok(Authored { edit, changed, moved, left_out, held, replacements, outset })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Refusal> {

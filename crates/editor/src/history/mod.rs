@@ -99,7 +99,7 @@ impl History {
     pub fn record(&mut self, before: Step, request: &Request, layout: &Layout) {
         let open = self.open.get_or_insert_with(|| Step::at(layout));
         if open.serial.is_none() {
-            (self.serial, open.latest_us) = (self.serial + 1, before.latest_us);
+            self.serial += 1;
         }
         let serial = *open.serial.get_or_insert(self.serial);
         self.known.note_removed(&before, serial);

@@ -44,8 +44,6 @@ pub struct Reversal {
     pub values: Vec<(String, Value, bool)>,
     /// Those of them that the step had set itself.
     pub meant: FxHashSet<String>,
-    /// The attributes that still have the step's writes. Even one that changed nothing may hide an unseen colleague's.
-    pub standing: FxHashSet<String>,
     /// The colleagues' work that shows afterwards, though the step ran over it or this makes it follow.
     pub still_shown: Vec<Id>,
     /// The ids of what is left as it is, for a colleague's sake.
@@ -56,8 +54,6 @@ pub struct Reversal {
     pub renamed: Vec<[String; 2]>,
     /// The shapes that it deletes.
     pub doomed: FxHashSet<Id>,
-    /// It leaves the same sources as there were before the step.
-    pub is_exact: bool,
 }
 
 /// What trials have shown must be left as it is.
@@ -338,12 +334,6 @@ impl<'a> Planner<'a> {
     }
 
     fn restore_values(&mut self) {
-        for (place, change) in self.step.values.iter().filter(|(_, change)| change.is_meant) {
-            let stands = |it: &AttributeView| {
-                Some(it.written()) == change.write && it.held_by().is_none() && !it.is_locked()
-            };
-            self.reversal.standing.extend(self.case.attribute(place).filter(stands).map(|it| it.name()));
-        }
         for (place, change) in self.step.values.iter().filter(|(_, change)| change.before != change.after) {
             let is_gone = change.after.is_none() && self.case.shape(place.shape).is_none();
             let was_kept_out =

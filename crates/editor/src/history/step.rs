@@ -1,10 +1,10 @@
 //! What one gesture changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use loft_layout::{
-    AttributeView, CheckView, Choices, ConstraintView, Handle, Id, Layout, Piece, Request, ShapeView, Sight,
-    Value, Writer, WrittenBy, attributes_in, split_attribute,
+    AttributeView, CheckView, ConstraintView, Handle, Id, Layout, Piece, Request, ShapeView, Sight, Value,
+    Writer, WrittenBy, attributes_in, split_attribute,
 };
 
 use crate::figure::axis_of;
@@ -39,8 +39,6 @@ pub(super) struct Change {
     pub is_source: bool,
     /// Whether the step wrote it as a change of its shape, and not [incidentally](Request::Incidental).
     pub is_meant: bool,
-    /// The edit that had chosen `before`, if it was a source.
-    pub chosen: Id,
     /// The step's last write of it.
     pub write: Option<Id>,
     /// The colleagues' work that came in the middle of the step, and that `before` is from.
@@ -57,7 +55,6 @@ impl Change {
             was_source: attribute.is_none_or(|it| it.is_source()),
             is_source: false,
             is_meant: false,
-            chosen: attribute.map(|it| it.chosen()).unwrap_or_default(),
             write: None,
             interrupters: Vec::new(),
         }
@@ -76,7 +73,7 @@ pub(super) struct Removed {
 
 #[derive(Default)]
 pub struct Step {
-    /// The layout's latest time before its first edit.
+    /// In the notes on one edit, the layout's latest time before it.
     pub(super) latest_us: u64,
     pub(super) label: String,
     /// Its place among the editor's steps, once it has made an edit.
@@ -94,8 +91,6 @@ pub struct Step {
     pub(super) values: BTreeMap<Place, Change>,
     /// The other sources that gave way to it, with their values before and after. In the notes on one edit, all that may.
     pub(super) fallen: BTreeMap<Place, [Value; 2]>,
-    /// The edits that had chosen those values and sources before it.
-    pub(super) beneath: BTreeSet<Id>,
     /// The shapes that it made, as it left them, and those that it deleted.
     pub(super) created: BTreeMap<Handle, Piece>,
     pub(super) deleted: BTreeMap<Handle, Piece>,
@@ -176,7 +171,6 @@ impl Step {
         if items(request).iter().any(|item| matches!(item, Request::Set { .. } | Request::Define { .. })) {
             let followers = step.values.iter().filter(|(_, change)| !change.was_source);
             let sources = layout.sources_behind(followers.filter_map(|(place, _)| place.attribute(layout)));
-            step.beneath.extend(sources.iter().map(|it| it.chosen()));
             let sources = sources.into_iter().map(|it| (Place::of(it), [it.value(), it.value()]));
             step.fallen = sources.filter(|(place, _)| !step.values.contains_key(place)).collect();
         }
@@ -191,11 +185,7 @@ impl Step {
     fn watch(&mut self, shape: ShapeView, field: &str) -> Place {
         let (place, attribute) =
             (Place { shape: shape.handle(), field: field.into() }, shape.attribute(field));
-        let change = self.values.entry(place.clone()).or_insert_with(|| Change::of(shape, attribute));
-        if attribute.is_none() {
-            change.chosen = shape.emptied(field).unwrap_or_default();
-        }
-        self.beneath.insert(change.chosen);
+        self.values.entry(place.clone()).or_insert_with(|| Change::of(shape, attribute));
         place
     }
 
@@ -233,7 +223,6 @@ impl Step {
                     .flat_map(|(tie, input)| [Some(tie.id()), input.map(|it| it.written())]);
                 let path = path.flatten().chain([attribute.written()]);
                 change.interrupters = path.filter(|&it| self.is_news(layout, own, it)).collect();
-                change.chosen = change.interrupters.iter().max().map_or(change.chosen, |it| it.with_part(0));
             }
         }
     }
@@ -254,7 +243,6 @@ impl Step {
         if edit.values.values().any(|change| !change.interrupters.is_empty()) {
             self.fallen.clear();
         }
-        self.beneath.extend(edit.beneath.iter().filter(|it| it.time() <= self.latest_us));
         // What the step both made and took away is no part of it.
         self.deleted.extend(edit.deleted.into_iter().filter(|(it, _)| self.created.remove(it).is_none()));
         self.removed.extend(edit.removed.into_iter().filter(|(it, _)| self.defined.remove(it).is_none()));
@@ -307,18 +295,6 @@ impl Step {
                 _ => {}
             }
         }
-    }
-
-    /// When the values were chosen that an edit brings back, given the notes on that. Unless it makes all exactly as it was, a
-    /// follower's value may now stand by itself, and is as new as any that it could have come from.
-    pub(super) fn choices(&self, undo: &Self, layout: &Layout, is_exact: bool) -> Choices {
-        let newest = self.beneath.last().copied().unwrap_or_default();
-        let own = self.values.iter().map(|(place, it)| {
-            (place, if it.was_source || is_exact { it.chosen } else { it.chosen.max(newest) })
-        });
-        let all = undo.values.iter().map(|(place, it)| (place, it.chosen)).chain(own);
-        all.filter_map(|(it, chosen)| Some(((layout.shape_by(it.shape)?.id(), it.field.clone()), chosen)))
-            .collect()
     }
 
     pub(super) fn read_fallen(&mut self, layout: &Layout) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{Refusal, Request, Role, Undoing};
+use loft_layout::{Refusal, Request, Role};
 use loft_settlement::lost::{Closing, Key};
 
 use super::revert::{Deed, Reversal};
@@ -98,14 +98,7 @@ impl Editor {
         edit.extend(writes.map(|it| Request::Close { key: Key::Work(it), closing: Closing::Restored }));
         let request = Request::Batch(edit);
         let notes = Step::before(host.layout(), &request);
-        let mut sight = step.sight.clone().widened(&self.writers);
-        // Each value gives way by itself, which would leave half of a turn.
-        if matches!(role, Role::Undo | Role::Cancel) && !step.is_rigid {
-            let choices = step.choices(&notes, host.layout(), reversal.is_exact);
-            // A drag that is cancelled has come to nothing, even for what it has hidden on its own screen.
-            let heard = if role == Role::Undo { step.sight.news(host.layout()) } else { Vec::new() };
-            sight = sight.undoing(Undoing { choices, since_us: step.latest_us, heard });
-        }
+        let sight = step.sight.clone().widened(&self.writers);
         self.edit_as(host, &request, role, Some(sight), Some(notes))?;
         Ok(reversal)
     }

@@ -50,8 +50,7 @@ impl Case<'_> {
                 continue;
             };
             let is_source = change.was_source;
-            let is_written = is_source && reversal.standing.contains(&name);
-            aims.insert(name, Aim { value, is_source, may_write: is_source, is_written });
+            aims.insert(name, Aim { value, is_source, may_write: is_source, is_written: false });
         }
         for (place, [before, after]) in fallen {
             let attribute = self.attribute(place)?;
@@ -138,7 +137,6 @@ fn writes(layout: &Layout, aims: &Aims, reversal: &Reversal) -> Vec<Request> {
     for (name, aim) in aims {
         let list = match (reversal.meant.contains(name), aim.is_written) {
             (true, false) if !may_be_locked(name) => &mut followers,
-            (false, false) if reversal.standing.contains(name) && !may_be_locked(name) => &mut followers,
             (true, true) => &mut meant,
             (false, true) => &mut incidental,
             _ => continue,
@@ -207,7 +205,6 @@ impl Editor {
             }
             let exact = std::mem::take(&mut may_be_exact).then(|| case.exact_aims(&reversal)).flatten();
             let is_exact = exact.is_some();
-            reversal.standing.retain(|_| is_exact);
             let aims = exact.unwrap_or_else(|| case.loose_aims(&reversal));
             let sources =
                 aims.keys().filter_map(|name| host.layout().attribute(name)).filter(|it| it.is_source());
@@ -219,7 +216,6 @@ impl Editor {
             let blamed: Vec<&String> = match try_out(host, &reversal, aims, &theirs) {
                 Ok(Outcome::Works(request, tied)) => {
                     reversal.still_shown.extend(tied);
-                    reversal.is_exact = is_exact;
                     return Ok((request, reversal));
                 }
                 _ if is_exact => continue,

@@ -365,7 +365,7 @@ impl Office {
             retention: Some(retention),
             order: Default::default(),
             terms: Some(terms),
-            is_whole: self.rulings.register.level() >= Some(loft_wire::Level::WHOLE_CUTS),
+            level: self.rulings.register.level().unwrap_or(Cut::OLDEST_LEVEL).max(Cut::OLDEST_LEVEL),
         }
     }
 

@@ -302,7 +302,7 @@ mod tests {
                 retention,
                 order,
                 terms: None,
-                is_whole: false,
+                level: Cut::OLDEST_LEVEL,
             };
             library.cut(trailing, ruling, &cut).unwrap();
             library.weed(trailing).unwrap();

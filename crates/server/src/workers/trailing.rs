@@ -403,9 +403,12 @@ impl Settler {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
                 self.trailing.set_removal_order(cut.order);
-                self.trailing.set_printing(if cut.is_whole { Printing::Whole } else { Printing::Short });
-                if !cut.is_whole {
+                self.trailing.set_printing(if cut.is_whole() { Printing::Whole } else { Printing::Short });
+                if !cut.is_whole() {
                     self.trailing.record_as_at_level_6();
+                }
+                if cut.level < loft_wire::Level::PLAIN_UNDOS {
+                    self.trailing.settle_as_at_level_7();
                 }
                 let streams = self.place.judged.beyond(&self.place.done);
                 self.cutting = Some(Cutting {
@@ -441,7 +444,7 @@ impl Cutting {
         record: &Record,
         library: &mut Shelved,
     ) -> Result<(), Failure> {
-        if let Some(terms) = self.cut.terms.filter(|_| self.cut.is_whole)
+        if let Some(terms) = self.cut.terms.filter(|_| self.cut.is_whole())
             && let Some(rows) = trailing.take_replaced(FILING_BYTES)
         {
             let draft = self.draft.get_or_insert_with(|| record.clone());

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::open::Open;
-use super::undos::Undos;
-use super::witnesses::Witnesses;
 
 /// About how much memory the lost writes may take. The record has them all.
 const MOST_LOST_BYTES: usize = 8 << 20;
@@ -15,13 +13,11 @@ pub(crate) struct Aftermath {
     pub(super) lost: Open,
     /// Whether the last cut was of level 7. A ruling without a cut does not say.
     pub(super) is_upgraded: bool,
-    pub(super) undos: Undos,
-    pub(super) witnesses: Witnesses,
 }
 
 impl Aftermath {
     pub fn is_empty(&self) -> bool {
-        self.lost.len() == 0 && !self.is_upgraded && self.undos.is_empty()
+        self.lost.len() == 0 && !self.is_upgraded
     }
 
     /// Forgets the oldest of all that there is no room for.

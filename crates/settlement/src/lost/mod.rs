@@ -12,7 +12,6 @@
 
 mod aftermath;
 mod causes;
-mod giving_way;
 mod grave;
 mod open;
 mod provisional;
@@ -25,13 +24,12 @@ mod spared;
 mod stirred;
 mod successors;
 mod tracing;
-mod undos;
-mod witnesses;
 
 pub use loft_layout::{Closing, Key, NotAKey};
 
 pub(crate) use self::aftermath::Aftermath;
 pub use self::grave::{BuriedTie, Grave, Shape};
+pub(crate) use self::open::{Open, writes_in};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::{holder, namesakes};
 pub(crate) use self::recorder::{Recorder, Timing};

@@ -17,7 +17,7 @@ pub(super) const HIGHEST: Priority =
     Priority::new(Priority::MAX_TIME, Priority::MAX_WRITER, Priority::MAX_PART);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Write {
+pub(crate) struct Write {
     pub place: Place,
     pub value: Value,
     pub sure: bool,
@@ -26,7 +26,7 @@ pub(super) struct Write {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Open {
+pub(crate) struct Open {
     shapes: FxHashMap<Id, SmallVec<[(Priority, Write); 1]>>,
     edits: BTreeMap<Priority, Listing>,
     /// The edits whose listings are to be shortened, unless the edit in hand goes on to empty them.
@@ -58,7 +58,7 @@ impl Listing {
 const MOST_SLACK: usize = 16;
 
 /// An edit's writes, but for the first values of the shapes that it makes.
-pub(super) fn writes_in(edit: &Edit) -> impl Iterator<Item = (Priority, Id, &Field, &Value)> {
+pub(crate) fn writes_in(edit: &Edit) -> impl Iterator<Item = (Priority, Id, &Field, &Value)> {
     watched_in(edit, false)
 }
 

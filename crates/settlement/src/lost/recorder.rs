@@ -5,22 +5,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use loft_layout::{
-    Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Subject, Template, Writer, WrittenBy,
+    AttributeView, Edit, Field, Id, Layout, Op, Piece, Priority, Reason, Rejection, Subject, Template,
+    Writer, WrittenBy,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::causes::Causes;
-use super::open::{Open, Place, Write, watched_in, writes_in};
+use super::open::{Open, Place, Write, watched_in};
 use super::reading::{self, Ties};
 use super::spared::{always_counts, covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
 use super::successors::{self, Overdue};
-use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work, giving_way};
+use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work};
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
-use crate::notes::{Reinstatement, place_of};
 use crate::stepper::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
@@ -71,11 +71,6 @@ struct Cut {
     wrote: BTreeMap<(Place, Writer), Priority>,
     overdue: Overdue,
     causes: Causes,
-    /// The time of its earliest edit.
-    first_us: Option<u64>,
-    /// What its undos have written, and the definitions that may have come after undos which hide them.
-    undone: Vec<Place>,
-    tied: Vec<Id>,
     /// The lost writes that have been named, and the writes that are watched again.
     forgiven: FxHashSet<Priority>,
     spared: FxHashSet<Priority>,
@@ -84,6 +79,8 @@ struct Cut {
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
     is_at_level_6: bool,
+    /// Whether it is of that level or an earlier one.
+    is_at_level_7: bool,
 }
 
 /// When an edit is settled.
@@ -194,6 +191,10 @@ impl Recorder {
         self.cut.is_at_level_6 = true;
     }
 
+    pub fn settle_as_at_level_7(&mut self) {
+        self.cut.is_at_level_7 = true;
+    }
+
     pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<super::Replaced>> {
         if self.cut.replaced_bytes < least_bytes {
             return None;
@@ -228,14 +229,6 @@ impl Recorder {
         rejected: &BTreeSet<Id>,
     ) -> Reading<'a> {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
-        self.cut.first_us = Some(self.cut.first_us.map_or(edit.time, |it| it.min(edit.time)));
-        if !self.cut.is_at_level_6 && self.aftermath.undos.note(edit) {
-            self.gestures.note_undo(edit);
-            self.cut.undone.extend(writes_in(edit).map(|(_, shape, field, _)| (shape, field.clone())));
-        }
-        if !self.cut.is_at_level_6 {
-            self.aftermath.witnesses.note(edit);
-        }
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
         let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
@@ -298,33 +291,6 @@ impl Recorder {
         }
     }
 
-    /// The keeps by which undos [give way](super::undos) in a solved layout, and the time of the cut's earliest edit.
-    pub fn give_way(&mut self, layout: &mut Layout, severed: &Severed) -> (Vec<Reinstatement>, u64) {
-        let Aftermath { lost, undos, .. } = &self.aftermath;
-        let Some(first_us) = self.cut.first_us.filter(|_| !undos.is_empty()) else {
-            return Default::default();
-        };
-        let mut places = std::mem::take(&mut self.cut.undone);
-        for at in self.stirred.fallen(layout, &self.open) {
-            let place = &self.open.get(at).expect("it is open").place;
-            self.stirred.shapes.insert(place.0);
-            places.extend(undos.may_hide(at).then(|| place.clone()));
-        }
-        let ties = self.cut.tied.iter().filter_map(|&id| layout.raw().find_constraint(id));
-        places.extend(
-            ties.filter_map(|con| layout.raw().solver().terms(con).next()).map(|it| place_of(layout, it)),
-        );
-        let keeps = giving_way::give_way(layout, undos, places, severed, [&self.open, lost]);
-        for at in keeps.iter().map(|it| it.rank.lift) {
-            if let Some(write) = self.aftermath.lost.remove(at) {
-                self.rows.push(Row::Named { first: at, last: at });
-                self.cut.forgiven.insert(at);
-                self.watch_again(at, write);
-            }
-        }
-        (keeps, first_us)
-    }
-
     /// Shows the overdue writes that are open the later ones that were settled before them. Any may be the same user's.
     pub fn meet_successors(
         &mut self,
@@ -346,7 +312,6 @@ impl Recorder {
     /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
-        self.cut.tied.extend(edit.definitions().take_while(|&id| self.aftermath.undos.may_hide(id)));
     }
 
     /// Stops watching the writes of an edit that is about to be made again.
@@ -468,11 +433,6 @@ impl Recorder {
                     self.open.remove(write);
                     self.aftermath.lost.remove(write);
                 }
-                if let (Key::Work(write), Closing::DismissedByLoser) = (key, closing)
-                    && !self.cut.is_at_level_6
-                {
-                    self.aftermath.undos.dismiss(write);
-                }
                 self.cut.closed.push(Row::Closed { key, closing, by: id.writer() });
             }
             _ => {}
@@ -487,21 +447,24 @@ impl Recorder {
         }
     }
 
-    /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come.
-    pub fn end_cut(&mut self, layout: &mut Layout, is_awaited: impl Fn(Id) -> bool) -> Vec<Row> {
+    /// The rows of a cut, given the layout that it came to. `is_awaited` says which rejected definitions may yet come,
+    /// and `is_excused` which writes [level 7](crate::level_7) does not call lost.
+    pub fn end_cut(
+        &mut self,
+        layout: &mut Layout,
+        is_awaited: impl Fn(Id) -> bool,
+        mut is_excused: impl FnMut(Priority, AttributeView, Option<Priority>) -> bool,
+    ) -> Vec<Row> {
         self.rejections.retain(|&id, _| is_awaited(id));
         self.gestures.end_cut();
         let mut cut = std::mem::take(&mut self.cut);
         self.aftermath.is_upgraded = !cut.is_at_level_6;
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
         let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
-        let Aftermath { undos, witnesses, .. } = &self.aftermath;
-        let mut hearing = witnesses.hearing();
         let untold = lost.iter().filter(|(at, Write { place: (shape, field), .. })| {
             let last_lost = self.contests.get(shape).and_then(|it| it.get(field)).map(|it| it.newest_lost);
             let attribute = layout.raw().attr_of(*shape, field).map(|it| layout.raw().attribute_view(it));
-            !cut.forgiven.contains(at)
-                && !attribute.is_some_and(|it| hearing.is_no_loss(undos, *at, it, last_lost))
+            !cut.forgiven.contains(at) && !attribute.is_some_and(|it| is_excused(*at, it, last_lost))
         });
         let untold = Vec::from_iter(untold).into_iter();
         let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
@@ -538,6 +501,42 @@ impl Recorder {
         self.rows.extend(wrote.chain(cut.closed));
         self.rows.retain(|row| !matches!(row, Row::Lost(entry) if reading::is_nobodys(layout, entry)));
         recognised(std::mem::take(&mut self.rows))
+    }
+}
+
+/// What [level 7](crate::level_7) needs of it.
+impl Recorder {
+    /// Whether the cut in hand is of that level.
+    pub fn has_undos_give_way(&self) -> bool {
+        self.cut.is_at_level_7 && !self.cut.is_at_level_6
+    }
+
+    /// Notes that keeps may be put down to the edit in hand.
+    pub fn note_undo(&mut self, edit: &Edit) {
+        self.gestures.note_undo(edit);
+    }
+
+    /// The open writes that a solved layout does not show. They stay open.
+    pub fn falling(&mut self, layout: &Layout) -> Vec<(Priority, Place)> {
+        let fallen = self.stirred.fallen(layout, &self.open).into_iter();
+        let fallen =
+            Vec::from_iter(fallen.map(|at| (at, self.open.get(at).expect("it is open").place.clone())));
+        self.stirred.shapes.extend(fallen.iter().map(|(_, (shape, _))| shape));
+        fallen
+    }
+
+    /// All writes that nobody has given up.
+    pub fn unnamed(&self) -> [&Open; 2] {
+        [&self.open, &self.aftermath.lost]
+    }
+
+    /// Closes a write's entry, if it was lost, and watches it again.
+    pub fn forgive(&mut self, at: Priority) {
+        if let Some(write) = self.aftermath.lost.remove(at) {
+            self.rows.push(Row::Named { first: at, last: at });
+            self.cut.forgiven.insert(at);
+            self.watch_again(at, write);
+        }
     }
 }
 

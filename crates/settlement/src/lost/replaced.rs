@@ -115,7 +115,7 @@ pub(crate) struct Gestures {
     /// The change and the role of each overdue edit in it.
     #[serde(skip)]
     overdue: BTreeMap<Priority, (Priority, Role)>,
-    /// The same for its undos.
+    /// The same for its undos, at level 7.
     #[serde(skip)]
     undos: BTreeMap<Priority, (Priority, Role)>,
 }

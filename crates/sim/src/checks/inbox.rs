@@ -259,13 +259,13 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
 
 /// Every name counts in such a cut.
 fn was_cut_at_level_6(history: &History, edit: &Edit) -> bool {
-    let last = history.rulings.iter().rfind(|ruled| ruled.decision.cut.is_some_and(|cut| !cut.is_whole));
+    let last = history.rulings.iter().rfind(|ruled| ruled.decision.cut.is_some_and(|cut| !cut.is_whole()));
     last.is_some_and(|ruled| ruled.cut.ones().any(|it| history.edits[it].edit.priority() == edit.priority()))
 }
 
 /// From level 7, a user's write to a shape that has come back replaces theirs to the deleted one.
 fn follows_lines(history: &History) -> bool {
-    history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|cut| cut.is_whole))
+    history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|cut| cut.is_whole()))
 }
 
 /// The keys of all that is lost unless it has been given up or dismissed.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Edit, Priority, WrittenBy};
+use loft_layout::{Edit, Op, Priority, WrittenBy, takes_back};
 use serde::{Deserialize, Serialize};
 
 /// The oldest are forgotten beyond this many, and then count as new values.
@@ -48,8 +48,8 @@ impl Undos {
 
     /// Takes in an edit, and returns whether it brings anything back.
     pub fn note(&mut self, edit: &Edit) -> bool {
-        let returns = Vec::from_iter(edit.returns());
-        let Some((since_us, heard)) = returns.first().and_then(|_| edit.undoes()) else { return false };
+        let returns = Vec::from_iter(returns(edit));
+        let Some((since_us, heard)) = returns.first().and_then(|_| undoes(edit)) else { return false };
         for run in returns.chunk_by(|a, b| a.1 == b.1) {
             let last_part = run[run.len() - 1].0.part() + Priority::PARTS_PER_OP - 1;
             self.runs.insert(run[0].0, Run { last_part, chosen: run[0].1, since_us });
@@ -104,4 +104,22 @@ impl Undos {
     pub fn chosen(&self, write: Priority) -> Priority {
         self.descent(write).last().map_or(write, |(_, chosen)| chosen)
     }
+}
+
+/// What an edit says that it [undoes](Op::Undoes).
+fn undoes(edit: &Edit) -> Option<(u64, &[Priority])> {
+    edit.ops.iter().rev().find_map(|op| {
+        let Op::Undoes { since_us, heard } = op else { return None };
+        Some((*since_us, &**heard))
+    })
+}
+
+/// If an edit is an undo that says so, each of its writes with the edit that had chosen that value.
+fn returns(edit: &Edit) -> impl Iterator<Item = (Priority, Priority)> {
+    let chosen = edit.ops.iter().take_while(|_| takes_back(edit.span().start)).filter_map(|op| {
+        let &Op::Returns { writes, chosen } = op else { return None };
+        Some(std::iter::repeat_n(chosen, writes as usize))
+    });
+    let writes = edit.parts().filter(|(_, op)| matches!(op, Op::Write { .. }));
+    chosen.flatten().zip(writes).map(|(chosen, (write, _))| (write, chosen))
 }

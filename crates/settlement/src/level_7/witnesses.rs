@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loft_layout::{AttributeView, Edit, Priority, Writer, WrittenBy};
+use loft_layout::{AttributeView, Edit, Priority, Writer, WrittenBy, takes_back};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,13 @@ fn grounds_of(attribute: AttributeView) -> Vec<Priority> {
         source = input;
         grounds.push(tie.id());
     }
-    grounds.extend(source.map(|it| if it.kept().is_some() { it.chosen() } else { it.written() }));
+    grounds.extend(source.map(|it| kept_at(it).unwrap_or(it.written())));
     grounds
+}
+
+/// The edit at which an attribute's keep ranks. An undo's op stands for itself, since each of its values has an age of its own.
+fn kept_at(attribute: AttributeView) -> Option<Priority> {
+    let keep =
+        attribute.kept().and_then(|_| attribute.shape().layout().raw().solver().keep(attribute.attr()));
+    keep.map(|it| it.rank.wish).map(|op| if takes_back(op) { op } else { op.with_part(0) })
 }

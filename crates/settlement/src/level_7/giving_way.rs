@@ -11,9 +11,9 @@ use loft_layout::{Layout, Priority, Value, WrittenBy, takes_back};
 use loft_solver::{Attr, Con, Rank};
 use rustc_hash::FxHashSet;
 
-use super::open::{Open, Place};
 use super::undos::{Undo, Undos};
-use crate::notes::{Kept, Reinstatement, place_of};
+use crate::lost::Open;
+use crate::notes::{Kept, Place, Reinstatement, place_of};
 use crate::stepper::Severed;
 use crate::upstream::group_of;
 
