@@ -143,6 +143,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 ### Testing and measuring
 
 - [The simulator, and what it found](the-simulator.md)
+- [Dice of their own](dice-of-their-own.md)
 - [Checking the promises from outside](checking-from-outside.md)
 - [Testing and timing the editor from outside](testing-the-editor-from-outside.md)
 - [Tests in lanes](tests-in-lanes.md)

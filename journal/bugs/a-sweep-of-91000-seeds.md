@@ -1,7 +1,7 @@
 # A sweep of 91,000 seeds
 
 They were fresh, of 19 kinds, and ran on 201ec9fc. 59 failed. Two causes are fixed: [a name that was judged too soon](a-name-that-was-judged-too-soon.md), and [a panic](a-refusal-that-dropped-nothing.md).
-These stay. The first seed of each row with a * is in `crates/sim/tests/seeds.rs`, and is expected to fail. None is a scenario, so one that comes to pass may only have moved.
+These stayed. They replay at `5b66cad1`, where the first seed of each row with a * was a test that was expected to fail.
 
 | what shows | seeds | what is known |
 |---|---|---|

@@ -150,6 +150,22 @@ fn a_frozen_double_does_not_stand_in_for_the_shape_that_is_missing_beside_it() {
     assert_eq!(layout.shapes().filter(|it| it.is_frozen()).count(), 2, "two shapes were frozen");
 }
 
+#[test]
+fn a_mending_is_refused_whole_if_its_shape_has_come_back_as_another_kind() {
+    let (ann, mut layout) = (Writer::from_random(1), Layout::new());
+    let values = vec![("x".into(), Value::Number(5_000))];
+    layout.author(ann, 1, &Request::Create { shape: "A".into(), kind: "box".into(), values }).unwrap();
+    let origin = layout.shape("A").unwrap().id();
+    freeze_all_and_lose_a(&mut layout);
+    let pipe = Request::Create { shape: "A".into(), kind: "pipe".into(), values: Vec::new() };
+    layout
+        .author(ann, 5, &Request::Batch(vec![pipe, Request::Origin { shape: "A".into(), origin }]))
+        .unwrap();
+    let before = layout.digest();
+    assert!(layout.author(ann, 6, &Request::Mend { freeze: "aft".into() }).is_err());
+    assert_eq!(layout.digest(), before);
+}
+
 /// Makes an edit, and gives it its verdicts.
 fn settle(layout: &mut Layout, request: Request) -> Vec<String> {
     let made = layout.author(Writer::from_random(1), 0, &request);

@@ -10,7 +10,7 @@ use loft_roster::{Node, Request, Roster, Stage};
 use loft_server::Change;
 
 use crate::checks::{Check, Checked, ensure};
-use crate::dice::Dice;
+use crate::dice::{Dice, Topic};
 use crate::faults::Fault;
 use crate::queue::{MS, SECOND};
 use crate::servers::{Process, Stop};
@@ -234,25 +234,29 @@ impl World<'_> {
             all => {
                 let name = &self.administrator.roster().seats[server].name;
                 let listed = &all[all.partition_point(|roster| roster.index_of(name).is_none())..];
-                listed[self.dice.index(listed.len())].clone()
+                listed[self.dice.of(Topic::Restarts(server)).index(listed.len())].clone()
             }
         }
     }
 
     pub fn schedule_administration(&mut self) {
         if self.why_changing().is_some() {
-            let gap_us = self.dice.scale(20 * MS..=SECOND);
+            let gap_us = self.dice.of(Topic::Administrator).scale(20 * MS..=SECOND);
             self.queue.after(gap_us, Event::Administer);
         }
     }
 
     /// Asks some server for the next step, as far as that server knows.
     pub fn administer(&mut self) {
+        self.dice.turn(Topic::Administrator);
         self.schedule_administration();
         if self.awaits_vanishing() || self.awaits_lapse() {
             return;
         }
-        let (server, id) = (self.dice.index(self.machines.len()), self.dice.bits());
+        let (server, id) = (
+            self.dice.of(Topic::Administrator).index(self.machines.len()),
+            self.dice.of(Topic::Administrator).bits(),
+        );
         let (first, true_us) = (self.administrator.rosters[0].clone(), self.now_us());
         let now = self.machines[server].now_at(true_us);
         let asks = |&it: &usize| {
@@ -298,18 +302,19 @@ impl World<'_> {
             self.administrator.dead.remove(&server);
             self.administrator.dismissed.remove(&server);
             let machine = &mut self.machines[server];
-            (machine.disk, machine.backups) = (crate::disk::SimDisk::new(self.dice.fork()), Vec::new());
+            (machine.disk, machine.backups) =
+                (crate::disk::SimDisk::new(self.dice.of(Topic::Newcomers).fork()), Vec::new());
         }
         for server in reseated.into_iter().chain(seated..roster.seats.len()) {
             self.administrator.blank.insert(server);
-            let delay_us = self.dice.scale(MS..=SECOND);
+            let delay_us = self.dice.of(Topic::Newcomers).scale(MS..=SECOND);
             self.queue.after(delay_us, Event::Start { server });
         }
         for server in roster.servers(|stage| stage == Stage::Leaving) {
-            if self.storming && self.dice.percent(25) && self.may_lose_state(server) {
+            if self.storming && self.dice.of(Topic::Newcomers).percent(25) && self.may_lose_state(server) {
                 self.tally.fault("a server that was being removed died");
                 self.administrator.dead.insert(server);
-                let fault = self.dice.pick(&[Fault::Wipe, Fault::PowerCut]);
+                let fault = self.dice.of(Topic::Newcomers).pick(&[Fault::Wipe, Fault::PowerCut]);
                 self.queue.after(0, Event::Fault { fault, server });
             }
         }

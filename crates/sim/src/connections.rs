@@ -8,6 +8,8 @@ use loft_relay::Purpose;
 use loft_wire::{Author, Hello, Permit};
 
 use crate::checks::Checked;
+use crate::dice::Topic;
+use crate::network::LAN_US;
 use crate::queue::SECOND;
 use crate::relays::RelayEvent;
 use crate::servers::Stop;
@@ -94,7 +96,9 @@ impl World<'_> {
             }
             _ => false,
         };
-        let earliest_us = self.now_us() + self.lan_us() + if is_far { self.scenario.wan_us } else { 0 };
+        let earliest_us = self.now_us()
+            + self.dice.of(Topic::Connections).within(LAN_US)
+            + if is_far { self.scenario.wan_us } else { 0 };
         let busy_until_us = &mut self.connections[connection].busy_until_us[direction as usize];
         *busy_until_us = earliest_us.max(*busy_until_us);
         self.queue.at(*busy_until_us, Event::Frame { connection, direction, frame });
@@ -145,7 +149,7 @@ impl World<'_> {
     pub fn break_connection(&mut self, connection: usize) {
         self.connections[connection].broken = true;
         for direction in [Direction::ToServer, Direction::ToCopy] {
-            let delay_us = self.dice.scale(100..=SECOND);
+            let delay_us = self.dice.of(Topic::Connections).scale(100..=SECOND);
             self.queue.after(delay_us, Event::Frame { connection, direction, frame: None });
         }
     }

@@ -11,6 +11,7 @@ use loft_wire::{Decoder, MAX_AHEAD_US, ToCopy, ToServer, Vector};
 use crate::checks::inbox::{Shown, user_of};
 use crate::checks::{Check, Checked, convergence, durability, ensure, forks, order, sync};
 use crate::connections::{Callee, Caller, Direction};
+use crate::dice::Topic;
 use crate::faults::Ambush;
 use crate::history::{Contents, Edits};
 use crate::inboxes::secret_for;
@@ -94,7 +95,8 @@ impl World<'_> {
         folder: Option<Vec<Record>>,
         mut shelf: Option<Shelf>,
     ) -> Checked<usize> {
-        let (seed, near) = (self.dice.bits(), self.ways_in(site));
+        let copy = self.desks.len();
+        let (seed, near) = (self.dice.of(Topic::Person(copy)).bits(), self.ways_in(site));
         let far = (0..self.scenario.servers()).filter(|&server| self.scenario.site_of(server) != site);
         // Half of all copies cannot reach another site, and a few have no second connection.
         let far =
@@ -109,12 +111,11 @@ impl World<'_> {
         config.early_wait_us = EARLY_WAIT_US;
         config.has_users_inbox = seed % 3 > 0;
         config.send_unstored = config.seed.is_multiple_of(2);
-        config.check_interval_us = self.dice.pick(&[0, SECOND]);
-        config.max_pending_cut_off = self.dice.pick(&[2, config.max_pending_cut_off]);
+        config.check_interval_us = self.dice.of(Topic::Person(copy)).pick(&[0, SECOND]);
+        config.max_pending_cut_off = self.dice.of(Topic::Person(copy)).pick(&[2, config.max_pending_cut_off]);
         let restored = folder.clone().unwrap_or_default();
         let own = restored.iter().flat_map(|record| &record.edits).map(|bytes| self.history.index_of(bytes));
         let own = own.collect::<Checked<Vec<_>>>()?;
-        let copy = self.desks.len();
         note!(
             self,
             Story,
@@ -208,8 +209,8 @@ impl World<'_> {
             None => self.desks[copy].copy().handle_closed(link, "the connection was closed"),
         }
         // A busy client takes in several frames, and perhaps an edit, before it acts on any.
-        if self.dice.percent(20) {
-            let delay_us = self.dice.scale(10..=5 * MS);
+        if self.dice.of(Topic::Desk(copy)).percent(20) {
+            let delay_us = self.dice.of(Topic::Desk(copy)).scale(10..=5 * MS);
             self.queue.after(delay_us, Event::Advance { copy });
             return Ok(());
         }
@@ -266,7 +267,8 @@ impl World<'_> {
             self.take_stock(copy, has_met_twin, &events)?;
             // Which of its unsaved edits a clone shows depends on what it has found out.
             let is_plain = !has_met_twin || loaded && self.desks[copy].copy().undelivered() == 0;
-            let is_due = loaded || events.contains(&CopyEvent::Patched) || self.dice.percent(5);
+            let is_due =
+                loaded || events.contains(&CopyEvent::Patched) || self.dice.of(Topic::Desk(copy)).percent(5);
             if self.is_twin(copy) {
                 self.tally.check("a clone showed its own saved edits");
                 let desk = &mut self.desks[copy];
@@ -335,7 +337,7 @@ impl World<'_> {
             Action::Keep(keep) => self.keep(copy, keep),
             Action::Store(change) => {
                 self.desks[copy].storing = Some(change);
-                let delay_us = self.dice.scale(100..=20 * MS);
+                let delay_us = self.dice.of(Topic::Desk(copy)).scale(100..=20 * MS);
                 self.queue.after(delay_us, Event::Stored { copy });
             }
         }

@@ -1,9 +1,74 @@
 //! The only source of randomness in a run. The same seed gives the same draws on every platform.
+//!
+//! Each [`Topic`] has dice of its own, so a packet more moves no fault, and changes nobody's next act.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+
+/// What a draw is for. Numbers are those of servers, relays or copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// What is decided before the storm.
+    Plan,
+    /// The delays and losses between two servers.
+    Link(usize, usize),
+    /// The same for copies and relays.
+    Connections,
+    /// The shape and quality of the lines between sites.
+    Lines,
+    /// How long a server's work takes.
+    Machine(usize),
+    /// When and how a server starts again.
+    Restarts(usize),
+    /// The stops that follow from what a server did: an ambush, or a disk's error.
+    Mishaps(usize),
+    Relay(usize),
+    RelayFaults(usize),
+    /// How long a copy's work takes.
+    Desk(usize),
+    /// When people act, and who.
+    Acts,
+    /// A copy's settings, and what its user asks for.
+    Person(usize),
+    Faults,
+    Forker,
+    Lulls,
+    Imports,
+    Releases,
+    Level,
+    Administrator,
+    /// What befalls the servers that a change adds or removes.
+    Newcomers,
+    /// Which trials follow the storm.
+    Ending,
+    Waits,
+}
+
+/// All the dice of one run.
+pub struct Cup {
+    seed: u64,
+    /// With how many turns the topic has had.
+    dice: BTreeMap<Topic, (u64, Dice)>,
+}
+
+impl Cup {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, dice: BTreeMap::new() }
+    }
+
+    pub fn of(&mut self, topic: Topic) -> &mut Dice {
+        &mut self.dice.entry(topic).or_insert_with(|| (0, Dice::keyed(self.seed, topic, 0))).1
+    }
+
+    /// Begins a topic's next turn, whose draws do not depend on how many the earlier turns took.
+    pub fn turn(&mut self, topic: Topic) {
+        let turn = self.dice.get(&topic).map_or(0, |(turn, _)| *turn) + 1;
+        self.dice.insert(topic, (turn, Dice::keyed(self.seed, topic, turn)));
+    }
+}
 
 /// A seeded generator, with the draws that the simulator uses.
 #[derive(Clone)]
@@ -12,6 +77,12 @@ pub struct Dice(ChaCha8Rng);
 impl Dice {
     pub fn new(seed: u64) -> Self {
         Self(ChaCha8Rng::seed_from_u64(seed))
+    }
+
+    /// Keyed by the topic's name, so that a new topic moves no other.
+    fn keyed(seed: u64, topic: Topic, turn: u64) -> Self {
+        let key = [&seed.to_le_bytes(), &turn.to_le_bytes(), format!("{topic:?}").as_bytes()].concat();
+        Self(ChaCha8Rng::from_seed(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0))))
     }
 
     /// An independent generator, so that extra draws in one part of a run leave the others as they were.

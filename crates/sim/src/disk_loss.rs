@@ -2,6 +2,7 @@
 //!
 //! They are limited to a minority of each site, counting each server until it has caught up and votes again.
 
+use crate::dice::Topic;
 use crate::disk::SimDisk;
 use crate::faults::Fault;
 use crate::network::Network;
@@ -46,20 +47,21 @@ impl World<'_> {
 
     pub fn lose_state(&mut self, fault: Fault, server: usize) {
         // After a power cut, damage to the last commit cannot be told from a torn write.
-        let unseen = self.scenario.allows_unseen_loss() && self.dice.percent(50);
+        let unseen = self.scenario.allows_unseen_loss() && self.dice.of(Topic::Faults).percent(50);
         self.stop_server(server, if unseen { Stop::PowerCut } else { Stop::Killed });
         let machine = &mut self.machines[server];
         machine.lost_state = true;
         machine.lost_unseen |= fault == Fault::RollBackUnseen || fault == Fault::Damage && unseen;
-        match (fault, self.dice.choose(&machine.backups).cloned()) {
+        match (fault, self.dice.of(Topic::Faults).choose(&machine.backups).cloned()) {
             (Fault::Damage, _) => {
                 let file = machine.disk.damage();
                 note!(self, Story, "      {file:?}");
             }
             (Fault::Restore | Fault::RollBackUnseen, Some(backup)) => {
-                machine.disk = SimDisk::restored(backup, fault == Fault::Restore, self.dice.fork());
+                machine.disk =
+                    SimDisk::restored(backup, fault == Fault::Restore, self.dice.of(Topic::Faults).fork());
             }
-            _ => machine.disk = SimDisk::new(self.dice.fork()),
+            _ => machine.disk = SimDisk::new(self.dice.of(Topic::Faults).fork()),
         }
     }
 
@@ -68,7 +70,7 @@ impl World<'_> {
         for server in 0..self.machines.len() {
             self.stop_server(server, Stop::PowerCut);
             let machine = &mut self.machines[server];
-            machine.disk = SimDisk::restored(machine.disk.backup(), true, self.dice.fork());
+            machine.disk = SimDisk::restored(machine.disk.backup(), true, self.dice.of(Topic::Faults).fork());
             machine.lost_state = true;
         }
     }
@@ -78,11 +80,14 @@ impl World<'_> {
     pub fn begin_defection(&mut self, server: usize) {
         let mut left_out: Vec<_> = (0..self.machines.len()).filter(|&other| other != server).collect();
         left_out.sort_by_cached_key(|&other| {
-            (self.scenario.site_of(other) != self.scenario.site_of(server), self.dice.bits())
+            (
+                self.scenario.site_of(other) != self.scenario.site_of(server),
+                self.dice.of(Topic::Faults).bits(),
+            )
         });
         left_out.truncate(self.machines.len() / 2);
         note!(self, Story, "      left out: {left_out:?}");
-        let until_us = self.now_us() + self.dice.within(200 * MS..=2 * SECOND);
+        let until_us = self.now_us() + self.dice.of(Topic::Faults).within(200 * MS..=2 * SECOND);
         self.network.cut(&left_out, true, until_us);
         left_out.push(server);
         self.queue.at(until_us, Event::Defect { server, side: left_out });
@@ -93,12 +98,12 @@ impl World<'_> {
             return;
         }
         let last = if self.scenario.allows_unseen_loss() { Fault::RollBackUnseen } else { Fault::Damage };
-        let fault = self.dice.pick(&[Fault::Wipe, Fault::Restore, last]);
+        let fault = self.dice.of(Topic::Faults).pick(&[Fault::Wipe, Fault::Restore, last]);
         note!(self, Story, "FAULT s{server} changes sides, after {fault:?}");
         self.tally.fault("server lost its disk and changed sides");
         self.lose_state(fault, server);
         self.network = Network::whole(self.machines.len());
-        let until_us = self.now_us() + self.dice.within(SECOND..=4 * SECOND);
+        let until_us = self.now_us() + self.dice.of(Topic::Faults).within(SECOND..=4 * SECOND);
         self.network.cut(side, true, until_us);
     }
 }

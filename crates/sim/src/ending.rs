@@ -11,6 +11,7 @@ use crate::checks::{
 };
 use crate::connections::Callee;
 use crate::copies::Desk;
+use crate::dice::Topic;
 use crate::network::Network;
 use crate::queue::{MS, SECOND};
 use crate::servers::Stop;
@@ -26,13 +27,13 @@ impl World<'_> {
         // However the network is split, only what settlement needs is kept past the disk budget.
         self.network.prolong(self.now_us());
         self.wait_until(Check::Bounded, Self::why_over_budget)?;
-        if self.scenario.sites() > 1 && self.dice.percent(30) {
+        if self.scenario.sites() > 1 && self.dice.of(Topic::Ending).percent(30) {
             self.check_that_sites_save_alone()?;
         }
         note!(self, Story, "HEALED");
         self.network = Network::whole(self.scenario.servers());
         self.running_copies().into_iter().try_for_each(|copy| self.set_online(copy, true))?;
-        let site = self.dice.index(self.scenario.sites());
+        let site = self.dice.of(Topic::Ending).index(self.scenario.sites());
         self.open_copy(site, None, None)?;
         self.wait_until(Check::Liveness, Self::why_changing)?;
         self.wait_until(Check::Liveness, Self::why_unsaved)?;
@@ -48,7 +49,7 @@ impl World<'_> {
         if self.scenario.server.rest_after_us.is_some() {
             self.check_rest_and_waking()?;
         }
-        if !self.scenario.faults.is_empty() && self.dice.percent(60) {
+        if !self.scenario.faults.is_empty() && self.dice.of(Topic::Ending).percent(60) {
             self.check_progress_under_lasting_faults()?;
             self.wait_until(Check::Liveness, Self::why_not_at_rest)?;
         }
@@ -67,7 +68,7 @@ impl World<'_> {
         note!(self, Story, "THE STORM ENDS");
         (self.storming, self.ambush) = (false, None);
         self.stop_forking();
-        let reset_clocks = self.dice.percent(50);
+        let reset_clocks = self.dice.of(Topic::Ending).percent(50);
         for server in 0..self.machines.len() {
             let machine = &mut self.machines[server];
             machine.slow_until_us = [0; _];
@@ -178,7 +179,7 @@ impl World<'_> {
             }
             ensure!(self.now_us() < deadline_us, check, "after a minute without new faults, {obstacle}");
             // A fixed step could fall in with a server's periodic work, and never find it idle.
-            let step_us = self.dice.within(30 * MS..=70 * MS);
+            let step_us = self.dice.of(Topic::Waits).within(30 * MS..=70 * MS);
             self.run_for(step_us)?;
         }
         Ok(())

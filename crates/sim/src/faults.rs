@@ -4,6 +4,7 @@
 
 use crate::checks::Checked;
 use crate::connections::Direction;
+use crate::dice::Topic;
 use crate::disk::Trouble;
 use crate::network::Weather;
 use crate::queue::{MS, SECOND};
@@ -75,18 +76,21 @@ pub enum Ambush {
 
 impl World<'_> {
     pub fn schedule_fault(&mut self) {
-        let gap_us = self.dice.within(0..=2 * self.scenario.fault_gap_us);
+        let gap_us = self.dice.of(Topic::Faults).within(0..=2 * self.scenario.fault_gap_us);
         self.queue.after(gap_us, Event::AnyFault);
     }
 
     pub fn any_fault(&mut self) -> Checked {
-        let Some(&fault) = self.dice.choose(&self.scenario.faults) else { return Ok(()) };
+        self.dice.turn(Topic::Faults);
+        let Some(&fault) = self.dice.of(Topic::Faults).choose(&self.scenario.faults) else { return Ok(()) };
         self.schedule_fault();
-        let (mut server, backed_up) =
-            (self.dice.index(self.machines.len()), self.dice.index(self.machines.len()));
+        let (mut server, backed_up) = (
+            self.dice.of(Topic::Faults).index(self.machines.len()),
+            self.dice.of(Topic::Faults).index(self.machines.len()),
+        );
         let machine = &mut self.machines[backed_up];
         machine.backups.push(machine.disk.backup());
-        if self.dice.percent(30) {
+        if self.dice.of(Topic::Faults).percent(30) {
             server = self.status(server).and_then(|status| status.arbiter).unwrap_or(server);
         }
         self.strike(fault, server)
@@ -94,7 +98,7 @@ impl World<'_> {
 
     /// Injects a fault at or near `server`, unless it cannot happen there now.
     pub fn strike(&mut self, fault: Fault, server: usize) -> Checked {
-        let until_us = self.now_us() + self.dice.scale(30 * MS..=4 * SECOND);
+        let until_us = self.now_us() + self.dice.of(Topic::Faults).scale(30 * MS..=4 * SECOND);
         let site = self.scenario.servers_at(self.scenario.site_of(server));
         let servers = self.machines.len();
         let running = self.machines[server].process.is_some();
@@ -122,7 +126,7 @@ impl World<'_> {
         match fault {
             Fault::BadWeather => {
                 let [loss_percent, repeat_percent, delay_percent] =
-                    [(); 3].map(|()| self.dice.pick(&[0, 5, 20, 50]));
+                    [(); 3].map(|()| self.dice.of(Topic::Faults).pick(&[0, 5, 20, 50]));
                 self.network.weather = Weather { until_us, loss_percent, repeat_percent, delay_percent };
             }
             Fault::CutSite => self.network.cut(&site, true, until_us),
@@ -131,15 +135,17 @@ impl World<'_> {
             }
             Fault::CutServer => self.network.cut(&[server], true, until_us),
             Fault::Partition | Fault::OneWayPartition => {
-                let other = (server + 1 + self.dice.index(servers - 1)) % servers;
+                let other = (server + 1 + self.dice.of(Topic::Faults).index(servers - 1)) % servers;
                 let side: Vec<_> = (0..servers)
-                    .filter(|&each| each == server || (each != other && self.dice.percent(50)))
+                    .filter(|&each| {
+                        each == server || (each != other && self.dice.of(Topic::Faults).percent(50))
+                    })
                     .collect();
                 note!(self, Story, "      cut off: {side:?}");
                 self.network.cut(&side, fault == Fault::Partition, until_us);
             }
             Fault::CutLink => {
-                let other = (server + 1 + self.dice.index(servers - 1)) % servers;
+                let other = (server + 1 + self.dice.of(Topic::Faults).index(servers - 1)) % servers;
                 note!(self, Story, "      to s{other}");
                 self.network.cut_between(server, other, until_us);
             }
@@ -149,18 +155,26 @@ impl World<'_> {
             }
             Fault::SlowWorker => {
                 let lanes = &mut self.machines[server].slow_until_us;
-                lanes[self.dice.index(lanes.len())] = until_us;
+                lanes[self.dice.of(Topic::Faults).index(lanes.len())] = until_us;
             }
             Fault::Kill => self.stop_server(server, Stop::Killed),
             Fault::PowerCut => self.stop_server(server, Stop::PowerCut),
             Fault::SitePowerCut => site.iter().for_each(|&each| self.stop_server(each, Stop::PowerCut)),
             Fault::TotalPowerCut => (0..servers).for_each(|each| self.stop_server(each, Stop::PowerCut)),
             Fault::StopInMidWrite => {
-                self.machines[server].disk.set_trouble(Some(Trouble::StopsAfter(self.dice.within(0..=30))));
+                self.machines[server]
+                    .disk
+                    .set_trouble(Some(Trouble::StopsAfter(self.dice.of(Topic::Faults).within(0..=30))));
             }
             Fault::Ambush => {
                 use Ambush::*;
-                self.ambush = Some(self.dice.pick(&[Acknowledgement, Checkpoint, Trim, CatchUp, Ruling]));
+                self.ambush = Some(self.dice.of(Topic::Faults).pick(&[
+                    Acknowledgement,
+                    Checkpoint,
+                    Trim,
+                    CatchUp,
+                    Ruling,
+                ]));
             }
             Fault::Wipe | Fault::Restore | Fault::RollBackUnseen | Fault::Damage => {
                 self.lose_state(fault, server)
@@ -170,20 +184,28 @@ impl World<'_> {
             Fault::DiskFull => self.machines[server].disk.set_trouble(Some(Trouble::Full)),
             Fault::FsyncFails => self.machines[server].disk.set_trouble(Some(Trouble::FsyncFails)),
             Fault::ServerClock => {
-                let size_us =
-                    self.dice.pick(&[0, 20 * MS, SECOND, 10 * SECOND, 3_600 * SECOND, 20 * YEAR_US]);
-                let error_us = self.dice.signed(size_us as i64);
+                let size_us = self.dice.of(Topic::Faults).pick(&[
+                    0,
+                    20 * MS,
+                    SECOND,
+                    10 * SECOND,
+                    3_600 * SECOND,
+                    20 * YEAR_US,
+                ]);
+                let error_us = self.dice.of(Topic::Faults).signed(size_us as i64);
                 note!(self, Story, "      it is now {error_us} us ahead");
                 self.machines[server].clock_error_us = error_us;
                 self.machines[server].clock_jumped = true;
             }
             Fault::BreakConnection | Fault::StallConnection => {
-                let connection = self.dice.pick(&self.open_connections());
+                let open = self.open_connections();
+                let connection = self.dice.of(Topic::Faults).pick(&open);
                 note!(self, Story, "      of {}", self.connections[connection].caller);
                 if fault == Fault::BreakConnection {
                     self.break_connection(connection);
                 } else {
-                    let direction = self.dice.pick(&[Direction::ToServer, Direction::ToCopy]);
+                    let direction =
+                        self.dice.of(Topic::Faults).pick(&[Direction::ToServer, Direction::ToCopy]);
                     self.stall(connection, direction, until_us);
                 }
             }
@@ -199,7 +221,8 @@ impl World<'_> {
     }
 
     fn strike_copy(&mut self, fault: Fault, until_us: u64) -> Checked {
-        let copy = self.dice.pick(&self.running_copies());
+        let running = self.running_copies();
+        let copy = self.dice.of(Topic::Faults).pick(&running);
         note!(self, Story, "      c{copy}");
         match fault {
             Fault::CopyCrash => self.crash_copy(copy),
@@ -211,7 +234,8 @@ impl World<'_> {
                 // A connected copy would be told the right time again within a heartbeat.
                 self.set_online(copy, false)?;
                 if fault == Fault::CopyClock {
-                    let jump_us = self.dice.pick(&[SECOND, 6 * SECOND, 3_600 * SECOND, YEAR_US]);
+                    let jump_us =
+                        self.dice.of(Topic::Faults).pick(&[SECOND, 6 * SECOND, 3_600 * SECOND, YEAR_US]);
                     self.desks[copy].clock_ahead_us += jump_us;
                     // If its second clock jumps too, it takes that for a sleep.
                     self.desks[copy].slept_us += if until_us.is_multiple_of(2) { jump_us } else { 0 };
@@ -226,16 +250,22 @@ impl World<'_> {
         if self.ambush.take_if(|ambush| *ambush == moment).is_some() {
             let fault = match moment {
                 Ambush::Acknowledgement => Fault::SitePowerCut,
-                _ => self.dice.pick(&[Fault::Kill, Fault::PowerCut, Fault::SitePowerCut, Fault::CutServer]),
+                _ => self.dice.of(Topic::Mishaps(server)).pick(&[
+                    Fault::Kill,
+                    Fault::PowerCut,
+                    Fault::SitePowerCut,
+                    Fault::CutServer,
+                ]),
             };
-            let delay_us = self.dice.scale(1..=2 * self.scenario.work_us);
+            let delay_us = self.dice.of(Topic::Mishaps(server)).scale(1..=2 * self.scenario.work_us);
             self.queue.after(delay_us, Event::Fault { fault, server });
         }
     }
 
     /// Recovery can be interrupted too.
-    pub fn trouble_at_start(&mut self) -> Option<Trouble> {
+    pub fn trouble_at_start(&mut self, server: usize) -> Option<Trouble> {
         let possible = self.storming && self.scenario.faults.contains(&Fault::StopInMidWrite);
-        (possible && self.dice.percent(25)).then(|| Trouble::StopsAfter(self.dice.within(0..=40)))
+        (possible && self.dice.of(Topic::Restarts(server)).percent(25))
+            .then(|| Trouble::StopsAfter(self.dice.of(Topic::Restarts(server)).within(0..=40)))
     }
 }

@@ -13,6 +13,7 @@ use loft_wire::{Author, Decoder, Hello, ToCopy, ToServer};
 
 use crate::checks::Checked;
 use crate::connections::{Caller, Direction};
+use crate::dice::Topic;
 use crate::history::Contents;
 use crate::queue::{MS, SECOND};
 use crate::servers::EPOCH_US;
@@ -41,13 +42,14 @@ pub fn receipt_for(edit: usize) -> String {
 
 impl World<'_> {
     pub fn schedule_fork(&mut self) {
-        let gap_us = self.dice.scale(100 * MS..=self.scenario.storm_us / 2);
+        let gap_us = self.dice.of(Topic::Forker).scale(100 * MS..=self.scenario.storm_us / 2);
         self.queue.after(gap_us, Event::Fork);
     }
 
     pub fn fork(&mut self) -> Checked {
+        self.dice.turn(Topic::Forker);
         self.forker.forks += 1;
-        if self.forker.forks < 6 && self.dice.percent(70) {
+        if self.forker.forks < 6 && self.dice.of(Topic::Forker).percent(70) {
             self.schedule_fork();
         }
         let mut ready = self.running_copies();
@@ -55,29 +57,31 @@ impl World<'_> {
         if ready.is_empty() {
             return Ok(());
         }
-        if self.dice.percent(50) {
-            let copy = self.dice.pick(&ready);
+        if self.dice.of(Topic::Forker).percent(50) {
+            let copy = self.dice.of(Topic::Forker).pick(&ready);
             return self.clone_memory(copy);
         }
         self.tally.fault(FAULT);
-        let mut writer = Writer::from_random(Author::SECRET.writer(self.dice.bits()));
-        if let Some(earlier) = self.forker.writer.filter(|_| self.dice.percent(40)) {
+        let mut writer = Writer::from_random(Author::SECRET.writer(self.dice.of(Topic::Forker).bits()));
+        if let Some(earlier) = self.forker.writer.filter(|_| self.dice.of(Topic::Forker).percent(40)) {
             writer = earlier;
         }
         self.forker.writer = Some(writer);
         self.history.forkers.insert(writer);
         let time_us = EPOCH_US + self.now_us();
-        if self.dice.percent(20) {
+        if self.dice.of(Topic::Forker).percent(20) {
             // No node saves these, unless its own clock is as far ahead.
-            let (copy, pusher) =
-                (self.dice.pick(&ready), Writer::from_random(Author::SECRET.writer(self.dice.bits())));
+            let (copy, pusher) = (
+                self.dice.of(Topic::Forker).pick(&ready),
+                Writer::from_random(Author::SECRET.writer(self.dice.of(Topic::Forker).bits())),
+            );
             self.tally.fault(PUSH);
             self.history.forkers.insert(pusher);
             self.send_one_side(pusher, copy, time_us + 3_600 * SECOND)?;
         }
-        for _ in 0..self.dice.pick(&[2, 2, 2, 3]) {
-            let copy = self.dice.pick(&ready);
-            let later_us = self.dice.pick(&[0, 0, 1, 2, 5 * MS, SECOND / 2]);
+        for _ in 0..self.dice.of(Topic::Forker).pick(&[2, 2, 2, 3]) {
+            let copy = self.dice.of(Topic::Forker).pick(&ready);
+            let later_us = self.dice.of(Topic::Forker).pick(&[0, 0, 1, 2, 5 * MS, SECOND / 2]);
             self.send_one_side(writer, copy, time_us + later_us)?;
         }
         Ok(())
@@ -88,7 +92,7 @@ impl World<'_> {
         let after = self.history.contents(&needs);
         let mut layout = self.history.rebuild(&after);
         let mut edits = Vec::new();
-        for _ in 0..self.dice.pick(&[1, 1, 2, 4]) {
+        for _ in 0..self.dice.of(Topic::Forker).pick(&[1, 1, 2, 4]) {
             edits.extend(self.forge(&mut layout, &after, writer, time_us)?);
         }
         let (secret, writers) = ("secret".into(), vec![writer.get()]);
@@ -103,12 +107,13 @@ impl World<'_> {
             purpose: loft_wire::Dialled::Opening,
         }
         .encode();
-        let site = if self.dice.percent(50) {
-            self.dice.index(self.scenario.sites())
+        let site = if self.dice.of(Topic::Forker).percent(50) {
+            self.dice.of(Topic::Forker).index(self.scenario.sites())
         } else {
             self.desks[copy].site
         };
-        let callee = self.dice.pick(&self.ways_in(site));
+        let ways = self.ways_in(site);
+        let callee = self.dice.of(Topic::Forker).pick(&ways);
         let connection = self.connect(Caller::Forker, Link(0), callee, hello);
         self.forker.unsent.insert(connection, edits);
         Ok(())
@@ -124,7 +129,8 @@ impl World<'_> {
         let index = self.history.edits.len();
         let values = vec![("x".into(), Value::Number(index as i64))];
         let receipt = Request::Create { shape: receipt_for(index), kind: RECEIPT.into(), values };
-        let mut requests = match workload::request(&mut self.dice, &self.scenario.habits, layout) {
+        let mut requests = match workload::request(self.dice.of(Topic::Forker), &self.scenario.habits, layout)
+        {
             Request::Batch(requests) => requests,
             request => vec![request],
         };

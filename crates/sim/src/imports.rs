@@ -7,6 +7,7 @@ use loft_layout::{Hanging, Id, Layout, Op, Request, Value, Writer};
 use loft_wire::Level;
 
 use crate::checks::{Check, Checked, ensure};
+use crate::dice::Topic;
 use crate::queue::MS;
 use crate::world::{Event, World};
 
@@ -58,12 +59,13 @@ fn listed(layout: &Layout, import: usize) -> Vec<Id> {
 impl World<'_> {
     /// Each import takes a step, and one may start. A sweeper does not sync here, so it often gives up one that goes on.
     pub fn tend_imports(&mut self) -> Checked {
-        let gap_us = self.dice.scale(10 * MS..=300 * MS);
+        self.dice.turn(Topic::Imports);
+        let gap_us = self.dice.of(Topic::Imports).scale(10 * MS..=300 * MS);
         self.queue.after(gap_us, Event::Import);
         let mut ready = self.running_copies();
         ready.retain(|&copy| self.desks[copy].copy().is_ready() && !self.is_twin(copy));
-        let Some(&copy) = self.dice.choose(&ready) else { return Ok(()) };
-        if self.imports.all.len() < MOST_IMPORTS && self.dice.percent(10) {
+        let Some(&copy) = self.dice.of(Topic::Imports).choose(&ready) else { return Ok(()) };
+        if self.imports.all.len() < MOST_IMPORTS && self.dice.of(Topic::Imports).percent(10) {
             self.start_import(copy)?;
         }
         for import in 0..self.imports.all.len() {
@@ -71,7 +73,7 @@ impl World<'_> {
                 self.step_import(import)?;
             }
         }
-        let looks = if self.dice.percent(8) { 30 } else { 0 };
+        let looks = if self.dice.of(Topic::Imports).percent(8) { 30 } else { 0 };
         self.sweep(copy, looks).map(drop)
     }
 

@@ -8,7 +8,8 @@ use loft_server::Lane;
 use loft_wire::{Author, Claims, Role};
 
 use crate::checks::claims::Placed;
-use crate::checks::{Check, Checked, ensure, inbox};
+use crate::checks::{Checked, Kind, ensure, inbox};
+use crate::dice::Topic;
 use crate::world::World;
 
 const USERS: u64 = 3;
@@ -33,13 +34,15 @@ impl World<'_> {
 
     /// Somebody dismisses an entry that their copy has heard of. It may be another user's, which must change nothing.
     pub fn dismiss(&mut self, copy: usize) -> Checked {
-        let (server, user) =
-            (self.dice.index(self.machines.len()), Author(self.dice.within(0..=USERS) as u16));
+        let (server, user) = (
+            self.dice.of(Topic::Acts).index(self.machines.len()),
+            Author(self.dice.of(Topic::Acts).within(0..=USERS) as u16),
+        );
         if self.is_twin(copy) {
             return Ok(());
         }
         let entries = Vec::from_iter(self.inbox_at(server, user).iter().flat_map(Inbox::entries).cloned());
-        let Some(it) = self.dice.choose(&entries) else { return Ok(()) };
+        let Some(it) = self.dice.of(Topic::Acts).choose(&entries) else { return Ok(()) };
         self.tally.path("an entry was dismissed");
         self.edit(copy, &Request::Close { key: it.entry.key(), closing: it.side.dismissal() })
     }
@@ -57,7 +60,7 @@ impl World<'_> {
         inboxes(first).iter().try_for_each(|it| inbox::has_the_verdicts(&self.history, it))?;
         for server in present {
             let is_same = record(server) == record(first) && read(server) == entries;
-            ensure!(is_same, Check::Inbox, "s{server} has another record than s{first}");
+            ensure!(is_same, Kind::RecordsDiffer, "s{server} has another record than s{first}");
         }
         if record(first).volumes().next().is_some() {
             self.tally.path("the record had volumes");

@@ -2,6 +2,7 @@
 //! third, or both, edits must be saved, judged and settled.
 
 use crate::checks::Checked;
+use crate::dice::Topic;
 use crate::network::Network;
 use crate::queue::SECOND;
 use crate::rings::Shape;
@@ -19,9 +20,14 @@ impl World<'_> {
         if self.scenario.is_ring {
             return self.check_progress_in_a_ring();
         }
-        let is_link_cut = self.scenario.plan.least_sites() == 3 && self.dice.percent(50);
-        let ailing = if is_link_cut && self.dice.percent(50) { Vec::new() } else { self.minorities() };
-        let ailment = self.dice.pick(&[Ailment::Frozen, Ailment::HungDisk, Ailment::CutFromSite]);
+        let is_link_cut = self.scenario.plan.least_sites() == 3 && self.dice.of(Topic::Ending).percent(50);
+        let ailing = if is_link_cut && self.dice.of(Topic::Ending).percent(50) {
+            Vec::new()
+        } else {
+            self.minorities()
+        };
+        let ailment =
+            self.dice.of(Topic::Ending).pick(&[Ailment::Frozen, Ailment::HungDisk, Ailment::CutFromSite]);
         note!(self, Story, "FOR GOOD: {ailment:?} at {ailing:?}");
         ailing.iter().for_each(|&server| self.afflict(server, ailment));
         if is_link_cut {
@@ -65,7 +71,8 @@ impl World<'_> {
         for site in 0..self.scenario.sites() {
             let mut servers = self.scenario.servers_at(site);
             servers.retain(|server| self.present().contains(server));
-            servers.sort_by_cached_key(|&server| (Some(server) != arbiter, self.dice.bits()));
+            servers
+                .sort_by_cached_key(|&server| (Some(server) != arbiter, self.dice.of(Topic::Ending).bits()));
             chosen.extend(servers.into_iter().take(self.minority_at(site)));
         }
         chosen
@@ -84,15 +91,18 @@ impl World<'_> {
 
     /// A site is cut off while people work, and then gets back only one of its links.
     fn cut_a_link_for_good(&mut self) -> Checked {
-        let site = self.dice.index(3);
-        let (is_deaf, is_mute) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let site = self.dice.of(Topic::Ending).index(3);
+        let (is_deaf, is_mute) =
+            self.dice.of(Topic::Ending).pick(&[(true, true), (true, true), (true, false), (false, true)]);
         note!(
             self,
             Story,
             "SITE {site} CANNOT REACH THE NEXT: deaf to it {is_deaf}, unheard by it {is_mute}"
         );
-        let (own, until_us) =
-            (self.scenario.servers_at(site), self.now_us() + self.dice.within(0..=2 * SECOND));
+        let (own, until_us) = (
+            self.scenario.servers_at(site),
+            self.now_us() + self.dice.of(Topic::Ending).within(0..=2 * SECOND),
+        );
         self.network.cut(&own, true, until_us);
         for other in self.scenario.servers_at((site + 1) % 3) {
             for &one in &own {

@@ -7,7 +7,7 @@ use loft_server::Change;
 use loft_wire::{Level, ToCopy};
 
 use crate::connections::{Callee, Caller, Direction};
-use crate::dice::Dice;
+use crate::dice::{Dice, Topic};
 use crate::queue::MS;
 use crate::world::{Event, World, note};
 
@@ -26,10 +26,11 @@ pub fn frame(level: Level) -> Bytes {
 impl World<'_> {
     /// Each server that knows an arbiter asks for the level that is due, until one has the newest.
     pub fn tend_level(&mut self) {
+        self.dice.turn(Topic::Level);
         if self.history.level == Some(Level::NEWEST) {
             return;
         }
-        let (true_us, gap_us) = (self.now_us(), self.dice.scale(20 * MS..=300 * MS));
+        let (true_us, gap_us) = (self.now_us(), self.dice.of(Topic::Level).scale(20 * MS..=300 * MS));
         self.queue.after(gap_us, Event::Level);
         let level = if true_us < self.upgrade_us { Level::NEWEST.lowest_spoken() } else { Level::NEWEST };
         for machine in &mut self.machines {
@@ -39,7 +40,7 @@ impl World<'_> {
                 && process.server.status().arbiter.is_some()
             {
                 let writes = vec![register.setting_level(level)];
-                process.server.handle_change(now, Change { id: self.dice.bits(), writes });
+                process.server.handle_change(now, Change { id: self.dice.of(Topic::Level).bits(), writes });
             }
         }
     }

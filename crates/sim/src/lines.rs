@@ -3,6 +3,7 @@
 use loft_wan::{Passage, Quality, Wan, spread};
 
 use crate::changes::FIRST_CHANGING_SEED;
+use crate::dice::Topic;
 use crate::queue::MS;
 use crate::rings::FIRST_RING_SEED;
 use crate::world::{Event, World, note};
@@ -21,11 +22,15 @@ impl World<'_> {
     /// Limits the lines until the network is next made whole.
     pub fn limit_lines(&mut self) {
         let mut wan = Wan::default();
-        wan.lacks_quic = self.dice.percent(30);
-        let most_us = self.dice.pick(&[80 * MS, 300 * MS]);
+        wan.lacks_quic = self.dice.of(Topic::Lines).percent(30);
+        let most_us = self.dice.of(Topic::Lines).pick(&[80 * MS, 300 * MS]);
         for (sites, round_trip_us) in spread(self.scenario.sites(), 20 * MS, most_us) {
-            let mbit = Some(self.dice.pick(&[0.05, 0.2, 0.5, 1.0, 10.0]));
-            let quality = Quality { round_trip_us, mbit, loss_percent: self.dice.pick(&[0.0, 1.0, 10.0]) };
+            let mbit = Some(self.dice.of(Topic::Lines).pick(&[0.05, 0.2, 0.5, 1.0, 10.0]));
+            let quality = Quality {
+                round_trip_us,
+                mbit,
+                loss_percent: self.dice.of(Topic::Lines).pick(&[0.0, 1.0, 10.0]),
+            };
             note!(self, Story, "the line between sites {sites:?}: {quality:?}");
             wan.set(sites, quality);
         }

@@ -1,10 +1,16 @@
 //! The links between servers. They lose, repeat and reorder messages, and can be cut in either direction.
 
+use std::ops::RangeInclusive;
+
 use loft_server::PeerMessage;
 use loft_wan::{Passage, Wan};
 
+use crate::dice::Topic;
 use crate::queue::{MS, SECOND};
 use crate::world::{Event, World};
+
+/// The time that a message takes within a site.
+pub const LAN_US: RangeInclusive<u64> = 50..=600;
 
 /// Until when each link is cut, and how badly the others behave.
 pub struct Network {
@@ -61,11 +67,6 @@ impl Network {
 }
 
 impl World<'_> {
-    /// The time that a message takes within a site.
-    pub fn lan_us(&mut self) -> u64 {
-        self.dice.within(50..=600)
-    }
-
     pub fn send_to_peer(&mut self, from: usize, to: usize, mut message: PeerMessage) {
         let now_us = self.now_us();
         let weather =
@@ -73,7 +74,7 @@ impl World<'_> {
         if self.network.cut_until_us[from][to] > now_us || self.are_parted(from, to) {
             return;
         }
-        if self.dice.percent(weather.loss_percent) {
+        if self.dice.of(Topic::Link(from, to)).percent(weather.loss_percent) {
             return self.tally.fault("message lost");
         }
         if self.scenario.encode_peer_messages {
@@ -91,18 +92,19 @@ impl World<'_> {
             }
             return self.advance_lines(Some(Passage { from, to, sites, message }));
         }
-        let mut delay_us = self.lan_us() + if far { self.scenario.wan_us } else { 0 };
+        let mut delay_us =
+            self.dice.of(Topic::Link(from, to)).within(LAN_US) + if far { self.scenario.wan_us } else { 0 };
         if wakes {
             self.call(to, delay_us);
         }
-        if self.dice.percent(weather.repeat_percent) {
+        if self.dice.of(Topic::Link(from, to)).percent(weather.repeat_percent) {
             self.tally.fault("message repeated");
-            let again_us = delay_us + self.dice.scale(100..=2 * SECOND);
+            let again_us = delay_us + self.dice.of(Topic::Link(from, to)).scale(100..=2 * SECOND);
             self.queue.after(again_us, Event::Peer { from, to, message: message.clone() });
         }
-        if self.dice.percent(weather.delay_percent) {
+        if self.dice.of(Topic::Link(from, to)).percent(weather.delay_percent) {
             self.tally.fault("message held back");
-            delay_us += self.dice.scale(MS..=2 * SECOND);
+            delay_us += self.dice.of(Topic::Link(from, to)).scale(MS..=2 * SECOND);
         }
         self.queue.after(delay_us, Event::Peer { from, to, message });
     }

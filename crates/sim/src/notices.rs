@@ -4,6 +4,7 @@ use loft_server::{FileKind, Item, Notice};
 use loft_store::Condition;
 
 use crate::checks::{Check, Checked, ensure, recovery, verdicts};
+use crate::dice::Topic;
 use crate::faults::{Ambush, Fault};
 use crate::queue::{MS, SECOND};
 use crate::servers::Process;
@@ -67,8 +68,8 @@ impl World<'_> {
                     let expected = self.machines[server].disk.has_failed();
                     ensure!(expected, Check::Liveness, "s{server} gave up on a sound disk: {cause}");
                     // An operator sees the message, mends the disk and restarts the server.
-                    let fault = self.dice.pick(&[Fault::Kill, Fault::PowerCut]);
-                    let delay_us = self.dice.scale(10 * MS..=SECOND);
+                    let fault = self.dice.of(Topic::Mishaps(server)).pick(&[Fault::Kill, Fault::PowerCut]);
+                    let delay_us = self.dice.of(Topic::Mishaps(server)).scale(10 * MS..=SECOND);
                     self.queue.after(delay_us, Event::Fault { fault, server });
                 }
                 _ => {}
@@ -98,7 +99,7 @@ impl World<'_> {
         }
         let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();
         self.tally.check("a server had caught up when it began to serve");
-        recovery::caught_up(&self.history, server, &own, &site, &process.owes)?;
+        recovery::caught_up(&self.history, server, &own, &site, &process.owes, has_gone_back)?;
         self.process(server).has_been_checked = true;
         Ok(())
     }

@@ -3,6 +3,7 @@
 use loft_layout::{Op, Reason, Request};
 
 use crate::checks::{Checked, order};
+use crate::dice::Topic;
 use crate::queue::{MS, SECOND};
 use crate::twins::mark_for;
 use crate::workload;
@@ -14,20 +15,21 @@ pub const MAX_COPIES: usize = 8;
 impl World<'_> {
     /// Somebody does something, and the next act is scheduled.
     pub fn act(&mut self) -> Checked {
-        let gap_us = self.dice.within(0..=2 * self.scenario.edit_gap_us);
+        self.dice.turn(Topic::Acts);
+        let gap_us = self.dice.of(Topic::Acts).within(0..=2 * self.scenario.edit_gap_us);
         self.queue.after(gap_us, Event::Act);
         let mut ready = self.running_copies();
         ready.retain(|&copy| self.desks[copy].copy().is_ready());
-        let Some(&copy) = self.dice.choose(&ready) else { return Ok(()) };
-        match self.dice.index(20) {
+        let Some(&copy) = self.dice.of(Topic::Acts).choose(&ready) else { return Ok(()) };
+        match self.dice.of(Topic::Acts).index(20) {
             0 => self.sync(copy),
             // A burst is concurrent even where the network is quick.
             1..=3 => (0..3).try_for_each(|_| {
-                let other = self.dice.pick(&ready);
+                let other = self.dice.of(Topic::Acts).pick(&ready);
                 self.edit_at_random(other)
             }),
             4 => {
-                let other = self.dice.pick(&ready);
+                let other = self.dice.of(Topic::Acts).pick(&ready);
                 self.edit_in_the_same_microsecond([copy, other])
             }
             5 => self.dismiss(copy),
@@ -36,11 +38,15 @@ impl World<'_> {
     }
 
     pub fn edit_at_random(&mut self, copy: usize) -> Checked {
-        let request =
-            workload::request(&mut self.dice, &self.scenario.habits, self.desks[copy].copy().layout());
-        let freezing = self
-            .has_freezes
-            .then(|| crate::freezes::request(&mut self.dice, self.desks[copy].copy().layout()));
+        self.dice.turn(Topic::Person(copy));
+        let request = workload::request(
+            self.dice.of(Topic::Person(copy)),
+            &self.scenario.habits,
+            self.desks[copy].copy().layout(),
+        );
+        let freezing = self.has_freezes.then(|| {
+            crate::freezes::request(self.dice.of(Topic::Person(copy)), self.desks[copy].copy().layout())
+        });
         let request = freezing.flatten().unwrap_or(request);
         let request = if self.has_posts { self.with_posting(copy, request) } else { request };
         if !self.is_twin(copy) {
@@ -122,7 +128,7 @@ impl World<'_> {
     pub fn crash_copy(&mut self, copy: usize) -> Checked {
         self.hang_up(copy);
         let desk = &mut self.desks[copy];
-        if self.dice.percent(50) {
+        if self.dice.of(Topic::Faults).percent(50) {
             desk.finish_storing();
         }
         if desk.copy.take().is_some_and(|crashed| crashed.unsaved() > 0) {
@@ -147,17 +153,17 @@ impl World<'_> {
 
     /// A laptop may have travelled to another site.
     fn reopen(&mut self, copy: usize) -> Checked {
-        let site = if self.dice.percent(20) {
-            self.dice.index(self.scenario.sites())
+        let site = if self.dice.of(Topic::Faults).percent(20) {
+            self.dice.of(Topic::Faults).index(self.scenario.sites())
         } else {
             self.desks[copy].site
         };
         let shelf = self.shelf_left_by(copy);
         let copy = self.open_copy(site, self.desks[copy].folder.clone(), shelf)?;
-        if self.desks[copy].shelf.is_some() && self.dice.percent(50) {
+        if self.desks[copy].shelf.is_some() && self.dice.of(Topic::Faults).percent(50) {
             return Ok(());
         }
-        let delay_us = self.dice.scale(MS..=4 * SECOND);
+        let delay_us = self.dice.of(Topic::Faults).scale(MS..=4 * SECOND);
         self.queue.after(delay_us, Event::Online { copy });
         self.set_online(copy, false)
     }

@@ -3,6 +3,7 @@
 use loft_layout::Request;
 
 use crate::FIRST_CHANGING_SEED;
+use crate::dice::Topic;
 use crate::world::World;
 
 /// Within each [`FIRST_CHANGING_SEED`] seeds, ten million from here on have posts. Half of those are blended too.
@@ -16,15 +17,18 @@ pub fn has_posts(seed: u64) -> bool {
 impl World<'_> {
     /// Half of the time, adds a change of a post to a request, or gives that in its place. There are few names, so they clash.
     pub fn with_posting(&mut self, copy: usize, request: Request) -> Request {
-        let name = format!("branches/{}", self.dice.index(6));
+        let name = format!("branches/{}", self.dice.of(Topic::Person(copy)).index(6));
         if self.desks[copy].copy().layout().posts_named(&name).count() > 1 {
             self.tally.path("concurrent posts had one name");
         }
-        let posting = match self.dice.percent(30) {
+        let posting = match self.dice.of(Topic::Person(copy)).percent(30) {
             true => Request::Unpost { name },
-            false => Request::Post { name, body: self.dice.index(1_000_000).to_string().into() },
+            false => Request::Post {
+                name,
+                body: self.dice.of(Topic::Person(copy)).index(1_000_000).to_string().into(),
+            },
         };
-        match self.dice.index(4) {
+        match self.dice.of(Topic::Person(copy)).index(4) {
             0 => posting,
             1 => Request::Batch(vec![posting, request]),
             _ => request,

@@ -11,6 +11,7 @@ use loft_wire::Decoder;
 use crate::changes::FIRST_CHANGING_SEED;
 use crate::checks::Checked;
 use crate::connections::{Callee, Caller, Direction};
+use crate::dice::Topic;
 use crate::queue::{MS, SECOND};
 use crate::servers::Stop;
 use crate::world::{Event, World, note};
@@ -52,11 +53,11 @@ struct Process {
 impl World<'_> {
     pub fn create_relays(&mut self) {
         for site in 0..self.scenario.sites() {
-            for _ in 0..self.dice.pick(&[1, 1, 2, 2, 3]) {
+            for _ in 0..self.dice.of(Topic::Plan).pick(&[1, 1, 2, 2, 3]) {
                 let relay = self.posts.len();
                 self.posts.push(Post { site, process: None, runs: 0 });
                 self.start_relay(relay);
-                if !self.scenario.faults.is_empty() && self.dice.percent(60) {
+                if !self.scenario.faults.is_empty() && self.dice.of(Topic::Plan).percent(60) {
                     self.schedule_relay_fault(relay);
                 }
             }
@@ -116,7 +117,7 @@ impl World<'_> {
                     Direction::ToServer => self.relay_hears_copy(relay, connection, frame),
                     Direction::ToCopy => self.relay_hears_server(relay, connection, frame),
                 }
-                let soon_us = now_us + self.dice.within(0..=400);
+                let soon_us = now_us + self.dice.of(Topic::Relay(relay)).within(0..=400);
                 self.poll_relay_by(relay, soon_us);
             }
         }
@@ -131,10 +132,10 @@ impl World<'_> {
         note!(self, Story, "r{relay} starts");
         let servers = self.scenario.servers_at(self.posts[relay].site).len();
         let config = Config {
-            give_up_us: self.dice.pick(&[100 * MS, 500 * MS, 2 * SECOND]),
-            forget_us: self.dice.pick(&[2 * SECOND, 10 * SECOND]),
+            give_up_us: self.dice.of(Topic::Relay(relay)).pick(&[100 * MS, 500 * MS, 2 * SECOND]),
+            forget_us: self.dice.of(Topic::Relay(relay)).pick(&[2 * SECOND, 10 * SECOND]),
             limits: self.scenario.server.limits(),
-            ..Config::new("main", "secret", servers, self.dice.bits())
+            ..Config::new("main", "secret", servers, self.dice.of(Topic::Relay(relay)).bits())
         };
         let (now_us, post) = (self.now_us(), &mut self.posts[relay]);
         post.runs += 1;
@@ -148,18 +149,21 @@ impl World<'_> {
     }
 
     fn schedule_relay_fault(&mut self, relay: usize) {
-        let gap_us = self.dice.scale(100 * MS..=4 * SECOND);
+        let gap_us = self.dice.of(Topic::RelayFaults(relay)).scale(100 * MS..=4 * SECOND);
         self.queue.after(gap_us, Event::Relay(relay, RelayEvent::Fault));
     }
 
     fn strike_relay(&mut self, relay: usize) {
+        self.dice.turn(Topic::RelayFaults(relay));
         if !self.storming {
             return;
         }
         self.schedule_relay_fault(relay);
         let Some(process) = &mut self.posts[relay].process else { return };
-        let span_us = self.dice.scale(5 * MS..=3 * SECOND);
-        let Some(stop) = self.dice.pick(&[None, Some(Stop::Killed), Some(Stop::PowerCut)]) else {
+        let span_us = self.dice.of(Topic::RelayFaults(relay)).scale(5 * MS..=3 * SECOND);
+        let Some(stop) =
+            self.dice.of(Topic::RelayFaults(relay)).pick(&[None, Some(Stop::Killed), Some(Stop::PowerCut)])
+        else {
             process.paused.get_or_insert_default();
             note!(self, Story, "FAULT r{relay} is paused for {span_us} us");
             self.tally.fault("relay paused");
@@ -239,7 +243,7 @@ impl World<'_> {
                 }
                 Action::Close(copy) => self.transmit(copy as usize, Direction::ToCopy, None),
                 Action::Vet(copy, edits) => {
-                    let delay_us = self.dice.scale(30..=self.scenario.work_us);
+                    let delay_us = self.dice.of(Topic::Relay(relay)).scale(30..=self.scenario.work_us);
                     self.queue.after(delay_us, Event::Relay(relay, RelayEvent::Vet { run, copy, edits }));
                 }
                 Action::Connect { link, server, purpose, hello } => {

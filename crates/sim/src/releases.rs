@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 use loft_server::{Agreement, Change, Finding, Lane, Register, Server, Worker};
 
 use crate::checks::{Checked, files};
+use crate::dice::Topic;
 use crate::queue::MS;
 use crate::world::{Event, World, note};
 
@@ -46,12 +47,15 @@ pub fn watch_points(workers: &mut [Worker]) -> Points {
 
 impl World<'_> {
     pub fn tend_releases(&mut self) -> Checked {
-        let gap_us = self.dice.scale(20 * MS..=400 * MS);
+        self.dice.turn(Topic::Releases);
+        let gap_us = self.dice.of(Topic::Releases).scale(20 * MS..=400 * MS);
         self.queue.after(gap_us, Event::Release);
         (0..self.machines.len()).for_each(|server| self.examine_point(server));
-        let attempt = self.releases.attempt.take().filter(|_| self.dice.percent(90));
-        let (leader, id) =
-            (attempt.map_or(self.dice.index(self.machines.len()), |it| it.leader), self.dice.bits());
+        let attempt = self.releases.attempt.take().filter(|_| self.dice.of(Topic::Releases).percent(90));
+        let (leader, id) = (
+            attempt.map_or(self.dice.of(Topic::Releases).index(self.machines.len()), |it| it.leader),
+            self.dice.of(Topic::Releases).bits(),
+        );
         let (now, is_lull) =
             (self.machines[leader].now_at(self.now_us()), self.now_us() < self.lull_until_us);
         let running = self.machines[leader].process.as_mut().filter(|it| it.paused.is_none() && !is_lull);
@@ -88,7 +92,7 @@ impl World<'_> {
     fn examine_point(&mut self, server: usize) {
         let machine = &mut self.machines[server];
         if let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none())
-            && self.dice.percent(60)
+            && self.dice.of(Topic::Releases).percent(60)
             && let Some((ruling, name)) = process.points.try_iter().last()
         {
             let disk_problem = machine.disk.require_sound().err().map(|error| error.to_string());

@@ -2,6 +2,7 @@
 
 use crate::changes::FIRST_CHANGING_SEED;
 use crate::checks::{Check, Checked};
+use crate::dice::Topic;
 use crate::network::Network;
 use crate::queue::{MS, SECOND};
 use crate::world::{Event, World, note};
@@ -17,8 +18,8 @@ pub fn has_rest(seed: u64) -> bool {
 impl World<'_> {
     /// Makes the storm long and thin enough for lulls. Relays would keep the servers awake.
     pub fn plan_rest(&mut self) {
-        self.scenario.server.rest_after_us = Some(self.dice.pick(&[300 * MS, SECOND]));
-        self.scenario.storm_us = self.dice.within(10 * SECOND..=30 * SECOND);
+        self.scenario.server.rest_after_us = Some(self.dice.of(Topic::Lulls).pick(&[300 * MS, SECOND]));
+        self.scenario.storm_us = self.dice.of(Topic::Lulls).within(10 * SECOND..=30 * SECOND);
         self.scenario.fault_gap_us *= 4;
         self.has_relays = false;
         self.queue.after(SECOND, Event::Lull);
@@ -26,13 +27,14 @@ impl World<'_> {
 
     /// Everybody leaves, and comes back before, while or after the servers come to rest.
     pub fn lull(&mut self) -> Checked {
-        self.lull_until_us = self.now_us() + self.dice.within(2 * SECOND..=9 * SECOND);
+        self.dice.turn(Topic::Lulls);
+        self.lull_until_us = self.now_us() + self.dice.of(Topic::Lulls).within(2 * SECOND..=9 * SECOND);
         for copy in self.running_copies() {
             self.set_online(copy, false)?;
-            let back_us = self.lull_until_us + self.dice.scale(1..=2 * SECOND);
+            let back_us = self.lull_until_us + self.dice.of(Topic::Lulls).scale(1..=2 * SECOND);
             self.queue.at(back_us, Event::Online { copy });
         }
-        let next_us = self.lull_until_us + self.dice.within(500 * MS..=3 * SECOND);
+        let next_us = self.lull_until_us + self.dice.of(Topic::Lulls).within(500 * MS..=3 * SECOND);
         self.queue.at(next_us, Event::Lull);
         Ok(())
     }

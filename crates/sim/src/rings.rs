@@ -1,6 +1,7 @@
 //! Clusters of four to six sites, in which none reaches all the others: they stand in a ring or a line.
 
 use crate::changes::FIRST_CHANGING_SEED;
+use crate::dice::Topic;
 use crate::world::World;
 
 /// From this seed on, within each [`FIRST_CHANGING_SEED`] seeds, the sites form a ring or a line until the storm ends.
@@ -32,7 +33,7 @@ impl World<'_> {
     pub fn cut_across_the_ring(&mut self, until_us: u64) -> Shape {
         // A line would fall apart where a site is closed.
         let open = Vec::from_iter((0..self.scenario.sites()).filter(|&it| !self.scenario.plan.closes(it)));
-        let (sites, shape) = (open.len(), self.dice.pick(&[Shape::Ring, Shape::Line]));
+        let (sites, shape) = (open.len(), self.dice.of(Topic::Lines).pick(&[Shape::Ring, Shape::Line]));
         for (site, far) in (0..sites).flat_map(|site| (site + 2..sites).map(move |far| (site, far))) {
             if shape == Shape::Line || far - site < sites - 1 {
                 for one in self.scenario.servers_at(open[site]) {

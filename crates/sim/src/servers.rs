@@ -13,7 +13,7 @@ use loft_wire::{Decoder, Level};
 
 use crate::checks::{Check, Checked, Violation};
 use crate::connections::{Callee, Caller, Direction};
-use crate::dice::Dice;
+use crate::dice::{Dice, Topic};
 use crate::disk::{Backup, SimDisk};
 use crate::history::Edits;
 use crate::queue::{MS, SECOND};
@@ -127,7 +127,7 @@ impl World<'_> {
         }
         let disk = self.machines[server].disk.clone();
         disk.mend();
-        disk.set_trouble(self.trouble_at_start());
+        disk.set_trouble(self.trouble_at_start(server));
         self.start_server(server, Store::open(Arc::new(disk), &identity(server)))
     }
 
@@ -137,7 +137,12 @@ impl World<'_> {
         let owes = self.unless_vanished(
             self.history.saved_through(&self.scenario.servers_at(self.scenario.site_of(server))),
         );
-        let config = Config { me: server, roster, seed: self.dice.bits(), ..self.scenario.server.clone() };
+        let config = Config {
+            me: server,
+            roster,
+            seed: self.dice.of(Topic::Restarts(server)).bits(),
+            ..self.scenario.server.clone()
+        };
         #[cfg(feature = "planted")]
         let config = Config { planted: self.options.planted, ..config };
         let (started_us, machine) = (self.now_us(), &mut self.machines[server]);
@@ -175,7 +180,11 @@ impl World<'_> {
         self.poll_by(server, started_us);
         // A real node is told when a connection to a peer is made, but must not depend on that.
         for peer in (0..self.machines.len()).filter(|&peer| peer != server) {
-            if let Some(process) = self.machines[peer].process.as_mut().filter(|_| self.dice.percent(50)) {
+            if let Some(process) = self.machines[peer]
+                .process
+                .as_mut()
+                .filter(|_| self.dice.of(Topic::Restarts(server)).percent(50))
+            {
                 process.server.handle_link_up(server);
             }
         }
@@ -208,7 +217,12 @@ impl World<'_> {
     }
 
     fn schedule_start(&mut self, server: usize) {
-        let down_us = if self.storming { self.dice.scale(5 * MS..=2 * SECOND) } else { 5 * MS };
+        self.dice.turn(Topic::Restarts(server));
+        let down_us = if self.storming {
+            self.dice.of(Topic::Restarts(server)).scale(5 * MS..=2 * SECOND)
+        } else {
+            5 * MS
+        };
         self.queue.after(down_us, Event::Start { server });
     }
 
@@ -217,7 +231,7 @@ impl World<'_> {
         if self.machines[server].process.is_none() {
             self.schedule_start(server);
         }
-        let stop = self.dice.pick(&[Stop::Killed, Stop::PowerCut, Stop::PowerCut]);
+        let stop = self.dice.of(Topic::Mishaps(server)).pick(&[Stop::Killed, Stop::PowerCut, Stop::PowerCut]);
         self.stop_server(server, stop);
     }
 
@@ -292,7 +306,7 @@ impl World<'_> {
             _ => unreachable!("only these events are for a server"),
         }
         // Inputs that arrive close together share a poll, as they do in a busy node.
-        let soon_us = true_us + self.dice.within(0..=400);
+        let soon_us = true_us + self.dice.of(Topic::Machine(server)).within(0..=400);
         self.poll_by(server, soon_us);
         Ok(())
     }
@@ -374,7 +388,11 @@ impl World<'_> {
 
     fn after_work_time(&mut self, server: usize, lane: Lane, event: Event) {
         let slow = self.machines[server].slow_until_us[lane as usize] > self.now_us();
-        let delay_us = self.dice.scale(if slow { 20 * MS..=500 * MS } else { 30..=self.scenario.work_us });
+        let delay_us = self.dice.of(Topic::Machine(server)).scale(if slow {
+            20 * MS..=500 * MS
+        } else {
+            30..=self.scenario.work_us
+        });
         self.queue.after(delay_us, event);
     }
 }

@@ -5,6 +5,7 @@ use loft_copy::{Keep, Owner, StoredCopy};
 use loft_layout::{Edit, Trace};
 
 use crate::checks::{Check, Checked, ensure};
+use crate::dice::Topic;
 use crate::history::{Edits, lacking};
 use crate::world::World;
 
@@ -59,16 +60,16 @@ impl World<'_> {
         if shelf.pieces.is_empty() {
             return Some(shelf);
         }
-        let place = self.dice.index(shelf.pieces.len());
-        let path = match self.dice.index(12) {
+        let place = self.dice.of(Topic::Faults).index(shelf.pieces.len());
+        let path = match self.dice.of(Topic::Faults).index(12) {
             0 => {
                 shelf.pieces.truncate(shelf.flushed.max(place));
                 "a stored copy lost its power"
             }
             1 => {
                 let mut bytes = shelf.pieces[place].to_vec();
-                let at = self.dice.index(bytes.len());
-                bytes[at] ^= 1 << self.dice.index(8);
+                let at = self.dice.of(Topic::Faults).index(bytes.len());
+                bytes[at] ^= 1 << self.dice.of(Topic::Faults).index(8);
                 shelf.pieces[place] = bytes.into();
                 "a stored copy was damaged"
             }
@@ -77,7 +78,7 @@ impl World<'_> {
                 "a stored copy was older than its journal"
             }
             3 | 4 => {
-                let other = &self.desks[self.dice.index(self.desks.len())].shelf;
+                let other = &self.desks[self.dice.of(Topic::Faults).index(self.desks.len())].shelf;
                 let stretches = other.iter().flat_map(|it| it.pieces.iter().cloned());
                 // A snapshot is never added: it replaces all.
                 let stretches = stretches.filter(|piece| StoredCopy::read(owner(), [piece]).is_none());

@@ -6,6 +6,7 @@
 use loft_layout::{Layout, Request, Value, attribute_name};
 
 use crate::checks::Checked;
+use crate::dice::Topic;
 use crate::forker::RECEIPT;
 use crate::people::MAX_COPIES;
 use crate::world::{World, note};
@@ -48,13 +49,14 @@ impl World<'_> {
             self.copy_stored(twin)?;
         }
         for copy in [twin, original] {
-            let delay_us = self.dice.pick(&[0, 0, 1, 1_000, 100_000, 3_000_000]);
+            let delay_us = self.dice.of(Topic::Forker).pick(&[0, 0, 1, 1_000, 100_000, 3_000_000]);
             if delay_us > 0 {
                 self.set_online(copy, false)?;
             }
             self.queue.after(delay_us, crate::world::Event::Online { copy });
-            self.desks[copy].clock_ahead_us += self.dice.pick(&[0, 1, 50]);
-            (0..self.dice.pick(&[0, 1, 2, 5])).try_for_each(|_| self.edit_at_random(copy))?;
+            self.desks[copy].clock_ahead_us += self.dice.of(Topic::Forker).pick(&[0, 1, 50]);
+            (0..self.dice.of(Topic::Forker).pick(&[0, 1, 2, 5]))
+                .try_for_each(|_| self.edit_at_random(copy))?;
         }
         Ok(())
     }
@@ -80,8 +82,10 @@ impl World<'_> {
         let (mark, desk) = (mark_for(self.history.edits.len()), &mut self.desks[copy]);
         let own = desk.own.iter().filter_map(|edit| self.history.marks.get(edit)).rev();
         let layout = desk.copy.as_ref().expect("the copy is running").layout();
-        let receipt =
-            own.into_iter().find(|name| layout.shape(name).is_some()).filter(|_| self.dice.percent(60));
+        let receipt = own
+            .into_iter()
+            .find(|name| layout.shape(name).is_some())
+            .filter(|_| self.dice.of(Topic::Person(copy)).percent(60));
         let mark = match receipt {
             Some(receipt) => {
                 Request::Set { values: vec![(attribute_name(receipt, &mark), Value::Number(1))] }

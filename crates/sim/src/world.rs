@@ -11,7 +11,7 @@ use crate::changes::{Administrator, Plan};
 use crate::checks::{Check, Checked, ensure};
 use crate::connections::{Connection, Direction};
 use crate::copies::Desk;
-use crate::dice::Dice;
+use crate::dice::{Cup, Dice, Topic};
 use crate::faults::{Ambush, Fault};
 use crate::forker::{FIRST_FORKING_SEED, Forker};
 use crate::history::History;
@@ -107,7 +107,7 @@ pub enum Event {
 pub struct World<'a> {
     pub scenario: Scenario,
     pub options: &'a Options,
-    pub dice: Dice,
+    pub dice: Cup,
     pub queue: Queue<Event>,
     pub network: Network,
     pub machines: Vec<Machine>,
@@ -175,7 +175,7 @@ impl<'a> World<'a> {
             network: Network::whole(scenario.servers()),
             scenario,
             options,
-            dice,
+            dice: Cup::new(seed),
             queue: Queue::new(),
             has_relays: has_relays(seed),
             posts: Vec::new(),
@@ -200,7 +200,7 @@ impl<'a> World<'a> {
         if blend.has_rest {
             world.plan_rest();
         }
-        world.upgrade_us = crate::levels::draw_upgrade_us(&mut world.dice, world.scenario.storm_us);
+        world.upgrade_us = crate::levels::draw_upgrade_us(&mut dice, world.scenario.storm_us);
         world
     }
 
@@ -218,7 +218,7 @@ impl<'a> World<'a> {
             self.create_relays();
         }
         for copy in 0..self.scenario.copies {
-            let folder = self.dice.percent(60).then(Vec::new);
+            let folder = self.dice.of(Topic::Plan).percent(60).then(Vec::new);
             let shelf = (folder.is_some() && copy % 4 < 3).then(Default::default);
             self.open_copy(copy % self.scenario.sites(), folder, shelf)?;
         }
@@ -238,7 +238,7 @@ impl<'a> World<'a> {
         if self.has_imports {
             self.queue.after(0, Event::Import);
         }
-        if self.dice.percent(40) {
+        if self.dice.of(Topic::Plan).percent(40) {
             self.queue.after(0, Event::Release);
         }
         self.run_for(self.scenario.storm_us)?;
@@ -313,5 +313,39 @@ impl<'a> World<'a> {
             Event::AnyFault => self.any_fault(),
             Event::Fault { fault, server } => self.strike(fault, server),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Detail;
+
+    /// When faults struck and people made edits in the storm, with a server that reports every `interval_us`.
+    fn storm(seed: u64, interval_us: u64) -> (u64, [Vec<String>; 2]) {
+        let options = Detail::Story.into();
+        let mut world = World::new(seed, &options);
+        world.scenario.server.report_interval_us = interval_us;
+        world.scenario.faults = vec![Fault::BadWeather, Fault::PowerCut, Fault::Offline, Fault::SlowWorker];
+        world.run().unwrap();
+        let storm = world.transcript.iter().take_while(|line| !line.contains("THE STORM ENDS"));
+        let times =
+            |what| storm.clone().filter(move |it| it.contains(what)).map(|it| it[..10].into()).collect();
+        (world.events, ["FAULT", "makes edit"].map(times))
+    }
+
+    #[test]
+    fn more_packets_move_no_fault_and_few_edits() {
+        let (mut made, mut moved) = (0, 0);
+        for seed in 0..10 {
+            let [(few, [faults, edits]), (many, [same_faults, other_edits])] =
+                [100_000, 70_000].map(|interval_us| storm(seed, interval_us));
+            assert_ne!(few, many);
+            assert_eq!(faults, same_faults, "seed {seed}");
+            made += edits.len();
+            // A copy may not have opened yet, or may refuse the edit, having seen others.
+            moved += edits.iter().filter(|it| !other_edits.contains(it)).count();
+        }
+        assert!(moved * 5 < made, "{moved} of {made} edits moved");
     }
 }

@@ -16,15 +16,14 @@ fn assert_caught_from(first: u64, planted: Planted, check: Check) {
     let is_caught = |&seed: &u64| match check {
         // Nearly every wrong sync comes after something that another check sees.
         Check::Sync => check.catches(seed, &faulty),
-        _ => run(seed, &faulty).violation.is_some_and(|violation| violation.check == check),
+        _ => run(seed, &faulty).violation.is_some_and(|violation| violation.kind.check() == check),
     };
     let seed = (0..MAX_SEEDS)
         .into_par_iter()
         .map(|seed| first + u64::from(seed))
         .by_exponential_blocks()
-        .find_first(is_caught);
-    let seed = seed.unwrap_or_else(|| panic!("no seed caught {planted:?} as {check:?}"));
-    assert_eq!(run(seed, &Options::default()).violation, None, "seed {seed} fails without {planted:?} too");
+        .find_first(|seed| is_caught(seed) && run(*seed, &Options::default()).violation.is_none());
+    assert!(seed.is_some(), "no seed that passes without {planted:?} caught it as {check:?}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use loft_settlement::lost::{Closing, Entry, Key, Work};
 use loft_wire::{Author, Reading, Whose};
 
 use super::claims::Placed;
-use super::{Check, Checked, ensure};
+use super::{Check, Checked, Kind, ensure};
 use crate::Tally;
 use crate::history::{Edits, History};
 
@@ -206,7 +206,7 @@ pub fn follow_the_rule(
         "the inboxes followed the rule"
     });
     let untold = Vec::from_iter(due.difference(&losers));
-    ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
+    ensure!(untold.is_empty(), Kind::LostWorkUntold, "no inbox has {untold:?}");
 
     for OpenEntry { side, entry, grave } in shown {
         let (key, winner) =
@@ -219,7 +219,11 @@ pub fn follow_the_rule(
             tally.path("a write's successor had left the stored past");
         }
         let is_right = (lost.contains(&key) || is_unknowable) && (*side == Side::Winner || is_open(&key));
-        ensure!(is_right, Check::Inbox, "the {side:?} has {entry:?}, which is not lost or was dismissed");
+        ensure!(
+            is_right,
+            Kind::FalseNotice,
+            "the {side:?} has {entry:?}, which is not lost or was dismissed"
+        );
         let is_for_winner =
             winner.is_some_and(|it| !is_dismissed(key, Closing::DismissedByWinner, user_of(it.writer())));
         ensure!(

@@ -53,24 +53,62 @@ pub enum Check {
     Panic,
 }
 
+/// A failure that is told apart from the rest of its check's, since it is a known issue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// Lost work is in no inbox.
+    LostWorkUntold,
+    /// An inbox has work that is not lost.
+    FalseNotice,
+    /// Two servers have different records.
+    RecordsDiffer,
+    /// A copy reports one verdict twice.
+    VerdictRepeated,
+    /// Something frozen changes with no breach, after a fork.
+    FreezeChangedAfterFork,
+    /// A server serves without a saved edit, beside a disk that went back with no trace.
+    MisledByOldDisk,
+    /// Any other failure of this check.
+    Other(Check),
+}
+
+impl Kind {
+    /// The checker that notices it.
+    pub fn check(self) -> Check {
+        match self {
+            Kind::LostWorkUntold | Kind::FalseNotice | Kind::RecordsDiffer => Check::Inbox,
+            Kind::VerdictRepeated => Check::Verdicts,
+            Kind::FreezeChangedAfterFork => Check::Freezes,
+            Kind::MisledByOldDisk => Check::Recovery,
+            Kind::Other(check) => check,
+        }
+    }
+}
+
+impl From<Check> for Kind {
+    fn from(check: Check) -> Self {
+        Kind::Other(check)
+    }
+}
+
 /// The first thing that went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
-    /// The checker that noticed.
-    pub check: Check,
-    /// What it saw.
+    /// What sort of thing it was.
+    pub kind: Kind,
+    /// What the checker saw.
     pub message: String,
 }
 
 impl Violation {
-    pub(crate) fn new(check: Check, message: String) -> Self {
-        Self { check, message }
+    pub(crate) fn new(kind: impl Into<Kind>, message: String) -> Self {
+        Self { kind: kind.into(), message }
     }
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}: {}", self.check, self.message)
+        write!(f, "{:?}: {}", self.kind.check(), self.message)
     }
 }
 
@@ -78,9 +116,9 @@ pub type Checked<T = ()> = Result<T, Violation>;
 
 /// Ends the run with a violation unless the condition holds.
 macro_rules! ensure {
-    ($condition:expr, $check:expr, $($format:tt)*) => {
-        if !$condition && $check.is_heeded() {
-            return Err($crate::checks::Violation::new($check, format!($($format)*)));
+    ($condition:expr, $kind:expr, $($format:tt)*) => {
+        if !$condition && $crate::checks::Kind::from($kind).check().is_heeded() {
+            return Err($crate::checks::Violation::new($kind, format!($($format)*)));
         }
     };
 }
@@ -103,6 +141,6 @@ impl Check {
         SOUGHT.set(Some(self));
         let violation = crate::run(seed, options).violation;
         SOUGHT.set(None);
-        violation.is_some_and(|it| it.check == self)
+        violation.is_some_and(|it| it.kind.check() == self)
     }
 }
