@@ -25,7 +25,7 @@ impl Branch<'_> {
             What::Renamed { .. } => None,
         }));
         let granted = Granted::by(self, &stack.steps, &stack.gone);
-        let aims = &stack.displaced(|cause| granted.is_news(cause));
+        let aims = &stack.displaced(live, |cause| granted.is_news(cause));
         let mut trial = stack.trial;
         trial.questions.extend(losses.into_iter().chain(self.awaited()));
         let base = Base { aims, kept: &[], may_ripple: true, work_since: &|it| granted.work_since(it) };

@@ -369,6 +369,38 @@ fn so_it_is_if_the_tie_is_on_the_branch_until_it_is_set_knowingly() {
 }
 
 #[test]
+fn so_it_is_if_the_branch_goes_on_to_end_the_tie() {
+    let tie = r#"{"op":"define","constraint":"w","eq":"A.w = B.w"}"#;
+    for ending in [r#"{"op":"remove","constraint":"w"}"#, r#"{"op":"delete","shape":"B"}"#] {
+        for is_live in [true, false] {
+            let mut ann = Desk::new();
+            let mut ben = Desk { live: ann.live.clone(), view: View::new(&ann.live, "b", 5) };
+            ben.view.edit(&ben.live, 0, &parse(tie)).unwrap();
+            let post = ben.view.post(&ben.live).unwrap().unwrap();
+            ann.step(r#"{"op":"set","values":{"C.x":1}}"#);
+            set_widths(&mut ann);
+            ann.live.apply(&make(&mut ben.live, 7, &if is_live { parse(tie) } else { post }));
+            ann.live.solve();
+            ann.view.renew(&ann.live);
+            ann.step(ending);
+            let is_asked = |ann: &Desk| ann.questions().contains(&"A.w would be 20, and not 10".into());
+            assert!(is_asked(&ann), "{ending} {is_live}: {:?}", ann.questions());
+            ann.step(r#"{"op":"set","values":{"A.w":10}}"#);
+            assert!(!is_asked(&ann));
+        }
+    }
+}
+
+#[test]
+fn but_not_if_its_author_had_seen_the_tie() {
+    let mut desk = Desk::new();
+    desk.colleague(r#"{"op":"define","constraint":"w","eq":"A.w = B.w"}"#);
+    set_widths(&mut desk);
+    desk.step(r#"{"op":"remove","constraint":"w"}"#);
+    assert_eq!(desk.questions(), [""; 0]);
+}
+
+#[test]
 fn so_it_is_if_a_colleague_holds_the_term_that_had_given_way() {
     for hold in [
         r#"{"op":"define","constraint":"lock","eq":"C.w := 0"}"#,
