@@ -1,4 +1,4 @@
-//! What a change is called.
+//! What a change is called, and its place in a list.
 
 use std::fmt;
 use std::str::FromStr;
@@ -39,6 +39,48 @@ impl FromStr for ChangeId {
     fn from_str(text: &str) -> Result<Self, NotAChange> {
         let (time_us, writer) = two_numbers(text, '.').ok_or(NotAChange)?;
         Priority::try_from((time_us, writer, 0)).map(Self).map_err(|_| NotAChange)
+    }
+}
+
+/// A change's place in a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// Which it is.
+    pub change: ChangeId,
+    /// The time of its last edit as it was listed, since it may go on. Without that, it is where it stands now.
+    pub last_us: Option<u64>,
+}
+
+impl Place {
+    pub(crate) fn last_edit(self) -> Option<Priority> {
+        self.last_us.map(|it| Priority::new(it.min(Priority::MAX_TIME), self.change.0.writer_number(), 0))
+    }
+}
+
+impl From<ChangeId> for Place {
+    fn from(change: ChangeId) -> Self {
+        Self { change, last_us: None }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.change.fmt(formatter)?;
+        self.last_us.map_or(Ok(()), |it| write!(formatter, "-{it:x}"))
+    }
+}
+
+impl FromStr for Place {
+    type Err = NotAChange;
+
+    fn from_str(text: &str) -> Result<Self, NotAChange> {
+        let Some((change, last)) = text.split_once('-') else {
+            return text.parse::<ChangeId>().map(Self::from);
+        };
+        Ok(Self {
+            change: change.parse()?,
+            last_us: Some(u64::from_str_radix(last, 16).map_err(|_| NotAChange)?),
+        })
     }
 }
 

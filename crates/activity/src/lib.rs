@@ -26,7 +26,7 @@ mod words;
 pub use catalogue::Catalogue;
 pub use effect::{Effect, Named, Shift, Summary};
 pub use feed::{Cursor, Event, Page};
-pub use id::{ChangeId, NotAChange};
+pub use id::{ChangeId, NotAChange, Place};
 pub use list::{Change, Listing, Question};
 pub use past::Past;
 pub use rewind::Rewind;

@@ -1,15 +1,16 @@
-//! Listing changes, the newest first. An edit that was made offline stands at the time that it was made.
+//! Listing changes, the newest first. A change is as recent as its last edit, of those that bear on the shapes that are asked about.
+//! An edit that was made offline stands at the time that it was made.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Id, Role};
+use loft_layout::{Id, Priority, Role};
 use loft_query::Query;
 use rustc_hash::FxHashSet;
 
 use crate::rewind::is_first;
 use crate::sought::Sought;
 use crate::tally::Tally;
-use crate::{ChangeId, Effect, Error, Past, Rewind, Shift, Summary};
+use crate::{ChangeId, Effect, Error, Past, Place, Rewind, Shift, Summary};
 
 /// Which changes to list. A change must meet every condition. One that left the layout as it was is never listed.
 pub struct Question {
@@ -19,10 +20,10 @@ pub struct Question {
     pub place: Option<Query>,
     /// Only those of the writers with these numbers.
     pub is_by: Option<Box<dyn Fn(u64) -> bool + Send>>,
-    /// Only those that began at this time or later.
+    /// Only those whose last edit is from this time or later.
     pub since_us: u64,
-    /// Only those before this one.
-    pub before: Option<ChangeId>,
+    /// Only those that are listed after this.
+    pub before: Option<Place>,
     /// The most to list.
     pub limit: usize,
 }
@@ -39,6 +40,8 @@ impl Question {
 pub struct Change {
     /// It says when it began, and whose it is.
     pub id: ChangeId,
+    /// Its last edit, which gives it its place in the list.
+    pub last_edit: Priority,
     /// What it was for.
     pub role: Role,
     /// What it did.
@@ -53,7 +56,7 @@ pub struct Listing {
     /// The newest first.
     pub changes: Vec<Change>,
     /// What to give as [`before`](Question::before), if there may be more.
-    pub next: Option<ChangeId>,
+    pub next: Option<Place>,
     /// If it came to the end of the steps that are kept: changes up to this time may be missing, or count too little.
     pub forgotten_us: Option<u64>,
 }
@@ -77,7 +80,7 @@ impl Past<'_> {
                 effects
                     .get(&change.id)
                     .into_iter()
-                    .for_each(|effect| *change = Change::of(change.id, effect, &line));
+                    .for_each(|effect| *change = Change::of(change.id, change.last_edit, effect, &line));
             }
         }
         Ok(listing)
@@ -85,10 +88,16 @@ impl Past<'_> {
 }
 
 impl Change {
-    fn of(id: ChangeId, effect: &Effect, line: &[Id]) -> Self {
+    fn of(id: ChangeId, last_edit: Priority, effect: &Effect, line: &[Id]) -> Self {
         let shifts = effect.shifts.iter().filter(|it| line.contains(&it.shape)).cloned().collect();
-        Self { id, role: effect.role, summary: effect.summary(), shifts }
+        Self { id, last_edit, role: effect.role, summary: effect.summary(), shifts }
     }
+}
+
+/// A change whose first step is still to come.
+struct Open {
+    last_edit: Priority,
+    tally: Tally,
 }
 
 struct FirstListing {
@@ -100,38 +109,53 @@ struct FirstListing {
 }
 
 fn list(rewind: &mut Rewind, question: &Question) -> Result<FirstListing, Error> {
-    let mut passed = FxHashSet::default();
+    let end = match question.before {
+        Some(Place { change, last_us: None }) => Some(rewind.last_edit_of(change)?.unwrap_or(change.0)),
+        before => before.and_then(Place::last_edit),
+    };
+    let is_too_new = |edit: Priority| end.is_some_and(|end| edit >= end);
+    let (mut passed, mut too_new) =
+        (FxHashSet::default(), FxHashSet::from_iter(question.before.map(|it| it.change)));
     let mut sought = Sought::new(rewind, question);
-    let (mut open, mut found) = (BTreeMap::<ChangeId, Tally>::new(), BTreeMap::new());
-    let (mut lowest, mut forgotten_us) = (ChangeId::first_at(question.since_us), None);
+    let (mut open, mut found) = (BTreeMap::<ChangeId, Open>::new(), BTreeMap::new());
+    let (mut lowest, mut forgotten_us) = (ChangeId::first_at(question.since_us).0, None);
     while !(sought.is_unborn() && open.is_empty()) {
         let Some(step) = rewind.next_step()? else {
             forgotten_us = rewind.forgotten_us()?;
             break;
         };
-        if step.cut_us < lowest.0.time() && sought.is_known() {
+        let (id, mut ended) = (ChangeId::of(&step), open.split_off(&ChangeId::first_at(step.cut_us + 1)));
+        if step.cut_us < lowest.time() && sought.is_known() && open.values().all(|it| it.last_edit < lowest) {
+            open.extend(ended);
             break;
         }
-        let (id, mut ended) = (ChangeId::of(&step), open.split_off(&ChangeId::first_at(step.cut_us + 1)));
-        let may_be_listed = id >= lowest
-            && question.before.is_none_or(|before| id < before)
+        let (edit, is_later_step) = (step.row.edit, !is_first(&step));
+        let may_be_listed = !is_too_new(id.0)
+            && !too_new.contains(&id)
             && question.is_by.as_ref().is_none_or(|is_by| is_by(id.0.writer_number()));
-        let is_later_step = !is_first(&step);
-        let to_measure = if !may_be_listed {
+        let to_measure = if open.contains_key(&id) {
+            Some(step)
+        } else if may_be_listed && edit >= lowest {
+            sought.sift(rewind, step)
+        } else {
             sought.pass(rewind, step);
             None
-        } else if open.contains_key(&id) {
-            Some(step)
-        } else {
-            sought.sift(rewind, step)
         };
-        if let Some(step) = to_measure {
-            let tally = open.entry(id).or_insert_with(|| Tally::counting(&step, sought.line()));
-            let step = rewind.measure_drag(step, tally)?;
-            sought.follow(rewind, &step.row);
-            ended.extend(is_first(&step).then(|| open.remove_entry(&id)).flatten());
-        } else if may_be_listed && is_later_step {
-            passed.insert(id);
+        match to_measure {
+            Some(step) if is_too_new(edit) => {
+                too_new.insert(id);
+                open.remove(&id);
+                sought.pass(rewind, step);
+            }
+            Some(step) => {
+                let new = || Open { last_edit: edit, tally: Tally::counting(&step, sought.line()) };
+                let Open { last_edit, tally } = open.entry(id).or_insert_with(new);
+                *last_edit = edit.max(*last_edit);
+                let step = rewind.measure_drag(step, tally)?;
+                sought.follow(rewind, &step.row);
+                ended.extend(is_first(&step).then(|| open.remove_entry(&id)).flatten());
+            }
+            None => passed.extend((may_be_listed && is_later_step).then_some(id)),
         }
         found.extend(ended.into_iter().filter_map(|it| judge(&sought, it)));
         while found.len() > question.limit {
@@ -142,14 +166,15 @@ fn list(rewind: &mut Rewind, question: &Question) -> Result<FirstListing, Error>
     if !sought.is_known() {
         return Err(Error::UnknownShape(question.shape.clone().unwrap_or_default()));
     }
-    found.extend(open.split_off(&lowest).into_iter().filter_map(|it| judge(&sought, it)));
+    found.extend(open.into_iter().filter(|it| it.1.last_edit >= lowest).filter_map(|it| judge(&sought, it)));
     let changes = Vec::from_iter(found.into_values().rev().take(question.limit));
-    let next = changes.last().map(|it| it.id).filter(|_| changes.len() == question.limit);
+    let next = changes.last().filter(|_| changes.len() == question.limit);
+    let next = next.map(|it| Place { change: it.id, last_us: Some(it.last_edit.time()) });
     let partial = changes.iter().map(|it| it.id).filter(|it| passed.contains(it)).collect();
     Ok(FirstListing { listing: Listing { changes, next, forgotten_us }, partial, line: sought.line() })
 }
 
-fn judge(sought: &Sought, (id, tally): (ChangeId, Tally)) -> Option<(ChangeId, Change)> {
+fn judge(sought: &Sought, (id, Open { last_edit, tally }): (ChangeId, Open)) -> Option<(Priority, Change)> {
     let effect = tally.finish();
-    sought.is_changed_by(&effect).then(|| (id, Change::of(id, &effect, &sought.line())))
+    sought.is_changed_by(&effect).then(|| (last_edit, Change::of(id, last_edit, &effect, &sought.line())))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Attr, Id, Layout};
+use loft_layout::{Attr, Id, Layout, Priority};
 use loft_record::{Changes, Sheaf, Step};
 use loft_settlement::Library;
 use loft_settlement::lost::Replaced;
@@ -70,6 +70,36 @@ impl<'a> Rewind<'a> {
             }
             self.steps.sort_by_cached_key(|step| step.number);
         }
+    }
+
+    /// The same, unless that was settled before a time.
+    pub(crate) fn next_step_since(&mut self, time_us: u64) -> Result<Option<Step>, Error> {
+        let step = self.next_step()?;
+        if step.as_ref().is_some_and(|it| it.cut_us < time_us) {
+            self.steps.extend(step);
+            return Ok(None);
+        }
+        Ok(step)
+    }
+
+    /// The last edit of a change, among the steps that it has not given yet.
+    pub(crate) fn last_edit_of(&mut self, change: ChangeId) -> Result<Option<Priority>, Error> {
+        for stretch in self.stretches.iter().rev() {
+            let (mut last, mut is_reached) = (None, false);
+            for sheaf in stretch {
+                for step in sheaf.steps(self.library)? {
+                    last = last.max(
+                        Some(step.row.edit)
+                            .filter(|_| ChangeId::of(&step) == change && !corrects_keeps(&step.row)),
+                    );
+                    is_reached |= step.cut_us < change.0.time();
+                }
+            }
+            if last.is_some() || is_reached {
+                return Ok(last);
+            }
+        }
+        Ok(None)
     }
 
     /// Goes back past a step.
@@ -150,13 +180,10 @@ impl<'a> Rewind<'a> {
         self.need(changes.iter().map(|change| Subject::edit(change.0)));
         let mut tallies = BTreeMap::new();
         while let Some(oldest) = changes.first()
-            && let Some(step) = self.next_step()?
+            && let Some(step) = self.next_step_since(oldest.0.time())?
         {
             let change = ChangeId::of(&step);
-            if step.cut_us < oldest.0.time() {
-                self.steps.push(step);
-                break;
-            } else if !changes.contains(&change) {
+            if !changes.contains(&change) {
                 self.pass(step);
                 continue;
             }

@@ -124,7 +124,7 @@ impl Yard {
             let page = self.ask(|past| past.list(&question)).unwrap();
             changes.extend(page.changes);
             let Some(next) = page.next else { return changes };
-            question.before = Some(next);
+            question.before = Some(next.to_string().parse().unwrap());
         }
     }
 
@@ -218,7 +218,7 @@ fn every_list_is_what_comparing_whole_layouts_gives() {
         let is_by = |writer| writer == Writer::from_random(2).get();
         let own = yard.list(Question { is_by: Some(Box::new(is_by)), ..Question::newest(5) });
         assert_eq!(counted(&own), expected(&|id, _| is_by(id.0.writer_number())));
-        let since_us = yard.now_us / 2;
+        let since_us = truth[truth.len() / 2].0.0.time();
         let recent = yard.list(Question { since_us, ..Question::newest(100) });
         assert_eq!(counted(&recent), expected(&|id, _| id.0.time() >= since_us));
         for change in recent {
@@ -280,10 +280,26 @@ fn a_follower_misses_nothing_and_a_shapes_changes_add_up_to_where_it_is() {
         assert_eq!(yard.list(Question::newest(3)), all);
         let effect = |it: &Change| yard.ask(|past| past.rewind()?.effect_of(it.id)).unwrap();
         let effects = Vec::from_iter(all.iter().map(effect));
+        let lasts = yard.ask(|past| {
+            let (mut rewind, mut lasts) = (past.rewind().unwrap(), BTreeMap::new());
+            while let Some(step) = rewind.next_step().unwrap() {
+                for shape in rewind.measure(&step).shapes() {
+                    lasts.entry((ChangeId::of(&step), shape)).or_insert(step.row.edit);
+                }
+            }
+            lasts
+        });
         for (shape, (name, _)) in yard.state().shapes {
-            let own =
-                counted(&all).into_iter().zip(&effects).filter(|it| it.1.shapes().any(|it| it == shape));
-            assert_eq!(counted(&yard.changes_to(&name)), Vec::from_iter(own.map(|it| it.0)), "{name}");
+            let own = all.iter().zip(&effects).filter(|it| it.1.shapes().any(|it| it == shape));
+            let (mut own, mut listed) = (Vec::from_iter(own.map(|it| it.0.clone())), yard.changes_to(&name));
+            assert!(listed.is_sorted_by(|a, b| a.last_edit > b.last_edit));
+            [&mut own, &mut listed].into_iter().for_each(|changes| changes.sort_by_key(|it| it.id));
+            assert_eq!(counted(&listed), counted(&own), "{name}");
+            // Its place goes by its last edit that bears on the shape, which is no earlier than the last that changed it.
+            for (listed, whole) in listed.iter().zip(own) {
+                let changed = lasts.get(&(whole.id, shape)).copied().unwrap_or(whole.id.0);
+                assert!((changed..=whole.last_edit).contains(&listed.last_edit), "{name} {}", whole.id);
+            }
         }
     }
     assert!(overdue > 0);

@@ -32,7 +32,7 @@ pub struct Args {
     since: Option<(&'static str, u128)>,
     /// Only changes before this one
     #[arg(long, value_name = "CHANGE")]
-    before: Option<ChangeId>,
+    before: Option<loft_activity::Place>,
     /// List at most this many changes, up to 10000
     #[arg(long, value_name = "N", default_value_t = 50)]
     limit: u32,

@@ -1,10 +1,11 @@
 """A seeded property check of taking back, restoring, carrying to a sister, freezes and slopes, on the real programs.
 
-    PYTHONPATH=tests/faults python3 -m plans [--seeds known,0-31,1000-1015] [--jobs 8] [--only RULE,...] [--skip RULE,...] [--shrink]
+    PYTHONPATH=tests/faults python3 -m plans [--seeds known,0-31,1000-1015,2000-2007] [--jobs 8] [--only RULE,...] [--skip RULE,...] [--shrink]
 
 Each seed starts a cluster of one server, and two people take turns at about 25 steps on three to six shapes. Each step waits for
 the last, so a seed always gives the same history. From seed 1000 on, they also turn the layout, work apart and on branches,
-and edit between a preview and the consent to it. The oracle is only exports, previews and questions: it has no solver.
+and edit between a preview and the consent to it. From 2000 on, take-backs cross nudges.
+The oracle is only exports, previews and questions: it has no solver.
 It prints how many seeds broke each rule, and an example. With --shrink that comes with the fewest steps that show it.
 It exits with 1 if a rule was broken, and with 2 if a history could not be run.
 """
@@ -33,7 +34,7 @@ def shrink(steps: list[Json], rule: str, message: str) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--seeds", default="known,0-31,1000-1015")
+    parser.add_argument("--seeds", default="known,0-31,1000-1015,2000-2007")
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--only", default=",".join(RULES))
     parser.add_argument("--skip", default="")

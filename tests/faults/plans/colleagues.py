@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from loft import sync
 from plans.desks import Desk, Json, Yard
+from plans.histories import BOXES
 from plans.rules import COUNTS, Change, Run, standing
 from plans.states import State, resolved, shape_of
 
@@ -105,6 +106,30 @@ class Crowd(Run):
             self.consent(meanwhile, "release", "restore", f"r{of}", "--where", "has id")
         elif change and self.consent(meanwhile, "take-back", change):
             self.taken_back.setdefault(of, []).append((self.n, True))
+
+    def cross(self, shape: str, nudge_wins: bool) -> None:
+        """She moves a shape and takes that back, while he nudges it offline. Then she takes it back again."""
+        (ann, ben), attr = self.desks, f"{shape}.{'x' if shape in BOXES else 'x1'}"
+        before, nudge = self.now, {"op": "move", "shapes": [shape], "dx": 1}
+        if not self.edit(0, nudge | {"dx": 100}) or self.now[attr] in (before[attr], None):
+            return
+        argv = "take-back", self.changes[-1].id, "--yes"
+        ann.changes()
+        ben.ask("offline")
+        if not nudge_wins:
+            ben.ask(**nudge)
+        is_clean = not ann.plan(*argv).questions and State(ann)[attr] == before[attr]
+        if nudge_wins:
+            ben.ask(**nudge)
+        ben.ask("online")
+        self.meet()
+        ann.changes()
+        COUNTS["cross"] += 1
+        answer = ann.plan(*argv)
+        self.meet()
+        self.taken_back[self.n] = [(self.n, True)]
+        got, due = self.now[attr], before[attr] + nudge_wins
+        self.check("in-force", is_clean and got != due and f"{attr} is {got}, not {due}, with {answer}")
 
     def branch(self, edits: list[Json], live: list[Json], meanwhile: Json | None) -> None:
         """The second person works on a branch, and then the first on the live layout. She publishes it."""

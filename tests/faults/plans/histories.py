@@ -8,7 +8,7 @@ from typing import Any
 from plans.desks import Json
 
 BOXES, PIPES = "ABC", "PQR"
-FIRST_CROWDED = 1000
+FIRST_CROWDED, FIRST_CROSSED = 1000, 2000
 TURN = {"op": "turn"}
 
 
@@ -119,6 +119,9 @@ def history(seed: Any) -> list[Json]:
     steps = [{"do": "edit", "who": 0, "edit": edit} for edit in edits]
     has_freezes = r.random() < 0.3
     for _ in range(20):
+        if seed >= FIRST_CROSSED and r.random() < 0.25:
+            steps.append({"do": "cross", "shape": r.choice(shapes), "nudge_wins": r.random() < 0.5})
+            continue
         if seed >= FIRST_CROWDED and r.random() < 0.5:
             steps.append(crowded_step(author, steps))
             continue
@@ -204,7 +207,8 @@ def crowded_step(author: Author, steps: list[Json]) -> Json:
 
 # Bugs as histories, since random ones meet some of them only once in many hundred seeds.
 # `undo N` takes back step N, counted from 0, and `restore N` and `apply N` name the step that made the release.
-# A `|` parts two people's edits. In `apart` and `unaware`, the first person then freezes every shape.
+# `cross SHAPE WINNER` has a take-back and a nudge cross. A `|` parts two people's edits.
+# In `apart` and `unaware`, the first person then freezes every shape.
 KNOWN = {
     "sloped-run": f"new P; new Q; tie {SLOPE.format(p='P')}; tie {SLOPE.format(p='Q')}; tie Q.y1 = P.y2; set Q.y2 20",
     "sisters-value": "new P; new Q; release; tie Q.bore := P.bore; apply 2 set Q.bore 80",
@@ -227,6 +231,7 @@ KNOWN = {
     "further-attributes": "new P; set P.deck 3; delete P; undo 2",
     "turned-twice": "new A; new B; tie B.x = A.right + 10; unaware turn & turn",
     "tied-meanwhile": "new A; new B; branch set A.w 10 & set B.w 20 | tie A.w = B.w",
+    "lost-take-back": "new A; new B; tie B.x = A.right + 10; cross A nudge; cross B take-back",
     "rejected-freeze": "new A; apart set A.w 753 | delete A",
     "during-creation": "gesture new P & set P.bore 80 & set P.x2 9000; undo 0",
     "own-gesture": "quickly new P & set P.x2 9000; undo 0",
@@ -259,6 +264,7 @@ def known_history(name: str) -> list[Json]:
         return {
             "release": lambda: {"do": word},
             "thaw": lambda: {"do": word, "nth": 0},
+            "cross": lambda: {"do": word, "shape": first, "nudge_wins": rest == "nudge"},
             "undo": lambda: {"do": "take-back", "of": int(first)},
             "restore": lambda: {"do": word, "of": int(first), "shapes": rest.split() or None},
             "apply": lambda: {"do": word, "of": int(first), "own": edits(rest)},

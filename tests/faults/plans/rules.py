@@ -21,6 +21,7 @@ RULES = {
     "no-invented-value": "A bore, text or further attribute becomes only what it once was, or what a constraint gives.",
     "twice-is-once": "Running a command again does nothing more.",
     "distance": "A first take-back moves each position and size back by the change's distance, or asks.",
+    "in-force": "After a take-back has crossed a nudge, a repeat reverses the change if the nudge won, and else does nothing.",
     "latest-exactly": "Taking back the latest change gives exactly the layout from before it.",
     "restored": "After a restore, each chosen shape has the release's values and ties, or a question named them.",
     "restored-exactly": "With nothing frozen, restoring every shape gives exactly the release.",

@@ -49,7 +49,8 @@ fn named(shape: ShapeView) -> (String, Handle) {
 }
 
 impl Gathering {
-    pub fn cross(&mut self, rewind: &mut Rewind, step: &Step) {
+    /// Goes back past a step, and shows its shifts to `look`, with the layout that it found.
+    pub fn cross(&mut self, rewind: &mut Rewind, step: &Step, look: impl FnOnce(&Layout, &[Shift])) {
         let (after, row) = (rewind.layout(), &step.row);
         for shape in row.made().filter_map(|id| after.shape_with(id)) {
             // Once a double is gone, the shape that it doubled must not be taken for it.
@@ -60,6 +61,7 @@ impl Gathering {
         self.pieces.extend(pieces_of(after, row.made().filter(|&id| !after.is_hidden(id))));
 
         let (effect, before) = (rewind.measure(step), rewind.layout());
+        look(before, &effect.shifts);
         self.pieces.extend(pieces_of(before, effect.removed.iter().copied()));
         self.pieces
             .extend(effect.deleted.iter().filter_map(|it| Some((it.0, before.shape_with(it.0)?.piece()))));

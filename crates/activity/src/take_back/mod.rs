@@ -1,12 +1,15 @@
 //! Taking a change back: its shapes and ties are inverted, and each position or size is aimed at where it is now, less the
-//! distance that the change moved it. So a later nudge stays.
+//! distance that is still in force of the change. So a later nudge stays.
 
 mod fates;
+mod force;
 mod inverse;
 mod since;
 mod sums;
 mod things;
+mod trail;
 mod values;
+mod watched;
 
 use std::collections::BTreeSet;
 
@@ -33,14 +36,15 @@ pub struct TakeBack {
 impl Past<'_> {
     /// What a change did, and what has become of that.
     pub fn take_back(&mut self, change: ChangeId) -> Result<TakeBack, Error> {
-        let mut known = Inverse::default();
+        let (mut known, mut measures_shifts) = (Inverse::default(), false);
         // What to watch for on the way back is known only at its end, so it is gone again.
         let (sequel, fates) = self.attempt(Some(&|_| false), |rewind| {
-            let (inverse, sequel, fates) = go_back(rewind, change, &known)?;
+            let (inverse, sequel, fates) = go_back(rewind, change, &known, measures_shifts)?;
             let was_watched =
                 inverse.difference.aims == known.difference.aims && inverse.distances == known.distances;
             known = inverse;
-            Ok(was_watched.then_some((sequel, fates)))
+            measures_shifts |= sequel.needs_shifts;
+            Ok((was_watched && !sequel.needs_shifts).then_some((sequel, fates)))
         })?;
         Ok(TakeBack { change, inverse: known, sequel, fates })
     }
@@ -50,17 +54,19 @@ fn go_back(
     rewind: &mut Rewind,
     change: ChangeId,
     known: &Inverse,
+    measures_shifts: bool,
 ) -> Result<(Inverse, Sequel, Fates), Error> {
     rewind.need([Subject::edit(change.0)]);
-    let (mut since, mut gathering) = (Since::new(rewind, change, known), None);
+    let (mut since, mut gathering) = (Since::new(rewind, change, known, measures_shifts), None);
     let mut fates = Fates::new(rewind.layout());
-    while let Some(step) = rewind.next_step()?.filter(|step| step.cut_us >= change.0.time()) {
+    while let Some(step) = rewind.next_step_since(change.0.time())? {
         if ChangeId::of(&step) != change {
             since.cross(rewind, &step);
             fates.note(rewind, &step.row);
             continue;
         }
-        gathering.get_or_insert_with(Gathering::default).cross(rewind, &step);
+        let gathering = gathering.get_or_insert_with(Gathering::default);
+        gathering.cross(rewind, &step, |before, shifts| since.note_own(&step, before, shifts));
         if is_first(&step) {
             break;
         }
@@ -68,6 +74,7 @@ fn go_back(
     let inverse = gathering.ok_or(Error::UnknownChange(change))?.finish(rewind.layout());
     let needs = fates.needs(rewind.layout(), &inverse);
     rewind.need(needs);
+    since.reach_grounds(rewind)?;
     Ok((inverse, since.finish(), fates))
 }
 
@@ -82,7 +89,7 @@ impl TakeBack {
     /// `reversal` is an edit that may be of its [family](Self::family), and that the past lacked. How far that went is not known
     /// yet, so only the values that are still as they were can be moved.
     pub fn plan(self, now: &Layout, reversal: Option<Priority>, name_of: impl Fn(u64) -> String) -> Plan {
-        let Self { change, inverse, sequel: Sequel { aftermaths, family }, fates } = self;
+        let Self { change, inverse, sequel: Sequel { aftermaths, family, .. }, fates } = self;
         let Inverse { mut difference, imports, made, has_freeze, .. } = inverse;
         let user_of = &|edit: Priority| name_of(edit.writer_number());
         for import in &imports {

@@ -1,21 +1,23 @@
 //! What later changes have done to the values that one change altered.
 //!
-//! A change and all that has taken it back, undone it or redone it are one **family**. What is left of the change is the sum of
-//! their distances. So nothing is taken back twice, and what a freeze once held can be taken back later.
+//! A change and all that has taken it back, undone it or redone it are one **family**. How much of it is left is a matter of
+//! [force](super::force).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Attr, AttributeView, Field, Id, Intent, Layout, Outset, Priority, Role, Value};
+use loft_layout::{Attr, AttributeView, Field, Id, Intent, Layout, Priority, Role, Value};
 use loft_record::Step;
 use loft_settlement::lost::Replaced;
-use rustc_hash::FxHashMap;
 
+use super::force::{Remnant, remnants};
 use super::inverse::Inverse;
 use super::sums::{would_go_otherwise, would_lead};
+use super::trail::{Trail, is_from, shift_of};
 use super::values::goes_by_distance;
+use super::watched::Watched;
 use crate::catalogue::Subject;
 use crate::measure::downstream;
-use crate::{ChangeId, Rewind};
+use crate::{ChangeId, Error, Rewind, Shift};
 
 /// So many are looked up sooner than a reach is walked.
 const FEW_WRITES: usize = 64;
@@ -24,8 +26,10 @@ const FEW_WRITES: usize = 64;
 pub(super) struct Aftermath {
     /// What the settled layout shows, unless its shape is gone.
     pub settled: Option<Value>,
-    /// How much of the change's distance has not been taken back.
+    /// How much of the change's distance is in force.
     pub distance: i64,
+    /// If none is, a change that has reversed it without meaning to.
+    pub overridden_by: Option<ChangeId>,
     /// A later change that has not merely shifted it, and what that did.
     pub placed_by: Option<(ChangeId, Placing)>,
 }
@@ -35,6 +39,8 @@ pub(super) struct Aftermath {
 pub(super) enum Placing {
     /// It set or tied it.
     Set,
+    /// It moved it from another place than it found it in.
+    Unaware,
     /// It moved a sum, of which another term might have given way without the change.
     ThroughSum,
     /// It brought the shape back with another value than that had gone with.
@@ -49,6 +55,8 @@ pub(super) struct Sequel {
     pub aftermaths: Vec<Aftermath>,
     /// The first edits of its family.
     pub family: BTreeSet<Priority>,
+    /// Whether it takes the distances of plain shifts too, to tell what is in force.
+    pub needs_shifts: bool,
 }
 
 /// One change. Values go by their places among the aims.
@@ -65,12 +73,11 @@ struct Later {
 pub(super) struct Since<'a> {
     change: ChangeId,
     inverse: &'a Inverse,
-    /// By origin.
-    places: FxHashMap<(Id, &'a Field), usize>,
+    watched: Watched<'a>,
+    measures_shifts: bool,
+    trail: Trail,
     settled: Vec<Option<Value>>,
     changes: BTreeMap<ChangeId, Later>,
-    /// The writers that go on to undo something.
-    undoers: BTreeSet<u64>,
     /// The values with which shapes have come back, until their deletions are reached.
     revived: BTreeMap<usize, (ChangeId, i64)>,
     /// What each was as it went, and as it came back.
@@ -78,24 +85,27 @@ pub(super) struct Since<'a> {
 }
 
 impl<'a> Since<'a> {
-    pub fn new(rewind: &mut Rewind, change: ChangeId, inverse: &'a Inverse) -> Self {
+    pub fn new(rewind: &mut Rewind, change: ChangeId, inverse: &'a Inverse, measures_shifts: bool) -> Self {
         let (aims, layout) = (&inverse.difference.aims, rewind.layout());
-        let places = aims.iter().enumerate().map(|(at, it)| ((it.shape.1.origin, &it.field), at)).collect();
         let settled = aims.iter().map(|it| it.value_in(layout)).collect();
         let shapes =
             Vec::from_iter(aims.iter().filter_map(|it| Some(Subject::of(layout.shape_by(it.shape.1)?.id()))));
         rewind.need(shapes);
         let own =
             Later { distances: inverse.distances.iter().copied().enumerate().collect(), ..Later::default() };
-        let (undoers, revived, returns) = Default::default();
-        Self { change, inverse, places, settled, changes: [(change, own)].into(), undoers, revived, returns }
+        let (watched, changes) = (Watched::new(aims), [(change, own)].into());
+        let (trail, revived, returns) = Default::default();
+        Self { change, inverse, watched, measures_shifts, trail, settled, changes, revived, returns }
     }
 
     /// The watched positions and sizes of some shapes.
     fn lengths_of(&self, layout: &Layout, shapes: impl Iterator<Item = Id>) -> Vec<(usize, i64)> {
         let all = shapes.filter_map(|id| layout.shape_with(id)).flat_map(|it| it.attributes());
         let length = |it: AttributeView| {
-            Some((self.find(layout, it.shape().id(), it.field())?, layout.raw().solver().value(it.attr())))
+            Some((
+                self.watched.find(layout, it.shape().id(), it.field())?,
+                layout.raw().solver().value(it.attr()),
+            ))
         };
         all.filter(|it| goes_by_distance(it.field())).filter_map(length).collect()
     }
@@ -116,7 +126,7 @@ impl<'a> Since<'a> {
         }
         let reach = downstream(layout, moved.iter().copied());
         if would_go_otherwise(layout, &moved, &reach, &ranks) {
-            self.among(layout, reach)
+            self.watched.among(layout, reach)
         } else {
             Vec::new()
         }
@@ -138,16 +148,7 @@ impl<'a> Since<'a> {
         downstream(layout, moved.iter().copied()).into_iter().filter_map(rank).collect()
     }
 
-    fn find(&self, layout: &Layout, shape: Id, field: &Field) -> Option<usize> {
-        self.places.get(&(layout.raw().origin_of(shape), field)).copied()
-    }
-
-    fn among(&self, layout: &Layout, attrs: impl IntoIterator<Item = Attr>) -> Vec<usize> {
-        let places = attrs.into_iter().map(|attr| layout.raw().place(attr));
-        places.filter_map(|(slot, field)| self.find(layout, layout.raw().shape_id(slot), field)).collect()
-    }
-
-    /// Goes back past a step of another change. Most are plain shifts, which need not be measured.
+    /// Goes back past a step of another change, after the first of this.
     pub fn cross(&mut self, rewind: &mut Rewind, step: &Step) {
         let (id, row) = (ChangeId::of(step), &step.row);
         let later = self.changes.entry(id).or_insert_with(|| Later { role: row.role, ..Later::default() });
@@ -155,7 +156,7 @@ impl<'a> Since<'a> {
             later.takes_back = Some(ChangeId(change));
         }
         // What a thaw writes is nobody's choice.
-        if self.places.is_empty() || row.only_thaws {
+        if self.watched.is_empty() || row.only_thaws {
             return rewind.pass(step.clone());
         }
         let summed = self.behind_sums(rewind.layout_mut(), row);
@@ -163,60 +164,87 @@ impl<'a> Since<'a> {
         let defined = row.made().filter_map(|id| after.raw().find_constraint(id));
         let ties = defined.clone().next().is_some();
         let followers = defined.map(|con| after.raw().solver().term(con, 0));
-        let mut placed = self.among(after, written(after, row).map(|it| it.1).chain(followers));
+        let mut placed = self.watched.among(after, written(after, row).map(|it| it.1).chain(followers));
         let revived = self.lengths_of(after, row.made().filter(|&it| after.raw().origin_of(it) != it));
         self.revived.extend(revived.into_iter().map(|(at, value)| (at, (id, value))));
 
         // A drag goes on from where it began, whatever comes in between.
-        let shift = row
-            .intent
-            .filter(|it| it.is_shift() && row.made().next().is_none() && id.0 > self.inverse.last_edit);
-        let mut distances = Vec::new();
-        // Only for what is watched is the layout sure to be as it was.
-        if shift.is_some()
-            && placed.len() == row.writes.len()
-            && !self.undoers.contains(&id.0.writer_number())
-        {
-            rewind.pass(step.clone());
-        } else {
-            let (shifts, before) = (rewind.measure(step).shifts, rewind.layout());
-            distances.extend(
-                shifts.iter().filter_map(|it| Some((self.find(before, it.shape, &it.field)?, it.distance))),
-            );
-            placed.extend(distances.iter().map(|it| it.0));
-        }
+        let is_shift = shift_of(row).is_some() && id.0 > self.inverse.last_edit;
+        let distances = self.follow(rewind, step, is_shift);
+        placed.extend(distances.iter().map(|it| it.0));
         if !self.revived.is_empty() && !row.shapes.is_empty() {
             for (at, was) in self.lengths_of(rewind.layout(), row.shapes.iter().map(|it| it.id)) {
                 let revival = self.revived.remove(&at).filter(|it| it.1 != was);
                 self.returns.extend(revival.map(|(by, is)| ((at, by), [was, is])));
             }
         }
-        if let Some(shift) = shift {
+        if is_shift {
             let before = rewind.layout();
-            let solver = before.raw().solver();
-            let found = written(before, row).fold(Outset::default(), |sum, (field, attr)| {
-                sum.with(before.raw().shape_id(solver.owner(attr)), field, solver.value(attr))
-            });
-            placed = match [found.shift(), found.rough_shift()].contains(&shift) {
+            placed = match is_from(before, row) {
                 true => Vec::new(),
-                false => self.among(before, downstream(before, written(before, row).map(|it| it.1))),
+                false => self.watched.among(before, downstream(before, written(before, row).map(|it| it.1))),
             };
         }
+        rewind.need(self.trail.await_grounds(step).map(|it| Subject::edit(it.0)));
 
-        self.undoers.extend(matches!(row.role, Role::Undo | Role::Redo).then(|| id.0.writer_number()));
         let later = self.changes.entry(id).or_default();
         later.ties |= ties;
         distances.into_iter().for_each(|(at, distance)| add(&mut later.distances, at, distance));
         later.placed.extend(summed.into_iter().map(|at| (at, Placing::ThroughSum)));
-        later.placed.extend(placed.into_iter().map(|at| (at, Placing::Set)));
+        let how = if is_shift { Placing::Unaware } else { Placing::Set };
+        later.placed.extend(placed.into_iter().map(|at| (at, how)));
+    }
+
+    /// Takes in a step of the change itself, given its shifts and the layout that it found.
+    pub fn note_own(&mut self, step: &Step, before: &Layout, shifts: &[Shift]) {
+        self.trail.note(step, before, &self.watched, Some(&self.watched.distances(before, shifts)));
+    }
+
+    /// Goes on back to what later steps were worked out from, and to the changes that they took back.
+    pub fn reach_grounds(&mut self, rewind: &mut Rewind) -> Result<(), Error> {
+        while let Some(time_us) = self.trail.awaited_us()
+            && let Some(step) = rewind.next_step_since(time_us)?
+        {
+            let is_awaited = self.trail.awaits(ChangeId::of(&step));
+            if step.row.only_thaws {
+                rewind.pass(step);
+                continue;
+            }
+            self.follow(rewind, &step, shift_of(&step.row).is_some());
+            rewind.need(
+                is_awaited.then(|| self.trail.await_grounds(&step)).flatten().map(|it| Subject::edit(it.0)),
+            );
+        }
+        Ok(())
+    }
+
+    /// Goes back past a step, and says how far it moved the values. Most are plain shifts, which need not be measured.
+    fn follow(&mut self, rewind: &mut Rewind, step: &Step, is_shift: bool) -> Vec<(usize, i64)> {
+        let after = rewind.layout();
+        // Only for what is watched is the layout sure to be as it was.
+        let is_plain = is_shift
+            && !self.measures_shifts
+            && !self.trail.may_be_reversed(ChangeId::of(step))
+            && step.row.writes.iter().all(|it| self.watched.find(after, it.0, &it.1).is_some());
+        let shifts = (!is_plain).then(|| rewind.measure(step).shifts);
+        if is_plain {
+            rewind.pass(step.clone());
+        }
+        let before = rewind.layout();
+        let distances = shifts.map(|it| self.watched.distances(before, &it));
+        self.trail.note(step, before, &self.watched, distances.as_deref());
+        distances.unwrap_or_default()
     }
 
     pub fn finish(self) -> Sequel {
-        let mut aftermaths = Vec::from_iter(self.settled.into_iter().map(|settled| Aftermath {
+        let (remnants, is_plain) = remnants(&self.trail, self.change, self.settled.len());
+        let aftermath = |(settled, Remnant { distance, overridden_by })| Aftermath {
             settled,
-            distance: 0,
+            distance,
+            overridden_by,
             placed_by: None,
-        }));
+        };
+        let mut aftermaths = Vec::from_iter(self.settled.into_iter().zip(remnants).map(aftermath));
         let mut family = BTreeSet::new();
         for (head, ids) in families(&self.changes) {
             let members = Vec::from_iter(ids.iter().map(|id| &self.changes[id]));
@@ -226,7 +254,6 @@ impl<'a> Since<'a> {
                 .flat_map(|it| &it.distances)
                 .for_each(|(&at, &distance)| add(&mut left, at, distance));
             if head == self.change {
-                left.into_iter().for_each(|(at, distance)| aftermaths[at].distance = distance);
                 family.extend(ids.iter().map(|id| id.0));
                 continue;
             }
@@ -270,7 +297,8 @@ impl<'a> Since<'a> {
         for &at in &self.inverse.shared {
             aftermaths[at].placed_by.get_or_insert((self.change, Placing::Shared));
         }
-        Sequel { aftermaths, family }
+        let needs_shifts = self.trail.lacks_shifts && (self.trail.is_contested || !is_plain);
+        Sequel { aftermaths, family, needs_shifts }
     }
 }
 

@@ -51,7 +51,7 @@ pub(super) fn goes_by_distance(field: &Field) -> bool {
 
 fn course(
     aim: &Aim,
-    Aftermath { settled, distance, placed_by }: Aftermath,
+    Aftermath { settled, distance, overridden_by, placed_by }: Aftermath,
     shape: ShapeView,
     reversal: Option<Priority>,
     user_of: &dyn Fn(Priority) -> String,
@@ -63,6 +63,7 @@ fn course(
         {
             let placed = placer.zip(placed_by).map(|(user, (_, how))| match how {
                 Placing::Set => format!("has since been set or tied by {user}"),
+                Placing::Unaware => format!("has since been moved by {user}, from where it no longer was"),
                 Placing::ThroughSum => format!("has a part in a sum that {user} has since moved"),
                 Placing::Shared => {
                     "may also have been moved by other offline edits that arrived with this".into()
@@ -71,6 +72,9 @@ fn course(
                     format!("has since been deleted, and brought back at another value by {user}")
                 }
             });
+            if let Some(user) = overridden_by.map(|by| user_of(by.0)) {
+                return Course::Kept(format!("has since been moved by {user}, from where it no longer was"));
+            }
             if distance == 0 || live == settled.saturating_sub(distance) {
                 return Course::To(value, placed);
             }

@@ -10,7 +10,7 @@ use axum::routing::get;
 use loft_activity::{Change, ChangeId, Cursor, Effect, Event, Page, Question, Shift, Summary};
 use loft_api::{Call, Json, Problem, settle};
 use loft_formats::ObjectWriter;
-use loft_layout::{Id, Layout, Role};
+use loft_layout::{Id, Layout, Priority, Role};
 use tokio::time::Instant;
 
 use super::history::Stamper;
@@ -40,11 +40,18 @@ fn array(items: impl Iterator<Item = ObjectWriter>) -> String {
     format!("[{}]", Vec::from_iter(items.map(ObjectWriter::finish)).join(","))
 }
 
-fn describe(stamper: &Stamper, change: ChangeId, role: Role, summary: &Summary) -> ObjectWriter {
+/// `edit` is the one of the change's that dates it.
+fn describe(
+    stamper: &Stamper,
+    change: ChangeId,
+    edit: Priority,
+    role: Role,
+    summary: &Summary,
+) -> ObjectWriter {
     let freezes =
         summary.freezes.iter().map(|(deed, name)| ObjectWriter::default().field(deed.as_str(), name));
     stamper
-        .stamp(change.0)
+        .stamp(edit)
         .field("change", &change.to_string())
         .field("what", &summary.words(role))
         .optional("role", (role != Role::Do).then(|| role.as_str()))
@@ -116,7 +123,8 @@ async fn activity(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json,
     };
     let (listing, settled_us, mut unsettled, doubt, writers) = call.in_time(AWAITED, answer).await?;
     let (listing, stamper) = (listing.map_err(|it| super::unknown(it.to_string()))?, Stamper::of(&node));
-    let change = |it: &Change| with_shifts(describe(&stamper, it.id, it.role, &it.summary), &it.shifts);
+    let change =
+        |it: &Change| with_shifts(describe(&stamper, it.id, it.last_edit, it.role, &it.summary), &it.shifts);
     let writers = writers.into_iter().filter(|&(_, last_us)| last_us > stamper.inherited_us);
     let people = BTreeSet::from_iter(writers.map(|(writer, _)| node.gate.name_of_writer(writer.get())));
     let mut users = BTreeSet::new();
@@ -144,7 +152,7 @@ async fn one_change(
     let (effect, _) =
         call.in_time(AWAITED, with_past(&node, Scope::Visible, move |past| past.effect_of(change))).await?;
     let summary = effect.summary();
-    let head = describe(&Stamper::of(&node), change, effect.role, &summary);
+    let head = describe(&Stamper::of(&node), change, change.0, effect.role, &summary);
     let shapes = match summary.created + summary.altered + summary.deleted {
         0..=FEW_SHAPES => call.in_time(AWAITED, live.read(move |layout| shapes_of(&effect, layout))).await?,
         _ => call.in_time(AWAITED, live.with_copy(move |layout| shapes_of(&effect, layout))).await?,
@@ -206,7 +214,8 @@ async fn changes(mut call: Call, State(node): State<Arc<Node>>) -> Result<Json, 
     };
     let (page, stamper) = (call.in_time(AWAITED, page).await?, Stamper::of(&node));
     let event = |it: &Event| {
-        describe(&stamper, it.change, it.role, &it.summary).field("cursor", &it.cursor.to_string())
+        describe(&stamper, it.change, it.change.0, it.role, &it.summary)
+            .field("cursor", &it.cursor.to_string())
     };
     Ok(Json(
         ObjectWriter::default()
