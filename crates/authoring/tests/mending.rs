@@ -362,3 +362,58 @@ fn work_on_a_shape_that_had_been_made_again_is_not_named_and_so_is_lost() {
     assert!(mended.edit.named().all(|run| *run.start() >= mended.edit.priority()));
     assert_eq!(mended.left_out, [""; 0]);
 }
+
+#[test]
+fn a_tie_between_a_shape_and_its_double_does_not_come_back_as_one_of_a_shape_with_itself() {
+    let ([ann, ben], mut layout) = ([1, 2].map(Writer::from_random), Layout::new());
+    layout.author(ann, 1, &create("A")).unwrap();
+    let (mut laptop, origin) = (layout.clone(), layout.shape("A").unwrap().id());
+    laptop.author(ben, 2, &delete("A")).unwrap();
+    let back = Request::Batch(vec![create("B"), Request::Origin { shape: "B".into(), origin }]);
+    let double = laptop.author(Writer::from_random(3), 3, &back).unwrap().edit;
+    layout.apply(&double);
+    let check = Request::Check { check: "k".into(), rule: "B.y <= A.y".into() };
+    layout.author(ann, 4, &Request::Batch(vec![define("c", "B.x = A.x"), check])).unwrap();
+    judge(&mut layout);
+    let deletion = layout.clone().author(Writer::from_random(4), 6, &delete("B")).unwrap().edit;
+    layout.author(ann, 5, &freeze("aft", "B")).unwrap();
+    judge(&mut layout);
+    layout.apply(&deletion);
+    judge(&mut layout);
+    let mut left_out = layout.author(ann, 9, &Request::Mend { freeze: "aft".into() }).unwrap().left_out;
+    left_out.sort();
+    assert_eq!(left_out, ["c", "k"].map(|it| format!("{it} names both a shape and its double")));
+    assert_eq!((layout.judge(&[]).unwrap().rejected, layout.checks().count()), (Vec::new(), 0));
+}
+
+/// The arbiter has a deletion of A, from a side of a fork that this copy lacks. So the two freezes do not clash there.
+#[test]
+fn a_shape_that_an_older_freeze_holds_at_another_value_is_in_breach() {
+    let ([ann, ben, cy], mut layout) = ([1, 2, 3].map(Writer::from_random), Layout::new());
+    layout.author(ann, 1, &Request::Batch(["A", "B"].map(create).into())).unwrap();
+    let both = |name: &str| Request::Freeze {
+        sign: Sign { name: name.into(), ..Sign::default() }.into(),
+        shapes: vec!["A".into(), "B".into()],
+    };
+    let [older, deletion] = [(ben, both("older")), (cy, delete("A"))]
+        .map(|(writer, request)| layout.clone().author(writer, 2, &request).unwrap().edit);
+    layout.author(ann, 3, &Request::Set { values: vec![("A.x".into(), Value::Number(5))] }).unwrap();
+    layout.author(ann, 4, &both("newer")).unwrap();
+    judge(&mut layout);
+    layout.apply(&older);
+    let mut arbiter = layout.clone();
+    arbiter.apply(&deletion);
+    layout.apply_ruling(&Ruling { verdicts: arbiter.judge(&[]).unwrap(), ..Ruling::default() });
+    layout.solve();
+
+    let breaches = |layout: &Layout| {
+        Vec::from_iter(layout.freezes().flat_map(|it| it.breaches()).map(|it| it.message()))
+    };
+    assert_eq!(layout.get("A.x"), Some(Value::Number(0)));
+    assert_eq!(breaches(&layout), ["A.x differs from its value in the freeze newer"]);
+    let refusal = layout.author(ann, 8, &Request::Mend { freeze: "newer".into() }).unwrap_err();
+    assert!(refusal.message.contains("thaw"), "{refusal:?}");
+    layout.author(ben, 9, &Request::Thaw { freeze: "older".into() }).unwrap();
+    judge(&mut layout);
+    assert_eq!((layout.get("A.x"), breaches(&layout)), (Some(Value::Number(5)), Vec::new()));
+}

@@ -100,9 +100,7 @@ impl Own {
     /// The verdicts that came inside a snapshot or a patch, but for those that [`recover_verdicts`](Self::recover_verdicts) finds.
     pub(crate) fn unawaited_verdicts(&self, layout: &Layout, earlier: &VerdictStates) -> Vec<Verdict> {
         let mut verdicts = layout.verdicts_since(earlier);
-        // The mending of a fork can bring back an own constraint that was accepted long ago.
-        let is_told = |it: &Verdict| it.rejection.is_none() && self.delivers(it.id);
-        verdicts.retain(|it| !self.definitions.contains_key(&it.id) && !is_told(it));
+        verdicts.retain(|it| !self.definitions.contains_key(&it.id));
         verdicts
     }
 
@@ -118,15 +116,20 @@ impl Own {
         self.twinned.extend(forked.writers.iter().copied().map(Writer::from_random));
     }
 
-    /// Passes on a verdict from the feed.
+    /// The one gate for verdicts, whether they come in the feed, in a layout or from the record. A fork can bring an own one
+    /// again, so an acceptance passes only while it is awaited, and a rejection once.
     pub(crate) fn report(&mut self, verdict: Verdict, events: &mut VecDeque<Event>) {
-        let may_be_own = self.delivers(verdict.id) || self.twinned.contains(&verdict.id.writer());
-        if may_be_own && verdict.rejection.is_some() && !self.told.insert(verdict.id) {
+        let (was_awaited, is_delivered) = (self.forget(verdict.id), self.delivers(verdict.id));
+        let is_repeat = match verdict.rejection {
+            None => is_delivered,
+            Some(_) => (is_delivered || self.has_twin(verdict.id.writer())) && !self.told.insert(verdict.id),
+        };
+        if is_repeat && !was_awaited {
             return;
         }
-        let own = self.forget(verdict.id)
+        let own = was_awaited
             || self.earlier.contains(&verdict.id.writer())
-            || verdict.subject == loft_layout::Subject::Check && self.delivers(verdict.id);
+            || verdict.subject == loft_layout::Subject::Check && is_delivered;
         events.push_back(Event::Verdict { verdict: Box::new(verdict), own });
     }
 
@@ -158,7 +161,7 @@ impl Own {
         }
         let unsaved = outbox.edits().iter().filter(|edit| edit.fate != Fate::Saved).map(Unsaved::decode);
         let unsaved: BTreeSet<Id> = unsaved.flat_map(|edit| Vec::from_iter(edit.definitions())).collect();
-        let mut needs_sync = None;
+        let (mut needs_sync, mut found) = (None, Vec::new());
         self.definitions.retain(|&id, Awaited { subject, name, after_sync }| {
             if unsaved.contains(&id) {
                 return true;
@@ -188,12 +191,10 @@ impl Own {
                     }
                 },
             };
-            self.told.extend(rejection.is_some().then_some(id));
-            let verdict =
-                Box::new(Verdict { id, subject: *subject, constraint: std::mem::take(name), rejection });
-            events.push_back(Event::Verdict { verdict, own: true });
-            false
+            found.push(Verdict { id, subject: *subject, constraint: name.clone(), rejection });
+            true
         });
+        found.into_iter().for_each(|verdict| self.report(verdict, events));
         needs_sync
     }
 }

@@ -195,7 +195,7 @@ impl Layout {
                             && named.eq(shapes.iter().map(|it| it.resolve(edit))),
                     )
                 }
-                None => gone_from(shapes),
+                None => self.ended_unjudged(priority).map_or(gone_from(shapes), |it| found_if(it == &**name)),
             },
             _ if constraint.is_some() => Trace::Displaced,
             Op::Freeze(_) | Op::Thaw(_) => match self.freeze_subject(priority) {

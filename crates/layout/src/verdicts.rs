@@ -39,6 +39,13 @@ impl Layout {
         definitions.is_some_and(|all| all.binary_search_by_key(&id.part(), |it| it.part).is_ok())
     }
 
+    /// The id of a definition that has ended, and still awaits its verdict.
+    pub(crate) fn ended_unjudged(&self, id: Id) -> Option<&str> {
+        let definitions = self.unjudged.get(&id.with_part(0))?;
+        let index = definitions.binary_search_by_key(&id.part(), |definition| definition.part).ok()?;
+        Some(&definitions[index].ended.as_ref()?.1)
+    }
+
     pub(crate) fn unjudged_definition(&mut self, id: Id) -> Option<&mut Definition> {
         let definitions = self.unjudged.get_mut(&id.with_part(0))?;
         let index = definitions.binary_search_by_key(&id.part(), |definition| definition.part).ok()?;

@@ -16,8 +16,9 @@ pub fn problem_part_of(slot: u32) -> usize {
 impl Plant<'_> {
     pub(crate) fn problems_in(self, index: &dyn Nearby, part: usize) -> Vec<Problem> {
         let slots = part as u32 * PART_SLOTS..self.layout.shape_slots().min((part as u32 + 1) * PART_SLOTS);
-        let deletions = self.layout.freezes().take_while(|_| part == 0).flat_map(|freeze| freeze.deletions());
-        let mut found = Vec::from_iter(deletions.map(Problem::from));
+        let freezes = self.layout.freezes().take_while(|_| part == 0);
+        let breaches = freezes.flat_map(|freeze| [freeze.deletions(), freeze.disputes()]).flatten();
+        let mut found = Vec::from_iter(breaches.map(Problem::from));
         if slots.is_empty() {
             return found;
         }

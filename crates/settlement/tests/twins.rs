@@ -251,6 +251,20 @@ fn a_twin_that_holds_the_rejection_of_a_definition_which_it_lacks_makes_valid_ed
     second.edit(5, create("B")).validate().unwrap();
 }
 
+/// A mended layout has no list of what was removed, so only the wait for a verdict shows that it had the definition.
+#[test]
+fn a_definition_that_was_removed_before_its_verdict_is_not_made_again_beside_a_twins_edit() {
+    let mut copy = Copy::default();
+    let edits = [create("A"), lock("A.x := 5"), Request::Remove { constraint: "c".into() }];
+    let edits = edits.map(|request| copy.edit(5, request));
+    let (mut understudy, mut live) = (Trailing::new().understudy(BTreeMap::new()), Layout::new());
+    edits.iter().for_each(|edit| understudy.apply(edit.clone()));
+    assert!(understudy.mend(&mut live, true));
+    live.apply_beside_twin(&edits[1]);
+    let ruling = Ruling { verdicts: live.judge(&[]).unwrap(), ..Ruling::default() };
+    assert_eq!((live.apply_ruling(&ruling).len(), live.constraints().count()), (1, 0));
+}
+
 #[test]
 fn a_write_is_superseded_by_a_later_one_or_a_deletion_and_not_by_a_shape_that_never_came() {
     let mut copy = Copy::default();

@@ -2,7 +2,7 @@
 
 use loft_layout::{Damage, Layout, Request, Sign, model};
 
-use crate::checks::{Check, Checked, Kind, Violation, ensure};
+use crate::checks::{Check, Checked, Violation, ensure};
 use crate::dice::Dice;
 use crate::forker::RECEIPT;
 use crate::{FIRST_CHANGING_SEED, Tally};
@@ -33,8 +33,8 @@ pub fn request(dice: &mut Dice, layout: &Layout) -> Option<Request> {
 pub fn hold(who: &str, layout: &Layout, has_forked: bool, tally: &mut Tally) -> Checked {
     if layout.freezes().any(|it| !it.is_pending()) {
         tally.check("an accepted freeze held");
-        let kind = if has_forked { Kind::FreezeChangedAfterFork } else { Check::Freezes.into() };
-        model::check_freezes(layout).map_err(|it| Violation::new(kind, format!("at {who}, {it}")))?;
+        model::check_freezes(layout)
+            .map_err(|it| Violation::new(Check::Freezes, format!("at {who}, {it}")))?;
         for breach in layout.freezes().filter(|it| !it.is_mending()).flat_map(|it| it.breaches()) {
             tally.path("a freeze was breached");
             ensure!(

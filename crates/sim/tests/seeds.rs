@@ -66,8 +66,6 @@ const TOLERATED: &[(Kind, usize)] = &[
     (Kind::LostWorkUntold, 2),
     (Kind::FalseNotice, 2),
     (Kind::RecordsDiffer, 1),
-    (Kind::VerdictRepeated, 1),
-    (Kind::FreezeChangedAfterFork, 1),
     (Kind::MisledByOldDisk, 1),
 ];
 

@@ -78,6 +78,10 @@ impl Draft<'_> {
             freeze.missing().map_err(|it| Refusal::malformed(it.to_string()))?;
         let overruled =
             Vec::from_iter(freeze.shapes().filter(|it| it.overruled().next().is_some()).map(|it| it.slot()));
+        if shapes.is_empty() && overruled.is_empty() {
+            let message = format!("an older freeze holds other values than {sign}, so thaw one of them");
+            return Err(Refusal::new(Reason::Conflict, message));
+        }
         overruled.into_iter().try_for_each(|shape| self.free_pins(shape))?;
         if !shapes.is_empty() {
             let slots: Vec<u32> = shapes
@@ -220,6 +224,11 @@ impl Draft<'_> {
             self.left_out.push(format!("{name} names a shape that has been deleted"));
             return Ok(None);
         };
+        // A freeze knows shapes by their lines alone.
+        if (1..slots.len()).any(|at| slots[..at].contains(&slots[at])) {
+            self.left_out.push(format!("{name} names both a shape and its double"));
+            return Ok(None);
+        }
         let shapes = slots.iter().map(|&it| self.shape_ref(it)).collect();
         if is_check {
             let is_there =

@@ -438,6 +438,22 @@ fn an_own_verdict_that_comes_back_with_a_mended_layout_is_not_told_again() {
 }
 
 #[test]
+fn an_own_definition_that_is_judged_again_is_accepted_once() {
+    let mut script = Script::open(|_| {});
+    script.edit(&define("c", "A.x = B.x"));
+    script.save_and_feed();
+    let unjudged = script.saved.clone();
+    for _ in 0..2 {
+        let ruling = script.judge();
+        script.receive([ruling]);
+        script.saved = unjudged.clone();
+        script.receive([script.snapshot(), ToCopy::CaughtUp]);
+    }
+    let told = Vec::from_iter(script.take_transcript().into_iter().filter(|it| it.contains("c: ")));
+    assert_eq!(told, ["own c: accepted"]);
+}
+
+#[test]
 fn a_folders_write_that_seems_to_change_nothing_is_not_taken_for_saved() {
     for attribute in ["C.x", "B.y"] {
         let mut script = Script::open(|config| config.journal = true);

@@ -1,6 +1,6 @@
 //! Breaches: frozen shapes that are missing or differ. They are worked out when they are read.
 
-use loft_solver::{ABSENT, Attr, Hold, RelationId};
+use loft_solver::{Attr, Hold, RelationId};
 use rustc_hash::FxHashSet;
 
 use super::{FreezeView, Original, OriginalTie, Sign};
@@ -27,7 +27,7 @@ pub struct Breach {
 pub enum Damage {
     /// Somebody who had not heard of the freeze deleted it. One that was made again without mending counts too.
     Deleted,
-    /// A constraint overrules the pin on the attribute of this name. That takes a fork, or a mending that will be rejected.
+    /// A constraint or an older freeze overrules the pin on the attribute of this name. That takes a fork, or a mending that will be rejected.
     Differs(String),
 }
 
@@ -65,7 +65,7 @@ impl<'a> ShapeView<'a> {
         let layout @ Layout { solver, .. } = self.layout();
         let differs = move |&attr: &Attr| {
             solver.pin(attr).filter(|_| !solver.is_source(attr)).is_some_and(|pin| {
-                let (wished, shown) = (if pin.value == ABSENT { 0 } else { pin.value }, solver.value(attr));
+                let (wished, shown) = (super::shown_by(pin), solver.value(attr));
                 if solver.is_text(attr) { !solver.texts.are_equal(wished, shown) } else { wished != shown }
             })
         };
@@ -79,7 +79,21 @@ impl FreezeView<'_> {
         self.deletions()
             .into_iter()
             .chain(self.shapes().filter_map(|shape| self.difference_of(shape)))
+            .chain(self.disputes())
             .collect()
+    }
+
+    /// Those where an older freeze holds another value. The arbiter accepts both if the shape is gone, and a fork can bring it back.
+    pub fn disputes(&self) -> Vec<Breach> {
+        let layout = self.layout;
+        let parts = [self.id()].into_iter().chain(layout.freezes.parts_of(self.id()));
+        let accepted = parts.filter(|&part| !layout.is_unjudged(part));
+        let breach = |(&shape, field): (&Id, &Field)| {
+            let shape = layout.shape_with(shape).filter(|it| it.overruled().next().is_none())?;
+            let damage = Damage::Differs(crate::attribute_name(&shape.name(), field.name()));
+            self.breach(shape.name().into(), shape.origin(), damage)
+        };
+        accepted.flat_map(|part| &layout.freezes.all[&part].disputed).filter_map(breach).collect()
     }
 
     /// Those that are deletions. It is quick if there are no [losses](Self::losses).

@@ -29,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use loft_solver::{ABSENT, Attr, Con, Pin, Solver, Tier};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -63,6 +64,8 @@ struct Held {
     gone: BTreeSet<Id>,
     /// Those that an earlier freeze has too.
     shared: Vec<Id>,
+    /// Those of its shapes that an earlier freeze holds at another value, each with the first such attribute.
+    disputed: BTreeMap<Id, Field>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -114,6 +117,11 @@ fn terms_to_pin(solver: &Solver, con: Con) -> impl Iterator<Item = Attr> {
     solver.terms(con).skip(if solver.is_reversible(con) { solver.adjustable(con) } else { 0 })
 }
 
+/// What an attribute reads as under a pin.
+fn shown_by(pin: Pin) -> i64 {
+    if pin.value == ABSENT { 0 } else { pin.value }
+}
+
 /// The place of the pin that hides an attribute.
 pub(crate) fn unlisted_place(shape: Id, field: &Field) -> u32 {
     unwritten_priority(shape, field).part() | UNLISTED
@@ -134,6 +142,7 @@ impl Layout {
             under: BTreeSet::new(),
             gone: BTreeSet::new(),
             shared: Vec::new(),
+            disputed: BTreeMap::new(),
         };
         self.freezes.all.entry(id).or_insert(held);
         self.end_pins(id);
@@ -228,8 +237,16 @@ impl Layout {
         self.freezes.tiers.insert(tier, id);
         let (ids, mut under) = (freeze.shapes.iter().map(|it| it.resolve(id.with_part(0))), BTreeSet::new());
         let slots = Vec::from_iter(ids.clone().map(|id| self.shapes.find(id)));
+        let (mut disputed, mut outranked) = (BTreeMap::new(), FxHashSet::default());
         let mut pin = |layout: &mut Self, attr, pin: Pin| match layout.solver.pin(attr) {
-            Some(held) if held.tier < tier => drop(under.insert(held.tier)),
+            Some(held) if held.tier < tier => {
+                under.insert(held.tier);
+                if outranked.insert(attr) && shown_by(held) != shown_by(pin) {
+                    let (shape, field) = layout.place(attr);
+                    let first = disputed.entry(layout.shapes.id(shape)).or_insert_with(|| field.clone());
+                    *first = field.min(first).clone();
+                }
+            }
             Some(held) if held.tier == tier && held.place <= pin.place => {}
             _ => layout.solver.set_pin(attr, Some(pin)),
         };
@@ -266,7 +283,11 @@ impl Layout {
             }
         }
         let gone = ids.zip(slots).filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        self.freezes.all.insert(id, Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared });
+        let frozen =
+            |shape: &Id| freeze.frozen().binary_search_by_key(shape, |it| it.resolve(id.with_part(0)));
+        disputed.retain(|shape, _| frozen(shape).is_ok());
+        let held = Held { freeze, tier: Some(tier), is_stale: false, under, gone, shared, disputed };
+        self.freezes.all.insert(id, held);
     }
 
     fn clear_pins(&mut self, id: Id) {

@@ -62,10 +62,6 @@ pub enum Kind {
     FalseNotice,
     /// Two servers have different records.
     RecordsDiffer,
-    /// A copy reports one verdict twice.
-    VerdictRepeated,
-    /// Something frozen changes with no breach, after a fork.
-    FreezeChangedAfterFork,
     /// A server serves without a saved edit, beside a disk that went back with no trace.
     MisledByOldDisk,
     /// Any other failure of this check.
@@ -77,8 +73,6 @@ impl Kind {
     pub fn check(self) -> Check {
         match self {
             Kind::LostWorkUntold | Kind::FalseNotice | Kind::RecordsDiffer => Check::Inbox,
-            Kind::VerdictRepeated => Check::Verdicts,
-            Kind::FreezeChangedAfterFork => Check::Freezes,
             Kind::MisledByOldDisk => Check::Recovery,
             Kind::Other(check) => check,
         }

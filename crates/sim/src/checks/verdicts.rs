@@ -8,7 +8,7 @@ use loft_layout::{Edit, Id, Layout, Op, Reason, Rejection, Subject, Verdict, mod
 use loft_server::Decision;
 
 use super::claims::Placed;
-use super::{Check, Checked, Kind, ensure};
+use super::{Check, Checked, ensure};
 use crate::Tally;
 use crate::copies::Desk;
 use crate::history::History;
@@ -156,11 +156,7 @@ pub fn reported(
         ensure!(agrees, Check::Verdicts, "c{copy} reported {told:?}, and the rejection ruled was {ruled:?}");
         // Until a fork is mended, a colleague's constraint may go out of sight and come back.
         let may_repeat = !is_own && history.has_forked();
-        ensure!(
-            heard.insert(told.id) || may_repeat,
-            Kind::VerdictRepeated,
-            "c{copy} reported {told:?} twice"
-        );
+        ensure!(heard.insert(told.id) || may_repeat, Check::Verdicts, "c{copy} reported {told:?} twice");
     }
     // An earlier run may have had the verdict on an edit from the folder, and one that was handed back has none.
     let is_owed = |&&index: &&usize| {
