@@ -1,13 +1,39 @@
-# An unseen freeze is made in another place
+# A backup's unseen work was not what its author saw
 
-**Found by** a tester. A tank was frozen, and a pump was then tied to it, both `unseen`. Publishing those from a backup moved the tank, and froze it there. It is not fixed.
+**Found by** testers, in three forms.
 
-**The cause.** A shelved freeze keeps only its shapes, and is made after all else. So the tie is laid with nothing frozen, and its follower gives way.
+| | how it showed | cause |
+|---|---|---|
+| 1 | A tank was frozen, and a pump was then tied to it, both `unseen`. Publishing those from a backup moved the tank, and froze it there | A shelved freeze kept only its shapes, and is made after all else |
+| 2 | A write that a freeze had held back took effect, if its author then thawed | The backup takes a thaw at once, and the branch had the write |
+| 3 | Over 8 MiB of one user's work went live, without the edits that it rests on | All went into one step, and a refusal fell back on applying the edits. So did any edit that had a post or a thaw beside its moves |
 
-**What was tried.** Shelving wrote the freeze's values where its pins end: at a thaw, at a loosening, or last of all. That passed the tester's script and the test below.
-But `the_last_sites_backup_has_the_edits_that_it_saved_unseen` then gave 0 and 50 for 7 and 57, so it was taken out. That test writes a shape while its thaw has no verdict, and freezes it again.
-Its second freeze may have pinned the old values, which would make the test wrong. That was not traced.
+**The first fix was withdrawn for a wrong test.** It wrote each freeze's values where its pins end. `the_last_sites_backup_has_the_edits_that_it_saved_unseen` then gave 0 and 50 for 7 and 57.
+That test writes a shape while its thaw has no verdict, so the write is held, and freezes it again. The author sees 0 and 50, and so does the healed cluster.
+It also had a race: in 9 of 45 runs with pauses its edits were plainly saved, and no branch was due. It now stops the surviving server while the lost edit is made, and checks that each save is `unseen`.
 
-Laying the freeze in its place was not tried. A ruling judges an edit's definitions before its freezes, whatever their order.
+## Freezes
 
-No test in the repository shows it.
+| option | |
+|---|---|
+| Lay the freeze in its place | Publishing is one edit, and a ruling judges its definitions before its freezes |
+| Write every pin where the freeze ends | Misses a tie that is made and removed meanwhile, whose keep notes the wrong place. A block's freeze would also add millions of writes to an ordinary hand-back |
+| Write every pin before each removal too | Pins times removals |
+| **Try the parts on a clone, and write back only the pins that have strayed** | Built (`branch/src/pins.rs`). It costs a clone, and only if some edit freezes or thaws. Steps keep their form |
+
+A seeded test mixes freezes and thaws into random edits, and compares what is published with the author's layout. Each rule below came from a seed that the rules before it failed.
+
+| seed | rule |
+|--:|---|
+| 154 | A write to a frozen shape is left out. It may add an attribute, which has no pin, and which the thaw takes away |
+| 165 | A thaw writes all its pins, even those that show. That decides which term of a sum gives way later |
+| 4,939 | The keep of a held attribute ranks at its removal, so it is written there |
+
+Seed 6,040 is a micrometre out, through a tie of centres that rounds. A freeze in the live layout has the same limit. Publishing still asks before it leaves a tie of a frozen shape, as for any branch.
+
+## Size
+
+A step that does not fit a post is halved until it does, for hand-backs too. The backup makes each post on an empty layout, so the limit of 64 MiB for branches cannot refuse saved work.
+The fallback is gone. An edit that has posts or thaws beside moves has those made again, and its moves shelved.
+
+**Tests.** `branch/tests/branches/frozen.rs`, and the three on `unseen` in `loft/tests/cluster/past/backups.rs`.

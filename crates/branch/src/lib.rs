@@ -13,6 +13,7 @@ mod lay;
 mod mishap;
 mod note;
 mod outset;
+mod pins;
 mod posts;
 mod seen;
 mod shelve;

@@ -6,13 +6,15 @@
 use loft_difference::{attribute_of, pieces_of, value_of};
 use loft_layout::raw::{CURTAIN, RAISED};
 use loft_layout::{
-    Edit, Field, Handle, Id, Intent, Layout, Op, Piece, Ref, Refusal, Request, ShapeView, Value, is_reserved,
+    Edit, Field, Freeze, Handle, Id, Intent, Layout, Op, Piece, Ref, Refusal, Request, ShapeView, Value, is_reserved,
     parse_identity,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Branch;
+use crate::lay::MAX_TIME_US;
 use crate::outset::Outset;
+use crate::pins::Pins;
 use crate::posts::stamp_in;
 use crate::seen::Stamp;
 use crate::step::{Part, Shape, Step, Write, find, print_as_seen};
@@ -32,16 +34,19 @@ struct Shelf<'a> {
     ties: FxHashMap<Id, Piece>,
     /// The origins of the shapes that they have brought back.
     origins: FxHashMap<Id, Id>,
+    pins: Option<Pins>,
 }
 
 impl Branch<'_> {
-    /// The request that adds some edits to it as one step, and opens it with a note if need be, unless they change nothing.
+    /// The request that adds some edits to it, and opens it with a note if need be, unless they change nothing.
     pub fn shelve(&self, now_us: u64, edits: &[Edit], note: &str) -> Option<Result<Request, Refusal>> {
-        self.shelve_since(u64::MAX, now_us, edits, &[], note)
+        let posts = self.shelve_since(u64::MAX, now_us, edits, &[], note);
+        posts.map(|posts| (!posts.is_empty()).then_some(Request::Batch(posts))).transpose()
     }
 
-    /// The same, where their author may have missed colleagues' work since an earlier time than theirs. They may name what
-    /// `others` have made, which are colleagues' edits that go on other branches.
+    /// The same as single posts, where their author may have missed colleagues' work since an earlier time than theirs. They
+    /// may name what `others` have made, which are colleagues' edits that go on other branches. A freeze that any of
+    /// them thaws is taken to end if the layout has it as thawing.
     pub fn shelve_since(
         &self,
         apart_us: u64,
@@ -49,20 +54,34 @@ impl Branch<'_> {
         edits: &[Edit],
         others: &[&Edit],
         note: &str,
-    ) -> Option<Result<Request, Refusal>> {
-        let (last, (names, origins, ties)) = (edits.last()?, Default::default());
-        let outset = Outset::behind(edits, apart_us.min(now_us));
-        let step = Step { time_us: last.time.min(now_us), outset: Some(outset.clone()), ..Step::default() };
-        let mut shelf =
-            Shelf { live: self.layout, now_us, outset, step: Step::default(), names, origins, ties };
+    ) -> Result<Vec<Request>, Refusal> {
+        let Some(last) = edits.last() else { return Ok(Vec::new()) };
+        let (outset, (step, names, origins, ties, pins)) =
+            (Outset::behind(edits, apart_us.min(now_us)), Default::default());
+        let mut shelf = Shelf { live: self.layout, now_us, outset, step, names, origins, ties, pins };
         others.iter().for_each(|edit| shelf.add(edit));
-        shelf.step = step;
-        without_unfinished_imports(edits).for_each(|edit| shelf.add(edit));
-        shelf.step.parts.first()?;
-        // Doing this again replaces the step. A head has no mark until it is posted.
-        let name = self.step_name(Stamp { time_us: last.time, writer: last.writer.get() }, None);
-        let step = shelf.step.encode().map(|body| Request::Post { name, body: body.into() });
-        Some(step.map(|step| Request::Batch(self.begin(note).into_iter().chain([step]).collect())))
+        let theirs = std::mem::take(&mut shelf.step);
+        shelf.watch_pins(edits, others, &theirs);
+        let mut thaws = Vec::from_iter(others.iter().flat_map(|it| thaws_in(it)));
+        thaws.sort();
+        for edit in without_unfinished_imports(edits) {
+            thaws.extract_if(.., |it| it.0 < edit.priority()).for_each(|(_, freeze)| shelf.thaw(freeze));
+            shelf.add(edit);
+        }
+        shelf.write_pins_back();
+        let caution = |(sign, _): &(_, _)| format!("{sign} is made again, in the name of whoever publishes");
+        shelf.step.parts.extend(shelf.step.freezes.iter().map(caution).map(Part::Caution));
+        if shelf.step.parts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let time_us = last.time.min(now_us).min(MAX_TIME_US - 1);
+        let bodies = Step { time_us, outset: Some(shelf.outset), ..shelf.step }.encode_in_pieces()?;
+        // Doing this again replaces the steps. A head has no mark until it is posted.
+        let steps = bodies.into_iter().rev().zip(0..).map(|(body, earlier_us)| {
+            let stamp = Stamp { time_us: last.time.saturating_sub(earlier_us), writer: last.writer.get() };
+            Request::Post { name: self.step_name(stamp, None), body: body.into() }
+        });
+        Ok(self.begin(note).into_iter().chain(steps).collect())
     }
 
     /// Whether it shows edits that were set aside, and are in the live layout by now.
@@ -94,12 +113,106 @@ fn origins_in(edit: &Edit) -> impl Iterator<Item = (Id, Id)> {
     })
 }
 
+/// An edit's thaws, each with its freeze.
+fn thaws_in(edit: &Edit) -> impl Iterator<Item = (Id, Id)> {
+    edit.parts().filter_map(|(id, op)| if let Op::Thaw(thaw) = op { Some((id, thaw.freeze())) } else { None })
+}
+
 impl Shelf<'_> {
+    /// `theirs` is what the `others` come to.
+    fn watch_pins(&mut self, edits: &[Edit], others: &[&Edit], theirs: &Step) {
+        let all = || edits.iter().chain(others.iter().copied());
+        self.pins = Pins::for_edits(self.live, all());
+        if let Some(pins) = &mut self.pins {
+            let ended = all().flat_map(thaws_in).filter_map(|(_, freeze)| self.live.freeze_with(freeze));
+            for freeze in ended.filter(|it| it.is_thawing()) {
+                pins.held.insert(freeze.id(), freeze.pins());
+                pins.frozen.insert(freeze.id(), freeze.shapes().map(|it| it.id()).collect());
+            }
+            pins.due.extend(theirs.writes().map(|it| (it.shape.1, it.field.clone())));
+        }
+    }
+
+    /// Writing one back may displace another, so this takes rounds.
+    fn write_pins_back(&mut self) {
+        let mut written = FxHashSet::default();
+        while let Some(pins) = self.pins.as_ref().filter(|it| it.is_stirred) {
+            let mut strayed = pins.strayed(|id| self.shape(id).1);
+            strayed.retain(|(shape, field, _)| written.insert((*shape, field.clone())));
+            let writes = Vec::from_iter(strayed.into_iter().map(|it| self.write(it.0, it.1, it.2)));
+            if let Some(pins) = &mut self.pins {
+                pins.is_stirred = false;
+                writes.iter().for_each(|it| _ = pins.due.remove(&(it.shape.1, it.field.clone())));
+            }
+            if !writes.is_empty() {
+                self.push(Part::Write(writes));
+            }
+        }
+    }
+
+    fn thaw(&mut self, freeze: Id) {
+        let mut pins = self.pins.take();
+        pins.iter_mut().for_each(|pins| pins.make_all_due(freeze, |id| self.shape(id).1));
+        self.pins = pins;
+        self.write_pins_back();
+        self.pins.iter_mut().for_each(|pins| pins.end(freeze));
+    }
+
+    fn push(&mut self, part: Part) {
+        if matches!(part, Part::Untie(_) | Part::Delete(_)) {
+            self.write_pins_back();
+        }
+        self.pins.iter_mut().for_each(|pins| pins.lay(&part));
+        self.step.push(part);
+    }
+
+    fn write(&self, shape: Id, field: Field, value: Value) -> Write {
+        let shape = self.shape(shape);
+        let was_seen = |it: &ShapeView| attribute_of(*it, &field).is_none_or(|it| self.outset.had(it.written()));
+        let replaced = find(self.live, shape.1).filter(was_seen).map(|it| value_of(it, &field));
+        Write { shape, field, value, replaced }
+    }
+
+    fn push_all(&mut self, parts: Vec<Part>) {
+        for mut part in parts {
+            // The last op is the strongest, and so is the first value of a `set`.
+            if let Part::Write(together) = &mut part {
+                together.reverse();
+            }
+            self.push(part);
+        }
+    }
+
+    /// Takes a freeze, or a part of one that mends or loosens it.
+    fn freeze(&mut self, id: Id, freeze: &Freeze) {
+        self.write_pins_back();
+        let shapes = Vec::from_iter(freeze.frozen().iter().map(|it| it.resolve(id.with_part(0))));
+        if let Some(pins) = &mut self.pins {
+            let held = match freeze.mends() {
+                None => Some(pins.held.entry(id).or_default()),
+                Some(whole) => pins.held.get_mut(&whole),
+            };
+            if let Some(held) = held {
+                freeze.amend(id, held);
+                pins.frozen.entry(freeze.mends().unwrap_or(id)).or_default().extend(&shapes);
+            }
+            pins.is_stirred = true;
+        }
+        if freeze.mends().is_none() && !freeze.frozen().is_empty() {
+            let shapes = shapes.into_iter().map(|it| self.shape(it)).collect();
+            self.step.freezes.push((freeze.sign.clone(), shapes));
+        } else if !freeze.loosens() {
+            self.push(Part::Caution(format!("left out: the freeze {}", freeze.sign.name)));
+        }
+    }
+
     fn add(&mut self, edit: &Edit) {
         // A batch may have set one value after another. A wide move's writes agree, and are too many for that.
         let is_move =
             edit.ops.len() > WIDE_OPS && edit.ops.iter().any(|op| matches!(op, Op::Intent(Intent::Shift(_))));
         self.origins.extend(origins_in(edit));
+        let deleted = edit.ops.iter().filter_map(|op| if let Op::Delete { shape } = op { Some(*shape) } else { None });
+        let deleted = FxHashSet::from_iter(deleted);
         let (mut templates, mut parts) = (Vec::new(), Vec::new());
         for (id, op, _) in edit.parts_asked_for().filter(|it| it.2) {
             let shape_of = |it: &Ref| self.shape(it.resolve(edit.priority()));
@@ -114,13 +227,13 @@ impl Shelf<'_> {
                         Some(Handle::first(self.shape(id).1))
                     })))
                 }
+                Op::Write { shape, .. }
+                    if self.pins.as_ref().is_some_and(|it| it.is_frozen(shape.resolve(edit.priority()))) =>
+                {
+                    continue;
+                }
                 Op::Write { shape, field, value } if !field.is_hidden() => {
-                    let shape = shape_of(shape);
-                    let was_seen = |it: &ShapeView| {
-                        attribute_of(*it, field).is_none_or(|it| self.outset.had(it.written()))
-                    };
-                    let replaced = find(self.live, shape.1).filter(was_seen).map(|it| value_of(it, field));
-                    let write = Write { shape, field: field.clone(), value: value.clone(), replaced };
+                    let write = self.write(shape.resolve(edit.priority()), field.clone(), value.clone());
                     if is_move && let Some(Part::Write(together)) = parts.last_mut() {
                         together.push(write);
                         continue;
@@ -152,26 +265,34 @@ impl Shelf<'_> {
                         find(self.live, shape.1).map(|it| print_as_seen(it, |id| self.outset.had(id)));
                     Part::Delete(vec![(shape, print)])
                 }
-                Op::Freeze(freeze) if freeze.mends().is_none() && !freeze.frozen().is_empty() => {
-                    let shapes = freeze.frozen().iter().map(shape_of).collect();
-                    self.step.freezes.push((freeze.sign.clone(), shapes));
-                    Part::Caution(format!("{} is made again, in the name of whoever publishes", freeze.sign))
+                Op::Freeze(freeze) => {
+                    self.push_all(std::mem::take(&mut parts));
+                    self.freeze(id, freeze);
+                    continue;
                 }
-                Op::Freeze(freeze) if !freeze.loosens() => {
-                    Part::Caution(format!("left out: the freeze {}", freeze.sign.name))
+                Op::Thaw(thaw) if self.live.freeze_with(thaw.freeze()).is_some_and(|it| !it.is_thawing()) => {
+                    Part::Caution(format!("left out: the thaw of {}", thaw.name))
                 }
-                Op::Thaw(thaw) => Part::Caution(format!("left out: the thaw of {}", thaw.name)),
+                Op::Thaw(thaw) => {
+                    self.push_all(std::mem::take(&mut parts));
+                    self.thaw(thaw.freeze());
+                    self.step.freezes.retain(|(sign, _)| sign.name != thaw.name);
+                    continue;
+                }
                 _ => continue,
             };
             parts.push(part);
-        }
-        for mut part in parts {
-            // The last op is the strongest, and so is the first value of a `set`.
-            if let Part::Write(together) = &mut part {
-                together.reverse();
+            // The keep of a held attribute ranks at its removal.
+            if let Op::Remove { keep: Some(keep), .. } = op
+                && self.pins.as_ref().is_some_and(|it| !it.held.is_empty())
+                && keep.above.resolve(edit.priority()) >= id.with_part(0)
+                && !deleted.contains(&keep.shape)
+            {
+                let write = self.write(keep.shape.resolve(edit.priority()), keep.field.clone(), keep.value.clone());
+                parts.extend((write.value != Value::Error).then(|| Part::Write(vec![write])));
             }
-            self.step.push(part);
         }
+        self.push_all(parts);
     }
 
     fn shape(&self, id: Id) -> Shape {

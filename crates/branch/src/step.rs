@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use flate2::Compression;
 use flate2::bufread::{DeflateDecoder, DeflateEncoder};
-use loft_layout::{Field, Handle, Id, Layout, Piece, PostView, Reason, Refusal, ShapeView, Sign, Value};
+use loft_layout::{Field, Handle, Id, Layout, MAX_POST_BYTES, Piece, PostView, Reason, Refusal, ShapeView, Sign, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::outset::Outset;
@@ -158,6 +158,22 @@ impl Step {
             .read_to_end(&mut packed)
             .expect("it is in memory");
         Ok(BASE64_STANDARD.encode(packed))
+    }
+
+    /// The bodies of as many steps as it takes to fit posts, in order. The last has its freezes.
+    pub fn encode_in_pieces(mut self) -> Result<Vec<String>, Refusal> {
+        let whole = self.encode();
+        if whole.as_ref().is_ok_and(|body| body.len() <= MAX_POST_BYTES) {
+            return whole.map(|body| vec![body]);
+        }
+        let parts = match &mut self.parts[..] {
+            // The first value of a `set` is the strongest, so it comes last.
+            [Part::Write(writes)] if writes.len() > 1 => vec![Part::Write(writes.split_off(writes.len() / 2))],
+            [] | [_] => return whole.map(|body| vec![body]),
+            _ => self.parts.drain(..self.parts.len() / 2).collect(),
+        };
+        let first = Self { time_us: self.time_us, outset: self.outset.clone(), parts, ..Self::default() };
+        Ok([first.encode_in_pieces()?, self.encode_in_pieces()?].concat())
     }
 
     /// Any editor can post anything, so one that cannot be read becomes a step that says so.

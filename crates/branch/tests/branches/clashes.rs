@@ -323,7 +323,7 @@ fn unseen_edits_that_reverse_a_colleagues_ask_for_those_to_be_published_first() 
                 &[&edits[1 - at]],
                 "",
             );
-            live.author(Writer::from_random(8), 2_000_000, &post.unwrap().unwrap()).unwrap();
+            live.author(Writer::from_random(8), 2_000_000, &Request::Batch(post.unwrap())).unwrap();
         }
         let [first, second] = names.map(|name| Branch::of(&live, name).compare().plan.questions);
         assert_eq!(first, []);

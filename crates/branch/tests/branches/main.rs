@@ -1,6 +1,7 @@
 //! Branches on layouts with no cluster.
 
 mod clashes;
+mod frozen;
 #[path = "../../../layout/tests/support/mod.rs"]
 mod support;
 mod together;

@@ -3,7 +3,7 @@
 use loft_solver::{Hold, Holds, Tier};
 
 use super::{Freeze, Sign, Thaw};
-use crate::{AttributeView, Id, Layout, Reason, Refusal, ShapeView, Subject};
+use crate::{AttributeView, Field, Id, Layout, Reason, Refusal, ShapeView, Subject, Value};
 
 /// One freeze, with the parts that have mended it.
 #[derive(Clone, Copy)]
@@ -20,6 +20,17 @@ impl Freeze {
             Some(_) if self.loosens() => Subject::Loosening,
             Some(_) => Subject::Mending,
             None => Subject::Freeze,
+        }
+    }
+
+    /// Adds its pins to a list, or takes them out if it is a loosening. `id` is its identity.
+    pub fn amend(&self, id: Id, pins: &mut Vec<(Id, Field, Value)>) {
+        let own = self.values().into_iter().map(|it| (it.0.resolve(id.with_part(0)), it.1, it.2));
+        if self.loosens() {
+            let ended = rustc_hash::FxHashSet::from_iter(own.map(|it| (it.0, it.1)));
+            pins.retain(|it| !ended.contains(&(it.0, it.1.clone())));
+        } else {
+            pins.extend(own);
         }
     }
 }
@@ -74,6 +85,15 @@ impl<'a> FreezeView<'a> {
         let layout = self.layout;
         let parts = [self.id].into_iter().chain(layout.freezes.parts_of(self.id));
         parts.flat_map(|part| &layout.freezes.all[&part].shared).filter_map(|&id| layout.shape_with(id))
+    }
+
+    /// Each pin's shape, field and value, the strongest first.
+    pub fn pins(&self) -> Vec<(Id, Field, Value)> {
+        let mut pins = Vec::new();
+        for part in [self.id].into_iter().chain(self.layout.freezes.parts_of(self.id)) {
+            self.layout.freezes.all[&part].freeze.amend(part, &mut pins);
+        }
+        pins
     }
 
     /// The op that would end it.

@@ -141,7 +141,7 @@ async fn backup(mut call: Call, State(node): State<Arc<Node>>) -> Result<Respons
         }
         let unseen = edits_in_order(&deposits).into_iter().map(|it| Edit::decode(&it.bytes));
         let unseen = unseen.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
-        let unseen = super::unseen::keep(&mut layout, unseen, unsettled_us);
+        let unseen = super::unseen::keep(&mut layout, unseen, unsettled_us).map_err(io::Error::other)?;
         layout.solve();
         let verdicts = layout.judge(&[]).expect("no verdict is in flight");
         history.add(&unseen, &verdicts)?;

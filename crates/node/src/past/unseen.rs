@@ -1,53 +1,63 @@
 //! Keeping in a backup the edits that were saved `unseen`.
 //!
-//! Its layout lacks what they rest on. So they go on a branch for each user, as edits that are handed back do.
+//! Its layout lacks what they rest on. So they go on a branch for each user, as edits that are handed back do. Comments, steps
+//! and thaws cannot go on a branch, and move nothing, so the layout takes those.
 
 use std::collections::BTreeMap;
 
 use loft_authoring::Authoring;
 use loft_branch::{Branch, UNSEEN_PREFIX};
-use loft_layout::{Edit, Layout, Op, Writer};
+use loft_layout::{Edit, Layout, Op, Refusal, Request, Writer};
 use loft_wire::Author;
 
 const NOTE: &str = "Saved edits that rest on others which the backup lacks. Publish them if they are wanted.";
 
 /// Takes them in their order, and gives the edits that the layout has gained. Their authors had all from before `apart_us`.
-pub(super) fn keep(layout: &mut Layout, unseen: Vec<Edit>, apart_us: u64) -> Vec<Edit> {
+pub(super) fn keep(layout: &mut Layout, mut unseen: Vec<Edit>, apart_us: u64) -> Result<Vec<Edit>, Refusal> {
+    unseen.retain(|edit| edit.seq > layout.last_seq(edit.writer));
     let (mut by_author, mut gained) = (BTreeMap::<Author, Vec<Edit>>::new(), Vec::new());
     for edit in unseen {
-        // Comments, steps and thaws cannot go on a branch, and move nothing.
-        let is_direct = edit.ops.iter().any(|op| matches!(op, Op::Post(_) | Op::Unpost { .. } | Op::Thaw(_)));
-        match Author::of_writer(edit.writer.get()).filter(|_| !is_direct) {
-            Some(author) if edit.seq > layout.last_seq(edit.writer) => {
-                by_author.entry(author).or_default().push(edit)
+        let author = Author::of_writer(edit.writer.get());
+        let direct = Vec::from_iter(edit.ops.iter().filter_map(direct_request));
+        match author.filter(|_| direct.is_empty() || edit.ops.iter().any(goes_on_a_branch)) {
+            Some(author) => {
+                let made = direct.iter().filter_map(|it| layout.author(writer_of(author), edit.time, it).ok());
+                gained.extend(made.map(|it| it.edit));
             }
-            _ => gained.push(edit),
+            None => gained.extend(layout.apply(&edit).then(|| edit.clone())),
         }
+        author.into_iter().for_each(|author| by_author.entry(author).or_default().push(edit.clone()));
     }
-    let mut steps = Vec::new();
+    layout.solve();
     for (&author, edits) in &by_author {
         let others = Vec::from_iter(by_author.iter().filter(|it| *it.0 != author).flat_map(|it| it.1));
-        match shelve(layout, author, edits, &others, apart_us) {
-            Some(step) => steps.push(step),
-            // It is better that they show too soon than that they are lost.
-            None => gained.extend_from_slice(edits),
+        let name = format!("{UNSEEN_PREFIX}{}", author.0);
+        let now_us = edits.iter().map(|it| it.time).fold(layout.latest_time(), u64::max);
+        for post in Branch::of(layout, &name).shelve_since(apart_us, now_us, edits, &others, NOTE)? {
+            // Saved work is kept even if that takes the layout past its room for branches.
+            let edit = Layout::new().author(writer_of(author), layout.latest_time().max(now_us) + 1, &post)?.edit;
+            layout.apply(&edit);
+            gained.push(edit);
         }
     }
-    gained.sort_by_key(Edit::priority);
-    gained.retain(|edit| layout.apply(edit));
-    gained.into_iter().chain(steps).collect()
+    Ok(gained)
 }
 
-fn shelve(
-    layout: &mut Layout,
-    author: Author,
-    edits: &[Edit],
-    others: &[&Edit],
-    apart_us: u64,
-) -> Option<Edit> {
-    let (name, now_us) =
-        (format!("{UNSEEN_PREFIX}{}", author.0), layout.latest_time().max(edits.last()?.time));
-    let request = Branch::of(layout, &name).shelve_since(apart_us, now_us, edits, others, NOTE)?.ok()?;
-    let writer = Writer::from_random(author.writer(rand::random()));
-    Some(layout.author(writer, now_us, &request).ok()?.edit)
+fn writer_of(author: Author) -> Writer {
+    Writer::from_random(author.writer(rand::random()))
+}
+
+fn direct_request(op: &Op) -> Option<Request> {
+    match op {
+        Op::Post(post) => Some(Request::Post { name: post.name.to_string(), body: post.body.clone() }),
+        Op::Unpost { name, .. } => Some(Request::Unpost { name: name.to_string() }),
+        Op::Thaw(thaw) => Some(Request::Thaw { freeze: thaw.name.clone() }),
+        _ => None,
+    }
+}
+
+fn goes_on_a_branch(op: &Op) -> bool {
+    use Op::{Check, Create, Define, Delete, Freeze, Remove, Uncheck, Write};
+    matches!(op, Create { .. } | Write { .. } | Delete { .. } | Freeze(_))
+        || matches!(op, Define { .. } | Remove { .. } | Check { .. } | Uncheck { .. })
 }

@@ -57,7 +57,12 @@ impl Copy {
 
     #[track_caller]
     pub fn wait_until_saved(&mut self, id: &Value) {
-        self.wait_for("saved", |event| event["id"] == *id && event["event"] == "saved");
+        self.saved_event(id);
+    }
+
+    #[track_caller]
+    pub fn saved_event(&mut self, id: &Value) -> Value {
+        self.wait_for("saved", |event| event["id"] == *id && event["event"] == "saved")
     }
 
     #[track_caller]

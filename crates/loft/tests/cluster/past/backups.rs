@@ -5,10 +5,11 @@ use std::fs;
 use std::process::Command;
 
 use loft_release::backup::Backup;
-use serde_json::json;
+use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use super::{beside, command, copy_for, json_of, offline, output_of, run, run_incomplete, wipe};
-use crate::harness::{Api, Cluster, Process, assert_converged, eventually, failure_of, free_address};
+use crate::harness::{Api, Cluster, Process, assert_converged, eventually, failure_of, free_address, signal};
 
 #[test]
 fn a_restored_cluster_has_the_same_digest_history_releases_and_users_and_goes_on_working() {
@@ -153,42 +154,83 @@ fn the_last_site_left_can_be_backed_up_with_definitions_that_have_no_verdict() {
     assert!(run(&new, "history A").contains(if kept == "c1" { "rejected: c2" } else { "rejected: c1" }));
 }
 
-#[test]
-fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
+/// Has a copy save edits `unseen`, after some that all have. Returns a cluster that is restored from the last site's backup.
+fn restored_with_unseen(before: &[Value], unseen: impl IntoIterator<Item = Value>) -> Cluster {
     let mut old = Cluster::start(&["--sites", "2", "--servers", "1", "--allow-faults"]);
     let mut copy = old.copy("b");
     eventually("both know the level", || ["a-1", "b-1"].iter().all(|it| old.status_of(it)["level"].is_u64()));
     copy.save_box("A", 0);
-    copy.save(json!({"op": "freeze", "freeze": "old", "shapes": ["A"]}));
+    before.iter().for_each(|edit| copy.save(edit.clone()));
     copy.sync();
     old.copy("a").sync();
     old.cut(&[("a", "b"), ("b", "a")]);
-    eventually("the cut holds", || old.status_of("a-1")["server"]["reachable"] == json!([]));
-    copy.save_box("Lost", 0);
+    let is_alone = |server: &&str| old.status_of(server)["server"]["reachable"] == json!([]);
+    eventually("the cut holds", || ["a-1", "b-1"].iter().all(is_alone));
+    // Else a slow machine could have the copy, or this edit, go over to the site that is left.
+    signal(old.pid("a-1"), Signal::STOP);
+    old.copy_of("b-1").save_box("Lost", 0);
+    eventually("the copy has seen it", || copy.get("Lost.x") == 0);
     old.kill("b-1");
-    copy.save(json!({"op": "thaw", "freeze": "old"}));
-    copy.save(json!({"op": "set", "values": {"A.x": 7, "Lost.x": 4321}}));
-    copy.save_box("B", 0);
-    copy.save(json!({"op": "define", "constraint": "c", "eq": "B.x = A.x + 50"}));
-    copy.save(json!({"op": "freeze", "freeze": "new", "shapes": ["A", "B"]}));
+    signal(old.pid("a-1"), Signal::CONT);
+    for edit in unseen {
+        let id = copy.edit(edit);
+        assert_eq!(copy.saved_event(&id)["unseen"], true);
+    }
     drop(copy);
     run_incomplete(&old, "backup create last");
+    Cluster::start(&["--sites", "1", "--servers", "1", "--restore", beside(&old, "last").to_str().unwrap()])
+}
 
-    let new = Cluster::start(&[
-        "--sites",
-        "1",
-        "--servers",
-        "1",
-        "--restore",
-        beside(&old, "last").to_str().unwrap(),
-    ]);
+#[test]
+fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
+    let unseen = [
+        json!({"op": "thaw", "freeze": "old"}),
+        // The thaw has no verdict, so this is held, and the second freeze pins 0 and 50.
+        json!({"op": "set", "values": {"A.x": 7, "Lost.x": 4321}}),
+        json!({"op": "create", "shape": "B", "kind": "box"}),
+        json!({"op": "define", "constraint": "c", "eq": "B.x = A.x + 50"}),
+        json!({"op": "freeze", "freeze": "new", "shapes": ["A", "B"]}),
+        json!({"op": "create", "shape": "C", "kind": "box", "x": 9}),
+    ];
+    let new = restored_with_unseen(&[json!({"op": "freeze", "freeze": "old", "shapes": ["A"]})], unseen);
     let mut copy = new.copy("a");
-    assert_eq!(copy.get("A.x"), 0, "an edit shows without the one before");
+    assert_eq!(copy.get("C.x"), Value::Null, "an edit shows without the one before");
     let published = run(&new, "branch publish unseen-0 --yes");
     assert!(published.contains("4321"), "{published}");
-    assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [7, 57]);
+    assert_eq!([copy.sync().get("A.x"), copy.get("B.x"), copy.get("C.x")], [0, 50, 9]);
     assert!(run(&new, "history B").contains("defined c"));
     assert!(copy.has_heard(|it| it["freeze"] == "new" && it["accepted"] == true));
+}
+
+#[test]
+fn unseen_work_that_no_one_step_holds_is_on_its_branch_all_the_same() {
+    let paste = |paste| {
+        let label = || String::from_iter((0..600).map(|_| rand::random_range('0'..='Z')));
+        let note = |n| json!({"op": "create", "shape": format!("N{paste}_{n}"), "kind": "box", "label": label()});
+        json!({"op": "batch", "edits": Vec::from_iter((0..4_000).map(note))})
+    };
+    let move_to = |x| json!({"op": "set", "values": {"A.x": x}});
+    let new = restored_with_unseen(&[], [move_to(1)].into_iter().chain((0..5).map(paste)).chain([move_to(2)]));
+    let mut copy = new.copy("a");
+    assert_eq!([copy.sync().get("A.x"), copy.get("N0_0.x")], [json!(0), Value::Null]);
+    run(&new, "branch publish unseen-0");
+    assert_eq!([copy.sync().get("A.x"), copy.get("N0_0.x"), copy.get("N4_3999.x")], [2, 0, 0]);
+}
+
+#[test]
+fn an_unseen_edit_that_thaws_and_moves_has_its_move_on_the_branch() {
+    let before = [
+        json!({"op": "create", "shape": "B", "kind": "box"}),
+        json!({"op": "freeze", "freeze": "old", "shapes": ["A"]}),
+    ];
+    let both = [json!({"op": "thaw", "freeze": "old"}), json!({"op": "set", "values": {"B.x": 8}})];
+    let unseen = [json!({"op": "set", "values": {"A.x": 7, "B.x": 7}}), json!({"op": "batch", "edits": both})];
+    let new = restored_with_unseen(&before, unseen);
+    let mut copy = new.copy("a");
+    assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [0, 0]);
+    run(&new, "branch publish unseen-0");
+    assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [0, 8]);
+    copy.save(json!({"op": "set", "values": {"A.x": 1}}));
 }
 
 #[test]
