@@ -6,7 +6,7 @@
 |---|---|---|
 | 1 | A tank was frozen, and a pump was then tied to it, both `unseen`. Publishing those from a backup moved the tank, and froze it there | A shelved freeze kept only its shapes, and is made after all else |
 | 2 | A write that a freeze had held back took effect, if its author then thawed | The backup takes a thaw at once, and the branch had the write |
-| 3 | Over 8 MiB of one user's work went live, without the edits that it rests on | All went into one step, and a refusal fell back on applying the edits. So did any edit that had a post or a thaw beside its moves |
+| 3 | Over 8 MiB of one user's work went live, without the edits that it rests on | All went into one step, and a refusal fell back on applying the edits. So did any edit that had a post beside its moves, as a publication has |
 
 **The first fix was withdrawn for a wrong test.** It wrote each freeze's values where its pins end. `the_last_sites_backup_has_the_edits_that_it_saved_unseen` then gave 0 and 50 for 7 and 57.
 That test writes a shape while its thaw has no verdict, so the write is held, and freezes it again. The author sees 0 and 50, and so does the healed cluster.
@@ -34,6 +34,6 @@ Seed 6,040 is a micrometre out, through a tie of centres that rounds. A freeze i
 ## Size
 
 A step that does not fit a post is halved until it does, for hand-backs too. The backup makes each post on an empty layout, so the limit of 64 MiB for branches cannot refuse saved work.
-The fallback is gone. An edit that has posts or thaws beside moves has those made again, and its moves shelved.
+The fallback is gone. An edit that has posts beside moves has those made again, and its moves shelved.
 
 **Tests.** `branch/tests/branches/frozen.rs`, and the three on `unseen` in `loft/tests/cluster/past/backups.rs`.

@@ -6,8 +6,8 @@
 use loft_difference::{attribute_of, pieces_of, value_of};
 use loft_layout::raw::{CURTAIN, RAISED};
 use loft_layout::{
-    Edit, Field, Freeze, Handle, Id, Intent, Layout, Op, Piece, Ref, Refusal, Request, ShapeView, Value, is_reserved,
-    parse_identity,
+    Edit, Field, Freeze, Handle, Id, Intent, Layout, Op, Piece, Ref, Refusal, Request, ShapeView, Value,
+    is_reserved, parse_identity,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -168,7 +168,8 @@ impl Shelf<'_> {
 
     fn write(&self, shape: Id, field: Field, value: Value) -> Write {
         let shape = self.shape(shape);
-        let was_seen = |it: &ShapeView| attribute_of(*it, &field).is_none_or(|it| self.outset.had(it.written()));
+        let was_seen =
+            |it: &ShapeView| attribute_of(*it, &field).is_none_or(|it| self.outset.had(it.written()));
         let replaced = find(self.live, shape.1).filter(was_seen).map(|it| value_of(it, &field));
         Write { shape, field, value, replaced }
     }
@@ -211,7 +212,9 @@ impl Shelf<'_> {
         let is_move =
             edit.ops.len() > WIDE_OPS && edit.ops.iter().any(|op| matches!(op, Op::Intent(Intent::Shift(_))));
         self.origins.extend(origins_in(edit));
-        let deleted = edit.ops.iter().filter_map(|op| if let Op::Delete { shape } = op { Some(*shape) } else { None });
+        let deleted = edit.ops.iter().filter_map(|op| {
+            if let Op::Delete { shape } = op { Some(shape.resolve(edit.priority())) } else { None }
+        });
         let deleted = FxHashSet::from_iter(deleted);
         let (mut templates, mut parts) = (Vec::new(), Vec::new());
         for (id, op, _) in edit.parts_asked_for().filter(|it| it.2) {
@@ -286,9 +289,10 @@ impl Shelf<'_> {
             if let Op::Remove { keep: Some(keep), .. } = op
                 && self.pins.as_ref().is_some_and(|it| !it.held.is_empty())
                 && keep.above.resolve(edit.priority()) >= id.with_part(0)
-                && !deleted.contains(&keep.shape)
+                && !deleted.contains(&keep.shape.resolve(edit.priority()))
             {
-                let write = self.write(keep.shape.resolve(edit.priority()), keep.field.clone(), keep.value.clone());
+                let write =
+                    self.write(keep.shape.resolve(edit.priority()), keep.field.clone(), keep.value.clone());
                 parts.extend((write.value != Value::Error).then(|| Part::Write(vec![write])));
             }
         }

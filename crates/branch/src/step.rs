@@ -7,7 +7,9 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use flate2::Compression;
 use flate2::bufread::{DeflateDecoder, DeflateEncoder};
-use loft_layout::{Field, Handle, Id, Layout, MAX_POST_BYTES, Piece, PostView, Reason, Refusal, ShapeView, Sign, Value};
+use loft_layout::{
+    Field, Handle, Id, Layout, MAX_POST_BYTES, Piece, PostView, Reason, Refusal, ShapeView, Sign, Value,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::outset::Outset;
@@ -168,7 +170,9 @@ impl Step {
         }
         let parts = match &mut self.parts[..] {
             // The first value of a `set` is the strongest, so it comes last.
-            [Part::Write(writes)] if writes.len() > 1 => vec![Part::Write(writes.split_off(writes.len() / 2))],
+            [Part::Write(writes)] if writes.len() > 1 => {
+                vec![Part::Write(writes.split_off(writes.len() / 2))]
+            }
             [] | [_] => return whole.map(|body| vec![body]),
             _ => self.parts.drain(..self.parts.len() / 2).collect(),
         };

@@ -16,7 +16,10 @@ fn freeze(name: &str, shapes: &[&str]) -> Request {
 
 /// Publishes edits as a backup has them, which takes the thaws at once. Returns what their author has once they are judged,
 /// unless publishing has said that it leaves a tie of a frozen shape.
-fn publish_from_a_backup(desk: &mut Desk, mut next: impl FnMut(&Layout) -> Option<Request>) -> Option<Layout> {
+fn publish_from_a_backup(
+    desk: &mut Desk,
+    mut next: impl FnMut(&Layout) -> Option<Request>,
+) -> Option<Layout> {
     rule(&mut desk.live);
     let (mut laptop, mut edits) = (desk.live.clone(), Vec::new());
     while let Some(request) = next(&laptop) {

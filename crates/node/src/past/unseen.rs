@@ -21,7 +21,8 @@ pub(super) fn keep(layout: &mut Layout, mut unseen: Vec<Edit>, apart_us: u64) ->
         let direct = Vec::from_iter(edit.ops.iter().filter_map(direct_request));
         match author.filter(|_| direct.is_empty() || edit.ops.iter().any(goes_on_a_branch)) {
             Some(author) => {
-                let made = direct.iter().filter_map(|it| layout.author(writer_of(author), edit.time, it).ok());
+                let made =
+                    direct.iter().filter_map(|it| layout.author(writer_of(author), edit.time, it).ok());
                 gained.extend(made.map(|it| it.edit));
             }
             None => gained.extend(layout.apply(&edit).then(|| edit.clone())),
@@ -35,7 +36,8 @@ pub(super) fn keep(layout: &mut Layout, mut unseen: Vec<Edit>, apart_us: u64) ->
         let now_us = edits.iter().map(|it| it.time).fold(layout.latest_time(), u64::max);
         for post in Branch::of(layout, &name).shelve_since(apart_us, now_us, edits, &others, NOTE)? {
             // Saved work is kept even if that takes the layout past its room for branches.
-            let edit = Layout::new().author(writer_of(author), layout.latest_time().max(now_us) + 1, &post)?.edit;
+            let edit =
+                Layout::new().author(writer_of(author), layout.latest_time().max(now_us) + 1, &post)?.edit;
             layout.apply(&edit);
             gained.push(edit);
         }
@@ -60,4 +62,20 @@ fn goes_on_a_branch(op: &Op) -> bool {
     use Op::{Check, Create, Define, Delete, Freeze, Remove, Uncheck, Write};
     matches!(op, Create { .. } | Write { .. } | Delete { .. } | Freeze(_))
         || matches!(op, Define { .. } | Remove { .. } | Check { .. } | Uncheck { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edit_with_a_post_has_that_in_the_layout_and_its_shape_on_the_branch() {
+        let create = Request::Create { shape: "A".into(), kind: "box".into(), values: Vec::new() };
+        let both = Request::Batch(vec![create, Request::Post { name: "note".into(), body: "said".into() }]);
+        let edit = Layout::new().author(writer_of(Author(0)), 1_000, &both).unwrap().edit;
+        let mut layout = Layout::new();
+        keep(&mut layout, vec![edit], 0).unwrap();
+        assert_eq!((layout.shape_count(), layout.post("note").map(|it| it.body)), (0, Some("said")));
+        assert_eq!(Branch::of(&layout, "unseen-0").compare().after.shape_count(), 1);
+    }
 }

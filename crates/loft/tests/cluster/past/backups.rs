@@ -206,11 +206,13 @@ fn the_last_sites_backup_has_the_edits_that_it_saved_unseen() {
 fn unseen_work_that_no_one_step_holds_is_on_its_branch_all_the_same() {
     let paste = |paste| {
         let label = || String::from_iter((0..600).map(|_| rand::random_range('0'..='Z')));
-        let note = |n| json!({"op": "create", "shape": format!("N{paste}_{n}"), "kind": "box", "label": label()});
+        let note =
+            |n| json!({"op": "create", "shape": format!("N{paste}_{n}"), "kind": "box", "label": label()});
         json!({"op": "batch", "edits": Vec::from_iter((0..4_000).map(note))})
     };
     let move_to = |x| json!({"op": "set", "values": {"A.x": x}});
-    let new = restored_with_unseen(&[], [move_to(1)].into_iter().chain((0..5).map(paste)).chain([move_to(2)]));
+    let new =
+        restored_with_unseen(&[], [move_to(1)].into_iter().chain((0..5).map(paste)).chain([move_to(2)]));
     let mut copy = new.copy("a");
     assert_eq!([copy.sync().get("A.x"), copy.get("N0_0.x")], [json!(0), Value::Null]);
     run(&new, "branch publish unseen-0");
@@ -218,18 +220,18 @@ fn unseen_work_that_no_one_step_holds_is_on_its_branch_all_the_same() {
 }
 
 #[test]
-fn an_unseen_edit_that_thaws_and_moves_has_its_move_on_the_branch() {
+fn an_unseen_write_that_a_freeze_held_stays_held_though_its_author_then_thawed() {
     let before = [
         json!({"op": "create", "shape": "B", "kind": "box"}),
         json!({"op": "freeze", "freeze": "old", "shapes": ["A"]}),
     ];
-    let both = [json!({"op": "thaw", "freeze": "old"}), json!({"op": "set", "values": {"B.x": 8}})];
-    let unseen = [json!({"op": "set", "values": {"A.x": 7, "B.x": 7}}), json!({"op": "batch", "edits": both})];
+    let unseen =
+        [json!({"op": "set", "values": {"A.x": 7, "B.x": 7}}), json!({"op": "thaw", "freeze": "old"})];
     let new = restored_with_unseen(&before, unseen);
     let mut copy = new.copy("a");
     assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [0, 0]);
     run(&new, "branch publish unseen-0");
-    assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [0, 8]);
+    assert_eq!([copy.sync().get("A.x"), copy.get("B.x")], [0, 7]);
     copy.save(json!({"op": "set", "values": {"A.x": 1}}));
 }
 
