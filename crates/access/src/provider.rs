@@ -7,7 +7,8 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use loft_link::reqwest::{self, Url};
+use loft_link::reqwest::{self, StatusCode, Url};
+use loft_link::warn_sparingly;
 use loft_wire::Role;
 use openidconnect::core::{
     CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreGenderClaim,
@@ -26,6 +27,17 @@ use crate::{Grant, Renewal};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Nobody waits for a renewal, and its answer may hold the only refresh token that still works.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// Errors that say nothing of a person: the provider is out of order or busy, or does not know Loft. Any other is a refusal,
+/// since providers have many words for that.
+const IMPERSONAL_ERRORS: [&str; 7] = [
+    "temporarily_unavailable",
+    "server_error",
+    "unknown_error",
+    "slow_down",
+    "too_many_requests",
+    "invalid_client",
+    "unauthorized_client",
+];
 
 type Client = CoreClient<
     EndpointSet,
@@ -106,12 +118,14 @@ impl Provider {
             .add_scope(Scope::new("profile".into()))
             .add_scopes((!self.by_username).then(|| Scope::new("email".into())))
             .set_pkce_challenge(challenge);
-        if let Some(offline) = offline {
-            request = request.add_scope(offline);
-            if needs_consent_prompt(client.auth_uri().url()) {
-                request = request.add_prompt(CoreAuthPrompt::Consent);
-            }
+        if needs_consent_prompt(client.auth_uri().url(), offline.is_some()) {
+            request = request.add_prompt(CoreAuthPrompt::Consent);
         }
+        request = match offline {
+            Some(offline) => request.add_scope(offline),
+            // Google's way. Others must ignore a parameter that they do not know.
+            None => request.add_extra_param("access_type", "offline"),
+        };
         let (url, state, _) = request.url();
         Ok(Begun { url: url.into(), state: state.into_secret(), verifier: verifier.into_secret() })
     }
@@ -136,9 +150,19 @@ impl Provider {
             && let Ok(request) =
                 client.user_info(answer.access_token().clone(), Some(claims.subject().clone()))
         {
-            let info: CoreUserInfoClaims = request.request_async::<_, _, CoreGenderClaim>(&http).await?;
-            let (username, email) = (info.preferred_username().or(claims.preferred_username()), info.email());
-            name = self.name_in(username, email.or(claims.email()), info.email_verified());
+            // Only a new user needs a name, so the others sign in without this answer.
+            let info = request.request_async::<_, _, CoreGenderClaim>(&http).await.inspect_err(|error| {
+                warn_sparingly(format_args!("the provider does not say who has signed in: {error}"));
+            });
+            name = info.ok().and_then(|info: CoreUserInfoClaims| {
+                let username = info.preferred_username().or(claims.preferred_username());
+                self.name_in(username, info.email().or(claims.email()), info.email_verified())
+            });
+        }
+        if answer.refresh_token().is_none() {
+            warn_sparingly(format_args!(
+                "the provider gave no refresh token, so whoever it disables stays signed in until that sign-in expires"
+            ));
         }
         let subject = Subject { issuer: self.issuer.clone(), sub: claims.subject().to_string() };
         Ok((
@@ -154,7 +178,7 @@ impl Provider {
         match client.exchange_refresh_token(&token)?.request_async(&http).await {
             Ok(answer) => Ok(Some(renewal(&answer, answer.refresh_token().unwrap_or(&token)))),
             Err(RequestTokenError::ServerResponse(refusal))
-                if ["invalid_grant", "access_denied"].contains(&refusal.error().as_ref()) =>
+                if !IMPERSONAL_ERRORS.contains(&refusal.error().as_ref()) =>
             {
                 Ok(None)
             }
@@ -205,12 +229,27 @@ impl<'a> AsyncHttpClient<'a> for Http {
     fn call(&'a self, request: HttpRequest) -> Self::Future {
         Box::pin(async move {
             let answer = self.0.execute(request.try_into()?).await?;
+            // Such an answer may come from a gateway, so its words are not the provider's.
+            if answer.status() == StatusCode::TOO_MANY_REQUESTS || answer.status() >= StatusCode::BAD_GATEWAY {
+                answer.error_for_status_ref()?;
+            }
             let mut whole = HttpResponse::default();
             (*whole.status_mut(), *whole.headers_mut()) = (answer.status(), answer.headers().clone());
             *whole.body_mut() = answer.bytes().await?.into();
+            if let Some(body) = with_lifetime_as_number(whole.body()) {
+                *whole.body_mut() = body;
+            }
             Ok(whole)
         })
     }
+}
+
+/// The library takes `expires_in` only as a number, and some providers send a text.
+fn with_lifetime_as_number(body: &[u8]) -> Option<Vec<u8>> {
+    let mut answer: serde_json::Value = serde_json::from_slice(body).ok()?;
+    let lifetime = answer.get_mut("expires_in")?;
+    *lifetime = lifetime.as_str()?.parse::<u64>().ok().into();
+    serde_json::to_vec(&answer).ok()
 }
 
 fn renewal(answer: &CoreTokenResponse, token: &RefreshToken) -> Renewal {
@@ -227,10 +266,11 @@ fn auth_type(metadata: &CoreProviderMetadata) -> AuthType {
     }
 }
 
-/// Without that prompt, the standard has a provider give no refresh token. Microsoft Entra, which has this path in each of its
-/// clouds, gives one anyway, and with the prompt turns away all who may not consent for themselves.
-fn needs_consent_prompt(endpoint: &Url) -> bool {
-    !endpoint.path().ends_with("/oauth2/v2.0/authorize")
+/// Without that prompt, the standard has a provider give no refresh token, and Google gives only the first. Microsoft Entra,
+/// which has these paths in each of its clouds, gives one anyway, and with the prompt turns away all who may not consent for
+/// themselves.
+fn needs_consent_prompt(endpoint: &Url, has_offline_scope: bool) -> bool {
+    !endpoint.path().ends_with(if has_offline_scope { "/oauth2/v2.0/authorize" } else { "/oauth2/authorize" })
 }
 
 fn is_local(url: &Url) -> bool {

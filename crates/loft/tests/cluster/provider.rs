@@ -31,6 +31,10 @@ struct Mind {
     rotates: bool,
     /// How many requests it has failed, while it is out of order.
     failures: Option<u64>,
+    /// The status and error with which it answers a person's refresh token, and how often it has.
+    errors: BTreeMap<String, (u16, &'static str, u64)>,
+    /// Whether it gives `expires_in` as a text, and leaves `email_verified` to its broken userinfo route.
+    is_sloppy: bool,
 }
 
 struct Provider {
@@ -50,6 +54,10 @@ async fn token(
         return (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": "temporarily_unavailable"})));
     }
     let is_stale = code.is_none() && mind.rotates && rest != mind.given[name].to_string();
+    if let Some((status, error, count)) = mind.errors.get_mut(name) {
+        *count += 1;
+        return (StatusCode::from_u16(*status).unwrap(), Json(json!({"error": error})));
+    }
     if name == "blocked" && code.is_none() {
         return (StatusCode::FORBIDDEN, Json(json!({"error": "access_denied"})));
     }
@@ -57,11 +65,17 @@ async fn token(
         return (StatusCode::BAD_REQUEST, Json(json!({"error": "invalid_grant"})));
     }
     let mut answer = json!({"access_token": "a", "token_type": "Bearer", "expires_in": 1});
+    if mind.is_sloppy {
+        answer["expires_in"] = "1".into();
+    }
     if code.is_some() {
-        let claims = json!({
+        let mut claims = json!({
             "iss": mind.issuer, "aud": "loft", "iat": 0, "exp": u32::MAX, "nonce": rest,
             "sub": name, "email": name, "email_verified": true,
         });
+        if mind.is_sloppy {
+            claims.as_object_mut().unwrap().remove("email_verified");
+        }
         let parts = [json!({"alg": "HS256"}), claims];
         let text = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
         let signature =
@@ -78,10 +92,10 @@ async fn token(
 
 impl Provider {
     fn of(cluster: &Cluster) -> Self {
-        Self::with_page(cluster, "auth")
+        Self::with_page(cluster, "auth", &["openid", "offline_access"])
     }
 
-    fn with_page(cluster: &Cluster, page: &str) -> Self {
+    fn with_page(cluster: &Cluster, page: &str, scopes: &[&str]) -> Self {
         let runtime = Runtime::new().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let issuer = format!("http://{}", listener.local_addr().unwrap());
@@ -90,7 +104,8 @@ impl Provider {
             "authorization_endpoint": format!("{issuer}/{page}"),
             "token_endpoint": format!("{issuer}/token"),
             "jwks_uri": format!("{issuer}/keys"),
-            "scopes_supported": ["openid", "offline_access"],
+            "userinfo_endpoint": format!("{issuer}/missing"),
+            "scopes_supported": scopes,
             "response_types_supported": ["code"],
             "subject_types_supported": ["public"],
             "id_token_signing_alg_values_supported": ["HS256"],
@@ -284,9 +299,55 @@ async fn begin(cluster: &Cluster) -> String {
 #[test]
 fn entra_is_asked_for_a_refresh_token_without_a_prompt_for_consent() {
     let cluster = Cluster::start(&ONE_SERVER);
-    let provider = Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize");
+    let provider = Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize", &["openid", "offline_access"]);
     let url = provider.runtime.block_on(begin(&cluster));
     assert!(url.contains("offline_access") && !url.contains("prompt="), "{url}");
+}
+
+#[test]
+fn google_is_asked_for_a_refresh_token_at_every_sign_in_and_entras_older_route_for_no_consent() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    for (page, asks_consent) in [("o/oauth2/v2/auth", true), ("tenant/oauth2/authorize", false)] {
+        let provider = Provider::with_page(&cluster, page, &["openid", "email", "profile"]);
+        let url = provider.runtime.block_on(begin(&cluster));
+        assert!(url.contains("access_type=offline") && !url.contains("offline_access"), "{url}");
+        assert_eq!(url.contains("prompt=consent"), asks_consent, "{url}");
+    }
+}
+
+#[test]
+fn any_refusal_of_a_person_ends_the_sign_in_and_no_other_error_does() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    let answer_with = |(status, error): (u16, &'static str)| {
+        let name = format!("{error}-{status}");
+        let token = provider.sign_in(address, &name);
+        provider.mind().errors.insert(name, (status, error, 0));
+        token
+    };
+    let others = [(401, "invalid_client"), (500, "server_error"), (429, "busy"), (502, "no_upstream")];
+    let others = others.map(answer_with);
+    // The first two are Dex's: for a token that it has dropped, and for a person whom its directory has.
+    let refusals =
+        [(400, "invalid_request"), (500, "invalid_request"), (400, "interaction_required"), (401, "barred")];
+    for token in refusals.map(answer_with) {
+        eventually("the sign-in has ended", || is_ended(address, &token));
+    }
+    let asked_again = || provider.mind().errors.values().filter(|(.., count)| *count > 1).count();
+    eventually("it is asked about the others again", || asked_again() == others.len());
+    assert!(others.iter().all(|token| works(address, token)));
+}
+
+#[test]
+fn a_linked_user_signs_in_and_is_checked_though_userinfo_fails_and_the_lifetime_is_a_text() {
+    let cluster = Cluster::start(&ONE_SERVER);
+    let (provider, address) = (Provider::of(&cluster), &cluster.node("a-1").address);
+    add(&cluster, "kari", "editor");
+    run(&cluster.path(), &["user", "link", "kari", "kari"]);
+    provider.mind().is_sloppy = true;
+    let kari = provider.sign_in(address, "kari");
+    eventually("it has been renewed", || provider.mind().given["kari"] > 2);
+    assert!(works(address, &kari));
 }
 
 #[test]
