@@ -16,7 +16,7 @@
 //! ```
 
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Seek};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -35,23 +35,57 @@ fn target_of(path: &Path) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-/// Writes a user's file, which keeps its owner and mode. A failure leaves it as it was. A device or a pipe is written
-/// through, as is an open file that has no name.
+/// Writes a user's file, which keeps its owner and mode. A failure leaves it as it was, and one that is read-only is refused.
+/// A device or a pipe is written through, as is an open file that has no name. Where the folder lets nobody replace the
+/// file, its new contents are copied into it once they are whole.
 pub fn write_over<T>(path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
     let old = path.metadata().ok();
     if old.as_ref().is_some_and(|old| !old.is_file() || old.nlink() == 0) {
         return write(&File::create(path)?);
     }
-    let replacement = Replacement::with_permissions(path, Permissions::from_mode(0o666))?;
+    if old.as_ref().is_some_and(|old| old.permissions().readonly()) {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it is read-only"));
+    }
+    let existing = old.as_ref().map(|_| File::options().write(true).open(path)).transpose()?;
+    let replacement = Replacement::with_permissions(path, Permissions::from_mode(0o666));
+    let (replacement, existing) = match (replacement, existing) {
+        (Err(error), Some(existing)) if is_denial(&error) => {
+            let staged = tempfile::tempfile()?;
+            let outcome = write(&staged)?;
+            return copy_into(&staged, &existing).map(|()| outcome);
+        }
+        (replacement, existing) => (replacement?, existing),
+    };
     if let Some(old) = old {
         // Only root may give a file away, and others only to a group of their own.
         _ = fchown(replacement.file(), None, Some(old.gid()));
         _ = fchown(replacement.file(), Some(old.uid()), None);
         replacement.file().set_permissions(old.permissions())?;
     }
-    let outcome = write(replacement.file())?;
-    replacement.commit()?;
+    let (outcome, staged) = (write(replacement.file())?, replacement.file().try_clone()?);
+    match (replacement.commit(), existing) {
+        (Err(error), Some(existing)) if is_denial(&error) => copy_into(&staged, &existing)?,
+        (committed, _) => drop(committed?),
+    }
     Ok(outcome)
+}
+
+fn is_denial(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
+}
+
+fn copy_into(mut staged: &File, mut file: &File) -> io::Result<()> {
+    staged.rewind()?;
+    file.set_len(io::copy(&mut staged, &mut file)?)?;
+    file.sync_all()
+}
+
+/// Makes a file's name durable. In a folder that may be written and not read, that is left to the system.
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    match File::open(folder_of(path)?) {
+        Err(error) if is_denial(&error) => Ok(()),
+        folder => folder?.sync_all(),
+    }
 }
 
 /// A file's next contents, beside it. A link to the file stays a link. Dropping it leaves the old file as it was.
@@ -85,7 +119,7 @@ impl Replacement {
     pub fn commit(self) -> io::Result<File> {
         self.file().sync_all()?;
         let file = self.file.persist(&self.path)?;
-        File::open(folder_of(&self.path)?)?.sync_all()?;
+        sync_folder_of(&self.path)?;
         Ok(file)
     }
 
@@ -96,7 +130,7 @@ impl Replacement {
         let (mut file, mut kept) = (self.file, Vec::new());
         loop {
             file = match file.persist_noclobber(&self.path) {
-                Ok(_) => return File::open(folder_of(&self.path)?)?.sync_all().map(|()| kept),
+                Ok(_) => return sync_folder_of(&self.path).map(|()| kept),
                 Err(refusal) if refusal.error.kind() == io::ErrorKind::AlreadyExists => refusal.file,
                 Err(refusal) => return Err(refusal.error),
             };
@@ -151,6 +185,7 @@ fn folder_of(path: &Path) -> io::Result<&Path> {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::os::unix::process::CommandExt;
 
     use super::*;
 
@@ -184,6 +219,32 @@ mod tests {
             (b"new".into(), 0o662)
         );
         assert!(link.is_symlink());
+    }
+
+    #[test]
+    fn the_mode_of_a_file_and_not_of_its_folder_says_whether_it_is_written_over() {
+        let folder = tempfile::tempdir().unwrap();
+        // No mode stops root, so root runs this test as somebody else.
+        if folder.path().metadata().unwrap().uid() == 0 {
+            let mut again = std::process::Command::new("/proc/self/exe");
+            let run = again.arg(std::thread::current().name().unwrap()).env("TMPDIR", "/tmp").uid(65534).output().unwrap();
+            let said = String::from_utf8_lossy(&run.stdout);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        }
+        let file = folder.path().join("file");
+        let chmod = |path: &Path, mode| fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+        fs::write(&file, "").unwrap();
+        for (folder_mode, file_mode, is_written) in [(0o700, 0o400, false), (0o500, 0o600, true), (0o300, 0o600, true)] {
+            chmod(&file, 0o600);
+            fs::write(&file, "the old").unwrap();
+            chmod(&file, file_mode);
+            chmod(folder.path(), folder_mode);
+            let full = |mut file: &File| file.write_all(b"half").and(Err::<(), _>(io::ErrorKind::StorageFull.into()));
+            assert!(write_over(&file, full).is_err() && fs::read(&file).unwrap() == b"the old");
+            let outcome = write_over(&file, |mut file| file.write_all(b"new"));
+            chmod(folder.path(), 0o700);
+            assert_eq!((outcome.is_ok(), fs::read(&file).unwrap() == b"new"), (is_written, is_written));
+        }
     }
 
     #[test]

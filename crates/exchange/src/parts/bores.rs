@@ -27,8 +27,7 @@ impl Bores {
     /// Takes a doubtful mark for a decimal one, until the list is [checked](Self::check).
     pub fn read(&mut self, cell: &str, line: usize) -> Result<i64, String> {
         let last = cell.chars().rev().find_map(|char| MARKS.iter().position(|&mark| mark == char));
-        let bore =
-            length(cell).ok_or_else(|| format!("the bore {} is not a length in millimetres", shown(cell)))?;
+        let bore = length(cell).ok_or_else(|| no_length(cell))?;
         if let Some(mark) = last {
             if read_length(&ungrouped(cell), MARKS[1 - mark]) == Err(Unread::Ambiguous) {
                 self.doubtful[mark].get_or_insert_with(|| (shown(cell), line));
@@ -55,6 +54,16 @@ impl Bores {
         }
         Ok(())
     }
+}
+
+pub fn no_length(cell: &str) -> String {
+    format!("the bore {} is not a length in millimetres", shown(cell))
+}
+
+/// Whether a cell says that there is no value, as a dash or `n/a` does.
+pub fn is_none(cell: &str) -> bool {
+    let letters = cell.to_lowercase().replace(['-', '\u{2013}', '\u{2014}', '/', '.', ' '], "");
+    !cell.is_empty() && ["", "na", "none"].contains(&&*letters)
 }
 
 /// Reads a length. A single point or comma is a decimal one.

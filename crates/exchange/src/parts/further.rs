@@ -38,6 +38,12 @@ impl PartList {
     /// Drops the cells of columns that name no attribute, and reads numbers where the attribute holds them.
     pub(super) fn read_further(&mut self, layout: &Layout, report: &mut Report) -> Result<(), FormatError> {
         let mut columns = self.columns(layout, report)?;
+        if self.has_only_further && columns.values().all(Option::is_none) {
+            let name = shown(&self.further[0].name);
+            return Err(FormatError::new(format!(
+                "no column of the list is an attribute of the layout: to make {name} one, head it `attribute:{name}`"
+            )));
+        }
         for row in self.rows.iter_mut().filter(|_| !self.further.is_empty()) {
             row.cells.retain(|cell| !matches!(columns.get(&cell.field), Some(None)));
             let Ok(shape) = row.shape(layout).map(Some) else { continue };

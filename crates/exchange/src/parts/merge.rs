@@ -11,7 +11,8 @@ use loft_layout::raw::PIPE_KIND;
 use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::mangled::{is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
+use super::bores::{is_none, no_length};
+use super::mangled::{is_date, is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
 use super::stamp::{MARKED, Mark, Stamp};
 use super::table::{SECOND_TABLE, is_heading_of_field};
 use super::{Cell, PartList, Row, trial};
@@ -25,9 +26,14 @@ type Doubt = (&'static str, &'static str);
 const KEPT: Doubt =
     ("newer values kept, since their cells are as they were exported", "the cell is as it was exported");
 const MANGLED: Doubt = (MADE_NUMBER, "the spreadsheet may have made a number or a date of it");
+const OTHER_TABLE: Doubt = (
+    "left as they are, since a row above names no shape, and may head another table (delete that row)",
+    "it may be in another table, with other columns",
+);
 const MADE_NUMBER: &str = "left as they are, since the spreadsheet has turned them into numbers or dates (format the column as text)";
 const GONE: &str = "rows left out, since the shape that was exported has been deleted (if you mean the one that has its id now, empty the as_exported cell)";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
+const NO_ID: &str = "rows that have no id";
 const UNSEEN: &str = "left as they are, since someone has changed them since the preview";
 const TEXTS: &str = "written as text, just as they are, though the attribute also holds numbers";
 const FOREIGN: &str =
@@ -90,6 +96,17 @@ impl<'a> Claim<'a> {
         self.is_clash = true;
     }
 
+    /// Refuses a pipe's bore that is given, and is no length. A spreadsheet's doing is only held back.
+    fn check_bore(&self) -> Result<(), String> {
+        match (&self.old, &self.cell.value) {
+            (Some(_), Value::Text(new)) if self.field() == "bore" && !self.cell.is_untouched => {
+                let is_excused = [is_none, is_formula_error, is_ditto, is_date].iter().any(|it| it(new));
+                if new.is_empty() || is_excused { Ok(()) } else { Err(no_length(new)) }
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Why it cannot be written, whoever asks.
     fn trouble(&self) -> Option<&'static str> {
         Some(match (&self.old, &self.cell.value) {
@@ -99,6 +116,10 @@ impl<'a> Claim<'a> {
             }
             (_, Value::Text(new)) if new.is_empty() && !self.cell.is_untouched => {
                 "left as they are, since an emptied cell changes nothing"
+            }
+            (None, _) if self.field() == "bore" => "left out, since only a pipe has a bore",
+            (_, Value::Text(new)) if self.field() == "bore" && is_none(new) => {
+                "left as they are, since their cells give no bore"
             }
             (_, Value::Text(new)) if self.field() == "bore" || self.cell.is_untouched && new == ERROR => {
                 self.doubt().map_or(MADE_NUMBER, |(note, _)| note)
@@ -110,7 +131,6 @@ impl<'a> Claim<'a> {
                 "left as they are, since a list cannot change a size"
             }
             _ if self.field() != "bore" => return None,
-            (None, Value::Number(_)) => "left out, since only a pipe has a bore",
             (_, Value::Number(..=0)) => "left as they are, since a bore must be more than 0",
             _ => return None,
         })
@@ -167,6 +187,9 @@ pub(super) fn leave_unseen(claims: &mut [Claim], preview: Option<&Shown>, report
 impl Row {
     /// The shape that was exported, whatever its id is now. In another layout, or with no stamp, the one with that id.
     pub(super) fn shape<'a>(&self, layout: &'a Layout) -> Result<ShapeView<'a>, &'static str> {
+        if self.id.trim().is_empty() {
+            return Err(NO_ID);
+        }
         let by_id = shape_named(layout, &self.id).ok_or("ids that the layout does not have");
         match self.stamp.as_ref().and_then(|stamp| stamp.origin_in(layout, &self.id)) {
             Some(origin) if by_id.is_ok_and(|shape| shape.origin() == origin) => by_id,
@@ -183,6 +206,12 @@ impl Row {
     fn is_of_headings(&self, is_further: impl Fn(&str) -> bool) -> bool {
         let is_heading = |text: &str| is_heading_of_field(text) || is_further(&text.to_lowercase());
         self.stamp.is_none() && self.cells.iter().any(|cell| is_heading(&as_text(Some(&cell.value))))
+    }
+
+    /// Whether it could be headings that Loft does not know, if it names no shape. A row of units is right under the first,
+    /// and the id of a shape that is missing mostly has a digit.
+    fn may_start_table(&self, is_first: bool) -> bool {
+        self.stamp.is_none() && (self.follows_gap || !is_first && !self.id.contains(char::is_numeric))
     }
 
     /// Whether its stamp fits nothing under this id, as when a spreadsheet has turned the id 1.10 into 1.1.
@@ -210,7 +239,7 @@ impl PartList {
     ) -> Result<(Vec<Request>, Vec<usize>), FormatError> {
         self.read_further(layout, report)?;
         let (mut claims, mut given, mut knows_some) = (Vec::new(), FxHashMap::default(), false);
-        let (mut kept, mut last_line) = (Vec::new(), None);
+        let (mut kept, mut last_line, mut may_be_other_table) = (Vec::new(), None, false);
         let attributes = FxHashSet::from_iter(layout.further_names().map(str::to_lowercase));
         let mut chosen = &take.0 | &leave.0;
         for row in &self.rows {
@@ -229,17 +258,18 @@ impl PartList {
                 return Err(FormatError::new(cause).on_line(*line));
             }
             let found = row.shape(layout);
+            may_be_other_table |= found.is_err() && row.may_start_table(last_line.is_none());
             let follows_gap = last_line.replace(*line).is_some_and(|last| last + 1 < *line);
-            if found.is_err() && row.is_of_headings(|name| follows_gap && attributes.contains(name)) {
+            if found.is_err_and(|why| why != NO_ID) && row.is_of_headings(|name| follows_gap && attributes.contains(name)) {
                 let cause = format!("{SECOND_TABLE}. The layout has no shape {}", shown(id));
                 return Err(FormatError::new(cause).on_line(*line));
             }
             knows_some |= found.is_ok() || shape_named(layout, id).is_some();
-            let Ok(shape) =
-                found.inspect_err(|why| report.note(why, format_args!("{id:.60} on line {line}")))
-            else {
-                continue;
+            let note = |&why: &&'static str| match why {
+                NO_ID => report.note(why, format_args!("line {line}")),
+                _ => report.note(why, format_args!("{id:.60} on line {line}")),
             };
+            let Ok(shape) = found.inspect_err(note) else { continue };
             for cell in cells {
                 let mut claim = Claim { shape, row, cell, old: shape.value(&cell.field), is_clash: false };
                 let was_exported = |text: &str| cell.exported == Some(Mark::of(id, text));
@@ -252,6 +282,13 @@ impl PartList {
                     kept.extend(is_newer.then_some(claim));
                     continue;
                 }
+                if may_be_other_table && row.stamp.is_none() && !is_taken {
+                    if !claim.holds() {
+                        claim.hold_back(OTHER_TABLE, report);
+                    }
+                    continue;
+                }
+                claim.check_bore().map_err(|cause| FormatError::new(cause).on_line(*line))?;
                 match given.entry((shape.slot(), &cell.field)) {
                     Entry::Vacant(entry) => _ = entry.insert((line, &cell.value)),
                     Entry::Occupied(first) if *first.get().1 == cell.value => continue,
@@ -279,7 +316,7 @@ impl PartList {
                 }
             }
         }
-        if let Some(Row { line, id, .. }) = self.rows.first().filter(|_| !knows_some) {
+        if let Some(Row { line, id, .. }) = self.rows.iter().find(|row| !knows_some && !row.id.trim().is_empty()) {
             let cause = format!("the layout has no shape {}, nor any other that the list names", shown(id));
             return Err(FormatError::new(cause).on_line(*line));
         }

@@ -20,7 +20,7 @@ use loft_layout::{MAX_TEXT_BYTES, Value, format_mm};
 
 use self::bores::{Bores, length};
 use self::further::Further;
-use self::mangled::{is_date, is_ditto, is_formula_error};
+use self::mangled::is_date;
 use self::stamp::{MARKED, Mark, REST, STAMP, Stamp};
 use self::table::Table;
 use crate::export::parts::{ERROR, unguarded};
@@ -35,11 +35,15 @@ pub struct PartList {
     overwrite: bool,
     further: Vec<Further>,
     separator: u8,
+    /// Whether it means nothing unless the layout has one of its further attributes.
+    has_only_further: bool,
 }
 
 struct Row {
     line: usize,
     id: String,
+    /// Whether an empty row stands between it and the last that has cells.
+    follows_gap: bool,
     cells: Vec<Cell>,
     stamp: Option<Stamp>,
     /// The kind of the shape that was exported, if the row still says so.
@@ -75,31 +79,30 @@ impl PartList {
         }
         let (mut rows, mut record) = (Vec::new(), StringRecord::new());
         let mut bores = Bores::new("bore", table.separator);
-        let mut cells = 0;
+        let (mut cells, mut follows_gap) = (0, false);
         while let Some(line) = table.next_row(&mut record)? {
             if record == table.headings {
                 continue;
             }
+            follows_gap |= table.follows_empty_line || record.iter().all(|cell| cell.trim().is_empty());
             let row = read_row(&table, &record, line, &mut bores, report)
                 .map_err(|cause| FormatError::new(cause).on_line(line))?;
             cells += row.cells.len();
             match row {
                 _ if row.cells.is_empty() => {}
-                _ if row.id.trim().is_empty() => {
-                    report.note("rows that have no id", format_args!("line {line}"))
-                }
                 _ if rows.len() == MAX_ROWS || cells > MAX_CELLS => {
                     return Err(FormatError::new(format!(
                         "the list has more than the limit of {MAX_ROWS} rows or {MAX_CELLS} cells"
                     )));
                 }
-                row => rows.push(row),
+                row => rows.push(Row { follows_gap: std::mem::take(&mut follows_gap), ..row }),
             }
         }
         bores.check()?;
         Ok(PartList {
             rows,
             overwrite: options.overwrite,
+            has_only_further: table.has_only_further(),
             further: table.further,
             separator: table.separator,
         })
@@ -141,9 +144,7 @@ fn read_row(
             }
             ERROR => continue,
             "" if stamp.is_none() => continue,
-            _ if field == "bore"
-                && !(text.is_empty() || is_formula_error(text) || is_ditto(text) || is_date(text)) =>
-            {
+            _ if field == "bore" && !is_date(text) && length(text).is_some() => {
                 match length(text).filter(|&bore| is_exported(&format_mm(bore))) {
                     Some(bore) => (Value::Number(bore), true),
                     None => (Value::Number(bores.read(text, line)?), false),
@@ -180,7 +181,7 @@ fn read_row(
     let is_whole =
         cells.iter().any(|cell| cell.is_untouched) && table.stamp > table.fields.iter().map(|it| it.1).max();
     let swallowed = if is_whole { Vec::new() } else { table.further_ids(record)? };
-    Ok(Row { line, id: id.clone(), cells, stamp, kind: exported_kind, swallowed })
+    Ok(Row { line, id: id.clone(), follows_gap: false, cells, stamp, kind: exported_kind, swallowed })
 }
 
 /// A cell's text, without the apostrophe or the `="…"` that keeps a spreadsheet from changing it.

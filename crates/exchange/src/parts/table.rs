@@ -53,6 +53,8 @@ pub struct Table<'a> {
     pub fixed: Option<[usize; FIXED.len()]>,
     /// The last row as the file has it.
     raw: &'a str,
+    /// Whether an empty line stood before it.
+    pub follows_empty_line: bool,
 }
 
 fn reader(text: &str, separator: u8) -> Reader<Take<&[u8]>> {
@@ -144,9 +146,13 @@ fn is_headings(row: &StringRecord) -> bool {
     !columns(row, ID).is_empty() && (has_field() || row.iter().any(|cell| doubt(cell).is_some()))
 }
 
-/// A list that has only further attributes must have been written for Loft.
 fn is_further_headings(row: &StringRecord) -> bool {
-    row.iter().any(|cell| cell.trim() == ID[0]) && row.iter().any(|cell| further(cell, 0, true).is_some())
+    !columns(row, ID).is_empty() && row.iter().any(|cell| further(cell, 0, true).is_some())
+}
+
+/// A list that has Loft's own `id`, and only further attributes, was written for Loft.
+fn is_own_headings(row: &StringRecord) -> bool {
+    row.iter().any(|cell| cell.trim() == ID[0]) && is_further_headings(row) && !is_headings(row)
 }
 
 impl<'a> Table<'a> {
@@ -160,7 +166,7 @@ impl<'a> Table<'a> {
             let found = separators().filter_map(|it| Some((rows(it).position(|row| is_headings(&row))?, it)));
             found.min_by_key(|&(title_rows, _)| title_rows)
         };
-        let Some((title_rows, separator)) = find(is_headings).or_else(|| find(is_further_headings)) else {
+        let Some((title_rows, separator)) = [is_headings, is_own_headings, is_further_headings].into_iter().find_map(find) else {
             let widest = separators()
                 .flat_map(rows)
                 .reduce(|best, row| if row.len() > best.len() { row } else { best });
@@ -183,6 +189,7 @@ impl<'a> Table<'a> {
             stamp: None,
             fixed: None,
             raw: "",
+            follows_empty_line: false,
         };
         let (mut headings, mut line) = (StringRecord::new(), None);
         for _ in 0..=title_rows {
@@ -204,7 +211,7 @@ impl<'a> Table<'a> {
             FIXED.iter().filter_map(|name| headings.iter().position(|heading| heading.trim() == *name));
         table.fixed = Vec::from_iter(fixed).try_into().ok();
         // Another firm's list has columns such as `Price`, which must not become attributes.
-        let (is_export, is_own) = (table.fixed.is_some(), !is_headings(&headings));
+        let (is_export, is_own) = (table.fixed.is_some(), is_own_headings(&headings));
         let is_meant = |heading: &str| is_export || is_own && !heading.contains(char::is_uppercase);
         let named = headings.iter().enumerate().filter_map(|(column, it)| further(it, column, is_meant(it)));
         for it in named.take(MOST_FURTHER) {
@@ -230,6 +237,11 @@ impl<'a> Table<'a> {
         let is_exported =
             |heading: &&str| *heading == SOURCE || self.fixed.is_some() && FIXED.contains(heading);
         headings.map(|(_, heading)| heading.trim()).filter(move |it| !it.is_empty() && !is_exported(it))
+    }
+
+    /// Whether its columns are all further attributes, which only the layout can show to be any.
+    pub fn has_only_further(&self) -> bool {
+        !is_headings(&self.headings) && !is_own_headings(&self.headings)
     }
 
     /// Whether a row starts another table, whether or not Loft knows its columns.
@@ -314,6 +326,8 @@ impl<'a> Table<'a> {
         let raw = self.text[from..to].trim_start_matches(['\r', '\n']);
         let passed = &self.text[self.counted.0..to - raw.len()];
         let breaks = passed.matches('\n').count().max(passed.matches('\r').count());
+        let last = self.raw.trim_end_matches(['\r', '\n']);
+        self.follows_empty_line = breaks > last.matches('\n').count().max(last.matches('\r').count()) + 1;
         self.counted = (to - raw.len(), self.counted.1 + breaks);
         // The library lets an unclosed quote swallow the rows after it. A sound cell is in the file just as quoted.
         let swallowed = |cell: &str| !raw.contains(&quoted(cell));
