@@ -16,8 +16,9 @@
 **Fix.** Signing out sets the cookie for the host and each domain above it. An address that finds a later one than when it stored its secrets forgets them, as it loads and twice
 a second. A sign-in through the provider at another address ends in the same way.
 
-**Still open.** Browsers let unrelated hosts, such as two IP addresses, share nothing, on purpose. Only the options above reach those, each with its own harm. The scenario
-"signing out is expected to miss a tab at an unrelated host" shows it.
+**Unrelated hosts,** such as two IP addresses, share no cookie. For those the tab is sent through their pages after all. We had turned that down because a signed-out page would redirect wherever its address
+says. It need not redirect: it steps back in the tab's history, and the list of hosts stays with the page that signed out. The address names the cluster, which only its users know, so a stranger's link signs nobody out.
+Hosts are asked first, so one that is down costs 2 s and no error page. It is missed, and nothing in a browser can reach it.
 
 **Cost.** Loft now sets a cookie. It holds a time and no secret.
 

@@ -332,21 +332,20 @@ scenario("signing out reaches a secret that an earlier release stored", { layout
   await ann.page.close();
 });
 
-/** A known issue: a browser lets unrelated hosts share nothing, and the token may be in use elsewhere. */
-scenario("signing out is expected to miss a tab at an unrelated host", { layout }, async (scene) => {
+scenario("signing out reaches a node at an unrelated host", { layout }, async (scene) => {
   const { ann, cluster, openTab } = scene;
   const token = await addUser(cluster, "Ann", "editor");
-  await openAs(ann, pageAt(cluster, 0), token);
+  const here = pageAt(cluster, 0).replace("127.0.0.1", "localhost");
+  await openAs(ann, here, token);
   const elsewhere = await openTab(0, cluster.urlAt(1));
-  await openAs(elsewhere, pageAt(cluster, 1).replace("127.0.0.1", "localhost"), token);
+  await openAs(elsewhere, pageAt(cluster, 1), token);
   await ann.choose("sign-out");
-  await ann.says("cover", /Sign in to main/);
+  await elsewhere.the("secret").waitFor();
+  await ann.the("secret").waitFor();
+  assert.equal(ann.page.url().split("#")[0], here);
   await elsewhere.page.reload();
-  await elsewhere.opened();
-  await elsewhere.says("me", /\w/);
-  const name = await elsewhere.the("me").innerText();
-  assert.throws(() => assert.doesNotMatch(name, /Ann/, "it is still signed in"), /still signed in/);
-  await ann.page.close();
+  await elsewhere.says("cover", /Sign in to main/);
+  await Promise.all([ann.page.close(), elsewhere.page.close()]);
 });
 
 scenario("a sign-in link works wherever it is put", { layout }, async ({ ann, cluster }) => {

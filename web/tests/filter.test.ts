@@ -128,3 +128,32 @@ scenario(
     await ann.says("release", /Only where system = "ballast".*2 shapes/s);
   },
 );
+
+scenario("a command of the filter takes the query that was just typed", { layout }, async ({ ann }) => {
+  await ann.the("filter-open").click();
+  for (const [query, shapes] of [
+    ['system = "fuel"', ["C", "Bad"]],
+    ["deck = 1", ["A"]],
+  ] as const) {
+    await ann.the("filter-query").fill(query);
+    await ann.the("filter-select").click();
+    await becomes(async () => (await ann.selection()).toSorted(), shapes.toSorted());
+  }
+  await ann.the("filter-query").fill("deck = 2");
+  await ann.the("filter-hide").click();
+  await ann.says("filter-summary", /^2 shapes\s*deck = 2/);
+});
+
+scenario("a link to a filtered view of a released part keeps its filter", { layout }, async (scene) => {
+  const { cluster, openTab } = scene;
+  cluster.command("release", "create", "block", "--where", 'system = "ballast"');
+  const page = cluster.urlAt(0).replace("#", "?release=block#");
+  for (const [filter, shapes] of [
+    ["", 2],
+    ["&where=deck+%3D+1&rest=dim", 1],
+  ] as const) {
+    const tab = await openTab(0, page + filter);
+    await picks(tab, shapes);
+    await tab.page.close();
+  }
+});

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { after } from "node:test";
 import { promisify } from "node:util";
@@ -10,7 +10,7 @@ import { LOFT } from "./harness/cluster";
 import { CLIENT, logIn, startProvider } from "./harness/provider";
 import { box, scenario } from "./harness/scenario";
 import { Tab } from "./harness/tab";
-import { becomes } from "./harness/wait";
+import { becomes, eventually } from "./harness/wait";
 
 const layout = [box("A", 450, 150)];
 const VIEW = "#view=0,0,1280,800";
@@ -149,4 +149,20 @@ scenario("the list of layouts leads past a dead node", { layout }, async ({ ann,
   await ann.page.waitForURL((url) => url.protocol === "http:" && url.host !== host);
   await ann.opened();
   await cluster.restart(name);
+});
+
+scenario("files and sheets carry the name that the layout has now", { layout }, async (scene) => {
+  const { cluster, openTab } = scene;
+  cluster.command("release", "create", "first");
+  cluster.command("layout", "create", "hull", "--from", "main@first");
+  const tab = await openTab(0, new URL("../hull/", cluster.urlAt(0)).href);
+  cluster.command("layout", "rename", "hull", "aurora");
+  const isTitled = (pdf: string) => pdf.includes("aurora") && !pdf.includes("hull");
+  await eventually(() => assert(isTitled(cluster.command("export", "--layout", "hull", "--format", "pdf"))));
+  await tab.choose("export");
+  await tab.the("export-format").selectOption("pdf");
+  const [file] = await Promise.all([tab.page.waitForEvent("download"), tab.the("export-go").click()]);
+  assert.equal(file.suggestedFilename(), "aurora.pdf");
+  assert(isTitled(readFileSync(await file.path(), "latin1")));
+  await tab.page.close();
 });

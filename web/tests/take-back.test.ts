@@ -129,3 +129,24 @@ scenario("a sister's changes are applied as far as they fit", { layout }, async 
   await sister.sync();
   await sister.page.close();
 });
+
+scenario("a sister's changes keep to the filter, and name each shape", { layout }, async (scene) => {
+  const { ann, cluster, openTab } = scene;
+  cluster.command("release", "create", "r1");
+  cluster.command("layout", "create", "hull", "--from", "main@r1");
+  await ann.move("A", [100, 0]);
+  await ann.move("C", [100, 0]);
+  await ann.sync();
+  cluster.command("release", "create", "r2");
+  const place = new URLSearchParams({ view: "0,0,1280,800", where: 'id = "C"' });
+  const sister = await openTab(0, new URL(`../hull/#${place}`, cluster.urlAt(0)).href);
+  await sister.choose("releases");
+  await sister.the("sister").click();
+  await sister.the("sister-preview").click();
+  await sister.the("plan-details").click();
+  await sister.says("plan-shape", /^C x 450 → 550 Show$/);
+  await sister.the("plan-confirm").click();
+  await sister.has({ "A.x": 450, "C.x": 550 });
+  await sister.sync();
+  await sister.page.close();
+});

@@ -269,6 +269,13 @@ impl Gate {
         self.name_if(writer, |account| account.role_on(&self.guarded().scope).is_some())
     }
 
+    /// The names of all who have a role on this layout.
+    pub fn people(&self) -> Vec<String> {
+        let (directory, scope) = (self.directory(), self.guarded().scope.clone());
+        let members = directory.accounts.values().filter(|account| account.role_on(&scope).is_some());
+        members.map(|account| account.name.clone()).chain([SECRET_NAME.into()]).collect()
+    }
+
     fn name_if(&self, writer: u64, is_named: impl Fn(&&Account) -> bool) -> String {
         match Author::of_writer(writer) {
             Some(Author::SECRET) => SECRET_NAME.into(),

@@ -230,7 +230,8 @@ impl<'a> AsyncHttpClient<'a> for Http {
         Box::pin(async move {
             let answer = self.0.execute(request.try_into()?).await?;
             // Such an answer may come from a gateway, so its words are not the provider's.
-            if answer.status() == StatusCode::TOO_MANY_REQUESTS || answer.status() >= StatusCode::BAD_GATEWAY {
+            if answer.status() == StatusCode::TOO_MANY_REQUESTS || answer.status() >= StatusCode::BAD_GATEWAY
+            {
                 answer.error_for_status_ref()?;
             }
             let mut whole = HttpResponse::default();

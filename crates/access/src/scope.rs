@@ -28,6 +28,11 @@ pub struct Guarded {
 }
 
 impl Guarded {
+    /// What it is called now.
+    pub fn name(&self) -> &str {
+        self.names.last().map_or("", String::as_str)
+    }
+
     /// Whether a name leads to it.
     pub fn is_called(&self, name: &str) -> bool {
         self.names.iter().any(|own| own == name)

@@ -90,6 +90,7 @@ pub async fn draft(
     let act: Act = serde_json::from_str(&call.text(body, MAX_EDIT_BYTES).await?)
         .map_err(|error| Problem::malformed(format!("{:.300}", error.to_string())))?;
     catch_up(&live, &mut call).await?;
+    act.check_mentions(&live.host.people())?;
     let (request, thread) = read(&live, &call, move |layout, threads, user| {
         Ok(threads.request(layout, user, &act, rand::random())?)
     })

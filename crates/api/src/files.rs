@@ -7,7 +7,7 @@ use std::io::{self, Seek};
 use std::str::FromStr;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -129,13 +129,9 @@ fn body_of(file: std::fs::File) -> Body {
     Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10))
 }
 
-pub async fn export(
-    State(live): State<Live>,
-    mut call: Call,
-    Path(layout): Path<String>,
-) -> Result<Response, Problem> {
+pub async fn export(State(live): State<Live>, mut call: Call) -> Result<Response, Problem> {
     let (format, query) = (take(&mut call, "format")?.unwrap_or(Format::Jsonl), call.take_part()?);
-    let options = take_export_options(&mut call, layout)?;
+    let options = take_export_options(&mut call, live.host.name())?;
     let write = move |layout: &mut Layout| Download::of(layout, format, query.as_ref(), &options);
     Ok(layout_for_export(&live, &mut call, write).await??.send("layout"))
 }

@@ -46,6 +46,12 @@ pub trait Host: Send + Sync {
     /// The cluster's level, as far as this server has heard.
     fn level(&self) -> loft_wire::Level;
 
+    /// What the layout is called now.
+    fn name(&self) -> String;
+
+    /// The names of all who have a role on it.
+    fn people(&self) -> Vec<String>;
+
     /// One record of the register, as far as this server has heard.
     fn record(&self, key: &str) -> Option<Bytes>;
 

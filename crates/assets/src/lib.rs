@@ -37,12 +37,14 @@ const FILES: [(&str, &str, &[u8]); 9] = [
 /// The routes of the editor: `/`, and `/layouts/<layout>/` with its files.
 pub fn router<S: Clone + Send + Sync + 'static>(cluster: &ClusterFile) -> Router<S> {
     let home = format!("/layouts/{}/", cluster.layout);
+    // Relative, so that they hold under a proxy's path.
     let to = |path: &str| {
         let redirect = Redirect::temporary(path);
         get(async move || redirect)
     };
-    let mut router =
-        Router::new().route("/", to(&format!("{home}?layouts"))).route(home.trim_end_matches('/'), to(&home));
+    let mut router = Router::new()
+        .route("/", to(&format!(".{home}?layouts")))
+        .route(home.trim_end_matches('/'), to(&format!("./{}/", cluster.layout)));
     for (path, kind, bytes) in FILES {
         let bytes = match path {
             "" => String::from_utf8_lossy(bytes).replace("LOFT_FIRST_LAYOUT", &cluster.layout).into(),

@@ -17,7 +17,7 @@ async fn get(path: &str, headers: &[(&str, &str)]) -> (StatusCode, HeaderMap, St
 
 #[tokio::test]
 async fn the_page_is_public_and_is_sent_again_only_if_it_has_changed() {
-    assert_eq!(get("/", &[]).await.1["location"], "/layouts/main/?layouts");
+    assert_eq!(get("/", &[]).await.1["location"], "./layouts/main/?layouts");
     let (status, headers, _) = get("/layouts/main/", &[]).await;
     assert_eq!(status, StatusCode::OK);
     assert!(headers["content-security-policy"].to_str().unwrap().starts_with("default-src 'none'"));

@@ -56,6 +56,18 @@ fn said(on: Anchor, text: &str) -> Result<Said, Refusal> {
     }
 }
 
+impl Act {
+    /// Refuses a comment with a mention that does not name exactly one of the layout's people.
+    pub fn check_mentions(&self, people: &[String]) -> Result<(), Refusal> {
+        match self {
+            Self::Start { text, .. } | Self::Reply { text, .. } if text.chars().count() <= MAX_TEXT_CHARS => {
+                crate::mention::check(text, people)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Held {
     fn check_room(&self) -> Result<(), Refusal> {
         if self.comments.len() < MAX_COMMENTS {

@@ -107,7 +107,7 @@ pub(crate) struct Held {
     pub comments: Vec<(Comment, [String; 2])>,
 }
 
-fn folded(text: &str) -> String {
+pub(crate) fn folded(text: &str) -> String {
     let mut folded = String::new();
     loft_query::fold(text, &mut folded);
     folded

@@ -227,19 +227,28 @@ mod tests {
         // No mode stops root, so root runs this test as somebody else.
         if folder.path().metadata().unwrap().uid() == 0 {
             let mut again = std::process::Command::new("/proc/self/exe");
-            let run = again.arg(std::thread::current().name().unwrap()).env("TMPDIR", "/tmp").uid(65534).output().unwrap();
+            let run = again
+                .arg(std::thread::current().name().unwrap())
+                .env("TMPDIR", "/tmp")
+                .uid(65534)
+                .output()
+                .unwrap();
             let said = String::from_utf8_lossy(&run.stdout);
             return assert!(said.contains("ok. 1 passed"), "{said}");
         }
         let file = folder.path().join("file");
         let chmod = |path: &Path, mode| fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
         fs::write(&file, "").unwrap();
-        for (folder_mode, file_mode, is_written) in [(0o700, 0o400, false), (0o500, 0o600, true), (0o300, 0o600, true)] {
+        for (folder_mode, file_mode, is_written) in
+            [(0o700, 0o400, false), (0o500, 0o600, true), (0o300, 0o600, true)]
+        {
             chmod(&file, 0o600);
             fs::write(&file, "the old").unwrap();
             chmod(&file, file_mode);
             chmod(folder.path(), folder_mode);
-            let full = |mut file: &File| file.write_all(b"half").and(Err::<(), _>(io::ErrorKind::StorageFull.into()));
+            let full = |mut file: &File| {
+                file.write_all(b"half").and(Err::<(), _>(io::ErrorKind::StorageFull.into()))
+            };
             assert!(write_over(&file, full).is_err() && fs::read(&file).unwrap() == b"the old");
             let outcome = write_over(&file, |mut file| file.write_all(b"new"));
             chmod(folder.path(), 0o700);

@@ -142,10 +142,17 @@ impl Editor {
         }
     }
 
-    pub(crate) fn comment(&mut self, host: &mut impl Host, user: &User, act: &Act) -> Acted {
+    pub(crate) fn comment(
+        &mut self,
+        host: &mut impl Host,
+        user: &User,
+        act: &Act,
+        people: Option<&[String]>,
+    ) -> Acted {
         self.comments.random = self.comments.random.wrapping_add(STRIDE);
         let (layout, random) = (host.layout(), self.comments.random);
-        let planned = self.comments.threads(layout).request(layout, user, act, random);
+        let checked = people.map_or(Ok(()), |people| act.check_mentions(people));
+        let planned = checked.and_then(|()| self.comments.threads(layout).request(layout, user, act, random));
         match planned.and_then(|(request, thread)| host.edit(&request).map(|_| thread)) {
             Ok(thread) => Acted::Thread(thread),
             Err(refusal) => Acted::Refusal(Problem::sentence_of(&refusal)),

@@ -93,10 +93,10 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
         return args.output.write(&layout);
     }
     let cluster = args.cluster.find_now()?;
-    args.output.title.get_or_insert(cluster.layout.clone());
     let site = args.site.as_deref().unwrap_or(cluster.sites()[0]);
     let runtime = crate::client::runtime()?;
     let mut client = runtime.block_on(Client::open(&cluster, site, Options::default()))?;
+    runtime.block_on(args.output.entitle(&cluster))?;
     if args.no_sync {
         return args.output.write(client.layout());
     }
@@ -120,6 +120,17 @@ pub fn layout_from(paths: &[PathBuf]) -> Result<(Layout, Vec<Lack>)> {
 }
 
 impl Output {
+    /// Gives sheets with no title the name that the layout has now, which a cluster file may not.
+    pub async fn entitle(&mut self, cluster: &loft_cluster::ClusterFile) -> Result<()> {
+        if self.title.is_none() && self.format()? == Format::Pdf {
+            let connector = loft_link::Connector::new(cluster)?;
+            let welcome: serde_json::Value =
+                connector.call(None, |node| node.get("nodes")).await?.json().await?;
+            self.title = Some(welcome["renamed_to"].as_str().unwrap_or(&cluster.layout).into());
+        }
+        Ok(())
+    }
+
     pub fn format(&self) -> Result<Format> {
         match (self.format, self.output.as_deref().filter(|path| path.extension().is_some())) {
             (Some(format), _) => Ok(format),

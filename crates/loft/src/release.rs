@@ -143,7 +143,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Action::Export { target, name, mut output } => {
             let remote = target.open().await?;
             let (layout, own_format, release) = open(&remote, &name).await?;
-            output.title.get_or_insert(remote.cluster().layout.clone());
+            output.entitle(remote.cluster()).await?;
             (output.release, output.part.released) = (Some(release.imprint()), release.part);
             if output.format()? == Format::Jsonl {
                 output.format = Some(own_format);

@@ -53,6 +53,14 @@ impl Host for Server {
         crate::level::known(&self.0)
     }
 
+    fn name(&self) -> String {
+        self.0.gate.guarded().name().into()
+    }
+
+    fn people(&self) -> Vec<String> {
+        self.0.gate.people()
+    }
+
     fn record(&self, key: &str) -> Option<Bytes> {
         Some(self.0.register.read().ok()?.get(key)?.value.clone())
     }

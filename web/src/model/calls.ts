@@ -154,7 +154,7 @@ export type Calls = {
   thread: [{ thread: string, }, Thread | null];
   mentions: [{ user: string, }, Array<Mention>];
   topicAt: [{ at: Point, }, Topic];
-  comment: [{ user: User, act: Act, }, Acted];
+  comment: [{ user: User, act: Act, people: Array<string> | null, }, Acted];
   hover: [{ at: Point | null, }, Hovered | null];
   pointAt: [{ constraints: Array<string>, }, null];
   previewDrag: [{ axis: Axis | null, }, null];

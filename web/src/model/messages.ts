@@ -61,8 +61,10 @@ export type Start = {
   memos: string[];
   /** A release's snapshot, to show instead of the layout. */
   release?: ArrayBuffer;
-  /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`. */
+  /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`, with any proxy's path. */
   nodes: (Node & { origin: string })[];
+  /** The one of them that the page came through, if that was by a proxy, a tunnel or another name. */
+  gateway: number | null;
 };
 
 export type Status = {

@@ -9,6 +9,10 @@ import { type Camera, viewOf } from "../model/camera";
 import type { Node } from "../model/messages";
 
 export const layout = decodeURIComponent(location.pathname.split("/").at(-2) ?? "");
+/** The page's path as a node has it. A proxy may put more before that. */
+export const ownPath = `/layouts/${location.pathname.split("/").at(-2)}/`;
+/** Where the page's node is reached: its address, with a proxy's path. */
+export const root = location.origin + location.pathname.slice(0, -ownPath.length);
 /** The cluster's first layout. A sign-in is for every layout, and is kept under this name. */
 export const firstLayout = document.querySelector<HTMLMetaElement>("meta[name=loft-first-layout]")?.content;
 
@@ -27,8 +31,8 @@ function fragment(): URLSearchParams {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-/** The secret or invitation that the address holds, if any, which it then no longer does. */
-export function takeFromAddress(name: "secret" | "invitation"): string | null {
+/** The secret, invitation or sign-out that the address holds, if any, which it then no longer does. */
+export function takeFromAddress(name: "secret" | "invitation" | "signed-out"): string | null {
   const rest = fragment();
   const given = rest.get(name);
   if (given !== null) {
@@ -74,14 +78,16 @@ export function shapeLink(shape: string): string {
   return new URL(`#${new URLSearchParams({ shape })}`, location.href).href;
 }
 
-/** The same view of a release, or else of the layout itself. */
-export function releaseLink(name: string | null): string {
-  return `${location.pathname}${name === null ? "" : `?${new URLSearchParams({ release: name })}`}${location.hash}`;
+/** The same view of a release, or else of the layout itself. A released part comes with its own filter. */
+export function releaseLink(name: string | null, isPart = false): string {
+  const place = fragment();
+  if (isPart) for (const name of ["where", "rest"]) place.delete(name);
+  return `${location.pathname}${name === null ? "" : `?${new URLSearchParams({ release: name })}`}#${place}`;
 }
 
 /** The same view through another node, signed in. */
 export function linkThrough(node: Node, secret: string): string {
   const rest = fragment();
   rest.set("secret", secret);
-  return `${location.protocol}//${node.address}${location.pathname}${location.search}#${rest}`;
+  return `${location.protocol}//${node.address}${ownPath}${location.search}#${rest}`;
 }

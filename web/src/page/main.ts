@@ -5,8 +5,9 @@ import "./double-click";
 import type { Rect } from "../model/calls";
 import { keptName } from "../model/kept";
 import type { Node } from "../model/messages";
+import { goRound } from "./access/round";
 import { secret as ownSecret, settleSecrets } from "./access/secret";
-import { canComment, canEdit } from "./access/session";
+import { canComment, canEdit, known } from "./access/session";
 import { signIn, watchSignIn } from "./access/sign-in";
 import { settleSignOuts } from "./access/sign-outs";
 import {
@@ -16,6 +17,7 @@ import {
   layout,
   putFilterInAddress,
   releaseName,
+  root,
   viewLink,
 } from "./address";
 import { keepBranchInAddress, runErrand } from "./branch";
@@ -84,25 +86,28 @@ async function offerLayouts(): Promise<boolean> {
 
 async function open(): Promise<void> {
   await Promise.all([recover(), settleSignOuts(), settleSecrets()]);
+  if (await goRound()) return;
   const welcome = await signIn();
   if (!welcome || (await offerLayouts())) return;
   // All that the browser stores goes by the address, so a layout must have only one.
   if (welcome.layout !== layout)
     return location.replace(`../${welcome.layout}/${location.search}${location.hash}`);
-  const { cluster, node, nodes, user, renamed_to: title = layout } = welcome;
+  const { cluster, node, nodes, user } = welcome;
   const [secret, readOnly] = [user.token ?? ownSecret(), !canEdit()];
   document.body.classList.toggle("view-only", readOnly);
   const shown = releaseName();
-  document.title = [shown, title, "Loft"].filter(Boolean).join(" · ");
+  document.title = [shown, known.name, "Loft"].filter(Boolean).join(" · ");
   document.body.classList.toggle("release", shown !== null);
   const release = shown === null ? null : await fetchRelease(shown);
   if (release === undefined) return;
 
   // This node is reached the way that the page was, which may be through a proxy or a tunnel.
   const here = nodes.find(({ name }) => name === node) as Node;
-  const scheme = location.protocol.replace("http", "ws");
-  const host = (it: Node) => (it === here && !welcome.is_detour ? location.host : it.address);
-  const dialled = (it: Node) => ({ ...it, origin: `${scheme}//${host(it)}` });
+  const direct = ({ address }: Node) => `${location.protocol}//${address}`;
+  // Where the page came by no node's own address, those may be out of reach.
+  const isIndirect = !nodes.some((it) => new URL(direct(it)).origin === root);
+  const way = (it: Node) => (it === here && (isIndirect || !welcome.is_detour) ? root : direct(it));
+  const dialled = (it: Node) => ({ ...it, origin: way(it).replace("http", "ws") });
   const neighbours = nodes
     .filter(({ site }) => site === here.site)
     .sort((one, other) => Number(other.role === "relay") - Number(one.role === "relay"))
@@ -136,6 +141,7 @@ async function open(): Promise<void> {
     memos,
     release: release?.snapshot,
     nodes: [...neighbours, ...far],
+    gateway: isIndirect ? neighbours.findIndex(({ name }) => name === node) : null,
   });
   // The panels are built while the worker connects. They hear none of its news before this task ends.
   const [inboxCount, inboxList] = release ? [] : inbox(prefix);
@@ -155,7 +161,7 @@ async function open(): Promise<void> {
     ...(release ? [] : [pins()]),
     emptyState(),
     ...header(
-      title,
+      known.name,
       ...status(here, nodes, offline, !release && keepSwitch(kept, welcome.may_keep)),
       problemCount(),
       inboxCount,
@@ -183,7 +189,7 @@ async function open(): Promise<void> {
   watchTheme(() => send("setTheme", canvasTheme()));
   sendSize();
   await ready;
-  if (release?.record.where) putFilterInAddress(release.record.where, "hide");
+  if (release?.record.where && !filterInAddress().query) putFilterInAddress(release.record.where, "hide");
   const branch = release ? null : branchInAddress();
   if (branch !== null) await runErrand({ verb: "open", name: branch });
   await followAddress(false, (await last)?.view);
@@ -200,7 +206,7 @@ async function open(): Promise<void> {
   if (!release) rememberViews(kept);
   if (!release)
     startPresence(
-      neighbours.map(({ origin }) => origin),
+      (isIndirect ? [dialled(here)] : neighbours).map(({ origin }) => origin),
       secret,
     );
   addEventListener("hashchange", () => followAddress(true));

@@ -5,6 +5,7 @@
 
 import { when } from "../model/words";
 import { secret } from "./access/secret";
+import { ownPath, root } from "./address";
 import { latest } from "./worker";
 
 /** The server's refusal. */
@@ -19,10 +20,12 @@ export class Refused extends Error {
   }
 }
 
+/** Where the copy's node is reached, or else the page's. */
+export const connectedRoot = () => latest.status?.origin?.replace(/^ws/, "http") ?? root;
+
 export async function request(path: string, init: RequestInit = {}): Promise<Response> {
   const headers = { authorization: `Bearer ${secret()}`, ...init.headers };
-  const origin = latest.status?.origin?.replace(/^ws/, "http") ?? location.origin;
-  const answer = await fetch(new URL(path, origin + location.pathname), { ...init, headers }).catch(
+  const answer = await fetch(new URL(path, connectedRoot() + ownPath), { ...init, headers }).catch(
     (error) => {
       throw init.signal?.aborted ? error : new Error("the server cannot be reached");
     },

@@ -8,8 +8,9 @@ import { nodeOr } from "./node";
 declare const self: ServiceWorkerGlobalScope;
 
 function targetOf({ pathname, origin }: URL): URL | undefined {
-  if (pathname === "/") return new URL(".", self.location.href);
-  return /^\/layouts\/[^/]+$/.test(pathname) ? new URL(`${pathname}/`, origin) : undefined;
+  const path = pathname.slice(new URL(self.registration.scope).pathname.length);
+  if (path === "") return new URL(".", self.location.href);
+  return /^layouts\/[^/]+$/.test(path) ? new URL(`${pathname}/`, origin) : undefined;
 }
 
 self.addEventListener("install", () => self.skipWaiting());

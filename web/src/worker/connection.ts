@@ -80,7 +80,9 @@ export class Connection {
     private readonly store: Store | null,
     readonly keeping: Keeping,
   ) {
-    this.nodes = new Nodes(start.nodes);
+    this.nodes = new Nodes(start);
+    this.nodes.onChange = () => this.chooseNodes();
+    if (start.gateway !== null) this.chooseNodes();
     this.paused = start.isOffline;
     if (start.isOffline) session.openOffline();
     if (store) store.onLost = () => (this.storeFailed = true);
@@ -102,6 +104,7 @@ export class Connection {
       this.onEvent(event);
     }
     this.report();
+    if (this.server === null && !this.paused) this.nodes.probe();
     this.alarm.clear();
     this.alarm.ringBy(
       Math.min(this.session.nextTimer() ?? Number.MAX_VALUE, performance.now() + OFFLINE_AFTER_MS / 4),
@@ -200,10 +203,8 @@ export class Connection {
     this.arrived();
   }
 
-  private follow(list: NodeList): void {
-    const chosen = this.nodes.learn(list);
-    if (!chosen) return;
-    const [relays, servers, far] = chosen.map((indices) => Uint32Array.from(indices));
+  private chooseNodes(): void {
+    const [relays, servers, far] = this.nodes.ways().map((indices) => Uint32Array.from(indices));
     this.session.setNodes(performance.now(), relays, servers, far);
     tell(
       "origins",
@@ -217,7 +218,7 @@ export class Connection {
     } else if (event.type === "unshelved") {
       this.hasUnshelved = true;
     } else if (event.type === "nodes") {
-      this.follow(event.list);
+      this.nodes.learn(event.list);
     } else if (event.type === "cutOff") {
       this.cutOff = event.cutOff;
     } else if (event.type === "outdated") {

@@ -116,6 +116,14 @@ impl Host for Scripted {
         if self.script().is_upgrading { newest.lowest_spoken() } else { newest }
     }
 
+    fn name(&self) -> String {
+        "main".into()
+    }
+
+    fn people(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     fn visit(&self, visit: Visit) {
         let Script { layout, time_us, .. } = &mut *self.script();
         layout.solve();

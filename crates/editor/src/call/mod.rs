@@ -117,7 +117,7 @@ calls! { |editor, host, layout|
     Thread(thread: String) -> Option<Thread> = editor.comments.threads(layout).get(layout, &thread);
     Mentions(user: String) -> Vec<Mention> = editor.comments.threads(layout).mentions(layout, &user);
     TopicAt(at: Point) -> Topic = editor.topic_at(layout, at);
-    Comment(user: User, act: Act) -> Acted = editor.comment(host, &user, &act);
+    Comment(user: User, act: Act, people: Option<Vec<String>>) -> Acted = editor.comment(host, &user, &act, people.as_deref());
 
     // Pointing things out.
     Hover(at: Option<Point>) -> Option<Hovered> = {

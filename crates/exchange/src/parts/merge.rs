@@ -12,7 +12,9 @@ use loft_layout::{Layout, Request, ShapeView, Value, attribute_name, format_mm};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bores::{is_none, no_length};
-use super::mangled::{is_date, is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled};
+use super::mangled::{
+    is_date, is_ditto, is_formula_error, is_garbled, is_mangled, is_mangled_bore, may_be_mangled,
+};
 use super::stamp::{MARKED, Mark, Stamp};
 use super::table::{SECOND_TABLE, is_heading_of_field};
 use super::{Cell, PartList, Row, trial};
@@ -33,7 +35,6 @@ const OTHER_TABLE: Doubt = (
 const MADE_NUMBER: &str = "left as they are, since the spreadsheet has turned them into numbers or dates (format the column as text)";
 const GONE: &str = "rows left out, since the shape that was exported has been deleted (if you mean the one that has its id now, empty the as_exported cell)";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
-const NO_ID: &str = "rows that have no id";
 const UNSEEN: &str = "left as they are, since someone has changed them since the preview";
 const TEXTS: &str = "written as text, just as they are, though the attribute also holds numbers";
 const FOREIGN: &str =
@@ -187,9 +188,6 @@ pub(super) fn leave_unseen(claims: &mut [Claim], preview: Option<&Shown>, report
 impl Row {
     /// The shape that was exported, whatever its id is now. In another layout, or with no stamp, the one with that id.
     pub(super) fn shape<'a>(&self, layout: &'a Layout) -> Result<ShapeView<'a>, &'static str> {
-        if self.id.trim().is_empty() {
-            return Err(NO_ID);
-        }
         let by_id = shape_named(layout, &self.id).ok_or("ids that the layout does not have");
         match self.stamp.as_ref().and_then(|stamp| stamp.origin_in(layout, &self.id)) {
             Some(origin) if by_id.is_ok_and(|shape| shape.origin() == origin) => by_id,
@@ -260,15 +258,15 @@ impl PartList {
             let found = row.shape(layout);
             may_be_other_table |= found.is_err() && row.may_start_table(last_line.is_none());
             let follows_gap = last_line.replace(*line).is_some_and(|last| last + 1 < *line);
-            if found.is_err_and(|why| why != NO_ID) && row.is_of_headings(|name| follows_gap && attributes.contains(name)) {
+            if id.trim().is_empty() {
+                continue;
+            }
+            if found.is_err() && row.is_of_headings(|name| follows_gap && attributes.contains(name)) {
                 let cause = format!("{SECOND_TABLE}. The layout has no shape {}", shown(id));
                 return Err(FormatError::new(cause).on_line(*line));
             }
             knows_some |= found.is_ok() || shape_named(layout, id).is_some();
-            let note = |&why: &&'static str| match why {
-                NO_ID => report.note(why, format_args!("line {line}")),
-                _ => report.note(why, format_args!("{id:.60} on line {line}")),
-            };
+            let note = |why: &&'static str| report.note(why, format_args!("{id:.60} on line {line}"));
             let Ok(shape) = found.inspect_err(note) else { continue };
             for cell in cells {
                 let mut claim = Claim { shape, row, cell, old: shape.value(&cell.field), is_clash: false };
@@ -316,7 +314,9 @@ impl PartList {
                 }
             }
         }
-        if let Some(Row { line, id, .. }) = self.rows.iter().find(|row| !knows_some && !row.id.trim().is_empty()) {
+        if let Some(Row { line, id, .. }) =
+            self.rows.iter().find(|row| !knows_some && !row.id.trim().is_empty())
+        {
             let cause = format!("the layout has no shape {}, nor any other that the list names", shown(id));
             return Err(FormatError::new(cause).on_line(*line));
         }

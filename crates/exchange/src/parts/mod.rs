@@ -88,6 +88,9 @@ impl PartList {
             let row = read_row(&table, &record, line, &mut bores, report)
                 .map_err(|cause| FormatError::new(cause).on_line(line))?;
             cells += row.cells.len();
+            if row.id.trim().is_empty() && !row.cells.is_empty() {
+                report.note("rows that have no id", format_args!("line {line}"));
+            }
             match row {
                 _ if row.cells.is_empty() => {}
                 _ if rows.len() == MAX_ROWS || cells > MAX_CELLS => {

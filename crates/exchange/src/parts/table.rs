@@ -166,7 +166,9 @@ impl<'a> Table<'a> {
             let found = separators().filter_map(|it| Some((rows(it).position(|row| is_headings(&row))?, it)));
             found.min_by_key(|&(title_rows, _)| title_rows)
         };
-        let Some((title_rows, separator)) = [is_headings, is_own_headings, is_further_headings].into_iter().find_map(find) else {
+        let Some((title_rows, separator)) =
+            [is_headings, is_own_headings, is_further_headings].into_iter().find_map(find)
+        else {
             let widest = separators()
                 .flat_map(rows)
                 .reduce(|best, row| if row.len() > best.len() { row } else { best });

@@ -366,14 +366,16 @@ fn an_attributes_name_in_an_unknown_row_starts_a_table_only_after_a_gap() {
 
 #[test]
 fn a_cell_that_says_there_is_no_bore_and_a_row_of_units_stop_nothing() {
-    for (units, none) in [("", "-"), ("", "\u{2013}"), ("", "n/a"), ("", "N.A."), (",,mm\n", ""), ("-,-,[mm]\n", "")] {
+    for (units, none) in
+        [("", "-"), ("", "\u{2013}"), ("", "n/a"), ("", "N.A."), (",,mm\n", ""), ("-,-,[mm]\n", "")]
+    {
         let mut layout = plant();
         let file = format!("Tag,Part No,Bore\n{units}V1,BP-20,{none}\nRør 1,PP-76,76.1\n");
         let report = import(&mut layout, "parts.csv", &file).unwrap();
         assert_eq!((report.updated, report.notes.len()), (Some(3), 1), "{file}");
         import(&mut layout, "parts.csv", format!("id,bore,label\nRør 1,{none},Main\n")).unwrap();
         assert_eq!(numbers(&layout, "Rør 1", ["bore"]), [76.1]);
-        assert_eq!(["V1.part", "Rør 1.label"].map(|it| text(&layout, it)), ["BP-20", "Main"]);
+        assert_eq!(["V1.part", "'Rør 1'.label"].map(|it| text(&layout, it)), ["BP-20", "Main"]);
     }
 }
 
@@ -391,12 +393,15 @@ fn a_list_of_ids_and_one_further_attribute_is_read_under_any_heading_of_ids() {
 
 #[test]
 fn rows_under_headings_that_mean_nothing_to_loft_are_offered_and_not_written() {
-    for between in ["\nLine,Coating\n", "Line,Coating\n", ",\nCoats\nLine 2,Coat 1\n", "\n\nP/2,Coat\n", ",Coating\n"] {
+    for between in
+        ["\nLine,Coating\n", "Line,Coating\n", ",\nCoats\nLine 2,Coat 1\n", "\n\nP/2,Coat\n", ",Coating\n"]
+    {
         for end in ["\n", "\r\n", "\r"] {
-            let (mut layout, file) = (plant(), format!("id,part\nRør 1,K-9\n{between}V1,epoxy\nRør 1,zinc\n"));
+            let (mut layout, file) =
+                (plant(), format!("id,part\nRør 1,K-9\n{between}V1,epoxy\nRør 1,zinc\n"));
             let report = import(&mut layout, "parts.csv", file.replace('\n', end)).unwrap();
             assert_eq!((report.updated, report.offers.len()), (Some(1), 2), "{file}");
-            assert_eq!(["Rør 1.part", "V1.part"].map(|it| text(&layout, it)), ["K-9", "00123"]);
+            assert_eq!(["'Rør 1'.part", "V1.part"].map(|it| text(&layout, it)), ["K-9", "00123"]);
         }
     }
     for end in ["\n", "\r\n", "\r"] {

@@ -22,7 +22,7 @@ pub fn run(file: &Path, args: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap().trim().into()
 }
 
-fn refusal(file: &Path, args: &[&str]) -> String {
+pub fn refusal(file: &Path, args: &[&str]) -> String {
     failure_of(loft().args(args).arg("--cluster").arg(file))
 }
 

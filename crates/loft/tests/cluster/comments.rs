@@ -205,3 +205,16 @@ fn a_modified_client_cannot_pass_the_total_for_comments() {
     eventually("the comment is refused or saved", || forging.is_finished() || is_saved());
     assert!(!is_saved(), "the layout is over its limit");
 }
+
+#[test]
+fn a_mention_of_nobody_or_of_two_people_is_refused_and_quotes_choose_one() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let [ann, berg] = ["ann", "Ann Berg"].map(|name| add(&cluster, name, "viewer").0);
+    for (text, cause) in [("@anne too low?", "nobody called anne"), ("@ann berg too low?", "@\"Ann Berg\"")] {
+        let said = crate::access::refusal(&cluster.path(), &["comment", "add", "--at", "0,0", text]);
+        assert!(said.contains(cause), "{said}");
+    }
+    start(&cluster.path(), &["--at", "0,0", "@\"ann berg\" too low?"]);
+    assert!(run(&berg, &["inbox"]).contains("too low?"));
+    assert_eq!(run(&ann, &["inbox"]), "no open entries");
+}

@@ -299,7 +299,8 @@ async fn begin(cluster: &Cluster) -> String {
 #[test]
 fn entra_is_asked_for_a_refresh_token_without_a_prompt_for_consent() {
     let cluster = Cluster::start(&ONE_SERVER);
-    let provider = Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize", &["openid", "offline_access"]);
+    let provider =
+        Provider::with_page(&cluster, "tenant/oauth2/v2.0/authorize", &["openid", "offline_access"]);
     let url = provider.runtime.block_on(begin(&cluster));
     assert!(url.contains("offline_access") && !url.contains("prompt="), "{url}");
 }

@@ -96,8 +96,8 @@ pub async fn nodes(State(node): State<Arc<Node>>, user: User, headers: axum::htt
     let token = user.claims.map(|claims| node.gate.issue(&Claims { role: user.copy_role(), ..claims }).token);
     let user = json!({"name": user.name, "number": user.author, "role": user.copy_role(), "may_comment": !user.is_archived, "token": token, "expires_s": user.claims.map(|it| it.expires_s)});
     let (cluster, may_keep) = (&node.cluster.cluster, !node.gate.directory().forbids_stored_copies);
-    let mut welcome = json!({"cluster": cluster, "layout": node.cluster.layout, "node": node.name(), "nodes": nodes, "user": user, "may_keep": may_keep});
-    if let Some(name) = node.gate.guarded().names.last().filter(|name| **name != node.cluster.layout) {
+    let mut welcome = json!({"cluster": cluster, "layout": node.cluster.layout, "node": node.name(), "nodes": nodes, "user": user, "may_keep": may_keep, "people": node.gate.people()});
+    if let Some(name) = Some(node.gate.guarded().name()).filter(|name| *name != node.cluster.layout) {
         welcome["renamed_to"] = json!(name);
     }
     if headers.contains_key(DETOUR) {

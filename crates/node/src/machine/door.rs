@@ -60,7 +60,7 @@ async fn enter(machine: Arc<Machine>, assets: Router, request: Request) -> Resul
     };
     let Some((name, path)) = rest.split_once('/') else {
         let name = Some(rest).filter(|it| crate::check_name(it).is_ok()).unwrap_or(first);
-        return Ok(Redirect::temporary(&format!("/layouts/{name}/")).into_response());
+        return Ok(Redirect::temporary(&format!("./{name}/")).into_response());
     };
     // A server refuses a hello in the door's own words, so one in this process takes its WebSockets under any name.
     let is_residents = |resident: &Resident| {

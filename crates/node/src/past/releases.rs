@@ -218,11 +218,8 @@ async fn snapshot(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
     aside::light(move || loft_layout::without_posts(&stored)).await.map(Bytes::from).map_err(unusable)
 }
 
-async fn export(
-    mut call: Call,
-    State(node): Asked,
-    Path((layout, name)): Named,
-) -> Result<Response, Problem> {
+async fn export(mut call: Call, State(node): Asked, Path((_, name)): Named) -> Result<Response, Problem> {
+    let layout = node.gate.guarded().name().into();
     let format =
         call.take_text("format")?.map_or(Ok(Format::Jsonl), |it| it.parse()).map_err(Problem::malformed)?;
     let (query, options) = (call.take_part()?, take_export_options(&mut call, layout)?);

@@ -13,6 +13,7 @@ import { button } from "../panels/dialog";
 import { request } from "../server";
 import { keepEdits } from "../unsaved";
 import { ask, latest, stopWorker } from "../worker";
+import { planRound } from "./round";
 import { dropSecret, forgetSecretsEverywhere, settleSecrets, withdrawOffer } from "./secret";
 import { settleSignOuts } from "./sign-outs";
 
@@ -43,6 +44,8 @@ export type Welcome = {
   nodes: Node[];
   user: User;
   may_keep: boolean;
+  /** All who have a role on the layout. One that was remembered from 0.5.0 does not say. */
+  people?: string[];
 };
 
 /** Known before any panel is built. Until then it allows nothing. */
@@ -55,11 +58,20 @@ export const me: User = {
   expires_s: null,
 };
 
+/** What the layout is called now, and who can be mentioned in it. Addresses and storage go by its first name. */
+export const known: { name: string; people: string[] | null } = { name: layout, people: null };
+
 let cluster = "";
+let nodes: Node[] = [];
+
+export function learnFrom({ layout, renamed_to, people }: Welcome): void {
+  Object.assign(known, { name: renamed_to ?? layout, people: people ?? null });
+}
 
 export function beginSession(welcome: Welcome): void {
   Object.assign(me, welcome.user);
-  cluster = welcome.cluster;
+  ({ cluster, nodes } = welcome);
+  learnFrom(welcome);
 }
 
 export function canEdit(): boolean {
@@ -73,6 +85,7 @@ export function canComment(): boolean {
 /** Signs out every tab of this browser, whether or not the cluster can be told to end the token. */
 export function signOut(): Promise<void> {
   forgetSecretsEverywhere();
+  planRound(cluster, nodes);
   return leave();
 }
 
@@ -107,7 +120,7 @@ async function shut(): Promise<void> {
     "You are signed out",
     copy && h("p", {}, "Some edits are only in this tab, and leaving it loses them."),
     copy &&
-      button("Download this copy", () => download(`${layout}.jsonl`, copy), { testid: "download-copy" }),
+      button("Download this copy", () => download(`${known.name}.jsonl`, copy), { testid: "download-copy" }),
     button("Sign in", () => location.reload()),
   );
   document.body.replaceChildren(cover);

@@ -39,7 +39,7 @@ export async function settleSignOuts(): Promise<void> {
 }
 
 function setCookie(cluster: string, value: number): void {
-  const cookie = `${nameOf(cluster)}=${value}; path=/layouts/; max-age=${LIFETIME_S}; samesite=lax`;
+  const cookie = `${nameOf(cluster)}=${value}; path=/; max-age=${LIFETIME_S}; samesite=lax`;
   // The browser drops those for a public suffix, or for part of an IP address.
   const domains = location.hostname
     .split(".")

@@ -2,12 +2,13 @@
 
 import { keptName } from "../../model/kept";
 import type { Node } from "../../model/messages";
-import { layout } from "../address";
+import { layout, ownPath } from "../address";
 import { erase, isChosen } from "../keeping";
 import { layoutsWithUnsaved } from "../left-behind";
 import { Refused, requestJson } from "../server";
+import { latest } from "../worker";
 import { forgetWelcomes, rememberedWelcome } from "./secret";
-import type { Welcome } from "./session";
+import { learnFrom, type Welcome } from "./session";
 
 const RETRY_MS = 500;
 const PATIENCE_MS = 3000;
@@ -37,6 +38,16 @@ export async function askWelcome(path = "nodes"): Promise<Welcome> {
   }
 }
 
+/** Brings the layout's name and people up to date, and says so, if a node soon answers. */
+export async function refreshKnown(): Promise<boolean> {
+  if (latest.status?.paused) return false;
+  const fresh = await requestJson<Welcome>("nodes", { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(
+    () => null,
+  );
+  if (fresh) learnFrom(fresh);
+  return fresh !== null;
+}
+
 /** Erases the user's stored copies of other layouts on which the user no longer has a role. */
 export async function eraseWithoutRole(welcome: Welcome): Promise<void> {
   const others = Object.keys(localStorage).filter(copiesOf(welcome, (it) => it !== layout));
@@ -57,7 +68,7 @@ async function eraseIfSaved(welcome: Welcome, isLost: (layout: string) => boolea
 
 /** A refused copy has no node, and the one in the page's address may be dead. So this asks them all. */
 export function askWhyRefused(nodes: Node[]): void {
-  const paths = nodes.map(({ address }) => `//${address}${location.pathname}nodes`);
+  const paths = nodes.map(({ address }) => `//${address}${ownPath}nodes`);
   for (const path of ["nodes", ...paths]) askWelcome(path).catch(() => {});
 }
 

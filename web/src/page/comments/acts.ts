@@ -2,17 +2,23 @@
 
 import type { Act, Subject } from "../../model/calls";
 import { millimetres } from "../../model/words";
-import { me } from "../access/session";
+import { known, me } from "../access/session";
+import { refreshKnown } from "../access/welcome";
 import { toast } from "../panels/toasts";
 import { call } from "../worker";
 
 /** Answers with the thread's id, unless it is refused, which the user is told. */
 export async function act(act: Act): Promise<string | null> {
   const user = { name: me.name, isAdministrator: me.role === "administrator" };
-  const answer = await call("comment", { user, act });
+  const isStale = "text" in act && act.text.includes("@") && !(await refreshKnown());
+  const answer = await call("comment", { user, act, people: known.people });
   if ("thread" in answer) return answer.thread;
-  toast({ key: "comment", tone: "warning", text: answer.refusal });
-  return null;
+  // Somebody may have been given a role since this tab last heard.
+  const anyway = isStale ? await call("comment", { user, act, people: null }) : answer;
+  const text =
+    "thread" in anyway ? `The comment stands, but check its mention. ${answer.refusal}` : anyway.refusal;
+  toast({ key: "comment", tone: "warning", text });
+  return "thread" in anyway ? anyway.thread : null;
 }
 
 export function titleOf(on: Subject): string {

@@ -3,7 +3,8 @@
 import type { Rect } from "../../model/calls";
 import { type Camera, viewOf } from "../../model/camera";
 import { count } from "../../model/words";
-import { layout } from "../address";
+import { known } from "../access/session";
+import { refreshKnown } from "../access/welcome";
 import { isLive } from "../branch";
 import { h } from "../dom";
 import { download } from "../download";
@@ -32,7 +33,7 @@ const SETTINGS: Setting[] = [
   { formats: ["bom"], name: "since", label: "Difference from release", placeholder: "none" },
   { formats: ["pdf"], name: "paper", label: "Paper, A0 to A4", placeholder: "A3" },
   { formats: ["pdf"], name: "scale", label: "Scale", placeholder: "to fit, or 1:50" },
-  { formats: ["pdf"], name: "title", label: "Title", placeholder: layout },
+  { formats: ["pdf"], name: "title", label: "Title", placeholder: "the layout’s name" },
 ];
 const CORNERS = ["Left", "Top", "Right", "Bottom"];
 const SYNC_WAIT_MS = 5000;
@@ -88,7 +89,7 @@ export function showExport(path = "export", release?: string): void {
 
   let waits = path === "export";
   async function write(): Promise<void> {
-    const [chosen, name] = [format.value, release ?? layout];
+    const chosen = format.value;
     const isBill = BILLS.includes(chosen);
     const query = new URLSearchParams(isBill ? { cuts: String(chosen === "cuts") } : { format: chosen });
     if (isBill && release) query.set("release", release);
@@ -105,6 +106,8 @@ export function showExport(path = "export", release?: string): void {
     query.set("sync", String(waits));
     const answer = await request(`${isBill ? "bom" : path}?${query}`);
     if (answer.headers.get("loft-shapes") === "0") throw new Error("there are no shapes there");
+    await refreshKnown();
+    const name = release ?? known.name;
     download(isBill ? `${name}-${chosen}.csv` : `${name}.${chosen}`, await answer.blob());
     const leftOut = Number(answer.headers.get("loft-left-out"));
     const text = `The file leaves out ${count(leftOut, "shape")} whose place or size is an error.`;

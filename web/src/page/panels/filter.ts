@@ -5,7 +5,7 @@ import { SYSTEMS } from "../../model/calls";
 import { count } from "../../model/words";
 import { canvas } from "../canvas";
 import { fill, h, whenChanged } from "../dom";
-import { filterQuery, setFilter } from "../filter";
+import { setFilter } from "../filter";
 import { icon, iconButton } from "../icons";
 import { call, latest, on, send } from "../worker";
 import { button } from "./dialog";
@@ -88,23 +88,28 @@ export function filterPanel(prefix: string): HTMLElement {
   const note = h("p", { testid: "filter-note", role: "status" });
   const say = (text: string | null, tone: string) =>
     Object.assign(note, { textContent: text, className: tone, hidden: !text });
-  const change = async () => {
-    const error = await setFilter(input.value);
+  // A click comes before the worker has answered the typing that it ends, so commands go by the text that shows.
+  const apply = async (rest?: Rest) => {
+    const error = await setFilter(input.value, rest);
     input.ariaInvalid = String(error !== null);
     say(error ?? latest.filter?.note ?? null, error ? "error" : "note");
+    return error === null;
+  };
+  const enable = () => {
+    for (const action of actions) action.disabled = !input.value && !shown;
   };
   const input = h("input", {
     testid: "filter-query",
     placeholder: "Tick below, or type: bore >= 100",
     "aria-label": "Query",
     spellcheck: "false",
-    on: { change },
+    on: { change: () => apply(), input: enable },
   });
-  const rests = RESTS.map(([rest, label]) =>
-    button(label, () => setFilter(filterQuery(), rest), { testid: `filter-${rest}` }),
-  );
+  const rests = RESTS.map(([rest, label]) => button(label, () => apply(rest), { testid: `filter-${rest}` }));
   const actions = [
-    button("Select all", () => selectMatches(filterQuery()), { testid: "filter-select" }),
+    button("Select all", async () => (await apply()) && input.value && selectMatches(input.value), {
+      testid: "filter-select",
+    }),
     button("Fit", () => send("show", "all", true), { testid: "filter-fit" }),
     button("Clear", () => setFilter(""), { testid: "filter-reset" }),
   ];
@@ -129,7 +134,7 @@ export function filterPanel(prefix: string): HTMLElement {
     for (const [at, [name]] of RESTS.entries()) rests[at].ariaPressed = String(name === rest);
     if (query !== shown) {
       [shown, input.value, input.ariaInvalid] = [query, query, "false"];
-      for (const action of actions) action.disabled = !query;
+      enable();
       void recount();
     }
     if (input.ariaInvalid === "false") say(doubt, "note");

@@ -25,7 +25,7 @@ export function keepSwitch(name: string, mayKeep: boolean): HTMLElement {
 
   function show(): void {
     box.checked = isChosen(name);
-    if (box.checked) navigator.serviceWorker?.register("home.js", { scope: "/" }).catch(() => {});
+    if (box.checked) navigator.serviceWorker?.register("home.js", { scope: "../../" }).catch(() => {});
     note.textContent = NOTES[box.checked ? (isStored ? "yes" : "soon") : mayKeep ? "no" : "forbidden"];
   }
   function follow(): void {

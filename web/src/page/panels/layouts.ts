@@ -1,9 +1,9 @@
 /** The layouts that the user has a role on, as links. An administrator can change them there. */
 
 import { passSecretOn, secret } from "../access/secret";
+import { ownPath, root } from "../address";
 import { h } from "../dom";
-import { requestJson, sentence } from "../server";
-import { latest } from "../worker";
+import { connectedRoot, requestJson, sentence } from "../server";
 import { button, openSheet } from "./dialog";
 import { changeLayout, createLayout } from "./manage-layouts";
 
@@ -20,19 +20,19 @@ export async function fetchLayouts(): Promise<Listed[]> {
 
 /** The page's own origin, which has all that the browser has stored, unless only the copy's node answers. */
 async function livingOrigin(): Promise<string> {
-  const connected = latest.status?.origin?.replace(/^ws/, "http") ?? location.origin;
+  const connected = connectedRoot();
   const asking = { method: "HEAD", signal: AbortSignal.timeout(PATIENCE_MS) };
-  return connected === location.origin
+  return connected === root
     ? connected
     : fetch("../../layouts", asking).then(
-        () => location.origin,
+        () => root,
         () => connected,
       );
 }
 
-export function layoutList(layouts: Listed[], origin = location.origin): HTMLElement {
+export function layoutList(layouts: Listed[], origin = root): HTMLElement {
   const click = (event: Event) => {
-    if (origin === location.origin) return passSecretOn();
+    if (origin === root) return passSecretOn();
     // The secret is not in the link, which could be copied.
     event.preventDefault();
     location.assign(
@@ -46,7 +46,7 @@ export function layoutList(layouts: Listed[], origin = location.origin): HTMLEle
       {
         class: "button",
         testid: "layout",
-        href: new URL(`../${id}/`, origin + location.pathname),
+        href: new URL(`../${id}/`, origin + ownPath),
         on: { click },
       },
       name,

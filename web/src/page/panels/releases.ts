@@ -62,7 +62,12 @@ function row(release: Release, close: () => void): HTMLElement {
     close();
     show();
   };
-  const open = { class: "button", testid: "release-open", href: releaseLink(name), target: "_blank" };
+  const open = {
+    class: "button",
+    testid: "release-open",
+    href: releaseLink(name, Boolean(release.where)),
+    target: "_blank",
+  };
   return h(
     "li",
     { testid: "release", "data-name": name },

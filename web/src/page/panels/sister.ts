@@ -2,6 +2,7 @@
 
 import { type Release, releasePath } from "../../model/past";
 import { fill, h } from "../dom";
+import { filterQuery } from "../filter";
 import { request, requestJson, sentence } from "../server";
 import { button, openSheet } from "./dialog";
 import { fetchLayouts } from "./layouts";
@@ -11,6 +12,8 @@ export function chooseSistersChanges(): void {
   const [layout, from, to] = ["layout", "from", "to"].map((name) =>
     h("select", { testid: `sister-${name}` }),
   );
+  const where = filterQuery();
+  const filtered = h("input", { type: "checkbox", checked: true, testid: "sister-filtered" });
   const progress = h("div", { role: "status" });
   const busyWith = (work: () => Promise<void>) => async () => {
     [layout.disabled, look.disabled] = [true, true];
@@ -32,8 +35,10 @@ export function chooseSistersChanges(): void {
     await listReleases();
   }
   async function preview(): Promise<void> {
-    const path = releasePath(from.value, `/difference?to=${encodeURIComponent(to.value)}`);
-    const title = `The changes of ${layout.selectedOptions[0].text}, from ${from.value} to ${to.value}`;
+    const query = new URLSearchParams({ to: to.value, ...(where && filtered.checked && { where }) });
+    const path = releasePath(from.value, `/difference?${query}`);
+    const part = query.has("where") ? `, where ${where}` : "";
+    const title = `The changes of ${layout.selectedOptions[0].text}, from ${from.value} to ${to.value}${part}`;
     const body = await (await request(`../${layout.value}/${path}`)).text();
     if (!dialog.open) return;
     dialog.close();
@@ -50,6 +55,7 @@ export function chooseSistersChanges(): void {
     h("label", {}, "Layout", layout),
     h("label", {}, "Its release without the changes", from),
     h("label", {}, "Its release with them", to),
+    where && h("label", {}, filtered, "Only the shapes that the filter picks"),
     progress,
     h("footer", {}, look),
   );

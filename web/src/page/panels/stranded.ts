@@ -1,6 +1,6 @@
 /** What to do when the site's servers lack edits that this browser has seen, so that none of them will serve it. */
 
-import { layout } from "../address";
+import { known } from "../access/session";
 import { h } from "../dom";
 import { download } from "../download";
 import { ask, latest, on } from "../worker";
@@ -8,7 +8,7 @@ import { button, openSheet } from "./dialog";
 
 /** Needs no server. */
 export async function downloadCopy(): Promise<void> {
-  download(`${layout}.jsonl`, await ask("layoutFile"));
+  download(`${known.name}.jsonl`, await ask("layoutFile"));
 }
 
 export function showStranded(): HTMLDialogElement {
