@@ -307,6 +307,7 @@ impl Live {
 
     /// Returns once the edit is saved. After a failure it may be saved or not, and can be sent again.
     pub async fn save(&self, draft: &Draft) -> Result<(), Problem> {
+        self.check_level(draft)?;
         let mut link =
             self.host.connect(Some(draft.id.writer), draft.needs.clone(), Dialled::Opening).await?;
         let (mut unpacker, sent) = (Unpacker::default(), draft.sent());
@@ -345,6 +346,12 @@ impl Live {
                 }
             }
         }
+    }
+
+    fn check_level(&self, draft: &Draft) -> Result<(), Problem> {
+        let is_early =
+            self.host.level() < loft_wire::Level::ROOTS && loft_layout::Edit::takes_roots(&draft.edit);
+        if is_early { Err(loft_layout::Refusal::of_roots().into()) } else { Ok(()) }
     }
 
     /// Has an edit saved unseen, if this server lacks what it rests on. Says whether it is.

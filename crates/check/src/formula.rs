@@ -1,4 +1,4 @@
-//! Evaluates the right side of a one-way formula exactly. Only `&` rounds, to write a number as text.
+//! Evaluates the right side of a one-way formula exactly. Only `hypot` rounds, and `&`, to write a number as text.
 
 use crate::linear::Linear;
 use crate::number::{self, Number};
@@ -58,6 +58,10 @@ pub fn number(expr: &Expr, shapes: &mut Shapes) -> Result<Number, String> {
         Expr::Product(parts) => reduce(parts, |a, b| a * b),
         Expr::Min(parts) => reduce(parts, Ord::min),
         Expr::Max(parts) => reduce(parts, Ord::max),
+        Expr::Hypot(parts) => {
+            let add = |sum: Number, part| number(part, shapes).map(|side| sum + &side * &side);
+            parts.iter().try_fold(Number::ZERO, add).map(|square| number::root(&square))
+        }
         Expr::Number(value) => Ok(value.clone()),
         Expr::Name(name) => match shapes.resolve(name) {
             Ok(meaning) => Linear::of_meaning(meaning).value(shapes),

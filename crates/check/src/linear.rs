@@ -36,7 +36,9 @@ impl Linear {
                     _ => Err(not_linear()),
                 }
             }),
-            Expr::Text(_) | Expr::Abs(_) | Expr::Min(_) | Expr::Max(_) | Expr::Join(_) => Err(not_linear()),
+            Expr::Text(_) | Expr::Abs(_) | Expr::Min(_) | Expr::Max(_) | Expr::Hypot(_) | Expr::Join(_) => {
+                Err(not_linear())
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! Exact numbers. A [`Number`] is a fraction of any size, in millimetres; a stored length is whole micrometres.
 
+use dashu_int::ops::SquareRoot;
 use dashu_int::{IBig, UBig};
 
 /// An exact fraction.
@@ -51,6 +52,14 @@ pub fn half() -> Number {
 pub fn nearest_micrometres(value: &Number) -> [IBig; 2] {
     let scaled = value * Number::from(1000);
     [(&scaled - half()).ceil(), (scaled + half()).floor()]
+}
+
+/// The square root of a number that is not negative, to the nearest 0.001. A tie goes up.
+pub fn root(square: &Number) -> Number {
+    let scaled = square * Number::from(1_000_000);
+    let below = Number::from(scaled.floor().sqrt());
+    let midway = &below + half();
+    (if &midway * &midway <= scaled { below + Number::ONE } else { below }) / Number::from(1000)
 }
 
 /// Writes micrometres as plain millimetres with no trailing zeros.

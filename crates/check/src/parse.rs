@@ -33,6 +33,7 @@ pub enum Expr<'a> {
     Product(Vec<Expr<'a>>),
     Min(Vec<Expr<'a>>),
     Max(Vec<Expr<'a>>),
+    Hypot(Vec<Expr<'a>>),
     Join(Vec<Expr<'a>>),
 }
 
@@ -47,6 +48,7 @@ impl<'a> Expr<'a> {
             | Expr::Product(parts)
             | Expr::Min(parts)
             | Expr::Max(parts)
+            | Expr::Hypot(parts)
             | Expr::Join(parts) => {
                 parts.iter().for_each(|part| part.collect_names(names));
             }
@@ -172,6 +174,7 @@ impl<'a> Parser<'a> {
         match (function, arguments.len()) {
             ("min", _) => Ok(Expr::Min(arguments)),
             ("max", _) => Ok(Expr::Max(arguments)),
+            ("hypot", _) => Ok(Expr::Hypot(arguments)),
             ("abs", 1) => Ok(Expr::Abs(Box::new(arguments.remove(0)))),
             (_, count) => Err(format!("there is no function {function} of {count} arguments")),
         }

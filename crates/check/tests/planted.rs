@@ -211,3 +211,19 @@ fn one_error_is_found_in_a_long_chain() {
     }
     assert_finds(&file, Kind::Violated, "c49998");
 }
+
+#[test]
+fn a_root_is_rounded_to_the_nearest_micrometre() {
+    for (sides, root) in
+        [("100, 100", 141.421), ("2, 3, 6", 7.0), ("-0.0003, 0.0004", 0.001), ("1, 2", 2.236)]
+    {
+        let file = |w: f64| {
+            format!(
+                r#"{{"shape":"A","kind":"box","w":{w:.3}}}
+{{"constraint":"c","eq":"A.w := hypot({sides})","computes":"A.w"}}"#
+            )
+        };
+        assert_eq!(found(&file(root)), []);
+        [-0.001, 0.001].into_iter().for_each(|off| assert_finds(&file(root + off), Kind::Violated, "c"));
+    }
+}

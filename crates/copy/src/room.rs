@@ -1,7 +1,7 @@
 //! Whether the copy may take one more edit of its own. A refusal changes nothing.
 
 use loft_layout::{Reason, Refusal, Request};
-use loft_wire::{Claims, Role};
+use loft_wire::{Claims, Level, Role};
 
 use crate::{Config, LocalCopy};
 
@@ -17,6 +17,9 @@ impl LocalCopy {
             && !request.only_comments()
         {
             return refuse(Reason::ReadOnly, "you can only view this layout".into());
+        }
+        if self.level < Level::ROOTS && request.takes_roots() {
+            return Err(Refusal::of_roots());
         }
         if self.unsaved() >= max_unsaved_edits || self.outbox.bytes() >= max_unsaved_bytes {
             let (edits, bytes) = (self.unsaved(), self.outbox.bytes());

@@ -6,7 +6,7 @@ use loft_layout::{
     AttributeView, ConstraintView, Field, Layout, Request, Value, attribute_name, attributes_in,
     rename_shapes, shift_equation, split_attribute,
 };
-use loft_piping::MOUNTS;
+use loft_piping::{FACING, MOUNTS, ShapePiping};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulk::MAX_HANDLED;
@@ -15,7 +15,7 @@ use crate::figure::{Symbol, axis_of};
 use crate::geometry::{AXES, Point, Rect};
 use crate::gesture::offset_of;
 use crate::history::{definition_of, shape_request};
-use crate::{Editor, Host, count, items};
+use crate::{Editor, Host, count, facing, items};
 
 /// The most constraints that a remark spells out.
 const MOST_NAMED: usize = 3;
@@ -85,6 +85,11 @@ impl Editor {
                     Value::Text(host) if MOUNTS.contains(&&**field) => is_kept(host),
                     _ => true,
                 });
+                let guessed = shape.facing().filter(|_| shape.stated_facing().is_none());
+                if let Some((_, facing)) = guessed.and_then(|facing| facing::writing(shape, facing)) {
+                    values.retain(|(field, _)| field != FACING);
+                    values.push((FACING.into(), facing));
+                }
             }
             request
         });

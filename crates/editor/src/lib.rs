@@ -23,6 +23,7 @@ mod clipboard;
 mod commands;
 mod comments;
 mod explain;
+mod facing;
 mod figure;
 mod filter;
 mod freezes;
@@ -158,7 +159,8 @@ impl Editor {
         request: &Request,
         notes: Option<Step>,
     ) -> Result<(), Refusal> {
-        let cleared = gesture::clearing_declarations(host, request);
+        let stated = facing::stating_facings(host.layout(), request);
+        let cleared = gesture::clearing_declarations(host, stated.as_ref().unwrap_or(request)).or(stated);
         let request = cleared.as_ref().unwrap_or(request);
         self.edit_as(
             host,

@@ -73,6 +73,20 @@ impl Recipe {
         Self::Unlock,
     ];
 
+    /// The shape that it is to leave where it is, if there is one.
+    fn staying<'a>(self, shapes: &[Placed<'a>]) -> Option<Placed<'a>> {
+        match self {
+            Self::DistributeAcross
+            | Self::DistributeDown
+            | Self::LabelMatchesPart
+            | Self::Lock
+            | Self::Unlock => None,
+            Self::AttachPipe => pair(shapes, Symbol::Pipe).map(|[_, host]| host),
+            Self::AttachLabel => pair(shapes, Symbol::Text).map(|[_, owner]| owner),
+            _ => shapes.first().copied(),
+        }
+    }
+
     /// The constraints that it would define. None if it does not apply to these shapes.
     fn ties(self, layout: &Layout, shapes: &[Placed], gap: Option<i64>) -> Vec<Tie> {
         match self {
@@ -230,6 +244,16 @@ impl Editor {
         recipe.ties(layout, &self.placed(layout), gap)
     }
 
+    /// The id of the shape that a recipe is to leave where it is, if its ties would move that since nothing else can give way.
+    fn displaced_by(&self, host: &mut impl Host, recipe: Recipe, ties: &[Tie]) -> Option<String> {
+        let (shape, figure) = recipe.staying(&self.placed(host.layout()))?;
+        let (id, name, mut moves) = (shape.id(), shape.name().into_owned(), false);
+        _ = host.foresee(&trial_of(ties), &mut |layout| {
+            moves = layout.shape_with(id).is_some_and(|it| Figure::of(layout, it) != figure);
+        });
+        moves.then_some(name)
+    }
+
     /// The recipes that apply to the selection.
     pub(crate) fn recipes(&self, layout: &Layout) -> Vec<Recipe> {
         // Three shapes are enough to tell, except for locks.
@@ -260,7 +284,9 @@ impl Editor {
         if recipe == Recipe::Lock {
             leave_out_settled(host, &mut ties);
         }
-        self.preview(host, ties)
+        let displaces = self.displaced_by(host, recipe, &ties).map(|_| "displaces");
+        let preview = self.preview(host, ties);
+        Preview { refused: preview.refused.or(displaces), ..preview }
     }
 
     /// Says what some constraints would move, and marks it, or else why they would be refused.
@@ -298,6 +324,14 @@ impl Editor {
         let mut ties = self.ties_for(host.layout(), recipe, gap);
         if recipe == Recipe::Lock {
             leave_out_settled(host, &mut ties);
+        }
+        if let Some(name) = self.displaced_by(host, recipe, &ties) {
+            self.focus.show_moving(&[]);
+            let cause = format!(
+                "{name} is to stay still, and would have to move, since what should follow it is held in place. \
+                 To move {name}, pick it last or type the constraint"
+            );
+            return self.commit_parsed(host, "", Err(cause));
         }
         let layout = host.layout();
         let (label, request) = match recipe {

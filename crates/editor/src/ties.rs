@@ -1,10 +1,13 @@
 //! Constraints and checks that the editor writes for the user.
 
-use loft_layout::{Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
+use std::collections::BTreeSet;
+
+use loft_layout::{Id, Layout, Reason, Request, ShapeView, Value, attribute_name, attributes_in, format_mm};
 use loft_piping::MOUNTS;
 use rustc_hash::FxHashSet;
 
 use crate::explain::Problem;
+use crate::facing::{awaits_a_pipe, turning_to_its_pipes};
 use crate::figure::{Figure, Symbol, end_field, term};
 use crate::geometry::{Axis, Side};
 use crate::rules::{self, Rule};
@@ -138,6 +141,22 @@ pub fn trial_of(ties: &[Tie]) -> Request {
     })
 }
 
+/// The same batch, which also turns some fittings to the pipes that it joins to them.
+fn with_turns(host: &mut impl Host, request: Request, fittings: &BTreeSet<Id>) -> Request {
+    let mut values = Vec::new();
+    if !fittings.is_empty() {
+        _ = host.foresee(&request, &mut |layout| {
+            let joined = fittings.iter().filter_map(|&fitting| layout.shape_with(fitting));
+            values.extend(joined.filter_map(turning_to_its_pipes).flatten());
+        });
+    }
+    if values.is_empty() {
+        request
+    } else {
+        Request::Batch([items(&request), &[Request::Set { values }]].concat())
+    }
+}
+
 impl Editor {
     /// One batch that gives the ties ids and defines them. It leaves out checks that are there already.
     pub(crate) fn define_all(&mut self, layout: &Layout, mut ties: Vec<Tie>) -> Request {
@@ -148,11 +167,17 @@ impl Editor {
     }
 
     /// Makes some shapes and ties, in the open step. A watched tie that clashes is left to its check, with a remark.
+    /// A fitting turns to the first pipes that are joined to it.
     pub(crate) fn tie_up(&mut self, host: &mut impl Host, shapes: &[Request], mut ties: Vec<Tie>) -> bool {
-        let mut only_watched = Vec::new();
+        let mounts = ties.iter().flat_map(|tie| &tie.values).filter_map(|(_, value)| match value {
+            Value::Text(name) => host.layout().shape(name).filter(|&it| awaits_a_pipe(it)).map(|it| it.id()),
+            _ => None,
+        });
+        let (bare, mut only_watched) = (BTreeSet::from_iter(mounts), Vec::new());
         self.trouble.problem = loop {
             let request =
                 Request::Batch([shapes, items(&self.define_all(host.layout(), ties.clone()))].concat());
+            let request = with_turns(host, request, &bare);
             let Err(refusal) = self.edit(host, &request) else { break None };
             let clashing = match refusal.item.and_then(|item| items(&request).get(item)) {
                 Some(Request::Define { eq, .. })

@@ -40,9 +40,9 @@ impl<'a> EndView<'a> {
         plant.hosts(part).filter_map(move |host| plant.layout.shape_at(host))
     }
 
-    /// Whether a constraint ties it to a shape that it touches.
+    /// Whether a constraint ties it to a shape that it touches. A fitting must also lead to more than one end of one pipe.
     pub fn is_joined(&self) -> bool {
-        self.plant.hosts(self.part).next().is_some()
+        self.plant.host_of(self.part).is_some()
     }
 
     /// Whether it touches a shape, tied or not.
@@ -83,7 +83,7 @@ impl<'a> Plant<'a> {
 
     /// It is left out if a broken check names it and the shape that it has come off.
     pub(crate) fn problem_at(self, part: Part) -> Option<Problem> {
-        let host = self.hosts(part).next();
+        let host = self.host_of(part);
         let is_declared = EndView { plant: self, part }.is_declared();
         let attr = |names: [&str; 3]| attribute_name(&self.raw().shape_name(part.shape), names[part.index]);
         let (at, astray) = match (host, is_declared) {
@@ -98,11 +98,16 @@ impl<'a> Plant<'a> {
         }
         let own = self.raw().shape_name(part.shape).into_owned();
         let place = || at.map(format_mm).join(", ");
-        let free = if part.is_end() { "has an open end" } else { "is on no pipe" };
+        let free = match self.hosts(part).next() {
+            _ if part.is_end() => "has an open end",
+            Some(_) => "leads nowhere",
+            None => "is on no pipe",
+        };
         let message = match (host.map(|host| self.raw().shape_name(host)), self.mount_of(part)) {
             (Some(host), _) => format!("{own} is declared open at {}, and is joined to {host}", place()),
             (None, Some(name)) => match self.raw().shape_named(name) {
                 None => format!("{own} {free}, since {name:.80} is gone"),
+                Some(host) if self.is_joined_to(part, host) => format!("{own} {free}"),
                 Some(_) => format!("{own} is not tied to {name}"),
             },
             (None, None) if part.is_end() => format!("{own} {free} at {}", place()),

@@ -2,6 +2,7 @@
 
 use loft_layout::raw::PIPE_KIND;
 
+use crate::astray::is_fitting;
 use crate::joints::Part;
 use crate::{MOUNTS, Plant};
 
@@ -24,20 +25,55 @@ impl Plant<'_> {
         pipes
     }
 
-    /// The axis of a straight valve or a flange: by its facing, or else its pipes, or else its size.
-    pub(crate) fn flow(self, fitting: u32, pipes: &[u32]) -> Option<usize> {
-        let place = |name, words: &[&str]| {
-            let given = self.text_named(fitting, name)?.trim();
-            words.iter().position(|word| word.eq_ignore_ascii_case(given))
-        };
-        let (kind, [width, height]) = (self.raw().kind(fitting), self.body(fitting)?.size());
-        let is_straight =
-            kind == "flange" || kind.ends_with("valve") && place(VALVE_TYPE, &BENT_VALVES).is_none();
-        is_straight.then(|| {
-            let said =
-                place(FACING, &FACINGS).map(|it| it % 2).or_else(|| self.flow_by_pipes(fitting, pipes));
-            said.unwrap_or(usize::from((height > width) != (kind == "flange")))
+    fn word_of(self, shape: u32, name: &str, words: &[&str]) -> Option<usize> {
+        let given = self.text_named(shape, name)?.trim();
+        words.iter().position(|word| word.eq_ignore_ascii_case(given))
+    }
+
+    /// Its place in [`FACINGS`], if it has one.
+    pub(crate) fn stated_facing(self, shape: u32) -> Option<usize> {
+        self.word_of(shape, FACING, &FACINGS)
+    }
+
+    /// Whether it is a flange, or a valve whose pipes are in one line.
+    pub(crate) fn is_straight(self, shape: u32) -> bool {
+        let kind = self.raw().kind(shape);
+        kind == "flange" || kind.ends_with("valve") && self.word_of(shape, VALVE_TYPE, &BENT_VALVES).is_none()
+    }
+
+    /// The way of the flow through a valve or a flange, or along the run of a tee, as a place in [`FACINGS`].
+    ///
+    /// This is the one guess, for a fitting that no editor has given a facing: by its pipes, or else its size.
+    pub(crate) fn facing(self, fitting: u32, pipes: &[u32]) -> Option<usize> {
+        let kind = self.raw().kind(fitting);
+        let by_size =
+            || self.body(fitting).map(|it| usize::from((it.size()[1] > it.size()[0]) != (kind == "flange")));
+        (is_fitting(kind) && kind != "pump").then_some(())?;
+        self.stated_facing(fitting).or_else(|| match kind {
+            "tee" => self.flow_by_pipes(fitting, pipes),
+            _ if self.is_straight(fitting) => self.flow_by_pipes(fitting, pipes).or_else(by_size),
+            _ => by_size(),
         })
+    }
+
+    /// The axis of a straight valve or a flange.
+    pub(crate) fn flow(self, fitting: u32, pipes: &[u32]) -> Option<usize> {
+        self.is_straight(fitting).then(|| Some(self.facing(fitting, pipes)? % 2))?
+    }
+
+    /// A pipe that a fitting was put on, or that was put on it, if it faces across that and is in line with no other.
+    /// A tee or a bent valve may face any way while that does not change its length.
+    pub(crate) fn pipe_across(self, fitting: u32) -> Option<u32> {
+        let (axis, [width, height]) = (self.stated_facing(fitting)? % 2, self.body(fitting)?.size());
+        let (pipes, name) = (self.pipes_of(fitting), self.raw().shape_name(fitting));
+        let is_across = |pipe: &u32| self.line(*pipe).is_some_and(|line| !line.runs_along(axis));
+        if !self.is_straight(fitting) {
+            let seat = self.raw().shape_named(self.mount_of(Part::fitting(fitting))?);
+            return seat.filter(|it| width != height && pipes.contains(it) && is_across(it));
+        }
+        let is_mounted = |pipe: &u32| self.parts_of(*pipe).any(|end| self.mount_of(end) == Some(&name));
+        pipes.iter().all(is_across).then_some(())?;
+        pipes.into_iter().filter(is_mounted).min_by_key(|&pipe| self.raw().shape_id(pipe))
     }
 
     /// A pipe that it sits on outweighs all that end on it. One end says nothing by itself if it has no mount, since an

@@ -11,8 +11,11 @@ use crate::geometry::{Body, Point, ROUNDING, distance};
 
 static CORNER: [Field; 2] = [Field::X, Field::Y];
 
+/// The most fittings that are followed from one to the next.
+const MOST_IN_A_ROW: usize = 64;
+
 /// A pipe's start or end, or a fitting.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Part {
     pub shape: u32,
     /// Its place in [`MOUNTS`](crate::MOUNTS).
@@ -88,6 +91,33 @@ impl Plant<'_> {
     /// The shapes that a part is joined to: a constraint ties it to each, and it touches each.
     pub(crate) fn hosts(self, part: Part) -> impl Iterator<Item = u32> {
         self.tied_to(part).filter(move |&host| self.is_at(part, host))
+    }
+
+    /// A shape that a part is joined to, unless the part is a fitting that leads nowhere.
+    pub(crate) fn host_of(self, part: Part) -> Option<u32> {
+        self.hosts(part).next().filter(|_| part.is_end() || !self.is_dead_end(part.shape))
+    }
+
+    /// Whether a fitting, with those that are joined to it, reaches nothing but one end of one pipe.
+    fn is_dead_end(self, fitting: u32) -> bool {
+        let leads_on = |shape| is_fitting(self.raw().kind(shape)) && self.raw().kind(shape) != "pump";
+        let (mut parts, mut done) = (vec![Part::fitting(fitting)], 0);
+        while let Some(&part) = parts.get(done) {
+            for host in self.hosts(part) {
+                let is_pipe = self.raw().kind(host) == PIPE_KIND;
+                let next = self.parts_of(host).filter(|&it| !is_pipe || self.is_joined_to(it, part.shape));
+                let next = Vec::from_iter(next);
+                if next.is_empty() || !(is_pipe || leads_on(host)) {
+                    return false;
+                }
+                next.into_iter().for_each(|it| parts.extend((!parts.contains(&it)).then_some(it)));
+                if parts.len() > MOST_IN_A_ROW || parts.iter().filter(|it| it.is_end()).count() > 1 {
+                    return false;
+                }
+            }
+            done += 1;
+        }
+        leads_on(fitting)
     }
 
     pub(crate) fn is_joined_to(self, part: Part, host: u32) -> bool {

@@ -108,6 +108,16 @@ pub trait ShapePiping<'a> {
     /// Whether the pipes that a fitting is joined to say that it is in an upright line, if they say either.
     fn is_flow_upright(&self) -> Option<bool>;
 
+    /// The way of the flow through a valve or a flange, or along the run of a tee, as a place in [`FACINGS`]. It is
+    /// guessed if none is stated.
+    fn facing(&self) -> Option<usize>;
+
+    /// The place in [`FACINGS`] of its own attribute.
+    fn stated_facing(&self) -> Option<usize>;
+
+    /// Whether it is a flange, or a valve whose pipes are in one line.
+    fn is_straight(&self) -> bool;
+
     /// A pipe's start and end, or a fitting itself.
     fn ends(self) -> impl Iterator<Item = EndView<'a>>;
 
@@ -122,6 +132,19 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
     fn is_flow_upright(&self) -> Option<bool> {
         let plant = Plant::of(self.layout());
         plant.flow_by_pipes(self.slot(), &plant.pipes_of(self.slot())).map(|axis| axis == 1)
+    }
+
+    fn facing(&self) -> Option<usize> {
+        let plant = Plant::of(self.layout());
+        astray::is_fitting(self.kind()).then(|| plant.facing(self.slot(), &plant.pipes_of(self.slot())))?
+    }
+
+    fn stated_facing(&self) -> Option<usize> {
+        Plant::of(self.layout()).stated_facing(self.slot())
+    }
+
+    fn is_straight(&self) -> bool {
+        Plant::of(self.layout()).is_straight(self.slot())
     }
 
     fn problems(self, index: &dyn Nearby) -> Vec<Problem> {

@@ -21,6 +21,11 @@ impl Plant<'_> {
             Some((Sort::Fitting, _)) => {
                 let contacts = self.contacts(index, shape);
                 found.extend(contacts.iter().filter_map(|&(pipe, contact)| self.doubt(shape, pipe, contact)));
+                let is_new = |pipe: &u32| {
+                    !contacts.iter().any(|it| matches!(it, (it, Contact::Doubt(_)) if it == pipe))
+                };
+                let across = self.pipe_across(shape).filter(is_new);
+                found.extend(across.and_then(|pipe| self.doubt(shape, pipe, Contact::Doubt(Doubt::Across))));
                 found.extend(contacts.iter().filter_map(|&(pipe, contact)| self.recut(shape, pipe, contact)));
                 found.extend(self.pile(shape, self.fitting_overlaps(index, shape, &contacts)));
             }

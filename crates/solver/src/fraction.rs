@@ -126,6 +126,14 @@ impl Fraction {
         self.times(Self::new(other.denominator, other.numerator)?)
     }
 
+    /// The square root, to the nearest micrometre with a tie going up, or `None` below zero.
+    pub fn root(self) -> Option<Self> {
+        // In half micrometres, the root rounded down decides the nearest whole one.
+        let square = self.times(Self::whole(2000 * 2000))?;
+        let halves = square.numerator.div_euclid(square.denominator).checked_isqrt()?;
+        Some(Self { numerator: (halves + 1) / 2, denominator: 1000 })
+    }
+
     /// Which is greater.
     pub fn compare(self, other: Self) -> Option<Ordering> {
         Some(self.plus(other.negated())?.sign())

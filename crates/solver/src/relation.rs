@@ -38,6 +38,10 @@ pub enum Step {
     AppendTerm(usize),
     /// Pops a number and appends it, in millimetres.
     AppendNumber,
+    /// Squares the top number.
+    Square,
+    /// Replaces the top number with its square root, to the nearest micrometre.
+    Root,
 }
 
 /// An equation over numbered terms.
@@ -211,9 +215,14 @@ pub(crate) fn run_with(
         match step {
             Step::Constant(constant) => stack.push(*constant),
             Step::Term(index) => stack.push(Fraction::from_micrometres(checked(term(*index))?)),
-            Step::Negate | Step::Abs => {
+            Step::Negate | Step::Abs | Step::Square | Step::Root => {
                 let top = stack.last_mut()?;
-                *top = if matches!(step, Step::Abs) { top.abs() } else { top.negated() };
+                *top = match step {
+                    Step::Negate => top.negated(),
+                    Step::Abs => top.abs(),
+                    Step::Square => top.times(*top)?,
+                    _ => top.root()?,
+                };
             }
             Step::Add | Step::Multiply | Step::Divide | Step::Min | Step::Max => {
                 let (right, left) = (stack.pop()?, stack.pop()?);

@@ -23,6 +23,8 @@ impl Level {
     pub const NEWEST: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
     pub const PLAIN_UNDOS: Self = Self(8);
+    /// The first at which formulas and checks have `hypot`.
+    pub const ROOTS: Self = Self(8);
     /// The first at which a [print](crate::print) covers all of a large edit.
     pub const WHOLE_PRINTS: Self = Self(7);
     /// The first at which the register knows a publication by its branch's mark, and not by the name alone.

@@ -5,9 +5,10 @@ use loft_piping::{ROUNDING, ShapePiping};
 
 use super::ports::is_tied;
 use crate::explain::Problem;
+use crate::facing::in_line;
 use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, text};
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
-use crate::pose::{FACING, Pose};
+use crate::pose::{FACING, FACINGS, Pose};
 use crate::rules::Rule;
 use crate::ties::{Tie, square_check};
 use crate::{Editor, Host};
@@ -66,17 +67,7 @@ impl<'a> Seat<'a> {
     /// All that seats a fitting that exists already, but for the ties that it has to the pipe. One that lies across is turned.
     pub fn taking(&self, layout: &Layout, fitting: ShapeView) -> Vec<Tie> {
         let (name, figure) = (fitting.name(), Figure::of(layout, fitting));
-        let (pose, mut size, mut values) = (Pose::of_shape(fitting), figure.bounds().size(), Vec::new());
-        // A flange stands across the flow.
-        let flow = if pose.is_upright() == (figure.symbol == Symbol::Flange) { Axis::X } else { Axis::Y };
-        let is_free = |field| fitting.attribute(field).is_none_or(|it| !it.is_locked());
-        if figure.symbol != Symbol::Tee && flow != self.along && ["w", "h", FACING].into_iter().all(is_free) {
-            size = Point([size.0[1], size.0[0]]);
-            values.extend(AXES.map(|axis| (term(fitting, axis.pick("w", "h")), Value::Number(size[axis]))));
-            let turned = Pose { quarters: pose.quarters ^ 1, ..pose };
-            let facing = || (term(fitting, FACING), Value::Text(turned.facing(figure.symbol).into()));
-            values.extend((!text(fitting, FACING).is_empty()).then(facing));
-        }
+        let (size, values) = in_line(fitting, self.along);
         let Rect { min, max } =
             centred(self.centre_for(layout, figure.symbol, figure.bounds().centre(), size), size);
         let mut ties = self.ties(layout, &name, &Figure { from: min, to: max, ..figure });
@@ -174,7 +165,8 @@ impl Editor {
         // Only an end of a slanted branch says where the junction is.
         let junction = |main: (_, Figure), (branch, line): (_, Figure)| {
             let is_there = |&(_, end): &(bool, Point)| !line.is_slanted() || main.1.distance(end) <= ROUNDING;
-            let (last, _) = [(false, line.from), (true, line.to)].into_iter().find(is_there)?;
+            let ends = [(false, line.from), (true, line.to)].into_iter().filter(is_there);
+            let (last, _) = ends.min_by_key(|&(_, end)| end.distance(point))?;
             Some(seat(main, Some((branch, last))))
         };
         let second = near.iter().find(|(_, it)| symbol == Symbol::Tee && it.course() != first.1.course());
@@ -252,6 +244,12 @@ impl Editor {
         values.extend(
             (symbol == Symbol::Text).then(|| ("label".into(), Value::Text(crate::figure::NEW_TEXT.into()))),
         );
+        let facing = match &seat {
+            Some(seat) => Some(FACINGS[seat.along as usize]),
+            None => matches!(symbol, Symbol::Valve | Symbol::Flange)
+                .then(|| Pose::of(kind, figure.bounds().size().0, |_| "").facing(symbol)),
+        };
+        values.extend(facing.map(|facing| (FACING.into(), Value::Text(facing.into()))));
 
         let ties = seat.map(|seat| seat.ties(layout, &name, &figure)).unwrap_or_default();
         let create = Request::Create { shape: name.clone(), kind: kind.into(), values };

@@ -252,7 +252,7 @@ impl Desk {
 pub const RUN: [&str; 11] = [
     r#"{"shape":"T","kind":"tank","x":0,"y":0,"w":200,"h":200,"part":"TK-1","system":"fuel"}"#,
     r#"{"shape":"P","kind":"pipe","x1":200,"y1":100,"x2":800,"y2":100,"bore":10}"#,
-    r#"{"shape":"V","kind":"valve","x":470,"y":80,"w":60,"h":40,"dx":0,"part":"V-7"}"#,
+    r#"{"shape":"V","kind":"valve","x":470,"y":80,"w":60,"h":40,"dx":0,"part":"V-7","facing":"right"}"#,
     r#"{"shape":"L","kind":"text","x":450,"y":20,"w":100,"h":20,"dx":0,"dy":-70,"label":"Inlet"}"#,
     r#"{"constraint":"c1","eq":"P.x1 = T.right"}"#,
     r#"{"constraint":"c2","eq":"P.y1 = T.cy"}"#,

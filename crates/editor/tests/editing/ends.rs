@@ -388,3 +388,43 @@ fn a_pipe_of_a_fixed_length_can_be_given_a_slope() {
     assert!(desk.define("P.x2 = P.x1 + 3000") && desk.define("P.y2 = P.y1 + (P.x2 - P.x1) / 100"));
     assert_eq!(desk.of("P", ["x2", "y2"]), [3000.0, 30.0]);
 }
+
+#[test]
+fn a_fitting_and_its_branch_are_listed_once_their_main_is_gone() {
+    for (kind, is_from_main) in [("tee", true), ("tee", false), ("valve", true)] {
+        let (mut desk, main) = Desk::with_main();
+        let valve = (kind == "valve").then(|| desk.put(kind, [2000, 0]));
+        let mut points = [[2000, 3000], [2000, if valve.is_some() { 90 } else { 0 }]];
+        points.rotate_left(usize::from(is_from_main));
+        desk.pipe(&points);
+        let fitting = valve.unwrap_or_else(|| desk.put(kind, [2000, 0]));
+        assert_eq!(desk.wrongs(), NOTHING);
+        desk.select(&[&main]);
+        desk.run("delete");
+        assert!(
+            desk.wrongs().contains(&format!("{fitting} leads nowhere, since {main} is gone")),
+            "{:?}",
+            desk.wrongs()
+        );
+        desk.run("undo");
+        assert_eq!(desk.wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn fittings_at_the_end_of_a_pipe_are_open_until_something_is_beyond_them() {
+    let mut desk = Desk::new(&[
+        TANK,
+        r#"{"shape":"V","kind":"valve","x":900,"y":150,"w":100,"h":100}"#,
+        r#"{"shape":"F","kind":"flange","x":1000,"y":150,"w":20,"h":100}"#,
+        r#"{"shape":"B","kind":"tank","x":1020,"w":400,"h":400}"#,
+        r#"{"constraint":"c1","eq":"F.x = V.right"}"#,
+    ]);
+    desk.pipe(&[[400, 200], [900, 200]]);
+    assert_eq!(desk.wrongs(), ["V leads nowhere", "F leads nowhere"]);
+    desk.leave_open();
+    assert_eq!(desk.wrongs(), NOTHING);
+    desk.run("undo");
+    assert!(desk.define("B.x = F.right"));
+    assert_eq!(desk.wrongs(), NOTHING);
+}

@@ -7,6 +7,7 @@ mod cutting;
 mod desk;
 mod dimensions;
 mod ends;
+mod facings;
 mod filter;
 mod frames;
 mod gestures;

@@ -257,3 +257,21 @@ fn error_values_outlast_an_import_a_copy_and_their_undoing() {
     desk.run("undo");
     assert_eq!(line(&desk, "A"), imported);
 }
+
+#[test]
+fn a_button_never_moves_the_shape_that_is_to_stay() {
+    for recipe in ["align-centre", "right-of", "same-size"] {
+        let mut desk = Desk::boxes(&[(0, 0), (600, 300)], &["B.x := 600", "B.w := 70"]);
+        let before = desk.host.layout.digest();
+        desk.select(&["A", "B"]);
+        let arguments = json!({"recipe": recipe, "gap": "50"});
+        assert_eq!(desk.call("previewRecipe", arguments.clone())["refused"], "displaces");
+        assert_eq!((desk.call("constrain", arguments), desk.host.layout.digest()), (json!(false), before));
+        assert!(desk.problem()["message"].as_str().unwrap().starts_with("A is to stay still"));
+        assert!(desk.constrain(&["B", "A"], recipe));
+    }
+    let (mut desk, _) = Desk::with_main();
+    let flange = desk.put("flange", [1400, 0]);
+    assert!(!desk.constrain(&["C", &flange], "align-centre"));
+    assert_eq!(desk.mm(["C.cx"]), [2000.0]);
+}

@@ -70,6 +70,13 @@ impl Program {
             Expr::Call(Function::Max, arguments) => {
                 return self.fold(arguments.iter().map(|a| (a, Step::Max)));
             }
+            Expr::Call(Function::Hypot, arguments) => {
+                for (index, argument) in arguments.iter().enumerate() {
+                    self.number(argument)?;
+                    self.steps.extend([Step::Square].into_iter().chain((index > 0).then_some(Step::Add)));
+                }
+                Step::Root
+            }
             Expr::Sum(items) => return self.fold(items.iter().map(|item| (item, Step::Add))),
             Expr::Product(factors) => {
                 let step = |divides| if divides { Step::Divide } else { Step::Multiply };

@@ -6,6 +6,7 @@ mod lexer;
 mod linear;
 mod normal;
 mod parser;
+mod roots;
 mod rule;
 mod shift;
 mod template;

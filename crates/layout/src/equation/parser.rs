@@ -6,6 +6,7 @@ use loft_solver::Fraction;
 
 use super::MAX_NESTING;
 use super::lexer::{Kind, Token, error_at};
+use super::roots::HYPOT;
 use crate::field::shorthand;
 use crate::{Field, Reason, Refusal};
 
@@ -17,6 +18,7 @@ pub(crate) enum Function {
     Min,
     Max,
     Abs,
+    Hypot,
 }
 
 pub(crate) enum Expr {
@@ -168,8 +170,9 @@ impl<'a, F: FnMut(&str, &str) -> Option<Term>> Parser<'a, F> {
             Some(Kind::Word("min")) => return self.call(Function::Min),
             Some(Kind::Word("max")) => return self.call(Function::Max),
             Some(Kind::Word("abs")) => return self.call(Function::Abs),
+            Some(Kind::Word(HYPOT)) => return self.call(Function::Hypot),
             Some(Kind::Word(word)) => {
-                let forms = "an attribute, like V1.x or 'P-101'.y1, nor min, max or abs";
+                let forms = "an attribute, like V1.x or 'P-101'.y1, nor min, max, abs or hypot";
                 return Err(self.error(&format!("{word:.80} is neither {forms}")));
             }
             Some(Kind::Symbol(_)) | None => {

@@ -42,7 +42,7 @@ fn growth(expr: &Expr, by: &[i64]) -> Option<Fraction> {
         Expr::Attribute((term, _)) => Some(Fraction::from_micrometres(by[*term])),
         Expr::Negate(inner) => Some(growth(inner, by)?.negated()),
         Expr::Sum(items) => items.iter().try_fold(ZERO, |sum, item| sum.plus(growth(item, by)?)),
-        Expr::Call(Function::Abs, items) => all_by(items, ZERO),
+        Expr::Call(Function::Abs | Function::Hypot, items) => all_by(items, ZERO),
         Expr::Call(_, items) => all_by(items, growth(items.first()?, by)?),
         Expr::Product(factors) => {
             let variables = || factors.iter().filter(|(_, factor)| constant(factor).is_none());

@@ -268,3 +268,29 @@ fn an_upgrade_ends_the_pins_that_have_lost_their_ties_but_not_while_a_layout_is_
     eventually("so has the other's", || digest(&mut old) != of_old);
     old.save(json!({"op": "set", "values": {"A.x": 5}}));
 }
+
+#[test]
+fn hypot_is_refused_until_the_level_is_raised() {
+    let programs = Programs::new();
+    let cluster = programs.old_cluster(&["--sites", "1"]);
+    let (mut copy, api) = (cluster.copy("a"), Api::at(&cluster, "a-1"));
+    copy.save_box("hypot", 3);
+    copy.save(json!({"op": "define", "constraint": "plain", "eq": "hypot.h := hypot.x + 1"}));
+    let formula = json!({"op": "define", "constraint": "c", "eq": "hypot.y := hypot(hypot.x, hypot.h)"});
+    let check = json!({"op": "check", "check": "k", "rule": "hypot(hypot.x, 4) <= 5"});
+    for edit in [&formula, &check] {
+        let refusal = copy.ask(edit.clone(), "refused");
+        assert!(refusal["message"].as_str().unwrap().contains("loft cluster upgrade"), "{refusal}");
+        let (_, draft) = api.text("drafts", Some(edit.to_string()));
+        let (status, refusal) = api.text("edits", Some(draft));
+        assert!(status == 400 && refusal.contains("loft cluster upgrade"), "{refusal}");
+    }
+
+    ["a-1", "a-2", "a-3"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    wait_for_level(&cluster, NEW);
+    Api::at(&cluster, "a-1").edit(check);
+    let mut copy = cluster.copy("a");
+    copy.save(formula);
+    assert_eq!(copy.get("hypot.y"), 5);
+}

@@ -1,0 +1,116 @@
+//! A fitting keeps its length, whatever is done to it or to its pipe.
+
+use serde_json::json;
+
+use crate::desk::Desk;
+
+const NOTHING: [&str; 0] = [];
+
+/// A level pipe `P` and an upright one `Q`, each 1,000 long with its ends declared open, and some more lines.
+pub fn two_pipes(more: &[&str]) -> Desk {
+    let pipes = [
+        r#"{"shape":"P","kind":"pipe","x2":1000,"bore":50,"start_open":"feed","end_open":"feed"}"#,
+        r#"{"shape":"Q","kind":"pipe","x1":3000,"x2":3000,"y2":1000,"bore":50,"start_open":"feed","end_open":"feed"}"#,
+    ];
+    Desk::new(&[&pipes, more].concat())
+}
+
+/// A valve that is 60 long and 180 high, as 0.5.0 put it on `P`.
+pub const OLD_VALVE: [&str; 5] = [
+    r#"{"shape":"V","kind":"valve","x":270,"y":-90,"w":60,"h":180,"dx":-200,"sits_on":"P"}"#,
+    r#"{"constraint":"c1","eq":"V.cx := max(min(P.x1, P.x2) + V.w / 2, min(max(P.x1, P.x2) - V.w / 2, (P.x1 + P.x2) / 2 + V.dx))"}"#,
+    r#"{"constraint":"c2","eq":"V.cy = P.y1","adjust":["V.y"]}"#,
+    r#"{"check":"k1","rule":"abs(V.cx - (P.x1 + P.x2) / 2) + V.w / 2 <= abs(P.x2 - P.x1) / 2"}"#,
+    r#"{"check":"k2","rule":"P.y2 = P.y1"}"#,
+];
+
+impl Desk {
+    /// How much its fittings take off a pipe that is 1,000 long.
+    fn taken_off(&self, pipe: &str) -> f64 {
+        1000.0 - self.cuts(pipe).iter().sum::<f64>()
+    }
+
+    /// Draws a fitting that is 60 long and 180 high on `P`.
+    fn put_stubby(&mut self, kind: &str) -> String {
+        assert_eq!(self.call("place", json!({"kind": kind, "from": [270, -90], "to": [330, 90]})), true);
+        self.selected().remove(0)
+    }
+}
+
+/// Each kind of fitting on `P`, and one from an earlier release.
+fn stubby_fittings() -> impl Iterator<Item = (Desk, String)> {
+    let drawn = ["valve", "flange", "tee", "three-way"].into_iter().map(|kind| {
+        let mut desk = two_pipes(&[]);
+        let fitting = desk.put_stubby(kind.replace("three-way", "valve").as_str());
+        assert!(kind != "three-way" || desk.set(&fitting, "valve_type", kind));
+        (desk, fitting)
+    });
+    drawn.chain([(two_pipes(&OLD_VALVE), "V".into())])
+}
+
+#[test]
+fn a_copy_is_as_long_as_its_original_on_any_pipe() {
+    for (at, pipe, taken) in [([700, 0], "P", 120.0), ([3000, 500], "Q", 60.0)] {
+        for (mut desk, fitting) in stubby_fittings() {
+            desk.select(&[&fitting]);
+            let text = desk.run("copy");
+            desk.call("paste", json!({"text": text, "at": at}));
+            assert_eq!((desk.taken_off(pipe), desk.wrongs()), (taken, vec![]), "{fitting} on {pipe}");
+        }
+    }
+}
+
+#[test]
+fn a_fitting_that_has_lost_its_pipe_is_as_long_on_the_next() {
+    for (mut desk, fitting) in stubby_fittings() {
+        desk.select(&["P"]);
+        desk.run("delete");
+        desk.drag(&[&fitting], [2700.0, 500.0]);
+        assert_eq!((desk.taken_off("Q"), desk.wrongs()), (60.0, vec![]), "{fitting}");
+    }
+}
+
+#[test]
+fn a_seated_fitting_that_is_turned_alone_is_listed_until_it_is_in_line_again() {
+    for (mut desk, fitting) in stubby_fittings() {
+        desk.select(&[&fitting]);
+        assert!(desk.turn("clockwise"), "{}", desk.problem());
+        assert_eq!(desk.wrongs(), [format!("{fitting} lies across P")]);
+        assert!(desk.turn("clockwise"));
+        assert_eq!((desk.taken_off("P"), desk.wrongs()), (60.0, vec![]), "{fitting}");
+    }
+}
+
+#[test]
+fn a_new_length_is_never_taken_for_a_width_in_a_colleagues_turn() {
+    for is_turn_later in [false, true] {
+        for (mut ana, fitting) in stubby_fittings() {
+            let mut ben = ana.colleague();
+            ana.host.edits.clear();
+            [&mut ana, &mut ben][usize::from(is_turn_later)].host.now_us += 1_000_000;
+            assert!(ana.set(&fitting, "w", "100"));
+            ben.select(&["P"]);
+            assert!(ben.turn("clockwise"));
+            ana.exchange(&mut ben);
+            match is_turn_later {
+                true => assert!(ana.told().contains(&format!("{fitting}.w")) && ana.taken_off("P") == 60.0),
+                false => assert_eq!(ana.wrongs(), [format!("{fitting} lies across P")]),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_fitting_turns_to_its_first_pipe_and_is_listed_if_it_is_made_to_face_away() {
+    for (kind, start, size) in [("valve", [5000, 90], [180.0, 270.0]), ("flange", [5000, 0], [180.0, 50.0])] {
+        let mut desk = two_pipes(&[]);
+        let fitting = desk.put(kind, [5000, 0]);
+        let pipe = desk.pipe(&[start, [5000, 900]]).remove(0);
+        assert_eq!(desk.of(&fitting, ["w", "h"]), size);
+        assert_eq!(desk.cuts(&pipe), [900.0 - size[1] / 2.0]);
+        desk.leave_open();
+        assert_eq!(desk.wrongs(), NOTHING);
+        assert!(desk.set(&fitting, "facing", "left"));
+        assert_eq!(desk.wrongs(), [format!("{fitting} lies across {pipe}")]);
+    }
+}
