@@ -40,7 +40,8 @@ impl<'a> EndView<'a> {
         plant.hosts(part).filter_map(move |host| plant.layout.shape_at(host))
     }
 
-    /// Whether a constraint ties it to a shape that it touches. A fitting must also lead to more than one end of one pipe.
+    /// Whether a constraint ties it to a shape that it touches. A tee, or a fitting that was put on a pipe, must also
+    /// lead to more than one end of one pipe.
     pub fn is_joined(&self) -> bool {
         self.plant.host_of(self.part).is_some()
     }

@@ -93,9 +93,12 @@ impl Plant<'_> {
         self.tied_to(part).filter(move |&host| self.is_at(part, host))
     }
 
-    /// A shape that a part is joined to, unless the part is a fitting that leads nowhere.
+    /// A shape that a part is joined to, unless the part is meant to be in a pipe and leads nowhere. Any other
+    /// fitting may end a pipe, as a sea chest or a blind flange does.
     pub(crate) fn host_of(self, part: Part) -> Option<u32> {
-        self.hosts(part).next().filter(|_| part.is_end() || !self.is_dead_end(part.shape))
+        let is_in_line =
+            || !part.is_end() && (self.raw().kind(part.shape) == "tee" || self.mount_of(part).is_some());
+        self.hosts(part).next().filter(|_| !(is_in_line() && self.is_dead_end(part.shape)))
     }
 
     /// Whether a fitting, with those that are joined to it, reaches nothing but one end of one pipe.

@@ -354,16 +354,7 @@ fn so_is_a_fitting() {
         (ride.to_vec(), false),
         ([&ride[..], &[open(&["V.sits_open"])]].concat(), true),
         ([&ride[..], &[delete("P")]].concat(), true),
-        (vec![define("x", "P.x1 = V.right"), define("y", "P.y1 = V.cy")], true),
-        (
-            vec![
-                define("x", "P.x1 = V.right"),
-                define("y", "P.y1 = V.cy"),
-                define("a", "A.right = V.x"),
-                define("b", "A.cy = V.cy"),
-            ],
-            false,
-        ),
+        (vec![define("x", "P.x1 = V.right"), define("y", "P.y1 = V.cy")], false),
         (vec![define("x", "V.x = A.right"), define("y", "V.cy = A.cy")], false),
         (vec![define("y", "V.cy = A.cy")], true),
         (vec![shape("R", "box", &[0, 0, 900, 900]), define("y", "V.y = R.y + 300")], true),

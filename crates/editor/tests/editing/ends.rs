@@ -412,16 +412,16 @@ fn a_fitting_and_its_branch_are_listed_once_their_main_is_gone() {
 }
 
 #[test]
-fn fittings_at_the_end_of_a_pipe_are_open_until_something_is_beyond_them() {
+fn a_tee_at_the_end_of_a_pipe_is_listed_until_its_joints_reach_something_else() {
     let mut desk = Desk::new(&[
         TANK,
-        r#"{"shape":"V","kind":"valve","x":900,"y":150,"w":100,"h":100}"#,
+        r#"{"shape":"V","kind":"tee","x":900,"y":150,"w":100,"h":100}"#,
         r#"{"shape":"F","kind":"flange","x":1000,"y":150,"w":20,"h":100}"#,
         r#"{"shape":"B","kind":"tank","x":1020,"w":400,"h":400}"#,
         r#"{"constraint":"c1","eq":"F.x = V.right"}"#,
     ]);
     desk.pipe(&[[400, 200], [900, 200]]);
-    assert_eq!(desk.wrongs(), ["V leads nowhere", "F leads nowhere"]);
+    assert_eq!(desk.wrongs(), ["V leads nowhere"]);
     desk.leave_open();
     assert_eq!(desk.wrongs(), NOTHING);
     desk.run("undo");

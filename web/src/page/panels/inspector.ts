@@ -34,7 +34,11 @@ function heading([shape, selected, first]: Heading) {
       "div",
       {},
       h("h2", { testid: "selection-title", title: shape?.name }, shape?.name ?? count(selected, "shape")),
-      h("p", { class: shape ? "kind" : "" }, kind ?? (canEdit() && `Aligning or placing keeps ${first} still`)),
+      h(
+        "p",
+        { class: shape ? "kind" : "" },
+        kind ?? (canEdit() && `Aligning or placing keeps ${first} still`),
+      ),
     ),
     shape &&
       iconButton("link", "Copy a link to it", () => copyLink(shapeLink(shape.name)), {

@@ -34,7 +34,11 @@ const MOST_EQUATIONS = 2;
 
 /** What would go wrong with a constraint, for the reasons that come of where it is and not of how it is typed. */
 export function objection({ refused }: Preview): string | undefined {
-  return { cycle: "Would close a loop", conflict: "Would compete with a lock", displaces: "Would move what is to stay" }[refused ?? ""];
+  return {
+    cycle: "Would close a loop",
+    conflict: "Would compete with a lock",
+    displaces: "Would move what is to stay",
+  }[refused ?? ""];
 }
 
 function movement({ moving }: Preview): string {
