@@ -1,19 +1,21 @@
 //! Keeping a fitting's `facing` with its sizes.
 //!
-//! The facing says which size is the length. So an edit that writes one writes the other, and whichever of two concurrent
+//! The facing says which size is the length. So an edit that writes it or a size writes all three, and whichever of two concurrent
 //! edits wins, the fitting has the length that somebody gave it, or lies across its pipe. One that has no facing is given
 //! the one that it shows, by the first edit that could change the guess.
 
 use std::collections::BTreeMap;
 
 use loft_layout::raw::MAX_ATTRIBUTES;
-use loft_layout::{Id, Layout, Request, ShapeView, Value, attributes_in, split_attribute};
+use loft_layout::{Layout, Request, ShapeView, Value, attributes_in, split_attribute};
 use loft_piping::{FACING, FACINGS, ShapePiping};
 use rustc_hash::FxHashSet;
 
 use crate::figure::{Figure, Symbol, term};
 use crate::geometry::{AXES, Axis, Point};
 use crate::items;
+
+const TOGETHER: [&str; 3] = [FACING, "w", "h"];
 
 pub type Writes = Vec<(String, Value)>;
 
@@ -43,11 +45,12 @@ pub fn in_line(fitting: ShapeView, along: Axis) -> (Point, Writes) {
             let sizes = AXES.map(|axis| (term(fitting, axis.pick("w", "h")), Value::Number(size[axis])));
             (size, [write].into_iter().chain(sizes).collect())
         }
-        write => (size, write.into_iter().collect()),
+        write => (size, Vec::from_iter(write.filter(|_| fitting.stated_facing().is_none()))),
     }
 }
 
-fn pipes_of(fitting: ShapeView) -> impl Iterator<Item = ShapeView> {
+/// The pipes that a fitting is joined to. One may come more than once.
+pub fn pipes_of(fitting: ShapeView) -> impl Iterator<Item = ShapeView> {
     fitting.ends().flat_map(|it| it.hosts()).filter(|it| Symbol::of(it.kind()) == Symbol::Pipe)
 }
 
@@ -70,20 +73,19 @@ pub fn turning_to_its_pipes(fitting: ShapeView) -> Option<Writes> {
     (fitting.facing()? % 2 != along as usize).then_some(values)
 }
 
-/// The same request, which also writes the facings that are due. `None` if none is.
+/// The same request, which also writes the facings and sizes that are due. `None` if none is.
 pub fn stating_facings(layout: &Layout, request: &Request) -> Option<Request> {
-    let (mut due, mut spared) = (BTreeMap::<Id, ShapeView>::new(), FxHashSet::default());
+    let (mut due, mut written, mut deleted) = (BTreeMap::new(), FxHashSet::default(), FxHashSet::default());
     let is_pipe = |shape: &ShapeView| Symbol::of(shape.kind()) == Symbol::Pipe;
     for item in items(request) {
         let mut tied = Vec::new();
         match item {
             Request::Set { values } => {
-                let named = values.iter().filter(|it| it.0.ends_with(['w', 'h', 'g']));
+                let named = values.iter().filter(|it| TOGETHER.iter().any(|field| it.0.ends_with(field)));
                 for (shape, field) in named.filter_map(|it| split_attribute(&it.0).ok()) {
-                    match (layout.shape(&shape), &*field) {
-                        (Some(shape), "w" | "h") => _ = due.insert(shape.id(), shape),
-                        (Some(shape), FACING) => _ = spared.insert(shape.id()),
-                        _ => {}
+                    if let Some(shape) = layout.shape(&shape).filter(|_| TOGETHER.contains(&&*field)) {
+                        due.insert(shape.id(), shape);
+                        written.insert(term(shape, &field));
                     }
                 }
             }
@@ -95,10 +97,8 @@ pub fn stating_facings(layout: &Layout, request: &Request) -> Option<Request> {
             }
             Request::Delete { shape } => {
                 let shape = layout.shape(shape);
-                spared.extend(shape.map(|it| it.id()));
-                tied.extend(
-                    shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()),
-                );
+                deleted.extend(shape.map(|it| it.id()));
+                tied.extend(shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()));
             }
             _ => {}
         }
@@ -106,8 +106,13 @@ pub fn stating_facings(layout: &Layout, request: &Request) -> Option<Request> {
             due.extend(tied.into_iter().filter(|it| it.stated_facing().is_none()).map(|it| (it.id(), it)));
         }
     }
-    let due = due.into_values().filter(|it| !spared.contains(&it.id()));
-    let values = Vec::from_iter(due.filter_map(|fitting| writing(fitting, fitting.facing()?)));
+    let restating = |fitting: ShapeView| {
+        let size = |field: &&str| Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error);
+        let sizes = TOGETHER[1..].iter().filter(|it| is_own(fitting, it)).filter_map(size);
+        Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes)))
+    };
+    let all = due.into_values().filter(|it| !deleted.contains(&it.id())).filter_map(restating);
+    let values = Vec::from_iter(all.flatten().filter(|it| !written.contains(&it.0)));
     (!values.is_empty()).then(|| match request {
         Request::Set { values: own } => Request::Set { values: [own.clone(), values].concat() },
         _ => Request::Batch([items(request), &[Request::Set { values }]].concat()),

@@ -2,10 +2,11 @@
 
 use loft_layout::{ShapeView, Value};
 use loft_piping::ShapePiping;
+use rustc_hash::FxHashSet;
 
 use super::Turn;
-use crate::facing::{Writes, writing};
-use crate::figure::{Symbol, term, text};
+use crate::facing::{Writes, pipes_of, writing};
+use crate::figure::{Figure, Symbol, number, term, text};
 use crate::pose::{FACING, MIRRORED, Pose};
 
 /// The writes that turn a shape's symbol, given its new size. A fitting always says which way it faces. What any other
@@ -31,4 +32,19 @@ pub fn facing_writes(shape: ShapeView, turn: Turn, size: [i64; 2]) -> Writes {
     let is_reflected = (is_machine || symbol == Symbol::Valve) && pose.mirrored != before.mirrored;
     let mirrored = saying(MIRRORED, if pose.mirrored { "yes" } else { "" }).filter(|_| is_reflected);
     facing.into_iter().chain(mirrored).collect()
+}
+
+/// What to say if a fitting would be turned across a pipe that is not among the turned shapes.
+pub fn left_across(shapes: &[ShapeView], turn: Turn) -> Option<String> {
+    let turned = FxHashSet::from_iter(shapes.iter().map(ShapeView::slot));
+    shapes.iter().filter(|_| turn.swaps_axes()).find_map(|&fitting| {
+        let has_a_length = fitting.is_straight() || number(fitting, "w") != number(fitting, "h");
+        let axis = fitting.facing().filter(|_| has_a_length)? % 2;
+        let is_in_line = |pipe: &ShapeView| Figure::of(pipe.layout(), *pipe).course() as usize == axis;
+        let pipe = pipes_of(fitting).filter(is_in_line).find(|it| !turned.contains(&it.slot()))?.name();
+        Some(format!(
+            "{} would lie across {pipe}. Select {pipe} as well, or mirror it to reverse its flow",
+            fitting.name()
+        ))
+    })
 }

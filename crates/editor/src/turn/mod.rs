@@ -68,13 +68,14 @@ impl Editor {
                 return Err(format!("a value of {} is an error", shape.name()));
             }
         }
+        let askew = facing::left_across(&shapes, turn);
         let mut plan = Plan::new(layout, &shapes, turn, about, rounded);
         while !plan.edit.is_empty() {
             let mut fault = None;
             let outcome =
                 host.foresee(&Request::Batch(plan.edit.clone()), &mut |layout| fault = plan.fault_in(layout));
             match outcome {
-                Ok(()) => return fault.map_or(Ok(plan.edit), Err),
+                Ok(()) => return fault.or(askew).map_or(Ok(plan.edit), Err),
                 // A colleague's namesake has come into the id.
                 Err(Refusal { reason: Reason::Duplicate, item: Some(item), .. })
                     if let Request::Define { constraint: id, .. } | Request::Check { check: id, .. } =

@@ -9,13 +9,11 @@ use loft_layout::{
     ConstraintView, Id, Layout, Request, ShapeView, Successor, Value, attribute_name, attributes_in,
     split_attribute,
 };
-use loft_piping::ShapePiping;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::facing::facing_writes;
 use super::halves::rounding_down;
 use super::motion::{OFFSETS, SIZES, Turn};
-use crate::facing::is_own;
 use crate::figure::{Figure, Symbol, axis_of, term};
 use crate::geometry::Rect;
 use crate::history::definition_of;
@@ -230,10 +228,7 @@ impl Plan {
                 distance.map(|it| Value::Number(if new.is_reversed { -it - half } else { it })),
             ));
         }
-        // A fitting's sizes and its facing win or lose together.
-        let goes_with_facing =
-            |field: &str| SIZES.contains(&field) && shape.facing().is_some() && is_own(shape, field);
-        fields.retain(|(field, value)| shape.value(field) != *value || goes_with_facing(field));
+        fields.retain(|(field, value)| shape.value(field) != *value);
         values.extend(
             fields.into_iter().map(|(field, value)| (term(shape, field), value.unwrap_or(Value::Absent))),
         );

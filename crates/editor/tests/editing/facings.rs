@@ -71,13 +71,17 @@ fn a_fitting_that_has_lost_its_pipe_is_as_long_on_the_next() {
 }
 
 #[test]
-fn a_seated_fitting_that_is_turned_alone_is_listed_until_it_is_in_line_again() {
+fn a_seated_fitting_is_not_turned_alone_unless_that_puts_it_in_line() {
     for (mut desk, fitting) in stubby_fittings() {
         desk.select(&[&fitting]);
-        assert!(desk.turn("clockwise"), "{}", desk.problem());
+        assert!(!desk.turn("clockwise"));
+        assert!(desk.problem()["message"].to_string().contains(&format!("{fitting} would lie across P")));
+        assert!(desk.turn("mirror-across"));
+        assert_eq!((desk.taken_off("P"), desk.text(&format!("{fitting}.facing"))), (60.0, "left".into()));
+        assert!(desk.set(&fitting, "facing", "down"));
         assert_eq!(desk.wrongs(), [format!("{fitting} lies across P")]);
         assert!(desk.turn("clockwise"));
-        assert_eq!((desk.taken_off("P"), desk.wrongs()), (60.0, vec![]), "{fitting}");
+        assert_eq!((desk.taken_off("P"), desk.wrongs()), (180.0, vec![]), "{fitting}");
     }
 }
 
