@@ -98,7 +98,9 @@ pub fn stating_facings(layout: &Layout, request: &Request) -> Option<Request> {
             Request::Delete { shape } => {
                 let shape = layout.shape(shape);
                 deleted.extend(shape.map(|it| it.id()));
-                tied.extend(shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()));
+                tied.extend(
+                    shape.filter(is_pipe).iter().flat_map(|it| it.constraints()).flat_map(|it| it.shapes()),
+                );
             }
             _ => {}
         }
@@ -107,7 +109,9 @@ pub fn stating_facings(layout: &Layout, request: &Request) -> Option<Request> {
         }
     }
     let restating = |fitting: ShapeView| {
-        let size = |field: &&str| Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error);
+        let size = |field: &&str| {
+            Some((term(fitting, field), fitting.value(field)?)).filter(|it| it.1 != Value::Error)
+        };
         let sizes = TOGETHER[1..].iter().filter(|it| is_own(fitting, it)).filter_map(size);
         Some(Vec::from_iter([writing(fitting, fitting.facing()?)?].into_iter().chain(sizes)))
     };
