@@ -3,71 +3,36 @@
  *
  * A release that changes a format adds a folder to crates/loft/tests/stored. It never rewrites an earlier one.
  * With `browser` after the folder, it writes only a browser's storage and its server's folder, as 0.1.0 and 0.2.0 can.
- * With `teamwork`, it writes what 0.4.0 added, and what that program answered about it.
+ * With `teamwork`, it writes what 0.4.0 added, and what that program answered about it. With `plant`, what 0.5.0 added.
  */
 
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { launch } from "../tests/harness/chromium";
-import { freePort, LOFT, NativeCopy, start, temporaryFolder } from "../tests/harness/cluster";
+import { freePort, LOFT, start, temporaryFolder } from "../tests/harness/cluster";
 import { CLIENT, startProvider } from "../tests/harness/provider";
 import { Tab } from "../tests/harness/tab";
 import { eventually } from "../tests/harness/wait";
-
-type Edit = Record<string, unknown>;
-
-const SECRET = "only-for-tests-and-not-a-secret";
-/** The history is written within 5 s. */
-const HISTORY_MS = 6000;
-
-const samples = resolve(process.argv[2]);
-const sample = (name: string) => join(samples, name);
-
-const create = (shape: string, kind: string, values: Edit = {}) => ({ op: "create", shape, kind, ...values });
-const define = (constraint: string, eq: string) => ({ op: "define", constraint, eq });
-const set = (values: Edit) => ({ op: "set", values });
-const boxes = (...ids: string[]) =>
-  ids.map((id, at) => create(id, "box", { x: 450 + 80 * at, y: 300, w: 60, h: 60 }));
-
-function loft(line: string, ...more: string[]): string {
-  return execFileSync(LOFT, [...line.split(" "), ...more], { encoding: "utf8", stdio: "pipe" });
-}
-
-function describeCluster(cluster: string, address: string): void {
-  const nodes = [{ name: "a-1", site: "a", role: "server", address }];
-  writeFileSync("cluster.json", `${JSON.stringify({ cluster, layout: "main", secret: SECRET, nodes })}\n`);
-}
-
-async function serve(...options: string[]) {
-  const server = start([LOFT, "serve", "--cluster", "cluster.json", "--name", "a-1", ...options]);
-  await eventually(() => loft("status --cluster cluster.json"));
-  return server;
-}
-
-async function open(user: string, folder?: string, wrapper: string[] = []) {
-  const options = ["--site", "a", "--cluster", `${user}.json`, ...(folder ? ["--dir", folder] : [])];
-  const program = start([...wrapper, LOFT, "client", ...options]);
-  const copy = new NativeCopy(program, "");
-  const edit = async (...edits: Edit[]) => {
-    for (const edit of edits) await copy.ask(edit, "applied");
-  };
-  await program.line();
-  await copy.digest();
-  return {
-    child: program.child,
-    edit,
-    save: (...edits: Edit[]) => edit(...edits).then(() => copy.digest()),
-    go: (op: "online" | "offline") => copy.ask({ op }, op),
-    async end() {
-      program.child.stdin.end();
-      await once(program.child, "exit");
-    },
-  };
-}
+import {
+  boxes,
+  create,
+  define,
+  describeCluster,
+  type Edit,
+  HISTORY_MS,
+  loft,
+  open,
+  sample,
+  samples,
+  serve,
+  set,
+  workApart,
+} from "./kit";
+import { plant } from "./plant";
 
 /** The first cluster is only there to be restored from. */
 async function firstBackup(address: string): Promise<void> {
@@ -88,48 +53,6 @@ async function firstBackup(address: string): Promise<void> {
   loft("release create rev-A --cluster first.json --note", "For the pipe shop");
   loft("backup create first.loftbackup --cluster cluster.json");
   await server.stop();
-}
-
-/** Kari and Ola work apart on shapes whose ids end in `n`. She loses work, and his definition is rejected. */
-async function workApart(n: number): Promise<void> {
-  const y = 2000 * n;
-  const pipe = (name: string, down: number, mounts: Edit = {}) =>
-    create(name + n, "pipe", { x1: 200, y1: y + down, x2: 900, y2: y + down, bore: 20, ...mounts });
-  const join = (name: string, host: string) =>
-    define(`${name.toLowerCase()}${n}`, `${name}${n}.x1 = ${host}${n}.right`);
-  const kari = await open("kari");
-  await kari.save(
-    create(`Vessel${n}`, "tank", { y, w: 200, h: 300 }),
-    create(`Doomed${n}`, "tank", { y: y + 400, w: 200, h: 300 }),
-    create(`Left${n}`, "box", { y: y + 1200 }),
-    create(`Right${n}`, "box", { y: y + 1400 }),
-    pipe("Mounted", 100, { start_on: `Vessel${n}` }),
-    pipe("Anchored", 200),
-    pipe("Loose", 500),
-    pipe("Orphan", 600),
-    pipe("Free", 900),
-    pipe("Open", 1000, { start_on: "", end_on: "" }),
-    create(`Fitting${n}`, "valve", { x: 500, y: y + 80, w: 40, h: 40, sits_on: `Mounted${n}` }),
-    join("Mounted", "Vessel"),
-    join("Anchored", "Vessel"),
-    join("Loose", "Doomed"),
-  );
-  const ola = await open("ola");
-  await ola.go("offline");
-  await kari.save(
-    set({ [`Doomed${n}.label`]: "Bilge", [`Vessel${n}.label`]: "Kari’s" }),
-    join("Orphan", "Doomed"),
-    define(`first${n}`, `Right${n}.x = Left${n}.x + 100`),
-  );
-  await kari.end();
-  await ola.edit(
-    set({ [`Vessel${n}.label`]: "Ola’s" }),
-    { op: "delete", shape: `Doomed${n}` },
-    define(`second${n}`, `Left${n}.x = Right${n}.x + 100`),
-  );
-  await ola.go("online");
-  await ola.save();
-  await ola.end();
 }
 
 /** A long drag in a small budget leaves checkpoints, and volumes of past edits. */
@@ -314,7 +237,7 @@ async function main(): Promise<void> {
   const [work, address] = [temporaryFolder(), `127.0.0.1:${await freePort()}`];
   mkdirSync(samples);
   process.chdir(work);
-  const kinds: Record<string, typeof everything> = { browser: browserAlone, teamwork };
+  const kinds: Record<string, typeof everything> = { browser: browserAlone, teamwork, plant };
   await (kinds[process.argv[3]] ?? everything)(address);
   copyFileSync("cluster.json", sample("nodes.json"));
   rmSync(work, { recursive: true });

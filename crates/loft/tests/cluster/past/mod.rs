@@ -11,6 +11,7 @@ mod real_ship;
 mod releases;
 mod restored_past;
 mod stored;
+mod stored_plant;
 
 use std::path::PathBuf;
 use std::process::Command;

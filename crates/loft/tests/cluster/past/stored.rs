@@ -19,7 +19,7 @@ const REV_A: &str = "f51c71bc52300ab06bea64fb25ecbb2446ad3693cce23ea27b40c647bf7
 const DECLARERS: std::ops::Range<u64> = 0x7ffe_0000_0000..0x7ffe_0010_0000;
 
 /// One release's files, and the digests that it gave for them.
-struct Sample {
+pub struct Sample {
     version: &'static str,
     /// Every copy's, without the client folder's edits.
     state: &'static str,
@@ -50,31 +50,44 @@ const SAMPLES: [Sample; 3] = [
     },
 ];
 
-/// It has `answers.json` in place of digests.
-const TEAMWORK: Sample = Sample { version: "0.4.0", state: "", export_with_unsaved: "", rev_b: "" };
+const TEAMWORK: Sample = Sample::with_answers("0.4.0");
 
 impl Sample {
-    fn path(&self, name: &str) -> PathBuf {
+    /// One that has `answers.json` in place of digests.
+    pub const fn with_answers(version: &'static str) -> Self {
+        Self { version, state: "", export_with_unsaved: "", rev_b: "" }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(self.version).join(name)
     }
 
-    fn copy_folder(&self, name: &str, to: &Path) {
+    pub fn copy_folder(&self, name: &str, to: &Path) {
         fs::create_dir_all(to).unwrap();
         let from = self.path(name).join(".");
         assert!(std::process::Command::new("cp").arg("-r").arg(from).arg(to).status().unwrap().success());
     }
 
-    fn cluster(&self) -> Cluster {
-        let (root, (address, _claim)) = (tempfile::tempdir().unwrap(), free_address());
+    pub fn cluster(&self) -> Cluster {
+        self.cluster_of("nodes.json", |_| "data".into())
+    }
+
+    /// `folder` gives each node's, by its name.
+    pub fn cluster_of(&self, nodes: &str, folder: impl Fn(&str) -> String) -> Cluster {
+        let (root, mut claims) = (tempfile::tempdir().unwrap(), Vec::new());
         let dir = root.path().join("cluster");
-        self.copy_folder("data", &dir.join("a-1"));
-        let mut file = loft_cluster::ClusterFile::read(&self.path("nodes.json")).unwrap();
-        file.nodes[0].address = address;
+        let mut file = loft_cluster::ClusterFile::read(&self.path(nodes)).unwrap();
+        for node in &mut file.nodes {
+            self.copy_folder(&folder(&node.name), &dir.join(&node.name));
+            let (address, claim) = free_address();
+            node.address = address;
+            claims.push(claim);
+        }
         file.write(&dir.join("nodes.json")).unwrap();
         Cluster::start_in(root, &[])
     }
 
-    fn new_cluster(&self, option: &str, file: &str) -> Cluster {
+    pub fn new_cluster(&self, option: &str, file: &str) -> Cluster {
         Cluster::start(&["--sites", "1", option, self.path(file).to_str().unwrap()])
     }
 
@@ -360,7 +373,7 @@ fn the_record_of_a_stored_folder_begins_with_the_first_work_that_is_lost_after_t
 }
 
 /// Whether an answer says all that an earlier release's did. It may have further fields.
-fn says_all_of(old: &Value, new: &Value) -> bool {
+pub fn says_all_of(old: &Value, new: &Value) -> bool {
     match (old, new) {
         (Value::Object(old), _) => old.iter().all(|(key, old)| says_all_of(old, &new[key])),
         (Value::Array(old), Value::Array(new)) => {
