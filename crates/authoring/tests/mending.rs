@@ -166,6 +166,37 @@ fn a_mending_is_refused_whole_if_its_shape_has_come_back_as_another_kind() {
     assert_eq!(layout.digest(), before);
 }
 
+/// The arbiter has a deletion from one side of a fork, which a copy on the other side lacks until that is mended.
+#[test]
+fn two_freezes_of_a_deleted_shape_are_accepted_only_if_they_agree_on_it() {
+    let [ann, ben, cy] = [1, 2, 3].map(Writer::from_random);
+    for (field, value, is_accepted) in [("A.x", 5_000, false), ("A.gap", 5_000, false), ("B.x", 0, true)] {
+        for is_older in [true, false] {
+            let mut copy = Layout::new();
+            copy.author(ann, 1, &Request::Batch(["A", "B", "C"].map(create).into())).unwrap();
+            let both = |name: &str, other: &str| {
+                let sign = Sign { name: name.into(), ..Sign::default() }.into();
+                Request::Freeze { sign, shapes: vec!["A".into(), other.into()] }
+            };
+            let deletion = copy.clone().author(cy, 9, &delete("A")).unwrap().edit;
+            let late =
+                copy.clone().author(ben, if is_older { 2 } else { 8 }, &both("fore", "C")).unwrap().edit;
+            copy.author(ann, 3, &Request::Set { values: vec![(field.into(), Value::Number(value))] })
+                .unwrap();
+            copy.author(ann, 4, &both("aft", "B")).unwrap();
+            judge(&mut copy);
+            copy.apply(&late);
+            let mut arbiter = copy.clone();
+            arbiter.apply(&deletion);
+            arbiter.solve();
+            copy.apply_ruling(&Ruling { verdicts: arbiter.judge(&[]).unwrap(), ..Ruling::default() });
+            copy.solve();
+            assert_eq!(copy.get(field), Some(Value::Number(value)), "it was frozen");
+            assert_eq!(copy.freeze("fore").is_some(), is_accepted);
+        }
+    }
+}
+
 /// Makes an edit, and gives it its verdicts.
 fn settle(layout: &mut Layout, request: Request) -> Vec<String> {
     let made = layout.author(Writer::from_random(1), 0, &request);

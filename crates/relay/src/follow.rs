@@ -45,6 +45,7 @@ impl Relay {
                 uplink.own.unmended = writers;
             }
             (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => uplink.own.has_missing = has_missing,
+            (_, ToCopy::Relay(ToRelay::TimeInDoubt)) => self.audience.doubt_time(desk),
             (_, ToCopy::Elsewhere(is_elsewhere)) => {
                 uplink.is_elsewhere = is_elsewhere;
                 self.audience.set_elsewhere(desk, true);

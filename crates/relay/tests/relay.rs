@@ -376,6 +376,22 @@ fn an_edit_from_the_future_waits_at_the_relay_and_holds_up_nobody_else() {
 }
 
 #[test]
+fn its_wait_does_not_count_while_the_server_doubts_the_time() {
+    let mut bench = Bench::serving([1]);
+    bench.say(1, ToServer::Edits(vec![edit_at(1, 60_000 * MS)]));
+    let mut waited_us = |news: &[ToCopy]| {
+        for _ in 0..50 {
+            let heartbeat = ToCopy::Heartbeat { time_us: bench.now_us, cut_off: false };
+            bench.hear(news.iter().cloned().chain([heartbeat]));
+        }
+        let waited = |it| if let ToCopy::Early { waited_us, .. } = it { Some(waited_us) } else { None };
+        bench.told(1).into_iter().filter_map(waited).next_back().unwrap()
+    };
+    assert!(waited_us(&[ToCopy::Relay(ToRelay::TimeInDoubt)]) < 50 * MS);
+    assert!(waited_us(&[]) > 400 * MS);
+}
+
+#[test]
 fn a_relay_whose_server_finds_its_edit_far_too_early_drops_it_and_asks_the_time_again() {
     for (left_us, is_dropped) in [(MS, false), (60_000 * MS, true)] {
         let mut bench = Bench::serving([1]);

@@ -9,7 +9,7 @@
 //! | old or blank | the same, but with enough sound peers to meet every majority that it was ever part of |
 //! | old or blank, and its site lacks that many | its whole site and someone at each other site have confirmed, and not all of them were blank |
 //! | any, if its site is being added and so has no majority yet | the same as that, since the site may have begun to save meanwhile |
-//! | shown by a [bookmark](crate::Bookmark) to have lost nothing | as if it were sound, with no wait. If no neighbour answers, it votes meanwhile |
+//! | shown by a [bookmark](crate::Bookmark) to have lost nothing | as if it were sound, and at once if witnesses make a majority with it. If no neighbour answers, it votes meanwhile |
 //!
 //! A blank server also needs half of some site to have folders, or an administrator's word. Fewer may all be servers that
 //! were retired while they were down, and would make a second cluster with it.
@@ -17,7 +17,8 @@
 //! A server of a new cluster needs some peer to confirm, since its folder may have been made in place of a lost one.
 //!
 //! A disk may be old though nothing speaks against it. So a `Sync` and a cut take a server's word only once it is a *witness*:
-//! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of, or it has a bookmark.
+//! its whole site has confirmed, or enough witnesses have to meet every majority that it was ever part of.
+//! A bookmark counts as one of those, so two that wake together vouch for each other. It says nothing of a neighbour's disk.
 //! Nobody can vouch for a missing server whose disk is old or blank. It goes on all the same, since it may be needed to vote.
 //!
 //! During a change, that goes for each set of its site that counts. Its own disk is no help in a set that it is not in.
@@ -49,7 +50,7 @@ pub(crate) struct Join {
     roster: u64,
     pub may_refill: bool,
     /// Whether the disk is known to have lost nothing.
-    is_kept: bool,
+    pub is_kept: bool,
     is_new: bool,
     /// It goes on without its site, but only to vote. That may be needed to replace its dead neighbours.
     pub is_alone: bool,
@@ -107,10 +108,18 @@ impl Join {
         self.follow_peers(cx);
         let vouches = |&&peer: &&usize| self.has_confirmed(cx, peer) && cx.peers[peer].is_witness;
         let has_enough = |set: &Vec<usize>| {
-            self.has_all(cx, set) || set.iter().filter(vouches).count() >= set.len().div_ceil(2)
+            let is_own_word_good = self.is_kept && set.contains(&cx.config.me);
+            let needed = if is_own_word_good { set.len() / 2 } else { set.len().div_ceil(2) };
+            self.has_all(cx, set) || set.iter().filter(vouches).count() >= needed
         };
-        self.is_kept && (!self.is_alone || self.has_sound_majority(cx))
-            || cx.members.sets[cx.config.site()].iter().all(has_enough)
+        cx.members.sets[cx.config.site()].iter().all(has_enough)
+    }
+
+    /// Whether one that had gone on alone may now serve. It says so once.
+    pub fn has_found_company(&mut self, cx: &Context) -> bool {
+        let has_found = self.is_alone && (self.is_vouched_for(cx) || self.has_sound_majority(cx));
+        self.is_alone &= !has_found;
+        has_found
     }
 
     /// Whether a peer in its reach has yet to confirm.
@@ -141,7 +150,7 @@ impl Join {
         let sets = &cx.members.sets[cx.config.site()];
         let whole_site = sets.iter().all(|set| self.has_all(cx, set));
         let has_waited = whole_site || self.waited_us(cx) >= cx.config.join_wait_us;
-        if (has_waited || self.is_kept) && self.has_sound_majority(cx) {
+        if (has_waited || self.is_kept && self.is_vouched_for(cx)) && self.has_sound_majority(cx) {
             return true;
         }
         self.is_alone =

@@ -78,7 +78,7 @@ impl World<'_> {
         self.check_caught_up(server)
     }
 
-    /// While a disk of its site has gone back without a trace, only a witness can be held to this. None can if the site has
+    /// If a disk of its site had gone back without a trace, only a witness can be held to this. None can if the site has
     /// since gone on without a server, for which `sync` waits instead.
     fn check_caught_up(&mut self, server: usize) -> Checked {
         let is_due = |it: &&Process| it.has_caught_up && !it.has_been_checked;
@@ -90,7 +90,10 @@ impl World<'_> {
             self.process(server).has_been_checked = true;
             return Ok(());
         }
-        let may_be_misled = !own.witness && has_gone_back;
+        // That disk can be the first to recover.
+        let process = self.process(server);
+        process.has_met_old_disk |= has_gone_back;
+        let (may_be_misled, owes) = (!own.witness && process.has_met_old_disk, process.owes.clone());
         let roster = self.administrator.roster();
         let is_given_up =
             self.scenario.vanishing.servers.contains(&server) && !roster.seats[server].stage.is_old();
@@ -99,7 +102,7 @@ impl World<'_> {
         }
         let site: Vec<_> = site.into_iter().map(|each| self.status(each)).collect();
         self.tally.check("a server had caught up when it began to serve");
-        recovery::caught_up(&self.history, server, &own, &site, &process.owes, has_gone_back)?;
+        recovery::caught_up(&self.history, server, &own, &site, &owes)?;
         self.process(server).has_been_checked = true;
         Ok(())
     }

@@ -58,6 +58,8 @@ pub struct Process {
     pub has_caught_up: bool,
     pub began_new: bool,
     pub has_been_checked: bool,
+    /// It has served beside a disk that had gone back without a trace.
+    pub has_met_old_disk: bool,
     /// The cluster's, once it has heard.
     pub level: Option<Level>,
     started_us: u64,
@@ -170,6 +172,7 @@ impl World<'_> {
             has_caught_up: false,
             began_new,
             has_been_checked: false,
+            has_met_old_disk: false,
             level: None,
             started_us,
             poll_us: u64::MAX,

@@ -66,7 +66,6 @@ const TOLERATED: &[(Kind, usize)] = &[
     (Kind::LostWorkUntold, 2),
     (Kind::FalseNotice, 2),
     (Kind::RecordsDiffer, 1),
-    (Kind::MisledByOldDisk, 1),
 ];
 
 /// Runs some seeds, none of which may break a promise, but for the few that are [`TOLERATED`].

@@ -21,6 +21,8 @@ pub struct Level(pub u32);
 impl Level {
     /// This release's.
     pub const NEWEST: Self = Self(8);
+    /// The first at which a relay is told that its server's time may be behind.
+    pub const TIME_IN_DOUBT: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
     pub const PLAIN_UNDOS: Self = Self(8);
     /// The first at which formulas and checks have `hypot`.

@@ -52,6 +52,9 @@ pub enum ToRelay {
     Unmended(crate::Suspects),
     /// Whether some server is missing, and may yet bring back saved edits. At the welcome, none is.
     Missing(bool),
+    /// The server has heard too few clocks to be sure of the time, so the wait of each early edit begins anew. It is repeated
+    /// while that lasts.
+    TimeInDoubt,
 }
 
 /// All that serving copies needs to know about a set of batches and rulings.

@@ -2,7 +2,7 @@
 //!
 //! | | is accepted if |
 //! |---|---|
-//! | a freeze | its name is free, any of its shapes is there, all its pins show, and it pins what is read on the way to them |
+//! | a freeze | its name is free, any of its shapes is there, all its pins show, it pins what is read on the way to them, and it agrees with the others on shapes that are gone |
 //! | a part that mends one | its shapes stand for ones that were missing, and with its edit's definitions every freeze is as sound as it was |
 //! | a thaw | the freeze is there, with just the parts that it lists |
 //!
@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 
 use super::op::Pinned;
 use super::{Freeze, OriginalTie, Thaw, terms_to_pin};
-use crate::{FreezeView, Id, Layout, Reason, Rejection, Subject, Verdicts};
+use crate::{FreezeView, Id, Layout, Reason, Rejection, Subject, Value, Verdicts};
 
 impl Layout {
     /// What a pending freeze or thaw is, and its name.
@@ -196,7 +196,41 @@ impl Layout {
                 && self.is_named(attr)
         });
         let fits = !hides_a_term && !self.strands_a_tie(freeze, &slots) && self.is_sound_alone(id);
-        fits.then_some(()).ok_or(Reason::Conflict)
+        (fits && self.agrees_on_the_gone(id)).then_some(()).ok_or(Reason::Conflict)
+    }
+
+    /// Whether a freeze gives its shapes that are gone the values that accepted freezes do. A copy on one side of a fork may
+    /// still have such a shape, and could show only one freeze's.
+    fn agrees_on_the_gone(&self, id: Id) -> bool {
+        let held = &self.freezes.all[&id];
+        let rivals = self
+            .freezes
+            .all
+            .iter()
+            .filter(|it| !self.is_unjudged(*it.0) && !it.1.gone.is_disjoint(&held.gone));
+        let pins_on = |id: Id, shapes: &BTreeSet<Id>| {
+            let mut pins = BTreeMap::new();
+            self.visit_pins(id, |index, field, _, value| {
+                let shape = self.freezes.all[&id].freeze.shapes[index].resolve(id.with_part(0));
+                pins.extend(
+                    shapes
+                        .contains(&shape)
+                        .then(|| ((shape, field.clone()), value.value().or_empty(field).shown())),
+                );
+            });
+            pins
+        };
+        rivals.into_iter().all(|(&rival, other)| {
+            let shared = BTreeSet::from_iter(held.gone.intersection(&other.gone).copied());
+            let [own, theirs] = [id, rival].map(|id| (id, pins_on(id, &shared)));
+            [(&own, &theirs), (&theirs, &own)].into_iter().all(|((freezer, frozen), (_, pins))| {
+                let mut on_frozen = pins
+                    .iter()
+                    .filter(|((shape, _), _)| self.freezes.all[freezer].freeze.freezes(*freezer, *shape));
+                on_frozen
+                    .all(|(place, value)| *frozen.get(place).unwrap_or(&Value::empty(&place.1)) == *value)
+            })
+        })
     }
 
     /// Whether a freeze would overrule the writes that came with a tie which has been restated unheard. That is any check of

@@ -14,6 +14,11 @@ pub struct FreezeView<'a> {
 }
 
 impl Freeze {
+    /// Whether a shape is among those that it freezes, given its own identity.
+    pub(super) fn freezes(&self, id: Id, shape: Id) -> bool {
+        self.frozen().binary_search_by_key(&shape, |it| it.resolve(id.with_part(0))).is_ok()
+    }
+
     /// What a verdict on it is about.
     pub fn subject(&self) -> Subject {
         match self.mends() {
@@ -68,7 +73,7 @@ impl<'a> FreezeView<'a> {
 
     /// Whether a shape is one of those.
     pub fn was_made_of(&self, shape: Id) -> bool {
-        self.freeze.frozen().binary_search_by_key(&shape, |it| it.resolve(self.id.with_part(0))).is_ok()
+        self.freeze.freezes(self.id, shape)
     }
 
     /// Those of its shapes that are here.

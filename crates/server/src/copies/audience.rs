@@ -58,6 +58,8 @@ pub struct Audience {
     unmended: Unmended,
     has_missing: bool,
     is_elsewhere: bool,
+    /// When relays may next be told that the time is in doubt.
+    next_doubt_us: u64,
 }
 
 impl Audience {
@@ -316,6 +318,15 @@ impl Audience {
     pub fn set_missing(&mut self, host: &mut impl Host, has_missing: bool) {
         if std::mem::replace(&mut self.has_missing, has_missing) != has_missing {
             self.tell_relays(host, ToRelay::Missing(has_missing));
+        }
+    }
+
+    /// Call it often while the time may be behind. An early edit may then be a right clock's, and must not be given up.
+    pub fn doubt_time(&mut self, host: &mut impl Host) {
+        self.sessions.values_mut().for_each(|session| session.wait_anew(host.now_us()));
+        if host.level() >= loft_wire::Level::TIME_IN_DOUBT && host.now_us() >= self.next_doubt_us {
+            self.next_doubt_us = host.now_us() + loft_wire::HEARTBEAT_US;
+            self.tell_relays(host, ToRelay::TimeInDoubt);
         }
     }
 

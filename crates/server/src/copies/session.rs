@@ -285,6 +285,11 @@ impl Session {
         self.early.map_or(0, |_| self.queue_bytes)
     }
 
+    /// Counts an early edit's wait from now.
+    pub fn wait_anew(&mut self, now_us: u64) {
+        self.early.iter_mut().for_each(|early| early.since_us = now_us);
+    }
+
     /// Takes a message's edits. An error is the copy's breach of the protocol.
     pub fn take(&mut self, host: &mut impl Host, edits: Vec<Vetted>) -> Result<(), String> {
         self.queue_bytes += edits.iter().map(|edit| ENTRY_BYTES + edit.entry.bytes.len()).sum::<usize>();

@@ -31,6 +31,11 @@ impl Phase {
         matches!(self, Phase::CatchingUp(join) | Phase::OnProbation(join) if join.lacks_its_estate)
     }
 
+    /// Whether it has a bookmark. Its peers may then take its word before it has caught up itself.
+    pub fn has_forgotten_nothing(&self) -> bool {
+        matches!(self, Phase::CatchingUp(join) | Phase::OnProbation(join) if join.is_kept)
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self, Phase::Stopped(_))
     }
@@ -66,10 +71,10 @@ impl Server {
     /// Does nothing until its site has vouched for it.
     pub(super) fn become_witness(&mut self) {
         let Phase::OnProbation(join) = &mut self.phase else { return };
+        if join.has_found_company(&self.cx) {
+            self.cx.notice(Notice::Serving);
+        }
         if !join.lacks_its_estate && join.is_vouched_for(&self.cx) {
-            if join.is_alone {
-                self.cx.notice(Notice::Serving);
-            }
             (self.phase, self.cx.is_witness, self.reported_us) = (Phase::Witness, true, None);
         }
     }

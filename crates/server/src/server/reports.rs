@@ -54,7 +54,7 @@ impl Server {
         let common = Report {
             run: cx.stream.run,
             standing: cx.standing,
-            is_witness: cx.is_witness,
+            is_witness: cx.is_witness || self.phase.has_forgotten_nothing(),
             is_hung: cx.cannot_log(),
             starts_heard: cx.starts_heard,
             has_arbiter,

@@ -2,7 +2,7 @@
 //!
 //! A server rests by writing a [`Bookmark`] as the last record of its log, and ending. Its driver keeps the bookmark in
 //! memory, and gives it to the next start alone. A disk that has gone back cannot end with it. So that start has forgotten
-//! nothing, and is a witness and a voter on its own word: to its peers, it has only paused.
+//! nothing, and is a witness and a voter to its peers, as if it had only paused. What it has missed, it [learns](crate::join) from them.
 //!
 //! Nothing else here bears on safety. A server is *drowsy* once it has been unused and well for a while. It rests when all
 //! in its reach are drowsy too. Until then its calls wake its peers, and from then on they do not.

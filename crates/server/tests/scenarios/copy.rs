@@ -58,6 +58,8 @@ pub struct Copy {
     pub time_us: u64,
     /// The time of the last edit that was called early.
     pub early_us: Option<u64>,
+    /// How long that was said to have waited.
+    pub waited_us: u64,
     pub error: Option<ErrorKind>,
     marked: Option<[u8; 32]>,
     pub digests_matched: usize,
@@ -94,6 +96,7 @@ impl Copy {
             is_cut_off: false,
             time_us: 0,
             early_us: None,
+            waited_us: 0,
             error: None,
             marked: None,
             digests_matched: 0,
@@ -188,7 +191,9 @@ impl Copy {
             ToCopy::Synced { mended_upto, .. } if self.mended_upto < mended_upto => self.must_reload = true,
             ToCopy::Synced { id, .. } => self.synced = id,
             ToCopy::Has(has) => self.has = Some(has),
-            ToCopy::Early { time_us, .. } => self.early_us = Some(time_us),
+            ToCopy::Early { time_us, waited_us, .. } => {
+                (self.early_us, self.waited_us) = (Some(time_us), waited_us)
+            }
             ToCopy::Forked(forked) => self.forked = forked.writers,
             ToCopy::Relay(
                 loft_wire::ToRelay::Least { .. }

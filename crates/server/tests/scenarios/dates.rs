@@ -2,6 +2,7 @@
 
 use loft_layout::VerdictState;
 use loft_server::{Calendar, Notice};
+use loft_wire::EARLY_WAIT_US;
 
 use crate::arbiter::linked;
 use crate::cluster::{Cluster, SECOND, STEP_US};
@@ -597,7 +598,7 @@ fn a_time_that_was_pushed_runs_on_through_an_outage_so_that_offline_edits_are_no
         cluster.until("all serve", |it| it.servers().all(|server| it.status(server).serving));
         for server in cluster.servers() {
             let lost_us = (cluster.time_us() + lead_us).checked_sub(cluster.status(server).time_us);
-            assert!(lost_us.is_some_and(|us| us < loft_wire::EARLY_WAIT_US / 2), "{server}: {lost_us:?}");
+            assert!(lost_us.is_some_and(|us| us < EARLY_WAIT_US / 2), "{server}: {lost_us:?}");
         }
     }
 }
@@ -679,6 +680,23 @@ fn one_slow_clock_of_five_sets_its_site_back_only_until_a_sixth_is_heard() {
     cluster.start(6);
     cluster.run(SECOND);
     assert!(cluster.status(1).time_us.abs_diff(cluster.time_us() + YEAR) < SECOND);
+}
+
+#[test]
+fn a_site_that_may_be_behind_holds_an_early_edit_until_most_clocks_are_heard() {
+    let mut cluster = five_back_with_one_slow_clock();
+    let [right, fast] = [1, 1].map(|server| cluster.open(server));
+    let time_us = cluster.time_us() + YEAR;
+    cluster.copies[right].author(time_us, &create("A", 0));
+    cluster.copies[fast].author(time_us + HOUR, &create("B", 0));
+    cluster.run(EARLY_WAIT_US + 5 * SECOND);
+    for copy in [right, fast].map(|copy| &cluster.copies[copy]) {
+        assert!(copy.early_us.is_some() && copy.waited_us < EARLY_WAIT_US, "it would be handed back");
+    }
+    cluster.start(6);
+    cluster.until("the right clock's edit is saved", |it| it.copies[right].unsaved.is_empty());
+    cluster.run(EARLY_WAIT_US + 5 * SECOND);
+    assert!(cluster.copies[fast].waited_us >= EARLY_WAIT_US);
 }
 
 /// From seed 207328267.

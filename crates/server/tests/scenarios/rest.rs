@@ -70,6 +70,49 @@ fn two_of_each_site_wake_and_do_all_the_work_unless_a_disk_is_from_an_earlier_re
     }
 }
 
+/// Server 2 has slept through an edit. It wakes beside server 1, which has lost that edit without a trace.
+fn woken_beside_an_old_disk() -> Cluster {
+    let mut cluster = Cluster::tuned(1, 3, |config| config.rest_after_us = Some(3 * SECOND));
+    rest(&mut cluster, &[0, 1, 2]);
+    let snapshot = copy_of(cluster.nodes[1].dir.path());
+    wake(&mut cluster, &[0, 1]);
+    let author = cluster.open(0);
+    cluster.save(author, create("A", 1));
+    leave(&mut cluster, author);
+    rest(&mut cluster, &[0, 1]);
+    roll_back(&cluster, 1, &snapshot);
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    cluster
+}
+
+#[test]
+fn a_server_that_wakes_beside_a_restarted_one_waits_for_the_third() {
+    let mut cluster = woken_beside_an_old_disk();
+    cluster.run(SECOND);
+    cluster.start(0);
+    cluster.until("it serves", |it| it.status(2).serving);
+    let reader = cluster.open(2);
+    assert_eq!(cluster.copies[reader].get("A.x"), Some(1));
+}
+
+#[test]
+fn if_the_third_stays_away_it_is_no_witness_and_says_what_it_awaits() {
+    let mut cluster = woken_beside_an_old_disk();
+    cluster.run(10 * SECOND);
+    let status = cluster.status(2);
+    assert!(status.serving && !status.witness);
+    assert!(status.awaits.unwrap().starts_with("sync and settlement wait for s0,"));
+}
+
+#[test]
+fn two_that_wake_together_do_not_wait_for_the_third() {
+    let mut cluster = cluster();
+    rest(&mut cluster, &ALL);
+    FIRST_TWO.into_iter().for_each(|server| cluster.start(server));
+    cluster.run(SECOND / 2);
+    assert!(FIRST_TWO.map(|server| cluster.status(server)).iter().all(|it| it.serving && it.witness));
+}
+
 #[test]
 fn no_server_rests_while_a_copy_is_open_at_another_or_a_cut_keeps_edits_from_settling() {
     let mut cluster = cluster();

@@ -62,8 +62,6 @@ pub enum Kind {
     FalseNotice,
     /// Two servers have different records.
     RecordsDiffer,
-    /// A server serves without a saved edit, beside a disk that went back with no trace.
-    MisledByOldDisk,
     /// Any other failure of this check.
     Other(Check),
 }
@@ -73,7 +71,6 @@ impl Kind {
     pub fn check(self) -> Check {
         match self {
             Kind::LostWorkUntold | Kind::FalseNotice | Kind::RecordsDiffer => Check::Inbox,
-            Kind::MisledByOldDisk => Check::Recovery,
             Kind::Other(check) => check,
         }
     }

@@ -5,7 +5,7 @@
 
 use loft_server::Status;
 
-use super::{Check, Checked, Kind, ensure};
+use super::{Check, Checked, ensure};
 use crate::history::{Edits, History, lacking};
 
 /// A server that begins to serve has every edit that its site had saved when it started. `site` is the status
@@ -16,7 +16,6 @@ pub fn caught_up(
     own: &Status,
     site: &[Option<Status>],
     owes: &Edits,
-    has_gone_back: bool,
 ) -> Checked {
     let has = |status: &Status| {
         let mut has = history.contents(&status.held);
@@ -32,7 +31,6 @@ pub fn caught_up(
         Check::Durability,
         "no server at the site of s{server} has the saved edit {gone:?}"
     );
-    let kind = if has_gone_back { Kind::MisledByOldDisk } else { Check::Recovery.into() };
-    ensure!(missing.is_empty(), kind, "s{server} serves without the saved edits {missing:?}");
+    ensure!(missing.is_empty(), Check::Recovery, "s{server} serves without the saved edits {missing:?}");
     Ok(())
 }

@@ -1,0 +1,39 @@
+# Whoever may have forgotten answered as if it had not
+
+One rule covers these: who cannot prove that it has all that was saved must ask or wait.
+
+## A server that woke beside an old disk
+
+**Found by** the simulator, in three seeds of 91,000, such as 405130800.
+
+**Cause.** Servers 0 and 1 saved an edit while 2 slept, and then 1 was rolled back with no trace. A bookmark proves that 2 has forgotten nothing. It was also taken as a reason not to wait, so 2 served 25 ms after waking,
+on the word of 1, though 0 was up and about to answer. It called itself a witness, too.
+
+| option | result |
+|---|---|
+| Never serve beside a peer that is no witness | With the third dead, one restart would stop the site's saving. That case looks just like a plain restart, so it [has no fix](a-sync-after-an-unseen-rollback.md) |
+| Always wait for the whole site, or 2 s | Every waking beside a dead server would take 2 s |
+| Go on at once only with witnesses | Two that wake together would each wait for the other to become one |
+| **That, and a server with a bookmark tells its peers that it is a witness from its first report** | Chosen. It is true, since all that peers ask of a witness is that it has forgotten nothing. It needs no new message |
+
+Beside a restarted peer, a woken server now waits as that one does, and is no witness in its own eyes until the third has answered.
+
+**Tests.** `a_server_that_wakes_beside_a_restarted_one_waits_for_the_third`, and the two after it.
+
+**A false alarm in the same words.** In 1720131105 a new server had begun to serve beside an old disk, which the checker allows until it is a witness. But the allowance ended when that *disk* recovered, which was a moment before this server fetched the same edits.
+The messages showed that it was no witness yet. The allowance now belongs to the server that met the disk, and still ends when it is a witness.
+
+## A site that was behind in time
+
+**Cause.** After a power cut, with five clocks of nine heard and one of them slow, a site [must take the slow one](../no-edit-from-the-future.md#what-no-rule-can-fix). A laptop with a right clock was then in its future, and after a minute its edits were handed back.
+
+| option | result |
+|---|---|
+| A copy hands nothing back while its site is cut off | It needs no message. But a laptop with a fast clock would go on stacking edits on the early one through a cut of hours, and lose them all at the heal |
+| **The minute begins anew while the unheard clocks could move the median** | Chosen. That is only so after a start, since a clock that has been heard is counted on |
+
+A relay holds early edits itself, so from level 8 its server tells it, with each heartbeat, that the time is in doubt. A message that repeats needs no state at the relay, and none for its second connection.
+
+**Left.** A cut-off site that was suspended has heard all clocks, and cannot know that it stood still.
+
+**Tests.** `a_site_that_may_be_behind_holds_an_early_edit_until_most_clocks_are_heard`, and `its_wait_does_not_count_while_the_server_doubts_the_time`.
