@@ -23,6 +23,22 @@ Beside a restarted peer, a woken server now waits as that one does, and is no wi
 **A false alarm in the same words.** In 1720131105 a new server had begun to serve beside an old disk, which the checker allows until it is a witness. But the allowance ended when that *disk* recovered, which was a moment before this server fetched the same edits.
 The messages showed that it was no witness yet. The allowance now belongs to the server that met the disk, and still ends when it is a witness.
 
+## A machine whose notes went back
+
+**Cause.** A machine [notes what other sites have answered](an-address-that-restarted-and-forgot.md), and took a missing note for proof that it had never answered. A disk that is rolled back gives the same.
+So during a cut it said `saved`, restarted, and gave 404 from the other side.
+
+| option | result |
+|---|---|
+| Delete the notes, and ask every site after each start | A cut-off site could not read through a machine that had restarted |
+| Delete the notes, and ask only its own site where that has a server | It opens a hole that needs no rollback: another site answers while its own is down, the machine restarts, and its own comes back cut off |
+| **A note only adds to what must be shown, and every start counts as having forgotten** | Chosen. The mark of a whole notebook is gone, and so is the note that its own site had answered |
+
+**Cost.** After each start, a machine's first read of a layout that another site serves waits for every site of that layout, as a relay's does. Saving waits for none.
+**Left.** The second row's case together with a rollback. It looks just like a restart at a cut-off site, which must answer.
+
+**Test.** `a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved`.
+
 ## A site that was behind in time
 
 **Cause.** After a power cut, with five clocks of nine heard and one of them slow, a site [must take the slow one](../no-edit-from-the-future.md#what-no-rule-can-fix). A laptop with a right clock was then in its future, and after a minute its edits were handed back.

@@ -183,7 +183,6 @@ impl Start {
 pub fn restore(RestoreArgs { backup, cluster, name, dir }: RestoreArgs) -> Result<ExitCode> {
     let (cluster, start) = (ClusterFile::read(&cluster)?, Start::read(&backup)?);
     start.restore.create_folder(&cluster, &name, &dir)?;
-    loft_node::Notebook::of(&dir).begin()?;
     print(format!("{}\nrestored  into {}, for {name}", start.describe(), dir.display()))?;
     Ok(exit_status(start.restore.manifest().is_whole() && start.warnings.is_empty()))
 }

@@ -22,6 +22,5 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     loft_node::create_folder(&ClusterFile::read(&args.cluster)?, &args.name, &args.dir)?;
-    loft_node::Notebook::of(&args.dir).begin()?;
     Ok(ExitCode::SUCCESS)
 }

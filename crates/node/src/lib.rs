@@ -78,7 +78,6 @@ pub use process::{Ending, Options, REMOVED, max_connections, run};
 pub use register::RegisterHandle;
 pub use rest::Waking;
 pub use restart::{installed_level, program};
-pub use shown::Notebook;
 pub use status::NodeStatus;
 pub use survey::StatusClient;
 pub use tls::Certificates;

@@ -319,8 +319,7 @@ async fn serve(options: Options) -> Result<Ending> {
                 rest_after,
                 cuts,
             };
-            let (machine, router) =
-                Machine::start(options, Some(Resident { node: node.clone(), router }), create)?;
+            let (machine, router) = Machine::start(options, Some(Resident { node: node.clone(), router }))?;
             (Some(machine), router)
         }
         None => (None, router),

@@ -71,7 +71,6 @@ pub fn prepare(args: &Args, dir: &Path) -> Result<ClusterFile> {
                 true => create_first_folder(&cluster, name, &dir.join(name), create)?,
                 false => create(&cluster, name, &dir.join(name))?,
             }
-            loft_node::Notebook::of(&dir.join(name)).begin()?;
         }
         restore.into_iter().for_each(|it| super::say(it.describe()));
     }

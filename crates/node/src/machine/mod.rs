@@ -111,15 +111,8 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// Starts its tasks, and gives the routes of its port.
-    pub fn start(
-        options: MachineOptions,
-        resident: Option<Resident>,
-        is_new: bool,
-    ) -> Result<(Arc<Self>, Router)> {
+    pub fn start(options: MachineOptions, resident: Option<Resident>) -> Result<(Arc<Self>, Router)> {
         let notebook = crate::shown::Notebook::of(&options.dir);
-        if is_new {
-            notebook.begin()?;
-        }
         let (mirror, gate) = (following::read_stored(&options)?, Gate::new(&options.cluster));
         let view = View::new(&options.cluster, &mirror, None, &gate)?;
         let machine = Arc::new(Self {

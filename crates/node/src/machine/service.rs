@@ -55,7 +55,7 @@ async fn serve(Joining { machine: options, listen, create, is_leaving }: Joining
         .with_context(|| format!("cannot use {}", dir.display()))?;
     tracing::info!("the machine {} (version {}) listens on {listen}", own.name, env!("CARGO_PKG_VERSION"));
 
-    let (machine, router) = Machine::start(options, None, create)?;
+    let (machine, router) = Machine::start(options, None)?;
     tokio::spawn(loft_link::serve_with_shortcuts(
         listener,
         router,

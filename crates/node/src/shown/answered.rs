@@ -74,10 +74,13 @@ impl Answered {
     /// What an earlier run has left of a layout's answers.
     async fn recall(&self, layout: &str) -> Answers {
         let (notebook, layout) = (self.notebook.clone(), layout.to_owned());
-        let page = spawn_blocking(move || notebook?.read(&layout)).await.ok().flatten();
-        let page = page.unwrap_or(Page { abroad: Vector::default(), has_more: true });
-        let (covered, has_forgotten) = (page.abroad.clone(), page.has_more);
-        Answers { covered, has_forgotten, page: Arc::new(page.into()), ..Answers::default() }
+        let page = spawn_blocking(move || notebook?.read(&layout)).await.ok().flatten().unwrap_or_default();
+        Answers {
+            covered: page.abroad.clone(),
+            has_forgotten: true,
+            page: Arc::new(page.into()),
+            ..Answers::default()
+        }
     }
 
     /// Has a request say what its answer must cover, besides what it says already.
@@ -122,13 +125,9 @@ impl Asked<'_> {
             false => _ = answer.remove(FORGOTTEN),
         }
         let page = self.remember(covered, from, is_made_up);
-        let Some(notebook) = self.answered.notebook.clone() else { return Ok(()) };
+        let Some(notebook) = self.answered.notebook.clone().filter(|_| is_abroad) else { return Ok(()) };
         let mut page = page.lock_owned().await;
-        let Answers { covered, has_forgotten, .. } = self.answered.lock()[self.layout].clone();
-        let next = match is_abroad {
-            true => Page { abroad: covered, has_more: has_forgotten },
-            false => Page { has_more: true, ..page.clone() },
-        };
+        let next = Page { abroad: self.answered.lock()[self.layout].covered.clone() };
         if next == *page {
             return Ok(());
         }

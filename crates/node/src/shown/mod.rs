@@ -3,8 +3,9 @@
 //! A relay or a machine may pass two requests to different servers. So it [remembers](Answered) what the last answer
 //! covered, and the next server [waits](keep_up) until it shows that too.
 //!
-//! An address that has started again has **forgotten**. A machine reads in its [`Notebook`] what other sites had answered.
-//! For the rest, the first server to answer finds out all that its site has saved, or every site if the address is at another.
+//! An address that has just started may have **forgotten** answers. So the first server to answer finds out all that its site has
+//! saved, or every site if the address is at another. A machine may have used another site while its own was down, so it also
+//! reads in its [`Notebook`] what that had answered.
 
 mod answered;
 mod notebook;

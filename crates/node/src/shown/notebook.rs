@@ -1,4 +1,4 @@
-//! A machine's notebook has a page for each layout that it has answered for.
+//! A machine's notebook has a page for each layout that another site has answered for.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -7,10 +7,7 @@ use loft_durable::Replacement;
 use loft_wire::Vector;
 use serde::{Deserialize, Serialize};
 
-/// A folder with this file has been its machine's since the cluster began, so a layout with no page has had no answer.
-const WHOLE: &str = "shown.whole";
-
-/// What a machine keeps on disk of its answers.
+/// What a machine keeps on disk of its answers. A disk can go back with no trace, so this never proves that there were no more.
 #[derive(Clone)]
 pub struct Notebook(PathBuf);
 
@@ -18,8 +15,6 @@ pub struct Notebook(PathBuf);
 pub(super) struct Page {
     /// Covers the answers from other sites.
     pub abroad: Vector,
-    /// Whether there may have been others.
-    pub has_more: bool,
 }
 
 impl Notebook {
@@ -28,19 +23,8 @@ impl Notebook {
         Self(dir.into())
     }
 
-    /// Call it once the folder has been made for a new cluster.
-    pub fn begin(&self) -> io::Result<()> {
-        Replacement::private(&self.0.join(WHOLE))?.commit().map(drop)
-    }
-
-    /// A layout's page, unless that may have been lost.
     pub(super) fn read(&self, layout: &str) -> Option<Page> {
-        match std::fs::read(self.path_of(layout)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.0.join(WHOLE).exists().then(Page::default)
-            }
-            read => serde_json::from_slice(&read.ok()?).ok(),
-        }
+        serde_json::from_slice(&std::fs::read(self.path_of(layout)).ok()?).ok()
     }
 
     pub(super) fn write(&self, layout: &str, page: &Page) -> io::Result<()> {

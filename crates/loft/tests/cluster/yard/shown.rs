@@ -30,11 +30,10 @@ fn a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved() {
     let draft = other.post("drafts", &json!({"op": "create", "shape": "B", "kind": "box"}));
     assert_eq!(passer.post("edits", &draft)["event"], "saved");
     assert_eq!(status_of_read(&passer, "shapes/A"), 503);
-    for loses_its_notes in [false, true] {
+    for is_rolled_back in [false, true] {
         cluster.kill("c-1");
-        if loses_its_notes {
-            let notes = ["layouts/hull.shown", "shown.whole"].map(|it| cluster.folder("c-1").join(it));
-            notes.iter().for_each(|it| std::fs::remove_file(it).unwrap());
+        if is_rolled_back {
+            std::fs::remove_file(cluster.folder("c-1").join("layouts/hull.shown")).unwrap();
         }
         restart(&mut cluster, "c-1");
         eventually("it has asked a server", || {
