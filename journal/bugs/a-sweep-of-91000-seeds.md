@@ -10,10 +10,10 @@ These stayed. They replay at `5b66cad1`, where the first seed of each row with a
 | A copy syncs without a notice | 3300131444 | Forks. Not traced |
 | Two servers' records differ * | 3000130887 | Forks, and a change of servers. Not traced |
 | A verdict is reported twice *, or is not what the checker expects | 2000135664, 2000137645, 2300132532, 2300130953 | Forks. Not traced |
-| Something frozen changes with no breach * | 3300131518 | Forks. Not traced |
-| Forked edits are out of their places | 3000133411 | The words of [a known case](two-seeds-that-stay-open.md). Not traced |
-| A server serves without saved edits * | 405130800, 200133302, 405133689 | In each log it woke from rest beside a disk that had just been rolled back with no trace. Its bookmark makes it a witness, and that peer's word completes its majority |
-| The same, at a new server | 1720131105 | It began on an empty folder while an old server was down. Not traced |
-| A copy never saves * | 300133254 | After many power cuts it opened at a server with a damaged folder. Servers then said for a minute that they lack edits which it has seen. Not traced |
-| A site has not joined after a minute | 3000130688, 3000132000 | In the first it was still copying small volumes, as [is known](two-seeds-that-stay-open.md) |
-| Edits are overdue in a calm run | 132213 | That costs a replay. Not traced |
+| Something frozen changes with no breach * | 3300131518 | Fixed: [two freezes of a deleted shape](two-freezes-of-a-deleted-shape.md) |
+| Forked edits are out of their places | 3000133411 | [The known case](two-seeds-that-stay-open.md): no past was kept, and cuts went in steps of three edits |
+| A server serves without saved edits * | 405130800, 200133302, 405133689 | Fixed: [it woke beside an old disk](whoever-may-have-forgotten.md) |
+| The same, at a new server | 1720131105 | [A false alarm](whoever-may-have-forgotten.md) |
+| A copy never saves * | 300133254 | No server had lived long enough to note a level, so the cluster was at level 6, which has no deposits. The copy had seen the edits of two sites that were cut off from each other. With 7 as the lowest level, the same seed passes |
+| A site has not joined after a minute | 3000130688, 3000132000 | Fixed: [two ways to join slowly](two-ways-to-join-slowly.md) |
+| Edits are overdue in a calm run | 132213 | A false alarm. A window of 796 bytes had choked the links, and 117 of 621 edits took over 0.2 s to be saved, some 1.8 s. With such a window, the check now excuses an edit whose batch came after the grace period, and no other |

@@ -157,9 +157,12 @@ impl Settlement {
 
     pub fn volume_came(&mut self, cx: &mut Context, peer: usize, goods: Goods) {
         self.volumes.answered(peer, &goods);
-        if let Goods::File(contents) = goods {
-            self.work(cx, TrailingTask::Shelve(contents));
-        }
+        let volumes = match goods {
+            Goods::File(contents) => vec![contents],
+            Goods::Volumes(volumes) => volumes,
+            _ => Vec::new(),
+        };
+        volumes.into_iter().for_each(|contents| self.work(cx, TrailingTask::Shelve(contents)));
     }
 
     pub fn install(&mut self, cx: &mut Context, lender: Option<usize>, loan: Arc<Loan>) {

@@ -287,7 +287,7 @@ impl World<'_> {
         let (expected, history) = (expected.expect("this lane has a layout"), &self.history);
         if self.scenario.is_calm() && history.forkers.is_empty() {
             self.tally.check("without faults, nothing was overdue");
-            oracle::nothing_overdue(history)?;
+            oracle::nothing_overdue(history, &self.scenario.server)?;
         }
         durability::nothing_lost(history, &history.contents(&status.visible))?;
         durability::folders_delivered(history)?;

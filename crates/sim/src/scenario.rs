@@ -18,6 +18,9 @@ const NEVER_US: u64 = 1_000_000 * SECOND;
 /// More than any run writes.
 const ROOMY_BYTES: u64 = 1 << 30;
 
+/// The most that a window has, where it is not the usual.
+pub const TINY_WINDOW_BYTES: usize = 1_000;
+
 /// The servers at each site.
 const CLUSTERS: &[&[usize]] = &[
     &[1],
@@ -145,7 +148,7 @@ fn server_config(dice: &mut Dice, sites: Vec<usize>) -> Config {
         feed_bytes: tiny_or(2_000, usual.feed_bytes),
         early_bytes: tiny_or(2_000, usual.early_bytes),
         backlog_bytes: tiny_or(4_000, usual.backlog_bytes).max(1_000),
-        window_bytes: tiny_or(1_000, usual.window_bytes),
+        window_bytes: tiny_or(TINY_WINDOW_BYTES, usual.window_bytes),
         inline_bytes: tiny_or(200, usual.inline_bytes),
         cut_step_edits: tiny_or(10, 20_000) as u64,
         merge_after_batches: if hasty { tiny_or(20, 100_000) as u64 } else { usual.merge_after_batches },

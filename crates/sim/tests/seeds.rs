@@ -62,11 +62,8 @@ const PATHS: &[&str] = &[
 
 /// The known issues that seeds meet, and how many of one test's seeds may. Each row goes with its line among the known
 /// issues. No failure of convergence or durability may ever be here.
-const TOLERATED: &[(Kind, usize)] = &[
-    (Kind::LostWorkUntold, 2),
-    (Kind::FalseNotice, 2),
-    (Kind::RecordsDiffer, 1),
-];
+const TOLERATED: &[(Kind, usize)] =
+    &[(Kind::LostWorkUntold, 2), (Kind::FalseNotice, 2), (Kind::RecordsDiffer, 1)];
 
 /// Runs some seeds, none of which may break a promise, but for the few that are [`TOLERATED`].
 #[track_caller]

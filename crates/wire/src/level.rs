@@ -23,6 +23,8 @@ impl Level {
     pub const NEWEST: Self = Self(8);
     /// The first at which a relay is told that its server's time may be behind.
     pub const TIME_IN_DOUBT: Self = Self(8);
+    /// The first at which a server asks for several volumes of the past at once.
+    pub const SEVERAL_VOLUMES: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
     pub const PLAIN_UNDOS: Self = Self(8);
     /// The first at which formulas and checks have `hypot`.

@@ -73,6 +73,8 @@ pub(crate) enum Want {
     Trailing(Extent),
     /// The purpose says of what kind.
     File(String),
+    /// The first of these volumes, and as many of the next as make up a window.
+    Volumes(Vec<String>),
 }
 
 /// The answer to a [`Want`].
@@ -91,6 +93,7 @@ pub(crate) enum Goods {
     },
     Trailing(Arc<Loan>),
     File(Bytes),
+    Volumes(Vec<Bytes>),
 }
 
 impl Want {
@@ -110,6 +113,7 @@ impl Goods {
                 loan.checkpoint.trailing.len().saturating_add(loan.checkpoint.record.size_bytes())
             }
             Goods::File(contents) => contents.len(),
+            Goods::Volumes(volumes) => volumes.iter().map(Bytes::len).sum(),
         }
     }
 }

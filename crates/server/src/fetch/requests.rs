@@ -259,7 +259,12 @@ impl Context {
     fn take_turn(&mut self, turn: Purpose, source: usize) -> bool {
         let is_rival = |&other: &usize| {
             let peer = &self.peers[other];
-            self.config.is_near(other) && !peer.is_hung && self.since(peer.heard_us) <= 2 * self.turn_us()
+            // What it fetches is no help if its log does not reach back to this server.
+            let can_pass_on = turn != Purpose::FarGap || self.replica.accepted().covers(&peer.floor);
+            self.config.is_near(other)
+                && !peer.is_hung
+                && self.since(peer.heard_us) <= 2 * self.turn_us()
+                && can_pass_on
         };
         let site = |server: usize| self.config.roster.seats[server].site;
         let could_fetch = |peer: &Peer| {

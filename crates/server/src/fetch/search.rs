@@ -1,10 +1,12 @@
 //! Looking among the peers for files that this server lacks, by their names.
 //!
-//! One is asked for at a time, of each peer in reach, and of this site's first. A *round*
+//! One is sought at a time, of each peer in reach, and of this site's first. A *round*
 //! ends when that has been done for every name. A file is *lost* once the cluster could do without all the peers that have not
 //! answered that they lack it. It is still asked for, ever more seldom.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use loft_wire::Level;
 
 use super::{Choice, Goods, Purpose, Want};
 use crate::context::Context;
@@ -12,6 +14,8 @@ use crate::context::Context;
 /// The pause after a round is this many silences. It doubles after each further one, this often.
 const PAUSE_SILENCES: u64 = 2;
 const MAX_DOUBLINGS: u32 = 3;
+/// How many one request names.
+const MOST_VOLUMES: usize = 16;
 
 pub(crate) struct Search {
     purpose: Purpose,
@@ -122,7 +126,7 @@ impl Search {
         let is_due = |name: &&String| !(self.skipped.contains(*name) || is_paused && self.has_missed(name));
         let next = lacking.iter().find(is_due).map(|name| InHand { name: name.clone(), ..InHand::default() });
         match self.in_hand.take().filter(|it| lacking.contains(&it.name)).or(next) {
-            Some(in_hand) => self.ask_next(cx, in_hand, has_room),
+            Some(in_hand) => self.ask_next(cx, in_hand, lacking, has_room),
             None if is_paused => {}
             None => {
                 let pause_us = (PAUSE_SILENCES * cx.config.silence_us) << self.rounds;
@@ -136,7 +140,17 @@ impl Search {
         }
     }
 
-    fn ask_next(&mut self, cx: &mut Context, mut it: InHand, has_room: bool) {
+    /// A round trip costs the same for a small volume, so others come along while the disk has room.
+    fn want(&self, cx: &Context, name: &str, lacking: &[String]) -> Want {
+        let level = cx.replica.ledger().rulings.register.level();
+        if self.purpose != Purpose::Volume || cx.is_cramped || level < Some(Level::SEVERAL_VOLUMES) {
+            return Want::File(name.into());
+        }
+        let others = lacking.iter().filter(|it| *it != name && !self.has_missed(it)).cloned();
+        Want::Volumes([name.into()].into_iter().chain(others).take(MOST_VOLUMES).collect())
+    }
+
+    fn ask_next(&mut self, cx: &mut Context, mut it: InHand, lacking: &[String], has_room: bool) {
         let peers = Vec::from_iter(cx.reachable().filter(|peer| has_room && !it.asked.contains(peer)));
         match cx.choose(self.purpose, &peers) {
             Choice::Later => it.has_waited = true,
@@ -147,7 +161,7 @@ impl Search {
                 if std::mem::replace(&mut self.last, it.name.clone()) != it.name {
                     cx.withdraw(self.purpose);
                 }
-                cx.ask(self.purpose, peer, Want::File(it.name.clone()));
+                cx.ask(self.purpose, peer, self.want(cx, &it.name, lacking));
                 it.asked.push(peer);
             }
             Choice::Nobody => {

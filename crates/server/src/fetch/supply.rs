@@ -80,6 +80,10 @@ impl Supply {
                 Purpose::File(kind) => cx.work(FileTask::Read(kind, reader, name)),
                 _ => cx.work(ArchiveTask::ReadVolume(reader, name)),
             },
+            Want::Volumes(names) => {
+                let window_bytes = cx.config.window_bytes.max(cx.config.segment_bytes as usize);
+                cx.work(ArchiveTask::ReadVolumes { reader, names, window_bytes })
+            }
         }
         None
     }

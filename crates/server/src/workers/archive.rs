@@ -28,6 +28,12 @@ pub(crate) enum ArchiveTask {
     Save(Arc<Checkpoint>),
     SaveRuns(Runs),
     ReadVolume(Reader, String),
+    /// It stops at the first that is lacking, or once it has a window.
+    ReadVolumes {
+        reader: Reader,
+        names: Vec<String>,
+        window_bytes: usize,
+    },
     Trim {
         first_kept: u64,
     },
@@ -106,6 +112,21 @@ impl Archive {
             ArchiveTask::ReadVolume(reader, name) => {
                 let contents = read_volume(&self.folder, &name)?;
                 Finished::Supplied(reader, contents.map_or(Goods::Nothing, |it| Goods::File(it.into())))
+            }
+            ArchiveTask::ReadVolumes { reader, names, window_bytes } => {
+                let (mut volumes, mut size_bytes) = (Vec::new(), 0);
+                for name in names {
+                    let Some(contents) = read_volume(&self.folder, &name)? else { break };
+                    size_bytes += contents.len();
+                    volumes.push(contents.into());
+                    if size_bytes >= window_bytes {
+                        break;
+                    }
+                }
+                Finished::Supplied(
+                    reader,
+                    if volumes.is_empty() { Goods::Nothing } else { Goods::Volumes(volumes) },
+                )
             }
             ArchiveTask::Trim { first_kept } => return Ok(self.folder.trim(first_kept)?),
             ArchiveTask::Vet(copy, edits) => Finished::Vetted(copy, vet(edits)),

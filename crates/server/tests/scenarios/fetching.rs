@@ -1,7 +1,7 @@
 //! Imports, heals and files on thin lines between sites.
 
 use loft_layout::Request;
-use loft_server::{Config, FileKind, Lane, Notice};
+use loft_server::{Config, FileKind, Lane, Notice, PeerMessage};
 use loft_wan::{Quality, Wan};
 
 use crate::cabinet::Shared;
@@ -273,4 +273,36 @@ fn a_file_that_is_sought_is_given_even_if_it_cannot_be_stored() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(found), [("a", Some(&[7][..])), ("b", None)]);
+}
+
+#[test]
+fn a_server_does_not_wait_for_a_neighbour_that_fetches_if_that_ones_log_cannot_help_it() {
+    let mut cluster = Cluster::tuned(2, 3, |config| {
+        config.merge_after_batches = if config.me == 5 { 1_000_000 } else { 20 }
+    });
+    let author = cluster.open(0);
+    cluster.crash(5);
+    cluster.isolate(&[3, 4]);
+    (0..50).for_each(|x| cluster.save(author, create(&format!("S{x}"), x)));
+    cluster.cut.clear();
+    let is_patched = |it: &Cluster, server| it.noticed(server, |it| matches!(it, Notice::Merged(_)));
+    cluster.until("both have skipped those", |it| is_patched(it, 3) && is_patched(it, 4));
+    // Nothing crosses unasked, so a neighbour is always fetching.
+    fn is_pushed(message: &PeerMessage) -> bool {
+        is_a("Push", message) || is_a("Bundle", message) && !format!("{message:?}").contains("items: b\"\"")
+    }
+    let work = |cluster: &mut Cluster, seconds: i64| {
+        for x in 0..20 * seconds {
+            cluster.save(author, set("S0.x", x));
+            cluster.run(SECOND / 20);
+        }
+    };
+    // Until it has heard of the other site's logs, it would take a neighbour's patch.
+    cluster.is_lost = |message| is_pushed(message) || is_a("Ask(Patch", message);
+    work(&mut cluster, 2);
+    cluster.start(5);
+    work(&mut cluster, 1);
+    cluster.is_lost = is_pushed;
+    work(&mut cluster, 10);
+    assert!(cluster.status(5).serving, "it has not caught up");
 }

@@ -1,7 +1,7 @@
 //! Taking settlement up again for edits that come late.
 
-use loft_server::{Config, Notice};
-use loft_wire::ToServer;
+use loft_server::{Config, Notice, Register};
+use loft_wire::{Level, ToServer};
 
 use crate::arbiter::{link, linked};
 use crate::cluster::{Cluster, SECOND, is_a};
@@ -70,11 +70,11 @@ fn a_server_that_took_over_a_trailing_copy_gets_its_past_too() {
     assert_eq!(cluster.status(1).reach_us, None, "it reaches back to the beginning");
 }
 
-/// From seed 3107328029. Each volume takes a round trip, however small it is.
 #[test]
-#[should_panic(expected = "waited in vain until it has joined")]
 fn a_distant_site_joins_though_the_past_is_in_many_small_volumes() {
     let mut cluster = Cluster::tuned(3, 1, small_volumes);
+    let change = cluster.ask(0, vec![Register::default().setting_level(Level::NEWEST)]);
+    cluster.outcome(change).unwrap();
     let copy = cluster.open(0);
     for step in 0..400 {
         (0..10).for_each(|nth| cluster.edit(copy, create(&format!("S{step}_{nth}"), step * nth)));

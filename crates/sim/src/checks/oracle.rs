@@ -9,12 +9,14 @@ use std::fmt::Write;
 
 use loft_layout::model::{self, Picture};
 use loft_layout::{Belated, Edit, Layout};
+use loft_server::Config;
 
 use super::claims::Placed;
 use super::convergence::difference;
 use super::{Check, Checked, ensure, forks};
 use crate::Tally;
 use crate::history::{Edits, History, Ruled};
+use crate::scenario::TINY_WINDOW_BYTES;
 
 /// More than servers keep with an edit of what it displaced.
 const MOST_NOTED_BYTES: u64 = 1_000;
@@ -106,8 +108,9 @@ pub fn may_have_dropped_one(history: &History, edits: &[usize]) -> bool {
 }
 
 /// An overdue edit may cost a replay, so none may be so without a cause. In a calm run, the only one is a cut that a `sync`
-/// asked for while the edit was on its way.
-pub fn nothing_overdue(history: &History) -> Checked {
+/// asked for while the edit was on its way. A window of a few hundred bytes can also choke the links, and keep an edit
+/// from its batch for longer than the grace period.
+pub fn nothing_overdue(history: &History, config: &Config) -> Checked {
     let (hurried, asked) = (history.hurried_us.len(), history.syncs_sent);
     ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
     let is_an_edits = |&time_us: &u64| history.saved.ones().any(|it| history.edits[it].edit.time == time_us);
@@ -121,7 +124,13 @@ pub fn nothing_overdue(history: &History) -> Checked {
         let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
         passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
     };
-    let excused = missed_their_cut(history).ones().filter(was_hurried).count() as u64;
+    let mut excused = Edits::from_iter(missed_their_cut(history).ones().filter(was_hurried));
+    let is_choked = |&(&edit, &batched_us): &(&usize, &u64)| {
+        config.window_bytes <= TINY_WINDOW_BYTES
+            && batched_us > history.edits[edit].edit.time + config.grace_us
+    };
+    excused.extend(history.batched_us.iter().filter(is_choked).map(|it| *it.0));
+    let excused = excused.count_ones(..) as u64;
     let counted: u64 = history.rulings.iter().map(|ruled| ruled.decision.overdue).sum();
     ensure!(
         counted <= excused,
