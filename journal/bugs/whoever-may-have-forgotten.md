@@ -39,6 +39,20 @@ So during a cut it said `saved`, restarted, and gave 404 from the other side.
 
 **Test.** `a_machine_never_answers_from_a_server_that_lacks_what_it_called_saved`.
 
+## A new run on a cloned folder
+
+**Cause.** A server that has merged a patch and is cut off again suspects a writer, and cannot reach the logs that would tell a clone from a client that resent. It kept a snapshot from that writer's copies, but for one with no layout at all,
+which could do nothing meanwhile. That one then lacked its own saved edit.
+
+| option | result |
+|---|---|
+| The welcome passes on the doubt, and the copy says so | A new message, event and line in the editor, and the layout is as wrong as before. A script would go on and make the shape again |
+| **It waits, as every other copy of that writer does** | Chosen. It deletes the exception |
+
+**Cost.** An honest client that worked on both sides of a cut, lost its stored copy, and starts at a site that was cut off again before its audit, opens only after the heal. Its colleagues open as before.
+
+**Test.** `so_does_a_new_run_at_a_server_that_is_cut_off_again_before_it_has_mended`, which had been expected to fail.
+
 ## A site that was behind in time
 
 **Cause.** After a power cut, with five clocks of nine heard and one of them slow, a site [must take the slow one](../no-edit-from-the-future.md#what-no-rule-can-fix). A laptop with a right clock was then in its future, and after a minute its edits were handed back.

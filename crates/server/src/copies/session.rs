@@ -58,9 +58,7 @@ pub(super) struct Session {
     pub is_relay: bool,
     pub is_second: bool,
     /// Whether its copy shows a layout.
-    pub is_open: bool,
-    /// Whether its copy came with a layout, if only a stored one.
-    pub has_layout: bool,
+    is_open: bool,
     pub stage: Stage,
     /// The hello's writers, in its order.
     writers: Vec<u64>,
@@ -121,7 +119,6 @@ impl Session {
             is_relay,
             is_second: hello.purpose == Dialled::Second,
             is_open: hello.purpose != Dialled::Opening,
-            has_layout: hello.have.is_some(),
             stage: Stage::Waiting { have: hello.have, needs: hello.needs },
             taken: hello.writers.iter().map(|&writer| (writer, Last::default())).collect(),
             relayed: BTreeSet::new(),

@@ -1,12 +1,12 @@
 //! The writers whose saved edits a node's layout may lack, until a fork is mended.
 //!
 //! A clone that took a snapshot or a patch of that layout would lose sight of its own saved work. So a copy that names such a
-//! writer in its hello is given neither. It keeps what it has, and loads a snapshot once the layout is mended. One with no layout,
-//! open or stored, can do nothing meanwhile, so it is let in on a suspicion that the server has no way to test.
+//! writer in its hello is given neither. It keeps what it has, and loads a snapshot once the layout is mended. One with no layout
+//! waits too, even on a suspicion that the server has no way to test yet.
 
 use std::collections::BTreeMap;
 
-use loft_wire::{Suspects, Suspicion, Vector};
+use loft_wire::{Suspects, Vector};
 
 use super::session::Session;
 
@@ -20,10 +20,7 @@ pub(super) struct Unmended {
 impl Unmended {
     /// Whether a session must wait for its snapshot.
     pub fn holds(&self, session: &Session) -> bool {
-        let is_held = |(&writer, &suspicion)| {
-            session.names(writer) && (session.is_open || session.has_layout || suspicion == Suspicion::Open)
-        };
-        self.writers.iter().any(is_held)
+        self.writers.keys().any(|&writer| session.names(writer))
     }
 
     /// Takes a patch that has brought the feed to `visible`.

@@ -678,9 +678,7 @@ fn a_run_with_a_stored_copy_is_sent_no_layout_that_lacks_its_saved_edit() {
     watch_the_mending(&mut cluster, run);
 }
 
-/// A known issue. That server cannot tell a clone from a writer who sent its edits by two ways.
 #[test]
-#[should_panic(expected = "it lacks its own saved edit")]
 fn so_does_a_new_run_at_a_server_that_is_cut_off_again_before_it_has_mended() {
     let (mut cluster, _) = fork_by_a_patch();
     cluster.cut.clear();
@@ -692,6 +690,11 @@ fn so_does_a_new_run_at_a_server_that_is_cut_off_again_before_it_has_mended() {
     cluster.run(30 * SECOND);
     let run = &cluster.copies[next_run];
     assert!(!run.is_caught_up || run.get("West.x") == Some(1), "it lacks its own saved edit");
+    let colleague = cluster.open(0);
+    cluster.save(colleague, create("News", 1));
+    cluster.cut.clear();
+    cluster.until("it opens", |it| it.copies[next_run].is_caught_up);
+    assert_eq!(cluster.copies[next_run].get("West.x"), Some(1));
 }
 
 #[test]
