@@ -1,6 +1,6 @@
 //! Which features a seed's run has. Most families of seeds have one, and one family has any of them together.
 
-use crate::changes::{FIRST_CHANGING_SEED, reseats};
+use crate::changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED, reseats};
 use crate::dice::Dice;
 use crate::forker::FIRST_FORKING_SEED;
 use crate::{freezes, imports, lapse, lines, missing, posts, rest, rings};
@@ -8,6 +8,24 @@ use crate::{freezes, imports, lapse, lines, missing, posts, rest, rings};
 /// Within each [`FIRST_CHANGING_SEED`] seeds, ten million from here on draw each feature at random.
 pub const FIRST_BLENDED_SEED: u64 = 400_000_000;
 const BLENDED_SEEDS: u64 = 10_000_000;
+
+/// The seeds of every family in turn, each from the one at `place` in it. The smallest family has 500,000.
+pub fn every_family(place: u64) -> impl Iterator<Item = u64> + Send {
+    let features = [
+        0,
+        imports::FIRST_IMPORTING_SEED,
+        rest::FIRST_RESTING_SEED,
+        freezes::FIRST_FREEZING_SEED,
+        FIRST_BLENDED_SEED,
+        posts::FIRST_POSTING_SEED,
+        lines::FIRST_THIN_SEED,
+        rings::FIRST_RING_SEED,
+    ];
+    let bases = [0, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_FORKING_SEED + FIRST_CHANGING_SEED];
+    let changes = [missing::FIRST_MISSING_SEED, FIRST_RESEATING_SEED, lapse::FIRST_LAPSING_SEED];
+    let firsts = bases.into_iter().flat_map(move |base| features.map(|it| base + it)).chain(changes);
+    (place..).flat_map(move |place| firsts.clone().map(move |first| first + place))
+}
 
 /// What the administrator does.
 #[derive(Clone, Copy, Debug)]

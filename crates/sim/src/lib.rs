@@ -56,7 +56,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
 
-pub use blend::FIRST_BLENDED_SEED;
+pub use blend::{FIRST_BLENDED_SEED, every_family};
 pub use changes::{FIRST_CHANGING_SEED, FIRST_RESEATING_SEED};
 pub use checks::{Check, Kind, Violation};
 pub use forker::FIRST_FORKING_SEED;

@@ -29,6 +29,9 @@ enum Command {
         /// The first seed.
         #[arg(long, default_value_t = 0)]
         first: u32,
+        /// Take seeds from all 35 families in turn. `--first` then counts from the start of each.
+        #[arg(long)]
+        every_family: bool,
         /// How many threads. 0 means one a core.
         #[arg(long, default_value_t = 0)]
         threads: usize,
@@ -90,8 +93,8 @@ fn main() -> ExitCode {
         Command::Delays { setting, troubles } => {
             print_delays(setting, if troubles.is_empty() { Trouble::value_variants() } else { &troubles })
         }
-        Command::Run { seeds, first, threads } => {
-            run(first.into(), seeds.into(), threads, &options(Detail::None))
+        Command::Run { seeds, first, every_family, threads } => {
+            run(first.into(), seeds.into(), every_family, threads, &options(Detail::None))
         }
         Command::Replay { seed, detail } => replay(seed, &options(detail)),
     };
@@ -103,13 +106,21 @@ fn main() -> ExitCode {
     ExitCode::FAILURE
 }
 
-fn run(first: u64, seeds: u64, threads: usize, options: &Options) -> io::Result<bool> {
+fn run(
+    first: u64,
+    seeds: u64,
+    has_every_family: bool,
+    threads: usize,
+    options: &Options,
+) -> io::Result<bool> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
     let style =
         ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left").map_err(io::Error::other)?;
     let progress = ProgressBar::new(seeds).with_style(style);
+    let all: Box<dyn Iterator<Item = u64> + Send> =
+        if has_every_family { Box::new(loft_sim::every_family(first)) } else { Box::new(first..) };
     let summary = pool.install(|| {
-        loft_sim::run_many(first..first + seeds, options, |seed, outcome| {
+        loft_sim::run_many(all.take(seeds as usize), options, |seed, outcome| {
             progress.inc(1);
             if let Some(violation) = &outcome.violation {
                 let text = violation.to_string();
