@@ -1494,6 +1494,7 @@ components:
         attrs: { type: array, items: { type: string } }
         lost: { type: object, additionalProperties: { $ref: "#/components/schemas/Value" } }
         deleted: { type: boolean }
+        frozen: { type: boolean, description: "Present if the work fell to a freeze, which may have been thawed since." }
         constraints: { type: array, items: { type: string }, description: The equations and rules that went with the shape. }
         writer: { type: [string, "null"], description: The other writer. }
         sure: { type: boolean, description: False if the work was older than the reach and may have been sent twice. }

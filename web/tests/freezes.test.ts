@@ -78,6 +78,22 @@ scenario("a laptop's deletion is a breach, which one click mends", { layout }, a
   await becomes(async () => (await bob.selection()).sort(), ["A", "B"]);
 });
 
+scenario("after a thaw the inbox still blames the freeze", { layout }, async ({ ann, bob }) => {
+  await bob.setOnline(false);
+  await bob.select("A");
+  await bob.enter("attr-y", "400");
+  await ann.select("A");
+  await ann.the("freeze-open").click();
+  await ann.enter("freeze-name", "aft");
+  await ann.sync();
+  await bob.setOnline(true);
+  await bob.sync();
+  await ann.the("freeze-thaw").click();
+  await ann.the("confirm").click();
+  await bob.the("losses-open").click();
+  await bob.says("loss", /Your change to A gave way to a freeze, which no longer holds it/);
+});
+
 scenario("a rejected freeze stays in its owner's inbox", { layout }, async ({ ann, bob }) => {
   await ann.setOnline(false);
   await ann.select("A", "B");

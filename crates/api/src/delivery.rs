@@ -73,7 +73,7 @@ impl Live {
         }
     }
 
-    /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after mendings too,
+    /// Has a sweeper look once, and makes all the edits that it then asks for. It clears up after breaches too,
     /// and ends the pins whose ties were removed unheard. Those two show, so they wait while the layout is archived.
     pub async fn sweep(&self, sweeper: &mut Sweeper, is_archived: bool) -> Result<(), Problem> {
         if self.read(Sweeper::is_needed).await? {
@@ -87,6 +87,7 @@ impl Live {
                 let is_loose = || may_loosen && layout.freezes().any(|it| !it.loose_pins().is_empty());
                 match asked.next(layout) {
                     None if !is_archived => loft_authoring::deleting_spares(layout)
+                        .or_else(|| loft_authoring::mending_returns(layout))
                         .or_else(|| is_loose().then_some(Request::Loosen)),
                     next => next,
                 }

@@ -36,4 +36,4 @@ pub use old_slopes::{old_slopes, restating_old_slopes, unlocked_old_slopes};
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id, numbered_id};
 pub use share::{Share, weight_of, weight_of_edit};
 pub use signing::{needs_signing, signed};
-pub use spares::deleting_spares;
+pub use spares::{deleting_spares, mending_returns};

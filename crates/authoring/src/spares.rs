@@ -1,6 +1,10 @@
-//! Clearing up after two mendings of one breach. One is rejected, but the shapes that it made are final.
+//! Clearing up after breaches. Of two mendings one is rejected, but the shapes that it made are final. And whoever deleted a
+//! frozen shape may undo that, still without having heard of the freeze.
 
-use loft_layout::{Id, Layout, Request, ShapeView};
+use std::collections::BTreeMap;
+
+use loft_layout::raw::Original;
+use loft_layout::{FreezeView, Id, Layout, Request, ShapeView};
 
 /// The edit that deletes each untouched copy of a frozen shape, if there is any. Solve first.
 pub fn deleting_spares(layout: &Layout) -> Option<Request> {
@@ -15,6 +19,23 @@ pub fn deleting_spares(layout: &Layout) -> Option<Request> {
     spares.sort_unstable_by_key(|it| std::cmp::Reverse(it.id()));
     let deletions = Vec::from_iter(spares.iter().map(|it| Request::Delete { shape: it.name().into() }));
     (!deletions.is_empty()).then_some(Request::Batch(deletions))
+}
+
+/// The edit that mends a freeze whose missing shapes are all back as they were, if there is one. Solve first.
+pub fn mending_returns(layout: &Layout) -> Option<Request> {
+    let is_back = |freeze: &FreezeView| {
+        let is_as_it_was = |(original, values): &(Original, Vec<_>)| {
+            let Some(shape) = freeze.stand_in(original.origin) else { return false };
+            let shown = shape.attributes().map(|it| (it.field().clone(), it.value()));
+            BTreeMap::from_iter(shown) == values.iter().cloned().collect()
+        };
+        let breaches = if freeze.losses() > 0 { freeze.breaches() } else { Vec::new() };
+        !breaches.is_empty()
+            && breaches.iter().all(|it| it.is_back)
+            && freeze.missing().is_ok_and(|it| it.shapes.iter().all(is_as_it_was))
+    };
+    let freeze = layout.freezes().filter(|it| !it.is_mending() && !it.is_thawing()).find(is_back)?;
+    Some(Request::Mend { freeze: freeze.sign().name.clone() })
 }
 
 fn is_spare(shape: ShapeView, frozen: ShapeView) -> bool {

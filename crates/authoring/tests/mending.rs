@@ -448,3 +448,19 @@ fn a_shape_that_an_older_freeze_holds_at_another_value_is_in_breach() {
     judge(&mut layout);
     assert_eq!((layout.get("A.x"), breaches(&layout)), (Some(Value::Number(5)), Vec::new()));
 }
+
+#[test]
+fn a_shape_that_is_back_unheard_is_mended_unasked_only_if_it_is_as_it_was() {
+    for is_moved in [false, true] {
+        let mut layout = frozen_unheard(vec![set("A.deck")], &["A", "B"], vec![delete("A")]);
+        assert_eq!(loft_authoring::mending_returns(&layout), None);
+        let origin = layout.freeze("aft").unwrap().breaches()[0].origin;
+        let work = [set("A.deck")].into_iter().chain(is_moved.then(|| set("A.x")));
+        settle(&mut layout, Request::Batch([back("A", origin)].into_iter().chain(work).collect()));
+        let message = layout.freeze("aft").unwrap().breaches()[0].message();
+        assert_eq!(message, "A is back, but is not held by the freeze aft until that is mended");
+        assert_eq!(loft_authoring::mending_returns(&layout), (!is_moved).then(mend));
+        settle(&mut layout, mend());
+        assert_eq!((is_held(&layout, "A.x"), loft_authoring::mending_returns(&layout)), (true, None));
+    }
+}

@@ -71,6 +71,7 @@ impl Loss {
             sure: self.sure,
             is_provisional: false,
             matter: Matter::Lost {
+                frozen: false,
                 shape,
                 deleted: self.deleted,
                 values: self.values,

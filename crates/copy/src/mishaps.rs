@@ -85,7 +85,7 @@ fn add_loss(reports: &mut BTreeMap<(Id, Id), Report>, shown: &Layout, [own, othe
     let Some((name, line, found)) = shapes.min_by_key(|it| it.2.is_some()) else { return };
     let report = reports.entry((line, other)).or_insert_with(|| {
         let (shape, (values, ties)) = (found.map_or(name.into(), |it| it.name().into()), Default::default());
-        let matter = Matter::Lost { shape, deleted: found.is_none(), values, ties };
+        let matter = Matter::Lost { shape, deleted: found.is_none(), frozen: false, values, ties };
         Report { colleague: Some(other.writer()), ..report_of(own, own.max(other).time(), matter) }
     });
     let Matter::Lost { values, ties, .. } = &mut report.matter else { return };

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Fit, Refitter};
-use loft_layout::{Id, Layout, Piece, Request, Value};
+use loft_layout::{FreezeView, Id, Layout, Piece, Request, Value};
 use rustc_hash::FxHashSet;
 
 use crate::meet::{Target, meet, writable, write_missed};
@@ -66,6 +66,7 @@ impl Difference {
         }));
         self.take_away(now, &mut trial);
         self.add_attributes(&mut trial);
+        self.mend(&mut trial);
         self.bring(&mut trial);
 
         let mut stays = self.near(now, &trial);
@@ -119,17 +120,44 @@ impl Difference {
         write_missed(trial, &writable(&trial.layout, &absent));
     }
 
+    /// The shapes that a freeze lacks come back by a mending, so that it holds them again.
+    fn mend(&self, trial: &mut Trial) {
+        let (layout, mut fitter) = (&trial.layout, Refitter::new(&trial.layout));
+        let lacking = |freeze: FreezeView| {
+            let gone =
+                FxHashSet::from_iter(freeze.deletions().iter().filter(|it| !it.is_back).map(|it| it.origin));
+            let is_lacking = |piece: &&Piece| piece.shapes().iter().any(|it| gone.contains(&it.1.origin));
+            let pieces = Vec::from_iter(self.make.iter().filter(is_lacking));
+            (!pieces.is_empty()).then(|| (freeze.sign().clone(), pieces))
+        };
+        let Some((sign, pieces)) = layout.freezes().find_map(lacking) else { return };
+        let mut requests = Vec::from_iter(pieces.iter().flat_map(|it| fitter.remake(it)));
+        requests.push(Request::Mend { freeze: sign.name.clone() });
+        let renamed = Vec::from_iter(fitter.renamed().iter().map(renaming));
+        if trial.make_whole(requests).is_err() {
+            return;
+        }
+        trial.questions.extend(renamed);
+        for piece in pieces {
+            let Some(shape) = piece.shapes().first().and_then(|it| trial.layout.shape_by(it.1)) else {
+                continue;
+            };
+            if piece.restated(|_, _| shape.name().into()) != shape.request() {
+                let message = format!("{} comes with the values that it has in {sign}", shape.name());
+                trial.questions.push(Question::new(Doubt::Frozen, message).at(shape));
+            }
+        }
+    }
+
     fn bring(&self, trial: &mut Trial) {
         let (mut fitter, mut requests) = (Refitter::new(&trial.layout), Vec::new());
-        let mut misfit = |message| trial.questions.push(Question::new(Doubt::Misfit, message));
         for piece in &self.make {
             if piece.shapes().iter().all(|it| fitter.shape(it.1).is_none()) {
                 requests.extend(fitter.remake(piece));
             }
         }
-        for [old, new] in fitter.renamed() {
-            misfit(format!("{old} comes as {new}, since another shape has its id"));
-        }
+        trial.questions.extend(fitter.renamed().iter().map(renaming));
+        let mut misfit = |message| trial.questions.push(Question::new(Doubt::Misfit, message));
         for piece in &self.tie {
             match fitter.tie(piece) {
                 Fit::Now(tie) => requests.push(tie),
@@ -165,6 +193,10 @@ impl Difference {
         stays.sort_by_key(|it| !it.is_source);
         stays
     }
+}
+
+fn renaming([old, new]: &[String; 2]) -> Question {
+    Question::new(Doubt::Misfit, format!("{old} comes as {new}, since another shape has its id"))
 }
 
 fn targets<'a>(layout: &Layout, aims: impl IntoIterator<Item = &'a Aim>) -> Vec<Target> {

@@ -38,14 +38,18 @@ impl Trial {
         self.make_parts(&Vec::from_iter(requests.chunk_by(|_, next| matches!(next, Request::Origin { .. }))));
     }
 
+    /// Makes all of some requests, or none.
+    pub(crate) fn make_whole(&mut self, requests: Vec<Request>) -> Result<(), Refusal> {
+        self.layout.author(self.writer, self.time_us, &Request::Batch(requests.clone()))?;
+        self.requests.extend(requests);
+        Ok(())
+    }
+
     fn make_parts(&mut self, parts: &[&[Request]]) {
         if parts.is_empty() {
             return;
         }
-        let Err(refusal) = self.layout.author(self.writer, self.time_us, &Request::Batch(parts.concat()))
-        else {
-            return self.requests.extend(parts.concat());
-        };
+        let Err(refusal) = self.make_whole(parts.concat()) else { return };
         match parts {
             [[Request::Set { values }]] if values.len() > 1 => self.set_what_fits(values),
             [[Request::Delete { shape }]] => self.leave_out(&refusal, Some(shape.clone())),

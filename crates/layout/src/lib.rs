@@ -81,7 +81,7 @@ pub use equation::{
 pub use equation::{NormalForm, Successor, adds_constant, plain_equation, turn_equation};
 pub use field::Field;
 pub use frames::Frames;
-pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw, is_thawed};
+pub use freezes::{Breach, Damage, Freeze, FreezeView, MAX_NOTE_BYTES, Sign, Thaw, is_thawed, pins_of};
 pub use gesture::{FIRST_OP_TAKING_BACK, Gesture, Role, takes_back};
 pub use grounds::Made;
 pub use intent::{Intent, Outset};

@@ -49,7 +49,7 @@ impl OpenEntry {
 
     /// Whether a reader of this solved layout is to be shown it.
     pub fn shows(&self, layout: &Layout) -> bool {
-        !self.entry.is_moot(layout)
+        !self.entry.is_moot(layout) && !crate::mended::is_mended(&self.entry, layout)
     }
 }
 

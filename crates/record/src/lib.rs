@@ -12,6 +12,7 @@ mod entries;
 mod forecast;
 mod graves;
 mod inbox;
+mod mended;
 mod open;
 mod pages;
 mod record;

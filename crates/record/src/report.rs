@@ -41,6 +41,8 @@ pub enum Matter {
         shape: String,
         /// Whether the work went with the shape.
         deleted: bool,
+        /// Whether it fell to a freeze, which may have been thawed since.
+        frozen: bool,
         /// The lost values, by the names of their fields.
         values: Vec<(String, Value)>,
         /// The equations of the constraints, and the rules of the checks, that went with the shape.
@@ -83,11 +85,12 @@ impl Report {
         let (mut reports, mut places) = (Vec::<Self>::new(), BTreeMap::new());
         for (notice, is_provisional) in notices {
             let report = Self::of(notice, is_provisional, layout);
-            let deleted = matches!(report.matter, Matter::Lost { deleted: true, .. });
+            let fate =
+                (matches!(report.matter, Matter::Lost { deleted: true, .. }), notice.entry.is_to_freeze());
             let kin = notice
                 .entry
                 .shape()
-                .map(|it| (it.identity(), notice.reading(), deleted, notice.side, report.colleague));
+                .map(|it| (it.identity(), notice.reading(), fate, notice.side, report.colleague));
             let place = kin.map_or(reports.len(), |kin| *places.entry(kin).or_insert(reports.len()));
             if place == reports.len() {
                 reports.push(report);
@@ -114,12 +117,13 @@ impl Report {
     /// Adds its fields to an event, or to an entry of a list. `back` is the restoration of its pieces.
     pub fn write(&self, object: ObjectWriter, back: Option<&Restoration>) -> ObjectWriter {
         let object = match &self.matter {
-            Matter::Lost { shape, deleted, ties, .. } => {
+            Matter::Lost { shape, deleted, frozen, ties, .. } => {
                 let lost = self.matter.attributes();
                 object
                     .field("attrs", &Vec::from_iter(lost.iter().map(|(name, _)| name)))
                     .field("shape", shape)
                     .field("deleted", deleted)
+                    .optional("frozen", frozen.then_some(true))
                     .raw("lost", &ObjectWriter::default().values(&lost).finish())
                     .field("constraints", ties)
                     .field("writer", &self.colleague.map(|writer| format!("{:x}", writer.get())))
@@ -161,6 +165,7 @@ impl Report {
         let lost = |shape: &Shape, values, ties| Matter::Lost {
             shape: shown(&shape.name, shape.handle),
             deleted: grave.is_some() || layout.shape_with(shape.identity()).is_none(),
+            frozen: entry.is_to_freeze(),
             values,
             ties,
         };

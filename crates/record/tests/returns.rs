@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use loft_authoring::{Authoring, Restoring};
-use loft_layout::{Edit, Layout, Request, Value, Writer};
-use loft_record::{Inbox, OpenEntry, Record, Side, Terms};
+use loft_layout::{Edit, Layout, Request, Ruling, Sign, Value, Writer};
+use loft_record::{Inbox, Matter, OpenEntry, Record, Report, Side, Terms};
 use loft_settlement::lost::{Row, Work};
 use loft_settlement::{Retention, Trailing};
 use loft_wire::{Author, Reading, Whose};
@@ -217,4 +217,81 @@ fn a_write_to_one_of_two_shapes_that_came_back_closes_no_loss_on_the_other() {
     assert_eq!(yard.lost_mm(ANN), [3]);
     yard.edit(ANN, &set("A.y", 6));
     assert!(yard.lost_mm(ANN).is_empty());
+}
+
+impl Yard {
+    /// Gives some edits their verdicts one at a time, and settles them together.
+    fn judge(&mut self, edits: Vec<Edit>) {
+        let mut live = self.copy();
+        for edit in &edits {
+            live.apply(edit);
+            live.solve();
+            let ruling = Ruling { verdicts: live.judge(&[]).unwrap(), ..Ruling::default() };
+            live.apply_ruling(&ruling);
+            self.trailing.note(&ruling);
+        }
+        self.cut(edits);
+    }
+
+    fn settle(&mut self, user: Author, request: &Request) {
+        let edit = self.ask(&mut self.copy(), user, request);
+        self.judge(vec![edit]);
+    }
+
+    /// Ann freezes both shapes, and Cy makes an edit without having heard of that.
+    fn freeze_unheard(&mut self, json: &str) {
+        let unheard = self.make(&mut self.copy(), CY, json);
+        let sign = Sign { name: "aft".into(), ..Sign::default() }.into();
+        self.settle(ANN, &Request::Freeze { sign, shapes: vec!["A".into(), "B".into()] });
+        self.judge(vec![unheard]);
+    }
+}
+
+#[test]
+fn two_mendings_at_once_leave_nothing_in_an_inbox() {
+    for is_later_first in [false, true] {
+        let mut yard = Yard::new();
+        yard.edit(BEN, r#"{"op":"check","check":"wide","rule":"A.w >= B.w"}"#);
+        yard.freeze_unheard(DELETE);
+        let mend = Request::Mend { freeze: "aft".into() };
+        let mut mendings = Vec::from([ANN, BEN].map(|user| yard.ask(&mut yard.copy(), user, &mend)));
+        if is_later_first {
+            mendings.reverse();
+        }
+        yard.judge(mendings);
+        assert_eq!([ANN, BEN].map(|user| yard.inbox(user)), [[], []], "while the spare is there");
+        yard.settle(CY, &loft_authoring::deleting_spares(&yard.copy()).unwrap());
+        yard.settle(ANN, &Request::Thaw { freeze: "aft".into() });
+        yard.edit(CY, UNTIE);
+        assert_eq!([ANN, BEN].map(|user| yard.inbox(user)), [[], []], "once the tie has gone");
+    }
+}
+
+#[test]
+fn a_new_shape_that_loses_its_id_to_a_mending_is_still_told_of() {
+    let mut yard = Yard::new();
+    yard.freeze_unheard(DELETE);
+    let mending = yard.ask(&mut yard.copy(), ANN, &Request::Mend { freeze: "aft".into() });
+    let namesake = yard.make(&mut yard.copy(), BEN, r#"{"op":"create","shape":"A","kind":"box"}"#);
+    yard.judge(vec![mending, namesake]);
+    assert!(matches!(&yard.inbox(BEN)[..], [only] if matches!(only.entry.work, Work::Renamed { .. })));
+}
+
+#[test]
+fn a_loss_to_a_freeze_says_so_after_the_thaw_and_a_loss_to_a_colleague_does_not() {
+    let mut yard = Yard::new();
+    let lost = yard.make(&mut yard.copy(), CY, &set("A.y", 1));
+    yard.edit(ANN, &set("A.y", 2));
+    yard.cut([lost]);
+    yard.freeze_unheard(&set("A.x", 3));
+    yard.settle(ANN, &Request::Thaw { freeze: "aft".into() });
+    yard.edit(BEN, &set("A.x", 4));
+    for user in [CY, ANN] {
+        let reports = Report::gather(yard.inbox(user).iter().map(|it| (it, false)), &yard.copy());
+        let causes = reports.into_iter().filter_map(|it| match it.matter {
+            Matter::Lost { mut values, frozen, .. } => Some((values.remove(0).0, frozen)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(causes), [("y".into(), false), ("x".into(), true)]);
+    }
 }

@@ -49,13 +49,14 @@ fn json_of(value: &Value) -> Json {
 
 fn describe(copy: &LocalCopy, report: &Report) -> Json {
     let mut described = match &report.matter {
-        Matter::Lost { shape, deleted, values, ties } => {
+        Matter::Lost { shape, deleted, frozen, values, ties } => {
             let value = |(field, value): &(String, Value)| json!({"field": field, "attribute": attribute_name(shape, field), "value": json_of(value)});
             let holder = |(field, _): &(String, _)| copy.layout().shape(shape)?.attribute(field)?.held_by();
             json!({
                 "heldBy": values.iter().find_map(holder).map(|it| it.sign().to_string()),
                 "shape": shape,
                 "deleted": deleted,
+                "frozen": frozen,
                 "values": Vec::from_iter(values.iter().map(value)),
                 "constraints": ties,
                 "writer": report.colleague.map(|writer| format!("{:x}", writer.get())),

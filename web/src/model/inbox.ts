@@ -17,6 +17,8 @@ export type Loss = {
   canRestore: boolean;
   /** The freeze that now holds one of the values, in words. */
   heldBy?: string | null;
+  /** Whether they fell to a freeze, which may have been thawed since. */
+  frozen?: boolean;
 };
 
 export type Rejected = { kind: "rejected"; reason: string; eq: string };

@@ -181,3 +181,45 @@ fn just_the_moves_that_the_last_author_had_can_be_taken_back() {
     }
     assert!(stale > 0 && repeats > 0);
 }
+
+/// Writer 3 makes some edits without having heard that A, B and C are frozen. B is tied between the others.
+fn frozen_unheard<const N: usize>(unheard: [&str; N]) -> (Yard, Picture, [ChangeId; N]) {
+    let mut yard = two_boxes();
+    yard.play(1, r#"{"op":"create","shape":"C","kind":"box"}"#);
+    yard.play(1, r#"{"op":"define","constraint":"d","eq":"C.x = B.x + 70"}"#);
+    let (mut laptop, frozen) = (yard.live.clone(), picture(&yard.live));
+    let edits = unheard.map(|it| laptop.author(Writer::from_random(3), yard.tick(), &parse_edit(it).unwrap()));
+    let sign = loft_layout::Sign { name: "shop".into(), owner: "ann".into(), note: String::new() };
+    yard.edit(2, &Request::Freeze { sign: sign.into(), shapes: ["A", "B", "C"].map(Into::into).into() });
+    let changes = edits.map(|it| {
+        let edit = it.unwrap().edit;
+        let change = ChangeId(edit.priority());
+        yard.take(edit);
+        change
+    });
+    yard.cut();
+    (yard, frozen, changes)
+}
+
+fn breaches(yard: &Yard) -> Vec<String> {
+    yard.live.freeze("shop").unwrap().breaches().iter().map(|it| it.message()).collect()
+}
+
+#[test]
+fn a_frozen_shape_whose_deletion_is_taken_back_is_held_again() {
+    let (mut yard, frozen, [b, c]) =
+        frozen_unheard([r#"{"op":"delete","shape":"B"}"#, r#"{"op":"delete","shape":"C"}"#]);
+    yard.take_back(c, &[]);
+    assert_eq!(breaches(&yard), ["B was deleted from ann's freeze shop"]);
+    yard.take_back(b, &[]);
+    assert_eq!((breaches(&yard), picture(&yard.live)), (vec![], frozen));
+    assert!(yard.live.shapes().all(|it| it.is_frozen()) && yard.has_nothing_left(b));
+}
+
+#[test]
+fn it_comes_back_as_it_was_frozen_with_a_question_if_it_went_otherwise() {
+    let (mut yard, frozen, [_, deletion]) =
+        frozen_unheard([r#"{"op":"set","values":{"B.y":9}}"#, r#"{"op":"delete","shape":"B"}"#]);
+    yard.take_back(deletion, &[Doubt::Frozen]);
+    assert_eq!((breaches(&yard), picture(&yard.live)), (vec![], frozen));
+}

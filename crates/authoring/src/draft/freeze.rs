@@ -66,7 +66,7 @@ impl Draft<'_> {
     }
 
     /// Brings a freeze's missing shapes back, with those of their ties that still fit and hold, so that nothing else moves.
-    /// It says which others it has left out.
+    /// It says which others it has left out. If the edit has made some of those shapes again, it is only for them.
     pub(super) fn mend(&mut self, name: &str) -> Result<(), Refusal> {
         self.solve();
         let freeze = self.accepted_freeze(name)?;
@@ -74,8 +74,14 @@ impl Draft<'_> {
         if freeze.breaches().is_empty() {
             return Err(Refusal::new(Reason::Unknown, format!("{sign} has no breach")));
         }
-        let Missing { shapes, mut ties } =
+        let Missing { mut shapes, mut ties } =
             freeze.missing().map_err(|it| Refusal::malformed(it.to_string()))?;
+        let is_new =
+            |origin| freeze.stand_in(origin).is_some_and(|it| it.id().with_part(0) == self.context.edit);
+        if shapes.iter().any(|it| is_new(it.0.origin)) {
+            shapes.retain(|it| is_new(it.0.origin));
+            ties.retain(|tie| tie.shapes.iter().any(|&it| is_new(it)));
+        }
         let overruled =
             Vec::from_iter(freeze.shapes().filter(|it| it.overruled().next().is_some()).map(|it| it.slot()));
         if shapes.is_empty() && overruled.is_empty() {
@@ -163,11 +169,7 @@ impl Draft<'_> {
     ) -> Result<u32, Refusal> {
         let value_of = |field: &Field| values.iter().find(|it| it.0 == *field).map(|it| it.1.clone());
         let Original { origin, name, kind } = original;
-        // A double that was frozen beside it has a place of its own to fill.
-        let is_free = |shape: &loft_layout::Id| {
-            self.layout.freeze_with(freeze).is_none_or(|it| !it.was_made_of(*shape))
-        };
-        let back = self.layout.shape_of_origin(*origin).filter(|it| is_free(&it.id())).map(|it| it.slot());
+        let back = self.layout.freeze_with(freeze).and_then(|it| Some(it.stand_in(*origin)?.slot()));
         let shape = if let Some(shape) = back {
             shape
         } else {

@@ -20,6 +20,8 @@ pub struct Breach {
     pub origin: Id,
     /// What is wrong.
     pub damage: Damage,
+    /// Whether it was deleted, and has been made again with no mending.
+    pub is_back: bool,
 }
 
 /// What has become of a frozen shape.
@@ -45,6 +47,9 @@ impl Breach {
     /// It, in words.
     pub fn message(&self) -> String {
         match &self.damage {
+            Damage::Deleted if self.is_back => {
+                format!("{} is back, but is not held by {} until that is mended", self.shape, self.sign)
+            }
             Damage::Deleted => format!("{} was deleted from {}", self.shape, self.sign),
             Damage::Differs(attribute) => format!("{attribute} differs from its value in {}", self.sign),
         }
@@ -110,6 +115,11 @@ impl FreezeView<'_> {
         })
     }
 
+    /// The shape that has been made again for a missing one. A double that was frozen beside that has a place of its own.
+    pub fn stand_in(&self, origin: Id) -> Option<ShapeView<'_>> {
+        self.layout.shape_of_origin(origin).filter(|it| !self.was_made_of(it.id()))
+    }
+
     /// The breach of one of its shapes that is here, if that has one.
     pub fn difference_of(&self, shape: ShapeView) -> Option<Breach> {
         let attribute = shape.overruled().min_by_key(AttributeView::field)?;
@@ -122,6 +132,7 @@ impl FreezeView<'_> {
             sign: self.sign().clone(),
             shape,
             origin,
+            is_back: damage == Damage::Deleted && self.stand_in(origin).is_some(),
             damage,
         })
     }

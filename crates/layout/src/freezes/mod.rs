@@ -51,6 +51,11 @@ pub fn is_thawed(write: Priority) -> bool {
     write.part() % PARTS_PER_OP == THAWED
 }
 
+/// What stands for a freeze's pins as the winner of a loss. Like a thaw's write, it [shows](is_thawed) that it is no choice.
+pub fn pins_of(freeze: Id) -> Priority {
+    freeze.with_part(freeze.part() - freeze.part() % PARTS_PER_OP + THAWED)
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Held {
     freeze: Arc<Freeze>,

@@ -222,3 +222,30 @@ fn a_mending_names_the_tie_that_it_leaves_out() {
         assert_eq!(answer["left_out"], json!(["cn, on N and C, no longer fits"]));
     }
 }
+
+#[test]
+fn a_frozen_shape_is_held_again_once_its_deletion_is_undone_or_taken_back() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let [ann, bob] = ["ann", "bob"].map(|name| add(&cluster, name, "editor").0);
+    let [mut desk, mut laptop] = [&ann, &bob].map(|file| Copy::open(file, "a"));
+    lay_out(&mut desk);
+    laptop.sync().ask(json!({"op": "offline"}), "offline");
+    let layout = Layout::load(&Api::at(&cluster, "a-1").bytes("snapshot")).unwrap();
+    let origin = format!("{:?}", layout.shape("A").unwrap().origin());
+    run(&ann, &FREEZE);
+    laptop.edit(json!({"op": "delete", "shape": "A"}));
+    laptop.edit(json!({"op": "batch", "edits": [
+        {"op": "create", "shape": "A", "kind": "box", "block": "B 12"},
+        {"op": "origin", "shape": "A", "origin": origin},
+    ]}));
+    laptop.edit(json!({"op": "delete", "shape": "C"}));
+    laptop.ask(json!({"op": "online"}), "online");
+    laptop.sync();
+
+    let changes = listed(&ann, "activity", "changes");
+    let deletion = changes.as_array().unwrap().iter().find(|it| it["what"] == "deleted C").unwrap();
+    run(&ann, &["take-back", deletion["change"].as_str().unwrap()]);
+    desk.sync().ask(json!({"op": "set", "values": {"C.y": 5}}), "refused");
+    eventually("a server mends the rest", || listed(&ann, "freezes", "freezes")[0]["breaches"] == 0);
+    desk.sync().ask(json!({"op": "set", "values": {"A.y": 5}}), "refused");
+}

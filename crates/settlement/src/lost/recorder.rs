@@ -468,6 +468,9 @@ impl Recorder {
         });
         let untold = Vec::from_iter(untold).into_iter();
         let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
+        for winner in entries.iter_mut().filter(|_| !cut.is_at_level_7).flat_map(|it| &mut it.winner) {
+            *winner = layout.freeze_with(*winner).map_or(*winner, |it| loft_layout::pins_of(it.id()));
+        }
         let spared = BTreeSet::from_iter(lost.iter().map(|it| it.0).filter(|it| cut.spared.contains(it)));
         self.rows = unnaming(std::mem::take(&mut self.rows), &spared);
         if !cut.is_at_level_6 && !lost.is_empty() {

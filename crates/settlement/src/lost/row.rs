@@ -107,6 +107,11 @@ impl Entry {
         self.id.writer()
     }
 
+    /// Whether it fell to a freeze or its thaw, and so to nobody's choice of a value. Before level 8 only a thaw shows.
+    pub fn is_to_freeze(&self) -> bool {
+        matches!(self.work, Work::Write { .. }) && self.winner.is_some_and(loft_layout::is_thawed)
+    }
+
     /// The shape that was written, or that took a constraint or check with it.
     pub fn shape(&self) -> Option<&Shape> {
         match &self.work {

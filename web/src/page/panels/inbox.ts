@@ -23,12 +23,13 @@ const MOST_ANNOUNCED = 500;
 
 const keyOf = ({ kind, entries }: Report) => `${kind} ${entries.toSorted().at(-1)}`;
 
-function lossSentence({ kind, deleted, sure, shape, heldBy }: Loss, who: string): string {
+function lossSentence({ kind, deleted, sure, shape, heldBy, frozen }: Loss, who: string): string {
   const name = shape ?? "a shape";
   const whose = who.replace(/^A(?= colleague$|nother tab)/, "a");
-  if (heldBy && !deleted) {
+  if ((heldBy || frozen) && !deleted) {
     const change = kind === "overwrote" ? `A change by ${whose}` : "Your change";
-    return `${change} to ${name} gave way. It is held by ${heldBy}.`;
+    if (heldBy) return `${change} to ${name} gave way. It is held by ${heldBy}.`;
+    return `${change} to ${name} gave way to a freeze, which no longer holds it.`;
   }
   if (kind === "overwrote") {
     return deleted
