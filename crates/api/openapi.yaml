@@ -1483,7 +1483,8 @@ components:
       description: All that one person lost to one other on one shape, or one rejection or renaming.
       required: [kind, entries]
       properties:
-        kind: { enum: [overridden, overwrote, rejected, renamed, breach, mention] }
+        kind: { enum: [overridden, overwrote, rejected, renamed, breach, late, mention] }
+        branch: { type: string, description: "The branch that `late` work has opened again. That has no `entries`: publish or discard it." }
         thread: { type: string, description: "A mention's thread. It also has that thread's `on`, and the fields of its comment." }
         freeze: { type: string, description: "The caller's freeze that is rejected or in breach. A breach has no `entries`: draft `restore` to mend it." }
         owner: { type: string }

@@ -51,7 +51,7 @@ scenario("a branch is reviewed by its link, published, and taken back", { layout
   await bob.the("review-publish").click();
   await ann.wasTold(/has been published/);
   for (const tab of [ann, bob]) {
-    await becomes(() => tab.latest("branches"), { current: null, all: [] });
+    await becomes(() => tab.latest("branches"), { current: null, all: [], late: [] });
     await tab.has({ "B.x": 780, "C.x": 550 });
     assert.equal(new URL(tab.page.url()).search, "");
   }
@@ -151,6 +151,32 @@ scenario("colleagues on a branch hear of a loss, and undo only their own work", 
   await ann.undo();
   await bob.has({ "C.x": 700, "C.y": 400 });
 });
+
+scenario(
+  "work that misses a publication is in the inbox until it is published",
+  { layout },
+  async (scene) => {
+    const { ann, bob } = scene;
+    await start(ann, "aft");
+    await ann.move("A", [50, 0]);
+    await join(bob);
+    await bob.has({ "A.x": 500 });
+    await bob.press("Escape");
+    await bob.setOnline(false);
+    await bob.move("C", [100, 0]);
+    await ann.the("branch-review").click();
+    await ann.the("review-publish").click();
+    await ann.the("branch-bar").waitFor({ state: "hidden" });
+    await bob.setOnline(true);
+    for (const tab of [ann, bob]) await tab.wasTold(/Work reached the branch aft after it was published/);
+    await ann.the("losses-open").click();
+    await ann.the("loss-show").click();
+    await ann.the("losses-close").click();
+    await ann.the("review-publish").click();
+    for (const tab of [ann, bob]) await tab.the("losses-open").waitFor({ state: "hidden" });
+    await bob.has({ "C.x": 550 });
+  },
+);
 
 scenario("a new branch lacks the comments of an older one with its name", { layout }, async (scene) => {
   const { ann, cluster } = scene;

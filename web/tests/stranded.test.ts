@@ -87,7 +87,7 @@ scenario(
     const [file] = await Promise.all([bob.page.waitForEvent("download"), bob.the("download-copy").click()]);
     assert.match(readFileSync(await file.path(), "utf8"), /"shape":"B".*From Bob/);
     await cluster.restart(name);
-    await becomes(() => bob.latest("branches"), { current: null, all: [] });
+    await becomes(() => bob.latest("branches"), { current: null, all: [], late: [] });
     await bob.has({ "B.label": "From Bob" });
   },
 );

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use loft_authoring::{Restoration, Restoring};
+use loft_branch::Late;
 use loft_comments::{Act, Mention};
 use loft_formats::{Object, ObjectWriter};
 use loft_layout::{Id, Layout, Reason, Request};
@@ -37,6 +38,7 @@ async fn read(live: &Live, call: &mut Call) -> Result<Vec<OpenEntry>, Problem> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
     Breach(Id),
+    Late(Id),
     /// By the time of the comment, and its thread.
     Mention(Reverse<u64>, String),
     Report(Id, Key, Side),
@@ -48,6 +50,7 @@ impl Place {
     fn text(&self) -> String {
         match self {
             Self::Breach(freeze) => place_text(*freeze),
+            Self::Late(step) => format!("late-{}", place_text(*step)),
             Self::Mention(Reverse(time_ms), thread) => format!("mention-{time_ms}-{thread}"),
             Self::Report(_, key, side) => format!("{key}{}", SIDES[*side as usize].1),
         }
@@ -56,6 +59,9 @@ impl Place {
     fn read(text: &str) -> Option<Self> {
         if let Some((time_ms, thread)) = text.strip_prefix("mention-").and_then(|it| it.split_once('-')) {
             return Some(Self::Mention(Reverse(time_ms.parse().ok()?), thread.into()));
+        }
+        if let Some(step) = text.strip_prefix("late-") {
+            return read_place(step).map(Self::Late);
         }
         let report = |(side, suffix)| {
             let key: Key = text.strip_suffix(suffix)?.parse().ok()?;
@@ -82,6 +88,8 @@ pub async fn list(State(live): State<Live>, mut call: Call) -> Answer {
             (Place::Report(it.keys[0].priority(), it.keys[0], it.side), Listed::Report(it.into()))
         };
         all.extend(Report::gather(shown, layout).into_iter().map(placed).chain(breaches(layout, user)));
+        let late = Late::all(layout, |writer| Author::of_writer(writer) == Some(user));
+        all.extend(late.map(|it| (Place::Late(it.id()), Listed::Written(it.entry()))));
         all.retain(|(place, _)| Some(place) >= from.as_ref());
         all.sort_by(|a, b| a.0.cmp(&b.0));
         let (mut page, mut size_bytes, mut next) = (Vec::new(), 0, None);

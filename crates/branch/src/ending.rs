@@ -92,6 +92,11 @@ impl Branch<'_> {
         self.ended(PUBLISHED).is_some_and(|(_, it)| it.steps.has(step) != Some(false))
     }
 
+    /// The writers of its last publication and its last discard.
+    pub(crate) fn enders(&self) -> impl Iterator<Item = u64> {
+        [PUBLISHED, DISCARDED].into_iter().filter_map(|how| Some(self.ended(how)?.0.writer_number()))
+    }
+
     pub(crate) fn has_ending(&self) -> bool {
         [PUBLISHED, DISCARDED].iter().any(|how| self.ended(how).is_some())
     }

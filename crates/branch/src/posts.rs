@@ -10,7 +10,7 @@
 //! | `published-MARK`, `discarded-MARK`, `ended` | its [endings](crate::Ending) |
 //!
 //! A branch is open while it has a head or a step. Ending it removes those that its author has seen. So a step that comes
-//! later, as from a laptop that was offline, opens the branch again, and is neither lost nor published unseen.
+//! later, as from a laptop that was offline, [opens the branch again](crate::Late), and is neither lost nor published unseen.
 //!
 //! Of the branches with one name, that with the earliest head **holds** the name, and any step without a mark. It keeps the
 //! name when it ends, until another is started, so a request that is repeated never reaches a namesake.

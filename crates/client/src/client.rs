@@ -243,6 +243,11 @@ impl Client {
         self.copy.own_freezes()
     }
 
+    /// The branches that late work has opened again, if this client's user did that work or had ended them.
+    pub fn late_branches(&self) -> impl Iterator<Item = loft_branch::Late<'_>> {
+        self.copy.late_branches()
+    }
+
     /// The edit that would bring a report's work back now.
     pub fn restoration(&mut self, report: &Report) -> Restoration {
         self.copy.restore(&report.pieces)

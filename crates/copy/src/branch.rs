@@ -1,6 +1,6 @@
 //! Working on a branch. The copy's own layout stays the live one, and each step of the branch is an ordinary edit of that.
 
-use loft_branch::{Branch, View};
+use loft_branch::{Branch, Late, View};
 use loft_layout::{Closing, Edit, Layout, Op, Reason, Refusal, Request, Sight, Writer};
 
 use crate::mishaps::Told;
@@ -43,6 +43,12 @@ fn is_always_live(request: &Request) -> bool {
 }
 
 impl LocalCopy {
+    /// The branches that late work has opened again, if this copy's user did that work or had ended them.
+    pub fn late_branches(&self) -> impl Iterator<Item = Late<'_>> {
+        let user = loft_wire::Author::of_writer(self.writer.get());
+        Late::all(&self.layout, move |writer| loft_wire::Author::of_writer(writer) == user)
+    }
+
     /// Goes to an open branch, or with `None` back to the live layout. [Post](Self::post_step) any open step first.
     pub fn go_to_branch(&mut self, now_us: u64, name: Option<&str>) -> Result<(), Refusal> {
         name.map(|name| Branch::open(&self.layout, name)).transpose()?;

@@ -147,9 +147,11 @@ impl Session {
                 })
             };
             let all = Vec::from_iter(Branch::all(live).map(listed));
-            news.push(
-                json!({"type": "branches", "moves": moves, "branches": {"current": current, "all": all}}),
-            );
+            let late = self.copy.copy.late_branches();
+            let late =
+                Vec::from_iter(late.map(|it| json!({"name": it.branch.name(), "message": it.message()})));
+            let branches = json!({"current": current, "all": all, "late": late});
+            news.push(json!({"type": "branches", "moves": moves, "branches": branches}));
         }
         std::mem::take(&mut self.branches.news)
     }

@@ -16,7 +16,10 @@ export type Branch = {
   workers: string[];
 };
 
-export type Branches = { current: string | null; all: Branch[] };
+/** A branch that late work has opened again. This user did that work, or had ended the branch. */
+export type Late = { name: string; message: string };
+
+export type Branches = { current: string | null; all: Branch[]; late: Late[] };
 
 export type Errand =
   | { verb: "create"; name: string; note: string }

@@ -188,7 +188,8 @@ fn frozen_unheard<const N: usize>(unheard: [&str; N]) -> (Yard, Picture, [Change
     yard.play(1, r#"{"op":"create","shape":"C","kind":"box"}"#);
     yard.play(1, r#"{"op":"define","constraint":"d","eq":"C.x = B.x + 70"}"#);
     let (mut laptop, frozen) = (yard.live.clone(), picture(&yard.live));
-    let edits = unheard.map(|it| laptop.author(Writer::from_random(3), yard.tick(), &parse_edit(it).unwrap()));
+    let edits =
+        unheard.map(|it| laptop.author(Writer::from_random(3), yard.tick(), &parse_edit(it).unwrap()));
     let sign = loft_layout::Sign { name: "shop".into(), owner: "ann".into(), note: String::new() };
     yard.edit(2, &Request::Freeze { sign: sign.into(), shapes: ["A", "B", "C"].map(Into::into).into() });
     let changes = edits.map(|it| {

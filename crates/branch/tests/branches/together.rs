@@ -327,3 +327,30 @@ fn live_work_that_arrives_while_one_types_is_asked_about() {
         }
     }
 }
+
+#[test]
+fn work_that_misses_an_ending_is_told_to_its_author_and_the_ender_until_the_next() {
+    for (end, word) in [(Person::publish as fn(&mut Person), "published"), (Person::discard, "discarded")] {
+        let [mut ann, mut ben] = two_people();
+        let told = |it: &Person, writer| {
+            let late = loft_branch::Late::all(&it.live, move |it| it == Writer::from_random(writer).get());
+            Vec::from_iter(late.map(|it| it.message()))
+        };
+        ben.set_x(10, "A", 1);
+        ann.meet(&mut ben);
+        assert_eq!(told(&ann, 11), [""; 0]);
+        ben.set_x(11, "C", 2);
+        end(&mut ann);
+        ann.meet(&mut ben);
+        let message = format!(
+            "Work reached the branch b after it was {word}. It is open again, with 1 step that is not live"
+        );
+        assert_eq!(
+            [told(&ann, 10), told(&ben, 11), told(&ann, 2)],
+            [vec![message.clone()], vec![message], vec![]]
+        );
+        end(&mut ben);
+        ann.meet(&mut ben);
+        assert_eq!([told(&ann, 10), told(&ben, 11)], [[""; 0]; 2]);
+    }
+}

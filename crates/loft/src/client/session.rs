@@ -234,7 +234,9 @@ impl Session {
                 let entries = Vec::from_iter(self.client.inbox().iter().map(|report| {
                     self.describe(report, ObjectWriter::default().field("kind", report.kind())).finish()
                 }));
-                let entries = [self.client.mentions().iter().map(Mention::entry).collect(), entries].concat();
+                let late = self.client.late_branches().map(|it| it.entry()).collect();
+                let entries =
+                    [late, self.client.mentions().iter().map(Mention::entry).collect(), entries].concat();
                 let breach =
                     |it| loft_formats::with_breaches(ObjectWriter::default().field("kind", "breach"), it);
                 let entries = Vec::from_iter(

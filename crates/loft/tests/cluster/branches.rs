@@ -255,3 +255,21 @@ fn a_script_hears_that_its_shape_has_its_id_back() {
     ben.save(json!({"op": "set", "values": {"N_2.x": 4}}));
     assert_eq!([ben.sync().get("N.x"), ben.get("N_2.x")], [4, 3]);
 }
+
+#[test]
+fn work_that_misses_a_publication_is_in_the_inboxes_of_its_author_and_the_publisher() {
+    let (cluster, _live) = with_branch();
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| add(&cluster, name, "editor").0);
+    let mut laptop = Copy::open_with(&bob, "a", &["--branch", "aft"]);
+    laptop.save(json!({"op": "set", "values": {"V.x": 5}}));
+    laptop.sync().ask(json!({"op": "offline"}), "offline");
+    laptop.edit(json!({"op": "set", "values": {"V.y": 6}}));
+    branch(&ann, &["publish", "aft"]);
+    laptop.ask(json!({"op": "online"}), "online");
+    let entry = &laptop.sync().ask(json!({"op": "inbox"}), "inbox")["entries"][0];
+    assert_eq!([&entry["kind"], &entry["branch"]], ["late", "aft"]);
+    let are_told = || [&ann, &bob, &cy].map(|it| run(it, &["inbox"]).contains("aft after it was published"));
+    assert_eq!(are_told(), [true, true, false]);
+    branch(&bob, &["publish", "aft"]);
+    assert_eq!(are_told(), [false; 3]);
+}

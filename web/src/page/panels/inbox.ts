@@ -1,5 +1,6 @@
 /** The user's inbox: a count in the top bar, and the list behind it. */
 
+import type { Late } from "../../model/branches";
 import type { Freeze } from "../../model/calls";
 import type { Inbox, Loss, Report } from "../../model/inbox";
 import { count, shown, when } from "../../model/words";
@@ -11,6 +12,7 @@ import { findName } from "../people";
 import { SharedValue } from "../shared-value";
 import { StoredLosses, type StoredReport } from "../stored-losses";
 import { ask, on, send } from "../worker";
+import { openBranch } from "./branches";
 import { button } from "./dialog";
 import { mendButton } from "./freezes";
 import { toast } from "./toasts";
@@ -94,7 +96,22 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
       ),
     ),
   );
-  card.append(header, breaches, mentions.element, rows, rest);
+  const lateWork = h("ol");
+  const showLateWork = whenChanged(lateWork, (all: Late[]) =>
+    all.map(({ name, message }) =>
+      h(
+        "li",
+        { testid: "loss", "data-kind": "late" },
+        h("p", {}, `${message}.`),
+        h(
+          "footer",
+          {},
+          button("Review", () => openBranch(name), { testid: "loss-show" }),
+        ),
+      ),
+    ),
+  );
+  card.append(header, breaches, lateWork, mentions.element, rows, rest);
   /** A row stays in the page while its report does, so that no click or focus is lost when others come and go. */
   let made = new Map<string, HTMLElement>();
 
@@ -185,7 +202,7 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
 
   function render(): void {
     const earlier = stored.reports();
-    const total = open.count + earlier.length + breaches.childElementCount;
+    const total = open.count + earlier.length + breaches.childElementCount + lateWork.childElementCount;
     opener.hidden = total + mentions.count === 0;
     card.hidden ||= opener.hidden;
     opener.ariaExpanded = String(!card.hidden);
@@ -213,6 +230,14 @@ export function inbox(scope: string): [HTMLElement, HTMLElement] {
     const before = breaches.childElementCount;
     showBreaches(breached.filter(({ sign }) => sign.owner === me.name));
     if (breaches.childElementCount !== before) render();
+  });
+  let toldLate: string[] = [];
+  on("branches", ({ late }) => {
+    for (const { name, message } of late.filter((it) => !toldLate.includes(it.name)))
+      toast({ key: "late", tone: "warning", text: `${message}.` }, ["Review", () => openBranch(name)]);
+    toldLate = late.map((it) => it.name);
+    showLateWork(late);
+    render();
   });
   const announced = new SharedValue<string[]>(`${scope}/announced`, []);
   const beforeLoad = announced.change().then(() => new Set(announced.value));
