@@ -158,12 +158,13 @@ scenario(
   async (scene) => {
     const { ann, bob } = scene;
     await start(ann, "aft");
-    await ann.move("A", [50, 0]);
     await join(bob);
+    await ann.move("A", [50, 0]);
     await bob.has({ "A.x": 500 });
-    await bob.press("Escape");
     await bob.setOnline(false);
-    await bob.move("C", [100, 0]);
+    await bob.select("C");
+    await bob.enter("attr-x", "550");
+    await bob.says("branch-bar", /2 steps/);
     await ann.the("branch-review").click();
     await ann.the("review-publish").click();
     await ann.the("branch-bar").waitFor({ state: "hidden" });

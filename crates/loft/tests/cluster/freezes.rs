@@ -243,7 +243,7 @@ fn a_frozen_shape_is_held_again_once_its_deletion_is_undone_or_taken_back() {
     laptop.sync();
 
     let changes = listed(&ann, "activity", "changes");
-    let deletion = changes.as_array().unwrap().iter().find(|it| it["what"] == "deleted C").unwrap();
+    let deletion = changes.as_array().unwrap().iter().find(|it| it["subjects"] == json!(["C"])).unwrap();
     run(&ann, &["take-back", deletion["change"].as_str().unwrap()]);
     desk.sync().ask(json!({"op": "set", "values": {"C.y": 5}}), "refused");
     eventually("a server mends the rest", || listed(&ann, "freezes", "freezes")[0]["breaches"] == 0);

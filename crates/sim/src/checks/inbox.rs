@@ -169,6 +169,8 @@ pub fn follow_the_rule(
             "{entry:?} is told again, and can have meant only one shape"
         );
     }
+    let twice = entries.iter().filter(|it| !it.shows(at_rest) && is_made_twice_by_mending(&edits, &it.entry));
+    let twice = BTreeSet::from_iter(twice.map(|it| it.entry.key()));
     let shown =
         Vec::from_iter(entries.into_iter().filter(|it| it.shows(at_rest) && is_one_edits(&it.entry.key())));
     let keys = |side| BTreeSet::from_iter(shown.iter().filter(|it| it.side == side).map(|it| it.entry.key()));
@@ -205,7 +207,7 @@ pub fn follow_the_rule(
     } else {
         "the inboxes followed the rule"
     });
-    let untold = Vec::from_iter(due.difference(&losers));
+    let untold = Vec::from_iter(due.difference(&losers).filter(|it| !twice.contains(it)));
     ensure!(untold.is_empty(), Kind::LostWorkUntold, "no inbox has {untold:?}");
 
     for OpenEntry { side, entry, grave } in shown {
@@ -313,6 +315,19 @@ fn lost_work(edits: &[&Edit], at_rest: &Layout, follows_lines: bool) -> BTreeSet
     let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
     lost.extend(ties.difference(&removed).copied().filter(is_gone));
     lost.into_iter().map(Key::Work).chain(renamed(edits, at_rest).map(Key::Name)).collect()
+}
+
+/// Whether an entry may be left out, if a freeze has its thing back: it is a mending's tie, or about an id that a mending gave too.
+fn is_made_twice_by_mending(edits: &[&Edit], entry: &loft_settlement::lost::Entry) -> bool {
+    let mends = |op: &Op| matches!(op, Op::Freeze(it) if it.subject() == loft_layout::Subject::Mending);
+    let mut mendings = edits.iter().filter(|it| it.ops.iter().any(mends));
+    match &entry.work {
+        Work::Rejected { .. } => mendings.any(|it| it.span().contains(&entry.id)),
+        Work::Renamed { from, .. } => mendings.flat_map(|it| &it.ops).any(|op| {
+            matches!(op, Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } if **name == **from)
+        }),
+        _ => false,
+    }
 }
 
 /// A deleted shape's value shows on whichever stands for its line.
