@@ -38,7 +38,8 @@ All replay at `5b66cad1`. Those that had once failed were from older commits, an
 | 1730000138 | [What a server showed as it stopped](bugs/what-a-server-showed-as-it-stopped.md) | `a_server_that_is_retired_shows_its_copies_nothing_that_its_heir_lacks` |
 | 2990015937 | [A verdict on a deleted shape](bugs/a-verdict-on-a-deleted-shape.md) | `nor_if_it_came_after_an_unsaved_deletion_of_its_shape` |
 | 3300131798 | [A refusal that dropped nothing](bugs/a-refusal-that-dropped-nothing.md) | `a_mending_is_refused_whole_if_its_shape_has_come_back_as_another_kind`, which is new, and panics without that fix |
+| 133430 and three more | [A name that was judged too soon](bugs/a-name-that-was-judged-too-soon.md) | `a_write_that_a_replay_finds_knowingly_displaced_is_not_lost`, which is now a script, and fails without that fix |
 | 2500006649, 2750001006 | Checks that raised [false](bugs/two-checks-that-misread-forks.md) [alarms](bugs/a-late-twin-in-the-wrong-cut.md) | None. The product was right, and a check that goes wrong in that way fails a sweep |
-| 2999200780 | [Two shapes with one identity](bugs/two-shapes-with-one-identity-in-one-equation.md) | None. A layout has since stopped taking an edit whose identities it holds, and I found no way to make the state |
+| 2999200780 | [Two shapes with one identity](bugs/two-shapes-with-one-identity-in-one-equation.md) | None. A layout has since stopped taking an edit whose identities it holds, and retiring the writer between the two does not make the state either |
 
 The seven that had to fail are in [the sweep](bugs/a-sweep-of-91000-seeds.md).

@@ -9,4 +9,4 @@ So it replayed a write of the second clone with the first clone's cut, before it
 
 **Fix.** A belated edit is placed by a ruling only if that ruling's cut has it. The comparison is as exact as before.
 
-**Test.** `the_seeds_that_failed_in_the_last_long_run_pass` has the seed.
+**Test.** The seed was one, until [no seed was pinned](../dice-of-their-own.md).

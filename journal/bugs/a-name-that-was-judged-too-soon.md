@@ -9,6 +9,7 @@ Its replay then found it displaced. But a replay could only add to the writes th
 
 **Fix.** A replay also takes back what the cut in hand had spared. An earlier cut's notice stays.
 
-**Test.** `a_write_that_a_replay_finds_knowingly_displaced_is_not_lost`. Its four seeds failed before. They are seeds and no scenario, so a later change can move them.
+**Test.** `a_write_that_a_replay_finds_knowingly_displaced_is_not_lost`. It was four seeds at first. Three searches of random scripts did not find the case, since all made their cuts in one step.
+Printing where one seed spared the write showed what it takes: an edit that is on time in one step, and an overdue one in the next.
 
 **Cost.** A set of priorities during a replay. It was not timed. My first guess, that undo's new rule had changed what a source is, was wrong.

@@ -6,4 +6,4 @@
 | how it showed | A copy panicked when its user defined `S6.x = P.x1 + S17.w` during a fork. |
 | cause | A modified client had given S6 and S17 one identity. The definition then named one shape twice, so the layout dropped it, and the author expected to find it. |
 | fix | The edit is refused, with the cause. Equal identities themselves remain a known issue. |
-| test | `a_definition_on_two_shapes_with_one_identity_is_refused` |
+| test | None. The seed was one, [until it had moved](../dice-of-their-own.md) |

@@ -87,17 +87,25 @@ impl Office {
         edit
     }
 
-    /// All who are not away exchange their edits, which are then settled.
-    fn settle(&mut self) {
+    fn share(&mut self) {
         for (edit, is_shared) in &mut self.edits {
             if !*is_shared && !self.people[edit.writer.get() as usize - 1].is_away {
                 *is_shared = self.arbiter.apply(edit);
                 self.trailing.add(Edit::decode_new(&edit.encode()).unwrap());
             }
         }
-        let mut ruling = Ruling { verdicts: self.arbiter.judge(&[]).unwrap(), ..Ruling::default() };
+    }
+
+    /// All who are not away exchange their edits, which are then settled.
+    fn settle(&mut self) {
+        self.share();
+        let ruling = Ruling { verdicts: self.arbiter.judge(&[]).unwrap(), ..Ruling::default() };
         self.trailing.note(&ruling);
         self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
+        self.cut(ruling);
+    }
+
+    fn cut(&mut self, mut ruling: Ruling) {
         let retention =
             if self.forgets { Retention { total_bytes: 0, volume_bytes: 0 } } else { Retention::ALL };
         self.now_us += 1_000;
@@ -391,6 +399,24 @@ fn a_ripple_through_a_tie_that_had_been_removed_gives_nothing_up_whoever_is_late
         }
         assert_eq!(office.recorded(), ["Ana's A.x 1 to Cy"], "{late:?}");
     }
+}
+
+/// One step of a cut finds that Ben's edit has left Ana's write standing. The next brings one that had displaced it by then.
+#[test]
+fn a_write_that_a_replay_finds_knowingly_displaced_is_not_lost() {
+    let mut office = Office::with(&[LINK]);
+    office.people[CY].is_away = true;
+    office.edit(ANA, "A.x 1");
+    office.settle();
+    office.edit(CY, "d: C.x = A.x; C.x 5");
+    office.edit(ANA, "remove c");
+    office.edit(BEN, "B.x 900");
+    office.share();
+    office.trailing.step(office.now_us, Some(Retention::ALL), &mut office.library).unwrap();
+    office.people[CY].is_away = false;
+    office.share();
+    office.cut(Ruling::default());
+    assert_eq!(office.recorded(), NONE);
 }
 
 #[test]
