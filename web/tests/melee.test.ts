@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import type { Point } from "../src/model/calls";
+import { dice } from "./harness/dice";
 import { box, scenario, tie } from "./harness/scenario";
 import type { Tab } from "./harness/tab";
 
@@ -26,11 +27,8 @@ const layout = [
 ];
 
 async function play(tab: Tab, seed: number): Promise<void> {
-  let [state, online] = [seed * 7919, true];
-  const below = (bound: number) => {
-    state = (state * 48_271) % 0x7fffffff;
-    return state % bound;
-  };
+  let online = true;
+  const below = dice(seed);
   const place = (): Point => [430 + below(480), 110 + below(480)];
   const span = (): [Point, Point] => {
     const [from, to] = [place(), place()];

@@ -22,10 +22,10 @@ const browsers: Promise<Browser>[] = [];
 after(() => Promise.all(browsers.map(async (browser) => (await browser).close())));
 
 type Line = Record<string, unknown>;
-type Setup = { layout?: Line[]; people?: 2 | 3; options?: string[] };
+type Setup = { layout?: Line[]; people?: 1 | 2 | 3; options?: string[] };
 
 export type Scene = {
-  /** At the first, second and third site. The third is there only if it was asked for. */
+  /** At the first, second and third site. There are two unless it asks for another number. */
   ann: Tab;
   bob: Tab;
   cat: Tab;

@@ -145,8 +145,13 @@ export class Tab {
     return eventually(async () => assert.match((await this.the(testid).allInnerTexts()).join("\n"), text));
   }
 
+  /** Every notice that it has shown. */
+  notices(): Promise<string[]> {
+    return this.page.evaluate(() => notices);
+  }
+
   wasTold(text: RegExp): Promise<void> {
-    return eventually(async () => assert.match((await this.page.evaluate(() => notices)).join("\n"), text));
+    return eventually(async () => assert.match((await this.notices()).join("\n"), text));
   }
 
   shows(colour: string, from: Point, to: Point): Promise<void> {

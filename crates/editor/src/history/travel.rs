@@ -11,6 +11,11 @@ use super::{Step, Way};
 use crate::{Editor, Host, count};
 
 impl Editor {
+    /// How many steps there are to undo.
+    pub fn steps_to_undo(&self) -> usize {
+        self.history.stacks[Way::Undo as usize].len()
+    }
+
     /// Undoes or redoes a step, and returns what there is to say about it.
     pub(crate) fn travel(&mut self, host: &mut impl Host, way: Way) -> Option<String> {
         self.end_drag();

@@ -121,7 +121,7 @@ fn values_of(shape: ShapeView) -> Vec<(String, Value)> {
 }
 
 /// The lines of an export, in any order.
-fn export(layout: &Layout) -> Vec<String> {
+pub fn export(layout: &Layout) -> Vec<String> {
     let shapes = layout.shapes().map(|it| format!("{} {} {:?}", it.name(), it.kind(), values_of(it)));
     let constraints = layout.constraints().filter_map(loft_formats::constraint_line);
     let mut lines: Vec<_> =
@@ -151,7 +151,7 @@ fn equation(random: &mut ChaCha8Rng, names: &[String]) -> String {
     equations.choose(random).unwrap().clone()
 }
 
-fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) {
+pub fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) {
     let recipes = [
         "right-of",
         "above",
@@ -196,7 +196,7 @@ fn gesture(desk: &mut Desk, random: &mut ChaCha8Rng) {
     }
 }
 
-fn assert_same(now: &[String], then: &[String], what: &str) {
+pub fn assert_same(now: &[String], then: &[String], what: &str) {
     let only = |one: &[String], other: &[String]| {
         Vec::from_iter(one.iter().filter(|it| !other.contains(it)).cloned())
     };

@@ -28,6 +28,7 @@ mod together;
 mod truth;
 mod turning;
 mod typing;
+mod undoing_alone;
 mod undoing_apart;
 mod undoing_unseen;
 mod yard;

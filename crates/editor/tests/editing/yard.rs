@@ -30,7 +30,10 @@ pub struct Yard {
 
 impl Yard {
     pub fn new(equations: &[&str]) -> Self {
-        let live = Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations).host.layout;
+        Self::opening(Desk::boxes(&[(0, 0), (300, 0), (600, 0)], equations).host.layout)
+    }
+
+    pub fn opening(live: Layout) -> Self {
         Self {
             desks: SEEDS.map(|seed| Desk::opening(&live, seed)),
             now_us: live.latest_time(),
