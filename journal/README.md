@@ -39,6 +39,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Levelling that ends, and relays that come first](levelling-that-ends.md)
 - [An import behind a curtain](an-import-behind-a-curtain.md)
 - [A stored copy](a-stored-copy.md)
+- [Two sides in one stored copy](two-sides-in-one-stored-copy.md)
 - [What is written once, and what only looks alike](what-is-written-once.md)
 
 ### The path of an edit

@@ -13,6 +13,8 @@ Its four scripted tests passed. It never ran in a browser or in the simulator. I
 
 Replaying the old feed on the new snapshot was only weighed. It fails after a fold.
 
+**Fixed later,** [in much that way](../two-sides-in-one-stored-copy.md).
+
 ## A rejected constraint that shared its identity
 
 **Cause.** Such an edit is settled once in its first place, with no verdict, and its names count there.

@@ -111,13 +111,16 @@ impl LocalCopy {
             }
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
+                let covered =
+                    self.offered().and(self.state.stored()).map(|it| it.stored.end()).unwrap_or_default();
                 if self.insisted_on().is_empty() {
                     self.state.drop_stored();
                 }
                 let layout = Layout::load(&snapshot).map_err(|error| format!("bad snapshot: {error}"))?;
                 self.close_second();
                 let deferred = reload.take().map_or(Vec::new(), |earlier| earlier.deferred);
-                let source = Source { snapshot: Some(snapshot), vector: vector.clone(), ..Source::default() };
+                let source =
+                    Source { snapshot: Some(snapshot), vector: vector.clone(), covered, ..Source::default() };
                 *reload = Some(Reload { source, deferred, ..Reload::new(layout, vector, mended_upto) });
             }
             (ToCopy::Feed(items), Some(Reload { layout, vector, mended_upto, verdicts, source, .. })) => {

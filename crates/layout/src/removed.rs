@@ -43,6 +43,11 @@ impl Removed {
         self.lasts.values().chain(self.newest.values()).copied().collect()
     }
 
+    /// The identity below which a removal may have left no trace, once the list is full.
+    pub fn forgotten_below(&self) -> Option<Id> {
+        self.lasts.values().min().copied().filter(|_| self.lasts.len() >= MOST_REMOVED)
+    }
+
     fn made_by(&self, edit: Priority) -> Option<&Id> {
         self.newest.get(&edit).or(self.lasts.get(&edit.writer()).filter(|it| it.with_part(0) == edit))
     }

@@ -76,7 +76,12 @@ impl Layout {
     /// Drops the retired writers, but for those that `own` accepts. For copies, whose servers keep retired
     /// writers' duplicates away from them.
     pub fn forget_retired(&mut self, own: impl Fn(Writer) -> bool) {
-        let retired = self.writers.extract_if(|&writer, progress| progress.retired && !own(writer));
+        self.forget_retired_if(|writer, _| !own(writer));
+    }
+
+    pub(crate) fn forget_retired_if(&mut self, goes: impl Fn(Writer, Progress) -> bool) {
+        let retired =
+            self.writers.extract_if(|&writer, progress| progress.retired && goes(writer, *progress));
         self.forgotten.extend(retired.map(|(writer, progress)| (writer, progress.time)));
     }
 

@@ -48,6 +48,12 @@ impl Pieces {
     pub fn remnant(self) -> Option<Vec<u8>> {
         Some(self.read().1?.remnant().to_vec()).filter(|it| !it.is_empty())
     }
+
+    /// The same, with all that the snapshot's piece lacks, since another tab may go on from that.
+    #[wasm_bindgen(js_name = sidesBeside)]
+    pub fn sides_beside(self, piece: &[u8]) -> Option<Vec<u8>> {
+        Some(self.read().1?.sides_beside(piece).to_vec()).filter(|it| !it.is_empty())
+    }
 }
 
 impl Pieces {

@@ -57,8 +57,8 @@ export type Start = {
   isOffline: boolean;
   /** Whether the user has chosen to keep the layout in this browser. */
   isKept: boolean;
-  /** The memos of the tabs whose kept edits the layout must open with. */
-  memos: string[];
+  /** The memos of the tabs whose kept edits the layout must open with, or `null` if the cluster has lost those. */
+  memos: string[] | null;
   /** A release's snapshot, to show instead of the layout. */
   release?: ArrayBuffer;
   /** The site's nodes, then other sites' servers. `origin` is that of its WebSockets, such as `ws://host:port`, with any proxy's path. */

@@ -14,11 +14,11 @@ const SYNC_PATIENCE_MS = 3000;
 const memosOf = (scope: string) => new SharedValue<string[]>(`${scope}/memos/1`, []);
 
 /** What a node still lacks once all sites have answered is lost. The tab then loads again, and that time insists on nothing. */
-export async function memosToInsistOn(scope: string): Promise<string[]> {
+export async function memosToInsistOn(scope: string): Promise<string[] | null> {
   const [memos, waiver] = [memosOf(scope), `${scope}/insists-on-nothing`];
   if (sessionStorage.getItem(waiver)) {
     sessionStorage.removeItem(waiver);
-    return [];
+    return null;
   }
   on("ahead", async () => {
     if (!(await haveSitesAnswered(SYNC_PATIENCE_MS, AbortSignal.timeout(SYNC_PATIENCE_MS)))) return;

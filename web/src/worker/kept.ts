@@ -37,6 +37,8 @@ export class Kept {
   /** It ends once every change so far has been made, or has failed. */
   written: Promise<unknown> = Promise.resolve();
   onFailure = (_error: unknown) => {};
+  /** The cluster is known to have lost what it lacks of this, so the next snapshot leaves none of that. */
+  isGivenUp = false;
   private readonly database: Promise<IDBDatabase>;
   private chores: Promise<unknown> = Promise.resolve();
   private readonly waiting = new Set<Chore["kind"]>();
@@ -76,10 +78,12 @@ export class Kept {
     this.inTurn(async (database) => {
       const transaction = database.transaction(PIECES, "readwrite", { durability: "strict" });
       const [store, older] = [transaction.objectStore(PIECES), IDBKeyRange.upperBound(this.keyAtDial)];
-      const remnant = gather(this.owner, await result(store.getAll(older))).remnant();
+      const pieces = gather(this.owner, await result(store.getAll()));
+      const left = this.isGivenUp ? pieces.remnant() : pieces.sidesBeside(piece);
+      this.isGivenUp = false;
       store.delete(older);
+      if (left) store.add(left);
       store.add(piece);
-      if (remnant) store.add(remnant);
       transaction.commit();
       await committed(transaction);
     });

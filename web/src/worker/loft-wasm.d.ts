@@ -14,6 +14,7 @@ declare module "loft-wasm" {
     build(): boolean;
     fold(): Uint8Array | undefined;
     remnant(): Uint8Array | undefined;
+    sidesBeside(piece: Uint8Array): Uint8Array | undefined;
   }
 
   export class Task {

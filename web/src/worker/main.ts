@@ -61,7 +61,8 @@ async function start(setup: Start): Promise<void> {
   const ways = Uint32Array.of(relays, nodes.length - relays - far, far);
   const pieces = reading && gather(setup, await reading);
   const session = new Session(layout, secret, ways, seed, await journal, pieces, performance.now());
-  session.insistOn(setup.memos);
+  if (setup.memos) session.insistOn(setup.memos);
+  else if (kept) kept.isGivenUp = true;
   session.site = nodes[0].site;
   askedAfter = (moves) => session.askedAfter(moves);
 

@@ -8,7 +8,8 @@ use loft_wire::{LACKS_EDITS, Level, MAX_HELLO_WRITERS, Vector};
 
 use crate::connection::Failure;
 use crate::receive::Reload;
-use crate::{LocalCopy, Memo, StoredCopy};
+use crate::state::State;
+use crate::{Action, Keep, LocalCopy, Memo, StoredCopy};
 
 #[derive(Clone, Default)]
 pub(super) struct Ahead {
@@ -19,7 +20,7 @@ pub(super) struct Ahead {
 
 impl StoredCopy {
     /// The number of the last edit that it has of each of some writers, if a layout with this vector may lack that.
-    fn saved_beyond(&self, vector: &Vector, writers: &[Writer]) -> Vec<(Writer, u64)> {
+    pub(super) fn saved_beyond(&self, vector: &Vector, writers: &[Writer]) -> Vec<(Writer, u64)> {
         // Another tab's snapshot lists only that tab's writers beside it.
         let layout =
             (!vector.covers(&self.base.vector)).then(|| Layout::load(self.snapshot()).ok()).flatten();
@@ -31,12 +32,18 @@ impl StoredCopy {
 
 impl LocalCopy {
     /// Has a copy that has just been [resumed](Self::resume) open no node's layout that lacks a stored edit of the runs that
-    /// gave out these memos.
+    /// gave out these memos, on whichever [side](super::sides) that is.
     pub fn insist_on(&mut self, memos: &[Memo]) {
         let writers =
             memos.iter().rev().filter_map(|it| if let Memo::Writer(it) = it { Some(*it) } else { None });
         if let Some(keeper) = &mut self.keeper {
             keeper.ahead.writers = writers.take(MAX_HELLO_WRITERS / 2).collect();
+            if let State::Stored(opening) = &mut self.state
+                && let Some(entries) = opening.join_sides(&keeper.ahead.writers)
+            {
+                keeper.go_on_from(&opening.stored);
+                self.actions.extend([Keep::Append(entries), Keep::Fold].map(Action::Keep));
+            }
         }
     }
 
@@ -63,7 +70,7 @@ impl LocalCopy {
         let opening = self.state.stored().filter(|_| may_lack);
         let saved = opening.map(|it| it.stored.saved_beyond(&reload.vector, self.insisted_on()));
         // The journal's edits may be saved too.
-        let would_set_aside = self.trial.waived.is_some() && opening.is_some_and(|it| it.beyond == 0);
+        let would_set_aside = self.trial.waived.is_some() && opening.is_some_and(|it| it.beyond() == 0);
         if !would_set_aside && !saved.iter().flatten().any(is_lacking) {
             return Ok(());
         }

@@ -49,17 +49,24 @@ pub(crate) struct Source {
     pub(crate) vector: Vector,
     pub(crate) items: Vec<FeedItem>,
     pub(crate) lasts: Vec<(Writer, Last)>,
+    /// Where the stored copy ends, if the node has all of that. Its vector leaves out the streams that were sealed since.
+    pub(crate) covered: Vector,
 }
 
 impl Keeper {
     pub(super) fn new(owner: Owner, stored: Option<&StoredCopy>) -> Self {
-        let tail = stored.map(|stored| Tail {
+        let mut keeper = Self { owner, tail: None, ahead: Default::default() };
+        stored.into_iter().for_each(|it| keeper.go_on_from(it));
+        keeper
+    }
+
+    pub(super) fn go_on_from(&mut self, stored: &StoredCopy) {
+        self.tail = Some(Tail {
             unwritten: Stretch { holds: stored.feed.holds.clone(), ..Stretch::default() },
             snapshot_bytes: stored.base.snapshot.len(),
             feed_bytes: stored.feed_bytes,
             ..Tail::default()
         });
-        Self { owner, tail, ahead: Default::default() }
     }
 
     /// Notes that the layout shows a stored copy's acknowledged edits.
@@ -158,7 +165,7 @@ impl LocalCopy {
     fn keep_from(
         &mut self,
         now_us: u64,
-        Source { snapshot, vector, items, lasts }: Source,
+        Source { snapshot, vector, items, lasts, covered }: Source,
         mended_upto: u64,
     ) {
         let Some(keeper) = &mut self.keeper else { return };
@@ -167,7 +174,7 @@ impl LocalCopy {
         let tail = keeper.tail.get_or_insert_default();
         let Stretch { mut holds, items: merged, .. } = std::mem::take(&mut tail.unwritten);
         merged.iter().for_each(|item| _ = raise(&mut holds, item));
-        [&vector, &self.vector, &self.needs].into_iter().for_each(|it| holds.join(it));
+        [&vector, &self.vector, &self.needs, &covered].into_iter().for_each(|it| holds.join(it));
         tail.unwritten = Stretch { from: vector.clone(), items, holds, ..Stretch::default() };
         // A layout that opens apart has nothing new.
         if self.connection.is_some() {

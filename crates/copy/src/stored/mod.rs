@@ -15,13 +15,14 @@
 //! - An own saved edit is durable here before the journal drops it.
 //! - Nothing depends on it. Whatever entries are damaged or missing, the rest give a state that servers have had, or none.
 //!   Restored edits that rest on more are [set aside](crate::aside).
-//! - Several copies may add to one store, as a browser's tabs do.
+//! - Several copies may add to one store, as a browser's tabs do. It then has [sides].
 
 mod ahead;
 mod entry;
 mod keeper;
 mod opening;
 mod replay;
+mod sides;
 
 use bytes::Bytes;
 
@@ -35,7 +36,8 @@ pub use self::replay::{Folded, StoredCopy};
 pub enum Keep {
     /// Add these entries at the end.
     Append(Bytes),
-    /// Add these, and of all that was there when the copy last dialled, leave only the [remnant](StoredCopy::remnant).
+    /// Add these, and of all that was there when the copy last dialled, leave only the [remnant](StoredCopy::remnant),
+    /// or if other copies add to the store, its [sides](StoredCopy::sides_beside).
     Replace(Bytes),
     /// Make all of it durable.
     Flush,

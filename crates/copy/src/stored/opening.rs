@@ -1,11 +1,11 @@
 //! Opening from a stored copy: as a cache while some node serves, and apart once none does.
 
-use loft_layout::{DecodeError, Edit, Trace};
+use bytes::Bytes;
+use loft_layout::{DecodeError, Edit, Trace, Writer};
 use loft_wire::{LACKS_EDITS, Vector};
 
 use super::{Keeper, Owner, StoredCopy};
 use crate::connection::Failure;
-use crate::copy::joined;
 use crate::receive::Reload;
 use crate::state::State;
 use crate::wait::Phase;
@@ -19,15 +19,27 @@ const HELD_PATIENCE_US: u64 = 10_000_000;
 /// A stored copy, until the layout is open.
 #[derive(Clone)]
 pub(crate) struct Opening {
-    pub(super) stored: StoredCopy,
+    pub(crate) stored: StoredCopy,
     /// Hellos ask only for the feed since. That ends when a node lacks some of it.
     is_offered: bool,
-    /// How many restored edits there are, up to the last that rests on more than is stored.
-    pub(super) beyond: usize,
+    /// What each record of the journal rests on, and how many edits it has.
+    records: Vec<(Vector, usize)>,
     /// Since when no node has served, and how many have been tried.
     unserved_us: u64,
     failures: usize,
     has_tried_all: bool,
+}
+
+impl Opening {
+    /// How many restored edits there are, up to the last that rests on more than is stored.
+    pub(super) fn beyond(&self) -> usize {
+        let holds = self.stored.holds();
+        self.records.iter().rev().skip_while(|(needs, _)| holds.covers(needs)).map(|(_, edits)| edits).sum()
+    }
+
+    pub(super) fn join_sides(&mut self, writers: &[Writer]) -> Option<Bytes> {
+        self.stored.join_sides(writers, &Vec::from_iter(self.records.iter().map(|it| it.0.clone())))
+    }
 }
 
 impl LocalCopy {
@@ -40,13 +52,10 @@ impl LocalCopy {
     ) -> Result<Self, DecodeError> {
         let keeper = Keeper::new(owner, stored.as_ref());
         let state = stored.map_or(State::Empty, |stored| {
-            let holds = joined(&stored.feed.holds, &stored.needs());
-            let records = restored.iter().rposition(|it| !holds.covers(&it.needs)).map_or(0, |last| last + 1);
-            let beyond = restored[..records].iter().map(|it| it.edits.len()).sum();
             State::Stored(Box::new(Opening {
                 stored,
                 is_offered: true,
-                beyond,
+                records: restored.iter().map(|it| (it.needs.clone(), it.edits.len())).collect(),
                 unserved_us: now_us,
                 failures: 0,
                 has_tried_all: false,
@@ -105,7 +114,8 @@ impl LocalCopy {
             self.fail_over(now_us, "the server has not answered".into());
         }
         let Ok(mut reload) = self.load_stored() else { return };
-        let Opening { stored, beyond, .. } = self.state.drop_stored().expect("it has just been loaded");
+        let opening = self.state.drop_stored().expect("it has just been loaded");
+        let (beyond, stored) = (opening.beyond(), opening.stored);
         for edit in stored.acknowledged().flat_map(|bytes| Edit::decode(bytes)) {
             if !matches!(reload.layout.trace(&edit), Trace::Found | Trace::Displaced) {
                 reload.layout.apply(&edit);

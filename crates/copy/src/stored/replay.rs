@@ -1,5 +1,6 @@
 //! Reading a stored copy, and making a layout of it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -9,14 +10,18 @@ use loft_wire::{FeedItem, Last, Level, MAX_HELLO_WRITERS, Position, Vector, Writ
 
 use super::entry::{Base, Entry, Owner, Receipt, Stretch, receipt};
 use crate::connection::Failure;
+use crate::copy::joined;
 use crate::receive::{Reload, edits_in, merge};
 
 type Built = dyn Fn(&[u8]) -> Option<Layout> + Send + Sync;
 
+/// A stretch, and what its acknowledged edits rest on.
+type Written = (Stretch, Vec<Receipt>);
+
 /// What earlier runs have stored of a layout.
 #[derive(Clone)]
 pub struct StoredCopy {
-    owner: Owner,
+    pub(super) owner: Owner,
     pub(super) base: Base,
     /// All that follows from the base without a gap, with each item once.
     pub(super) feed: Stretch,
@@ -25,6 +30,8 @@ pub struct StoredCopy {
     /// The level that the cluster had reached, if that is known.
     pub(super) level: Option<Level>,
     built: Option<Arc<Built>>,
+    /// Its [sides](super::sides), oldest first.
+    pub(super) sides: Vec<Self>,
 }
 
 /// A stored copy as one snapshot.
@@ -40,7 +47,7 @@ pub struct Folded {
 impl StoredCopy {
     /// Reads the pieces of a store, oldest first, of which each has some entries. It is `None` without a sound snapshot.
     pub fn read(owner: Owner, pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Option<Self> {
-        let (mut newest, mut stretches, mut size_bytes, mut level) = (None, Vec::new(), 0, None);
+        let (mut bases, mut stretches, mut size_bytes, mut level) = (Vec::new(), Vec::new(), 0, None);
         for piece in pieces {
             size_bytes += piece.as_ref().len();
             let (mut base, mut after) = (None, Vec::new());
@@ -49,21 +56,41 @@ impl StoredCopy {
                     Entry::Base(it) => base = Some(it),
                     Entry::Stretch(stretch) => {
                         // A snapshot is sound only with the feed that was written with it, which its `lasts` count.
-                        if let Some(base) = base.take() {
-                            newest = Some((base, stretches.len()));
+                        let next = (stretch, std::mem::take(&mut after));
+                        match base.take() {
+                            Some(base) => bases.push((base, next, stretches.len())),
+                            None => stretches.push(next),
                         }
-                        stretches.push((stretch, std::mem::take(&mut after)));
                     }
                     Entry::After(receipts) => after = receipts,
                     Entry::Level(it) => level = level.max(Some(it)),
                 }
             }
         }
-        let (base, place): (Base, _) = newest?;
+        let feed_bytes = size_bytes - bases.iter().map(|it| it.0.snapshot.len()).sum::<usize>();
+        let (newest, mut sides) = (bases.pop()?, Vec::<Self>::new());
+        for base in bases {
+            let side = Self::following(owner, base, stretches.clone());
+            sides.retain(|it| !side.covers(it));
+            sides.push(side);
+        }
+        let newest = Self::following(owner, newest, stretches);
+        sides.retain(|it| !newest.covers(it));
+        Some(Self { feed_bytes, level, sides, ..newest })
+    }
+
+    /// A snapshot, with its own stretch and its place among the others, and all that follows from it.
+    fn following(
+        owner: Owner,
+        (base, first, place): (Base, Written, usize),
+        mut stretches: Vec<Written>,
+    ) -> Self {
         // Another copy's stretch may lie before the snapshot, or before the stretch that leads up to it.
         stretches.rotate_left(place);
+        stretches.insert(0, first);
         let mut feed = Stretch { holds: base.vector.clone(), ..Stretch::default() };
-        stretches.retain(|(next, _)| !next.may_be_sealed_in(&base));
+        let latest_us = LazyCell::new(|| Layout::latest_time_in(&base.snapshot).unwrap_or(u64::MAX));
+        stretches.retain(|(next, _)| !next.may_be_sealed_in(&base, || *latest_us));
         let (mut ahead, mut taken) = (Vec::new(), BTreeSet::new());
         take_in_turn(stretches, |(next, after)| {
             let follows = feed.go_on_with(next);
@@ -87,7 +114,7 @@ impl StoredCopy {
         let sealed = BTreeSet::from_iter(seals.map(|end| end.stream));
         feed.acknowledged
             .retain(|(at, _)| feed.holds.get(at.stream) < at.seq && !sealed.contains(&at.stream));
-        Some(Self { owner, feed_bytes: size_bytes - base.snapshot.len(), base, feed, level, built: None })
+        Self { owner, feed_bytes: 0, base, feed, level: None, built: None, sides: Vec::new() }
     }
 
     /// Has it ask a cache for the layout that its snapshot gives, before building that.
@@ -111,7 +138,9 @@ impl StoredCopy {
     }
 
     /// Works the feed into a new snapshot, which takes about twice as long as opening. It is `None` if this does not load.
-    pub fn fold(self) -> Option<Folded> {
+    pub fn fold(mut self) -> Option<Folded> {
+        let sides = std::mem::take(&mut self.sides).into_iter().filter_map(|it| Some(it.fold()?.entries));
+        let mut entries = Vec::from_iter(sides);
         let Reload { mut layout, vector, mended_upto, .. } = self.load().ok()?;
         let lasts = self.lasts_for(&layout);
         let rest = Stretch { from: vector.clone(), items: Vec::new(), ..self.feed };
@@ -119,20 +148,30 @@ impl StoredCopy {
         layout.solve();
         let base = Base { vector, mended_upto, lasts, snapshot: layout.live_checkpoint().into() };
         let level = Entry::for_level(self.level);
-        Some(Folded {
-            snapshot: base.snapshot.clone(),
-            entries: self.owner.encode([Entry::Base(base), Entry::Stretch(rest)].into_iter().chain(level)),
-            layout,
-        })
+        let snapshot = base.snapshot.clone();
+        entries.push(self.owner.encode([Entry::Base(base), Entry::Stretch(rest)].into_iter().chain(level)));
+        let entries = entries.into_iter().reduce(|side, next| [side, next].concat().into())?;
+        Some(Folded { snapshot, entries, layout })
     }
 
     /// The entries that outlast its [replacement](super::Keep::Replace): the saved edits that its feed lacks, since the new
     /// snapshot may lack them too.
     pub fn remnant(self) -> Bytes {
-        let (mut from, Stretch { items, acknowledged, written, .. }) = (self.base.vector, self.feed);
-        items.iter().for_each(|item| item.advance(&mut from));
+        let (from, Stretch { acknowledged, written, .. }) = (self.end(), self.feed);
         let rest = Stretch { holds: from.clone(), from, items: Vec::new(), acknowledged, written };
         self.owner.encode((!rest.acknowledged.is_empty()).then_some(Entry::Stretch(rest)))
+    }
+
+    /// Where its feed ends, without the streams that have been sealed.
+    pub(crate) fn end(&self) -> Vector {
+        let mut end = self.base.vector.clone();
+        self.feed.items.iter().for_each(|item| item.advance(&mut end));
+        end
+    }
+
+    /// All that a journal's record may rest on.
+    pub(super) fn holds(&self) -> Vector {
+        joined(&self.feed.holds, &self.needs())
     }
 
     /// The batches of the [acknowledged](Self::acknowledged) edits.
@@ -159,7 +198,7 @@ impl StoredCopy {
     }
 
     /// Those for a fold: of as many writers as a hello can have named, and of all that are not retired.
-    fn lasts_for(&self, layout: &Layout) -> Vec<(Writer, Last)> {
+    pub(super) fn lasts_for(&self, layout: &Layout) -> Vec<(Writer, Last)> {
         let named = Vec::from_iter(self.base.lasts.iter().take(2 * MAX_HELLO_WRITERS).map(|it| it.0));
         let others = layout.last_edits().map(|(writer, ..)| writer).filter(|it| !named.contains(it));
         self.lasts_of(named.iter().copied().chain(others).collect(), [])
@@ -183,17 +222,20 @@ impl StoredCopy {
 impl Stretch {
     /// Whether it has a batch from before the snapshot's last ruling, of a stream that is not listed. A snapshot's vector
     /// leaves sealed streams out, and an edit that is applied again can bring back what has been deleted since.
-    fn may_be_sealed_in(&self, base: &Base) -> bool {
+    /// One with an edit that is later than the snapshot's latest is not in it.
+    fn may_be_sealed_in(&self, base: &Base, latest_us: impl Fn() -> u64) -> bool {
         let rulings = base.vector.rulings;
         let is_earlier =
             |item: &&FeedItem| !matches!(item, FeedItem::Ruling { number, .. } if *number >= rulings);
         let fed = self.items.iter().take_while(is_earlier).filter_map(|item| match item {
-            FeedItem::Batch { stream, .. } => Some(*stream),
+            FeedItem::Batch { stream, edits, .. } => Some((*stream, &edits[..])),
             _ => None,
         });
         let acknowledged = self.acknowledged.iter().filter(|_| self.holds.rulings < rulings);
-        let mut streams = fed.chain(acknowledged.map(|(at, _)| at.stream));
-        self.from.rulings < rulings && streams.any(|stream| base.vector.get(stream) == 0)
+        let mut batches = fed.chain(acknowledged.map(|(at, edit)| (at.stream, std::slice::from_ref(edit))));
+        let is_later = |edit: &Bytes| Edit::heading(edit).is_ok_and(|(.., time_us)| time_us > latest_us());
+        self.from.rulings < rulings
+            && batches.any(|(stream, edits)| base.vector.get(stream) == 0 && !edits.iter().any(is_later))
     }
 
     /// Takes in another's feed, if that follows from it, and says whether it does.

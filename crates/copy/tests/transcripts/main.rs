@@ -10,5 +10,6 @@ mod reload;
 mod saving;
 mod script;
 mod settlement;
+mod sides;
 mod stored;
 mod twins;

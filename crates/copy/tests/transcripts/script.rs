@@ -20,11 +20,13 @@ pub struct Script {
     pub saved: Layout,
     /// What the copy has given out for later ones.
     pub memos: Vec<Memo>,
-    /// Whether a run that resumes insists on their edits.
+    /// Whether a run that resumes insists on their edits, and a snapshot leaves the sides that it lacks, as in a browser.
     pub insists: bool,
     /// The latest notice.
     pub report: Option<Report>,
     pub vector: Vector,
+    /// The one that its batches are in.
+    pub stream: StreamId,
     pub journal: Vec<Record>,
     /// Those of the stored copy.
     pub pieces: Vec<Bytes>,
@@ -59,6 +61,7 @@ impl Script {
             report: None,
             settlement: Settlement::default(),
             vector: Vector::default(),
+            stream: STREAM,
             journal: Vec::new(),
             pieces: Vec::new(),
             hello: None,
@@ -118,7 +121,8 @@ impl Script {
     /// Does as a driver does with [`Keep::Replace`].
     pub fn replace_stored(&mut self, entries: Bytes) {
         let older = StoredCopy::read(Owner::new("yard", "main", "secret"), &self.pieces);
-        self.pieces = vec![[entries, older.map(StoredCopy::remnant).unwrap_or_default()].concat().into()];
+        let left = older.map(|it| if self.insists { it.sides_beside(&entries) } else { it.remnant() });
+        self.pieces = vec![[left.unwrap_or_default(), entries].concat().into()];
     }
 
     /// A new run, once it is open and has recalled the earlier runs.
@@ -362,11 +366,11 @@ impl Script {
     }
 
     pub fn batch(&mut self, edits: Vec<Bytes>) -> ToCopy {
-        let seq = self.vector.get(STREAM) + 1;
-        self.vector.advance(STREAM, seq);
+        let seq = self.vector.get(self.stream) + 1;
+        self.vector.advance(self.stream, seq);
         edits.iter().flat_map(|edit| Edit::decode(edit)).for_each(|edit| self.settlement.add(edit));
         self.prints.extend(edits.iter().map(|edit| (Edit::heading(edit).unwrap().0, loft_wire::print(edit))));
-        ToCopy::Feed(vec![FeedItem::Batch { stream: STREAM, seq, edits }])
+        ToCopy::Feed(vec![FeedItem::Batch { stream: self.stream, seq, edits }])
     }
 
     fn act(&mut self, action: Action) -> Option<String> {

@@ -24,7 +24,7 @@ fn worked() -> Script {
 }
 
 /// Starts a run that no node answers, and returns what it then says.
-fn open_apart(script: &mut Script, seed: u64) -> Vec<String> {
+pub fn open_apart(script: &mut Script, seed: u64) -> Vec<String> {
     script.resume("yard", seed);
     (0..3).for_each(|_| script.hang_up());
     let is_about_nodes = |line: &String| line.starts_with("dial") || line.starts_with("left");
@@ -206,9 +206,9 @@ fn edits_that_were_never_fed_stay_though_another_tab_replaces_the_store() {
 }
 
 #[test]
-#[should_panic(expected = "this tab saved it")]
 fn an_edit_stays_though_the_other_tabs_server_lacks_what_it_rests_on() {
     let mut script = worked();
+    script.insists = true;
     let others = script.pieces.concat();
     let feed = script.colleague(&set("A.x", 5));
     script.receive([feed]);

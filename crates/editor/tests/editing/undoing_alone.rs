@@ -134,7 +134,10 @@ fn any_gesture(desk: &mut Desk, random: &mut ChaCha8Rng) {
     desk.run("dismiss");
     match random.random_range(0..12) {
         _ if picked.is_empty() => gesture(desk, random),
-        0 | 1 => _ = desk.turn(["clockwise", "anticlockwise", "mirror-across", "mirror-down"].choose(random).unwrap()),
+        0 | 1 => {
+            _ = desk
+                .turn(["clockwise", "anticlockwise", "mirror-across", "mirror-down"].choose(random).unwrap())
+        }
         2 => {
             let (text, at) = (desk.run("copy"), [(); 2].map(|()| random.random_range(-900..900)));
             desk.call("paste", json!({"text": text.as_str().unwrap_or_default(), "at": at}));

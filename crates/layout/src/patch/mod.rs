@@ -8,6 +8,7 @@
 //! The writes to further attributes come last, by column, in sections of that list of shapes. Up to version 5 they
 //! were among the others.
 
+mod join;
 mod merge;
 
 use std::collections::BTreeMap;

@@ -10,8 +10,8 @@ use super::filling::Filled;
 use super::further::{self, TextReader, checked_number, take_field};
 use super::loader::{Loader, load_names};
 use super::{
-    CONSTRAINT_COLUMNS, COUNTS, Counts, FIRST_COLUMNS, MAGIC, OfShapes, SECTION_CONSTRAINTS, SECTION_SHAPES,
-    SHAPE_COLUMNS, SLOTS,
+    Bookkeeping, CONSTRAINT_COLUMNS, COUNTS, Counts, FIRST_COLUMNS, MAGIC, OfShapes, SECTION_CONSTRAINTS,
+    SECTION_SHAPES, SHAPE_COLUMNS, SLOTS,
 };
 use crate::checks::stored::CHECK_COLUMNS;
 use crate::columns::Reader;
@@ -46,6 +46,13 @@ impl Layout {
         }
         layout.solve();
         Ok(layout)
+    }
+
+    /// The [latest time](Self::latest_time) of a snapshot or checkpoint, without building its layout.
+    pub fn latest_time_in(bytes: &[u8]) -> Result<u64, DecodeError> {
+        let (plain, version) = envelope::inflate(MAGIC, bytes)?;
+        let first_columns = if version < BY_COLUMN { digest::COLUMNS } else { FIRST_COLUMNS };
+        envelope::split::<Bookkeeping>(&plain, version, first_columns).map(|it| it.0.latest_time)
     }
 }
 
