@@ -26,6 +26,6 @@ It also could not cover deletions, verdicts or turns, its result depended on the
 The test of the order of arrival, which was expected to fail, passes.
 
 `editor/tests/editing/undoing_alone.rs` has one person make any gestures, undos and redos, with a cut after each step or after several. Each undo and redo must give the earlier export and the same paths in **Why?**, at once and once settled, with no notice. 3,150 seeds pass on each of its two layouts, so the editor needed no further change.
-`web/tests/undo-alone.test.ts` does the same in Chromium against real servers. **Why?** still says who wrote a source last and when, which after an undo is that undo.
+`web/tests/undo-alone.test.ts` does the same in Chromium against real servers. With 0.5.0, six of its seven cases fail. **Why?** still says who wrote a source last and when, which after an undo is that undo.
 
 **The cost.** An offline Undo or Esc again beats a colleague's earlier move that it had not seen, as any offline edit does. Both are told, and one click restores the move. That is a wrong place which somebody hears of, in exchange for one that nobody did.

@@ -34,6 +34,18 @@ function kept(tab: Tab, table = "pieces"): Promise<number[] | null> {
   }, table);
 }
 
+function unsavedEntries(tab: Tab): Promise<number> {
+  return tab.page.evaluate(async () => {
+    const { name = "" } = (await indexedDB.databases()).find(({ name }) => name?.startsWith("loft/")) ?? {};
+    const opening = indexedDB.open(name);
+    await new Promise((onsuccess) => Object.assign(opening, { onsuccess }));
+    const counting = opening.result.transaction("unsaved").objectStore("unsaved").count();
+    await new Promise((onsuccess) => Object.assign(counting, { onsuccess }));
+    opening.result.close();
+    return counting.result;
+  });
+}
+
 async function reload(tab: Tab): Promise<void> {
   await tab.page.reload();
   await tab.opened();
@@ -200,6 +212,47 @@ scenario(
     for (const { name } of cluster.nodes) await cluster.kill(name);
     await reload(second);
     await second.has({ "A.x": 500, "B.y": 350, "B.note": label(300) });
+    for (const { name } of cluster.nodes) await cluster.restart(name);
+  },
+);
+
+scenario(
+  "two tabs whose servers are cut off from each other both keep their saved edits",
+  { layout, people: 1 },
+  async ({ ann, cluster, openTab }) => {
+    await keep(ann);
+    const [near, far, home] = [await cluster.native(0), await cluster.native(1), cluster.at(0)[0].name];
+    cluster.isolate(0);
+    await ann.is("cut-off");
+    const pieces = async () => ((await kept(ann)) ?? []).reduce((a, b) => a + b, 0);
+    const before = await pieces();
+    await near.ask({ op: "set", values: { "A.label": "near".repeat(100) } }, "saved");
+    await far.ask({ op: "set", values: { "B.label": "far" } }, "saved");
+    await eventually(async () => assert((await pieces()) > before + 400));
+
+    // The second tab reaches only the other sites, which lack some of what is stored.
+    await cluster.kill(home);
+    const second = await openTab(0, ann.page.url());
+    await second.has({ "B.label": "far" });
+    await cluster.restart(home);
+    for (const [tab, shape] of [
+      [ann, "A"],
+      [second, "B"],
+    ] as const) {
+      await becomes(async () => (await tab.latest("status")).node === home, tab === ann);
+      await tab.select(shape);
+      await tab.enter("attr-part", `${shape}-1`);
+      await eventually(async () => assert((await tab.values(`${shape}.part`))[0]));
+      await becomes(() => tab.the("status").getAttribute("data-unsaved"), "0");
+    }
+    // A journal drops an edit once the stored copy has it.
+    await becomes(() => unsavedEntries(ann), 0);
+
+    for (const { name } of cluster.nodes) await cluster.kill(name);
+    await second.page.close();
+    await reload(ann);
+    await ann.has({ "A.part": "A-1", "A.label": "near".repeat(100), "B.part": "B-1", "B.label": "far" });
+    cluster.isolate();
     for (const { name } of cluster.nodes) await cluster.restart(name);
   },
 );

@@ -74,6 +74,8 @@ export type Status = {
   aside: number;
   /** How many more wait in this browser, from tabs that are offline or closed. */
   elsewhere: number;
+  /** And how many that this tab may not send, since the layout is archived or its user is now a viewer. */
+  withheld: number;
   /** Whether the user has chosen to be offline. */
   paused: boolean;
   /** Whether some edits are neither saved nor stored in this browser yet. */

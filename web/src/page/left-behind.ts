@@ -1,6 +1,6 @@
 /** Edits that this browser still holds for another layout, for another cluster at this address, as after a restore, or from an earlier release. */
 
-import { result } from "../model/database";
+import { committed, result } from "../model/database";
 import { count } from "../model/words";
 import { layout } from "./address";
 import { download } from "./download";
@@ -22,6 +22,14 @@ export async function layoutsWithUnsaved(cluster: string, user: number): Promise
     if (name === `loft/${cluster}/${other}/${user}` && (await hasUnsaved(name))) found.push(other);
   }
   return found;
+}
+
+/** A tab that still holds some of them stores those again with its next edit. */
+export async function discardUnsaved(cluster: string, layout: string, user: number): Promise<void> {
+  const database = await result(indexedDB.open(`loft/${cluster}/${layout}/${user}`));
+  const transaction = database.transaction("unsaved", "readwrite");
+  transaction.objectStore("unsaved").clear();
+  await committed(transaction).finally(() => database.close());
 }
 
 /** Says so once for each such cluster. `own` is the name of this one's store. */

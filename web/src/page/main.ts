@@ -35,6 +35,7 @@ import { lastView, rememberViews } from "./last-view";
 import { mentionLeftBehind, offerStoredList } from "./left-behind";
 import { memosToInsistOn, shareMemos } from "./memos";
 import { Offline } from "./offline";
+import { watchOtherLayouts } from "./other-layouts";
 import { activityPanel } from "./panels/activity";
 import { branchBar } from "./panels/branches";
 import { cover, hideCover, showCover, showFailure, showPicture } from "./panels/cover";
@@ -148,6 +149,7 @@ async function open(): Promise<void> {
   if (!release) shareMemos(prefix);
   if (!release) void offerStoredList(prefix);
   if (!release) void mentionLeftBehind(prefix);
+  void watchOtherLayouts(cluster, user.number);
   const bottom = h(
     "div",
     { class: "bottom" },

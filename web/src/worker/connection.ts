@@ -49,6 +49,8 @@ export class Connection {
   isStreaming = () => false;
   /** How many edits of other tabs wait in this browser. */
   elsewhere = 0;
+  /** How many do that this tab may not send. */
+  withheld = 0;
 
   private readonly nodes: Nodes;
   private readonly sockets = new Map<number, Socket>();
@@ -251,6 +253,7 @@ export class Connection {
       status.canStore,
       status.outdated,
       status.elsewhere,
+      status.withheld,
       status.aside,
       status.node,
       status.cause,
@@ -277,12 +280,13 @@ export class Connection {
       (this.start.readOnly && !this.start.canComment) || (this.store !== null && !this.storeFailed);
     const volatile = unsaved > 0 && (this.storing || !canStore);
     const { name: node = null, origin = null } = this.server === null ? {} : this.nodes.known[this.server];
-    const { paused, cause, elsewhere } = this;
+    const { paused, cause, elsewhere, withheld } = this;
     return {
       state,
       unsaved,
       aside,
       elsewhere,
+      withheld,
       paused,
       volatile,
       outdated: this.outdated,

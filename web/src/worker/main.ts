@@ -7,7 +7,7 @@ import { Minimap } from "./draw/minimap";
 import { Raster, SURFACES } from "./draw/raster";
 import { Picture } from "./draw/shapes";
 import { View } from "./draw/view";
-import { watchElsewhere } from "./elsewhere";
+import { countLacking, watchEntries } from "./elsewhere";
 import { Frames } from "./frames";
 import { Commenting } from "./gestures/commenting";
 import { Idle } from "./gestures/idle";
@@ -27,13 +27,20 @@ const handlers: Partial<Requests> = { start };
 let askedAfter: (moves?: number) => void = () => {};
 
 /** The store opens while the WebAssembly compiles. */
+const storeName = ({ cluster, layout, user }: Start) => `loft/${cluster}/${layout}/${user}`;
+
+/** Gives the function that reads the entries which this tab may not send, if it may not send all. */
+async function openWithheld(setup: Start): Promise<(() => Promise<Uint8Array[]>) | null> {
+  if (!setup.readOnly || setup.release) return null;
+  const store = await Store.open(storeName(setup), true, () => {}).catch(() => null);
+  return store && (() => store.withheld(setup.canComment));
+}
+
 async function openStore(setup: Start, journal: Promise<Journal>): Promise<Store | null> {
   const warn = (text: string) => tell("notice", { key: "store", tone: "warning", text });
   try {
-    const store = await Store.open(
-      `loft/${setup.cluster}/${setup.layout}/${setup.user}`,
-      setup.readOnly,
-      (error) => warn(`Some edits that this browser had stored cannot be read (${error}).`),
+    const store = await Store.open(storeName(setup), setup.readOnly, (error) =>
+      warn(`Some edits that this browser had stored cannot be read (${error}).`),
     );
     await store.restore(await journal);
     return store;
@@ -53,6 +60,8 @@ async function start(setup: Start): Promise<void> {
     return new Journal();
   });
   const store = setup.readOnly && !setup.canComment ? null : await openStore(setup, journal);
+  const readWithheld = await openWithheld(setup);
+  const withheld = (await readWithheld?.().catch(() => null)) ?? [];
   const [{ memory }] = await Promise.all([wasm, journal]);
   const [seed] = crypto.getRandomValues(new BigUint64Array(1));
   const relays = setup.nodes.filter(({ role }) => role === "relay").length;
@@ -90,7 +99,14 @@ async function start(setup: Start): Promise<void> {
       frames.ready = true;
       frames.redraw();
       tell("ready", null);
-      if (store) void watchElsewhere(session, store, (edits) => (connection.elsewhere = edits));
+      connection.withheld = countLacking(session, withheld.splice(0));
+      if (readWithheld) void watchEntries(session, readWithheld, (edits) => (connection.withheld = edits));
+      if (store)
+        void watchEntries(
+          session,
+          () => store.foreign(),
+          (edits) => (connection.elsewhere = edits),
+        );
     }
     if (event.type === "changed") frames.recheck();
     if (event.type === "explained") {

@@ -73,6 +73,12 @@ export class Store {
     return Promise.all((await this.foreignKeys(entries)).map((key) => result(entries.get(key))));
   }
 
+  /** The entries that a viewer's tab does not hold. If its user may not even comment, that is all of them. */
+  withheld(canComment: boolean): Promise<Uint8Array[]> {
+    const range = canComment ? IDBKeyRange.upperBound(OF_VIEWERS, true) : undefined;
+    return result(this.database.transaction(ENTRIES).objectStore(ENTRIES).getAll(range));
+  }
+
   /** Adds an entry unless it is empty. With `replace`, it takes the place of all the others that this tab holds. */
   async write(entry: Uint8Array, replace: boolean): Promise<void> {
     const [found, own] = [[...this.found], [...this.own]];

@@ -4,6 +4,7 @@ import { h } from "../dom";
 import { icon } from "../icons";
 import type { MenuItem } from "../panels/menu";
 import { latest } from "../worker";
+import { isDemotion } from "./demotion";
 import { canEdit, me, signOut } from "./session";
 import { showSignedOut } from "./sign-in";
 import { showUsers } from "./users";
@@ -25,12 +26,13 @@ export function userBadge(): HTMLElement {
 export function userMenu(): (MenuItem | false)[] {
   return [
     me.role === "administrator" && { label: "Users…", icon: "user", testid: "menu-users", run: showUsers },
-    latest.status?.state === "refused" && {
-      label: "Sign in again…",
-      icon: "user",
-      testid: "menu-sign-in",
-      run: showSignedOut,
-    },
+    latest.status?.state === "refused" &&
+      !isDemotion(latest.status.cause) && {
+        label: "Sign in again…",
+        icon: "user",
+        testid: "menu-sign-in",
+        run: showSignedOut,
+      },
     { label: "Sign out", icon: "sign-out", testid: "menu-sign-out", run: signOut },
   ];
 }

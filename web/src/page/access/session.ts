@@ -133,8 +133,8 @@ export async function leave(): Promise<void> {
   const kept = keepEdits();
   document.body.inert = true;
   await kept;
-  const { unsaved: own = 0, elsewhere = 0, canStore } = latest.status ?? {};
-  const unsaved = canStore ? own + elsewhere : 0;
+  const { unsaved: own = 0, elsewhere = 0, withheld = 0, canStore } = latest.status ?? {};
+  const unsaved = canStore ? own + elsewhere + withheld : 0;
   noteFarewell(unsaved, []);
   // A frozen tab can hold up a database, whose work then goes on without this one.
   const late = new Promise((resolve) => setTimeout(resolve, SIGN_OUT_MS));

@@ -4,6 +4,7 @@ import type { Node } from "../../model/messages";
 import { count } from "../../model/words";
 import { layout, releaseName, takeFromAddress } from "../address";
 import { fill, h, whenChanged } from "../dom";
+import { waitingInWords } from "../other-layouts";
 import { cover, showCover } from "../panels/cover";
 import { button, openSheet } from "../panels/dialog";
 import { fetchLayouts, type Listed, layoutList } from "../panels/layouts";
@@ -141,15 +142,17 @@ export async function signIn(): Promise<Welcome | null> {
 }
 
 function fateOfWork(): string {
-  const { cause = "", unsaved: own = 0, elsewhere = 0, canStore = true } = latest.status ?? {};
-  const unsaved = own + elsewhere;
+  const { cause = "", unsaved: own = 0, elsewhere = 0, withheld = 0, canStore = true } = latest.status ?? {};
+  const unsaved = own + elsewhere + withheld;
   const where = canStore ? "in this browser" : "only in this tab, and closing it loses them";
   const kept = `You have ${count(unsaved, "unsaved edit")}, kept ${where}. Sign in again as ${me.name} to save your work. If the cluster has been restored from a backup, it cannot take it: download this copy first.`;
   const draft =
     hasDraft() && "What you were typing in the inspector has not been added, and signing in clears it.";
-  // A viewer's tab does not count the edits that wait in the browser from when its user was an editor.
-  const saved = canEdit() && !draft && "All your edits are saved.";
-  return [sentence(cause), unsaved > 0 ? kept : saved, draft].filter(Boolean).join(" ");
+  const others = waitingInWords();
+  const saved = canEdit() && !draft && !others && "All your edits are saved.";
+  return [sentence(cause), unsaved > 0 ? kept : saved, others && `This browser keeps ${others}.`, draft]
+    .filter(Boolean)
+    .join(" ");
 }
 
 const fate = h("p");

@@ -2,11 +2,13 @@
 
 import type { Node, Status } from "../../model/messages";
 import { count } from "../../model/words";
+import { isArchiving, isDemotion } from "../access/demotion";
 import { secret } from "../access/secret";
-import { canEdit } from "../access/session";
+import { canEdit, me } from "../access/session";
 import { linkThrough } from "../address";
 import { type Child, h, whenChanged } from "../dom";
 import type { Offline } from "../offline";
+import { onWaiting, waitingInWords, waitingLayouts, waitingRow } from "../other-layouts";
 import { keepEdits } from "../unsaved";
 import { latest, on } from "../worker";
 import { button as action } from "./dialog";
@@ -28,13 +30,41 @@ const UNSAVED_STATES: Status["state"][] = ["offline", "refused", "stranded"];
 const NOT_KEPT =
   "This browser cannot store your unsaved edits, so closing or reloading the tab would lose them.";
 
-function explanation({ state, paused, cause, canStore, elsewhere }: Status): string {
+/** Why edits may not be saved here though their user is signed in, and until when, if that holds any up. */
+function bar({ state, cause, withheld }: Status): { label: string; why: string; until: string } | null {
+  const isRefused = state === "refused" && isDemotion(cause);
+  if (!isRefused && withheld === 0) return null;
+  return isArchiving(cause) || !me.may_comment
+    ? { label: "Archived", why: "This layout is archived", until: "it is unarchived" }
+    : { label: "View only", why: "You can only view this layout", until: "you are made an editor again" };
+}
+
+/** The state, and then every unsaved edit that this browser holds. */
+function summary(status: Status, isWaiting: boolean): string {
+  const { state, unsaved, elsewhere, withheld, canStore } = status;
+  const [own, barred, others] = [(isWaiting ? unsaved : 0) + withheld, bar(status), waitingInWords()];
+  const saved = barred?.label ?? (elsewhere === 0 && (others ? "Saved here" : LABELS.saved));
+  const refused = barred && isDemotion(status.cause) ? barred.label : LABELS.refused;
+  const parts = [
+    state === "saved" ? saved : state === "refused" ? refused : LABELS[state],
+    own > 0 && (canStore ? count(own, "unsaved edit") : `${count(own, "edit")} only in this tab`),
+    elsewhere > 0 && `${count(elsewhere, "unsaved edit")} from another tab`,
+    others,
+  ];
+  return parts.filter(Boolean).join(" · ");
+}
+
+function explanation(status: Status): string {
+  const { state, paused, cause, canStore, elsewhere } = status;
   const kept = canStore ? "Your unsaved edits are kept in this browser." : NOT_KEPT;
   const meanwhile = canStore
     ? "You can go on editing. Your edits are kept in this browser, and are sent when you are back."
     : NOT_KEPT;
   if (state === "offline")
     return paused ? meanwhile : `No server feeds this tab${cause && ` (${cause})`}. ${meanwhile}`;
+  const barred = bar(status);
+  if (barred && (state !== "refused" || isDemotion(cause)))
+    return `${barred.why}. ${kept} They are sent when you open it after ${barred.until}.`;
   if (state === "refused")
     return `The server refused this tab: ${cause}. ${kept} Sign in again from the main menu.`;
   if (state === "stranded") return `This site’s servers lack changes that this tab has seen. ${kept}`;
@@ -50,7 +80,7 @@ function explanation({ state, paused, cause, canStore, elsewhere }: Status): str
   }
   return state === "saving"
     ? "Your latest edits are on their way. They are saved once most of this site’s servers have them on disk."
-    : "All your edits are saved: most of this site’s servers have them on disk.";
+    : "All your edits of this layout are saved: most of this site’s servers have them on disk.";
 }
 
 export function status(here: Node, nodes: Node[], offline: Offline, keep: Child): HTMLElement[] {
@@ -81,6 +111,7 @@ export function status(here: Node, nodes: Node[], offline: Offline, keep: Child)
       ),
     ],
   );
+  const layouts = h("div");
   const toggle = h("button", {
     type: "button",
     class: "button",
@@ -112,28 +143,31 @@ export function status(here: Node, nodes: Node[], offline: Offline, keep: Child)
     "div",
     { id: "status-menu", class: "card menu", popover: true },
     details,
+    layouts,
     keep,
     h("footer", {}, advice, reload, toggle, save),
   );
 
   const [showLabel, showToggle] = [label, toggle].map((it) => whenChanged(it, (text: string) => [text]));
-  on("status", (status) => {
+  const show = (status: Status) => {
     const { state, unsaved } = status;
     const waiting = status.aside > 0 || (unsaved > 0 && UNSAVED_STATES.includes(state));
     save.hidden = !(status.aside > 0 || UNSAVED_STATES.includes(state)) || state === "stranded";
     advice.hidden = state !== "stranded";
     if (button.dataset.state !== state) button.dataset.state = state;
     button.dataset.unsaved = String(unsaved);
-    const edits = status.canStore
-      ? count(unsaved, "unsaved edit")
-      : `${count(unsaved, "edit")} only in this tab`;
     const isLeft = status.elsewhere > 0 && state === "saved";
-    button.toggleAttribute("data-at-risk", isLeft || (waiting && !status.canStore));
+    button.toggleAttribute("data-at-risk", isLeft || status.withheld > 0 || (waiting && !status.canStore));
     reload.hidden = !isLeft;
-    if (isLeft) showLabel(`${count(status.elsewhere, "unsaved edit")} from another tab`);
-    else showLabel(LABELS[state] + (waiting ? ` · ${edits}` : ""));
+    button.toggleAttribute("data-others", waitingLayouts().length > 0);
+    showLabel(summary(status, waiting));
     showToggle(status.paused ? "Go online" : "Work offline");
     showDetails([explanation(status), status.node, status.shapes, status.constraints]);
+  };
+  on("status", show);
+  onWaiting(() => {
+    layouts.replaceChildren(...waitingLayouts().map(waitingRow));
+    if (latest.status) show(latest.status);
   });
   return [button, menu];
 }
