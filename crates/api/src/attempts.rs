@@ -95,8 +95,6 @@ pub(crate) enum Outcome {
 /// A request to import a file, or to publish a branch.
 pub(crate) struct Once {
     pub request: blake3::Hash,
-    /// What a server at another level calls it. That may also be its name for other requests.
-    pub alias: Option<blake3::Hash>,
     /// The user's writers that had edits in the layout which the file was fitted to.
     pub seen: BTreeSet<Writer>,
     pub waits: Waits,
@@ -182,13 +180,6 @@ impl Once {
         let own = draft.map(|draft| block_in_place(|| Outline::of(draft)));
         let mut claim = Claim::Free;
         let mut record = |stored: Option<&[u8]>| {
-            let aliased =
-                attempts(stored).into_iter().find(|it| Some(it.request) == self.alias.map(shortened));
-            let is_unseen = |it: &Outline| !lost.contains(it) && !self.seen.contains(&it.writer);
-            if let Some(edit) = aliased.and_then(|it| it.edit).filter(is_unseen) {
-                claim = Claim::Await(edit);
-                return update(stored, request, |earlier| earlier);
-            }
             update(stored, request, |earlier| {
                 let earlier = earlier.filter(|it| it.edit.is_none_or(|it| !lost.contains(&it)));
                 let is_first = earlier.is_none();

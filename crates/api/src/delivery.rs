@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loft_authoring::{Authored, Authoring, Delivery, LOAD_WEIGHT, Next, Share, Sweeper};
 use loft_layout::{Edit, Hanging, ImportStep, Layout, Load, Request, Writer};
-use loft_wire::{Author, Level};
+use loft_wire::Author;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -36,7 +36,6 @@ impl Live {
     /// Makes the rest of an import whose curtain is saved, and returns once it shows for good.
     pub(crate) async fn deliver(&self, writer: Writer, mut delivery: Delivery) -> Result<(), Problem> {
         let mut due = Instant::now();
-        delivery.has_dormant_ties = self.host.level() >= Level::DORMANT_TIES;
         loop {
             sleep_until(due).await;
             due = Instant::now() + Duration::from_micros(delivery.interval_us());
@@ -57,7 +56,7 @@ impl Live {
                 Step::Wait => continue,
                 Step::Done => return Ok(()),
             };
-            let draft = block_in_place(|| Draft::new(authored, visible, self.host.level()));
+            let draft = block_in_place(|| Draft::new(authored, visible));
             while_unavailable(|| self.save(&draft)).await?;
         }
     }
@@ -82,9 +81,9 @@ impl Live {
             *sweeper = self.read(move |layout| (looking.look(layout), looking).1).await?;
         }
         loop {
-            let (asked, may_loosen) = (sweeper.clone(), self.host.level() >= loft_wire::Level::LOOSENING);
+            let asked = sweeper.clone();
             let next = move |layout: &Layout| {
-                let is_loose = || may_loosen && layout.freezes().any(|it| !it.loose_pins().is_empty());
+                let is_loose = || layout.freezes().any(|it| !it.loose_pins().is_empty());
                 match asked.next(layout) {
                     None if !is_archived => loft_authoring::deleting_spares(layout)
                         .or_else(|| loft_authoring::mending_returns(layout))

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use loft_authoring::Authored;
 use loft_cluster::ClusterFile;
 use loft_layout::{Edit, Writer};
-use loft_wire::{Level, Sent, Vector};
+use loft_wire::{Sent, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::Problem;
@@ -34,10 +34,8 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub(crate) fn new(mut authored: Authored, needs: Vector, level: Level) -> Self {
-        if level >= Level::FULL_EDITS {
-            authored.state_in_full();
-        }
+    pub(crate) fn new(mut authored: Authored, needs: Vector) -> Self {
+        authored.state_in_full();
         let Authored { edit, changed, moved, left_out, held, .. } = authored;
         let id = EditId { writer: edit.writer, seq: edit.seq };
         Self { changed, moved, left_out, held, id, edit: edit.encode().into(), needs }

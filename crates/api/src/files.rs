@@ -237,7 +237,7 @@ pub async fn import(State(live): State<Live>, mut call: Call, headers: HeaderMap
     });
     drop(turn);
 
-    let import = Once { request: request.finalize(), alias: None, seen, waits: IMPORT_WAITS };
+    let import = Once { request: request.finalize(), seen, waits: IMPORT_WAITS };
     let intent = match &first_try {
         Ok(FirstTry::Saves(_, draft)) => Some(Intent::Save(draft)),
         _ if is_preview => None,

@@ -17,8 +17,7 @@ use loft_exchange::{Incoming, Report};
 use loft_layout::{Id, Layout, Refusal, Rejection, Request, Verdict, VerdictState, Writer};
 use loft_record::{Finding, Inbox, OpenEntry};
 use loft_wire::{
-    Author, Dialled, ErrorKind, Evidence, FeedItem, Level, Proof, Sent, ToCopy, ToServer, Unpacker, Vector,
-    Whose,
+    Author, Dialled, ErrorKind, Evidence, FeedItem, Proof, Sent, ToCopy, ToServer, Unpacker, Vector, Whose,
 };
 use tokio::sync::{Mutex, oneshot};
 
@@ -59,18 +58,6 @@ pub struct Live {
     visit_turn: Arc<Mutex<()>>,
     settled_turn: Arc<Mutex<()>>,
     clone_turn: Turns,
-}
-
-fn at_level<'a>(
-    level: loft_wire::Level,
-    request: &'a Request,
-    layout: &Layout,
-) -> std::borrow::Cow<'a, Request> {
-    if level >= loft_wire::Level::LOOSENING {
-        request.with_loosening(layout)
-    } else {
-        std::borrow::Cow::Borrowed(request)
-    }
 }
 
 impl Live {
@@ -167,10 +154,10 @@ impl Live {
         after: Option<EditId>,
         is_large: bool,
     ) -> Result<Draft, Problem> {
-        let (writers, level) = (self.writers.clone(), self.host.level());
+        let writers = self.writers.clone();
         let draft = move |layout: &mut Layout, Moment { visible, time_us }| {
-            let request = at_level(level, &request, layout);
-            Ok(Draft::new(writers.rehearse(author, layout, time_us, &request, after)?, visible, level))
+            let request = request.with_loosening(layout);
+            Ok(Draft::new(writers.rehearse(author, layout, time_us, &request, after)?, visible))
         };
         if is_large { self.visit_clone(draft).await? } else { self.visit(draft).await? }
     }
@@ -181,12 +168,11 @@ impl Live {
         author: Author,
         plan: impl FnOnce(&mut Layout) -> Result<(Request, T), Problem> + Send + 'static,
     ) -> Result<(Draft, T), Problem> {
-        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
-            let request = at_level(level, &request, layout);
+            let request = request.with_loosening(layout);
             let authored = layout.author(new_writer(author, layout), time_us, &request)?;
-            Ok((Draft::new(authored, visible, level), notes))
+            Ok((Draft::new(authored, visible), notes))
         })
         .await?
     }
@@ -197,12 +183,11 @@ impl Live {
         author: Author,
         plan: impl FnOnce(&Layout) -> Result<(Option<Request>, T), Problem> + Send + 'static,
     ) -> Result<(Option<Draft>, T), Problem> {
-        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let (request, notes) = plan(layout)?;
             let authored = request
-                .map(|it| layout.author(new_writer(author, layout), time_us, &at_level(level, &it, layout)));
-            Ok((authored.transpose()?.map(|it| Draft::new(it, visible, level)), notes))
+                .map(|it| layout.author(new_writer(author, layout), time_us, &it.with_loosening(layout)));
+            Ok((authored.transpose()?.map(|it| Draft::new(it, visible)), notes))
         })
         .await?
     }
@@ -213,12 +198,11 @@ impl Live {
         &self,
         plan: impl FnOnce(&Layout) -> Option<(Writer, Request, T)> + Send + 'static,
     ) -> Result<Option<(Draft, T)>, Problem> {
-        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, .. }| {
             let Some((writer, request, notes)) = plan(layout) else { return Ok(None) };
             let mut authored = layout.author(writer, 0, &request)?;
             authored.edit.ops.retain(|op| !matches!(op, loft_layout::Op::Names(_)));
-            Ok(Some((Draft::new(authored, visible, level), notes)))
+            Ok(Some((Draft::new(authored, visible), notes)))
         })
         .await?
     }
@@ -244,7 +228,6 @@ impl Live {
         file: Incoming,
         most_returned: u64,
     ) -> Result<(Fitted, BTreeSet<Writer>), Problem> {
-        let level = self.host.level();
         self.visit_clone(move |layout, Moment { visible, time_us }| {
             let writers = layout.last_edits().map(|(writer, ..)| writer);
             let seen = writers.filter(|writer| Author::of_writer(writer.get()) == Some(author)).collect();
@@ -267,7 +250,7 @@ impl Live {
                     plan.note_outcome(layout, authored.moved);
                 }
                 let rest = delivery.map_or(Rest::Nothing(request), Rest::Delivery);
-                Ok((plan.report, Some((Draft::new(authored, visible, level), rest))))
+                Ok((plan.report, Some((Draft::new(authored, visible), rest))))
             };
             (Fitted { import: fit(), is_met }, seen)
         })
@@ -356,9 +339,6 @@ impl Live {
 
     /// Has an edit saved unseen, if this server lacks what it rests on. Says whether it is.
     pub(crate) async fn deposit(&self, draft: &Draft) -> Result<bool, Problem> {
-        if self.host.level() < Level::DEPOSITS {
-            return Ok(false);
-        }
         let mut link =
             self.host.connect(Some(draft.id.writer), draft.needs.clone(), Dialled::Depositing).await?;
         loop {

@@ -15,7 +15,6 @@ use loft_branch::{Branch, Comparison, Ending, Identity};
 use loft_formats::{ObjectWriter, event, problem_json};
 use loft_layout::{Layout, Request};
 use loft_piping::LayoutPiping;
-use loft_wire::Level;
 
 use crate::attempts::{Intent, Once, Outcome, Waits};
 use crate::branches::{not_found, open, summary};
@@ -37,7 +36,6 @@ struct Publishing {
     consent: Consent,
     limit: usize,
     gate: Gate,
-    level: Level,
 }
 
 /// A comparison as an answer, and the edit that publishes the branch if that is ready.
@@ -84,10 +82,8 @@ pub async fn publish(
     catch_up(&live, &mut call).await?;
     call.allow_for_layout(&live).await?;
     let finding = live.read(move |layout| Branch::of(layout, &name).identity());
-    let (branch, level) =
-        (call.in_time("the layout, which is busy", finding).await?, live.permit(&call.user).level);
-    let (publishing, mut tried) =
-        (Arc::new(Publishing { branch, version, consent, limit, gate, level }), None);
+    let branch = call.in_time("the layout, which is busy", finding).await?;
+    let (publishing, mut tried) = (Arc::new(Publishing { branch, version, consent, limit, gate }), None);
     loop {
         let this = publishing.clone();
         let working = live.draft_if(call.user.author, move |layout| this.work_out(layout));
@@ -135,18 +131,10 @@ impl Publishing {
         }
         let (request, answer) = compared(branch, &self.gate, &self.consent, self.limit);
         let seen = BTreeSet::from_iter(layout.last_edits().map(|(writer, ..)| writer));
-        let [key, alias] = self.keys(branch).map(|it| blake3::hash(it.as_bytes()));
-        let once = Once { request: key, alias: Some(alias), seen, waits: WAITS };
+        // All tries that start from one publication are the next, whoever makes them and whichever steps they see.
+        let key = format!("publish {} after {:?}", self.branch, branch.publication().map(|it| it.0));
+        let once = Once { request: blake3::hash(key.as_bytes()), seen, waits: WAITS };
         Ok((request, Some((answer, once))))
-    }
-
-    /// All tries that start from one publication are the next, whoever makes them and whichever steps they see.
-    /// The second key is that of a try from the other side of an upgrade.
-    fn keys(&self, branch: Branch) -> [String; 2] {
-        let by_mark = format!("publish {} after {:?}", self.branch, branch.publication().map(|it| it.0));
-        let by_name = format!("publish {} after {:?}", self.branch.name, branch.last_ending_of_name());
-        let is_marked = self.level >= Level::BRANCH_MARKS || branch.name() != self.branch.name;
-        if is_marked { [by_mark, by_name] } else { [by_name, by_mark] }
     }
 
     fn changed(&self, rest: &str) -> Problem {

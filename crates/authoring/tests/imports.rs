@@ -229,11 +229,18 @@ fn one_that_awaits_its_verdict_moves_nothing_and_refuses_no_definition() {
     }
 }
 
+fn without_dormancy(request: Request) -> Request {
+    match request {
+        Request::Batch(all) => Request::Batch(all.into_iter().map(without_dormancy).collect()),
+        Request::Import(ImportStep::Raise(curtain, _)) => Request::Import(ImportStep::Raise(curtain, false)),
+        other => other,
+    }
+}
+
 #[test]
-fn below_level_7_ties_are_in_force_at_once_as_on_older_copies() {
+fn the_ties_of_an_import_that_0_4_0_made_are_in_force_at_once() {
     let (mut layout, mut delivery) = (hull(), rehearsed(&hull()));
-    delivery.has_dormant_ties = false;
-    let last = load(&mut layout, 2, &mut delivery);
+    let last = without_dormancy(load(&mut layout, 2, &mut delivery));
     make(&mut layout, 2, &last).unwrap();
     assert_eq!(layout.get("Keel.y"), Some(Value::Number(4_000)));
 }

@@ -64,7 +64,7 @@ impl Branch<'_> {
     }
 
     /// The identity of the last ending of any branch with its name.
-    pub fn last_ending_of_name(&self) -> Option<Id> {
+    fn last_ending_of_name(&self) -> Option<Id> {
         self.posts(ENDED).map(|it| it.id).max()
     }
 

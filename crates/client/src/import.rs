@@ -198,13 +198,8 @@ impl Import {
             return Ok(imported);
         }
 
-        let mut sending = Sending {
-            client: &mut client,
-            imported: &mut imported,
-            progress: &mut progress,
-            verdicts: 0,
-            can_withdraw: false,
-        };
+        let mut sending =
+            Sending { client: &mut client, imported: &mut imported, progress: &mut progress, verdicts: 0 };
         let sent = if plan.is_large() {
             sending.in_loads(&mut plan, cluster, site).await
         } else {
@@ -227,8 +222,6 @@ struct Sending<'a, P> {
     progress: P,
     /// How many of its constraints have been judged.
     verdicts: usize,
-    /// Whether the try in hand began at a level at which the arbiter heeds a withdrawal.
-    can_withdraw: bool,
 }
 
 impl<P: FnMut(Progress)> Sending<'_, P> {
@@ -299,8 +292,6 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
     /// Gives `false` if it has stopped before its verdict, since no node serves the client.
     async fn deliver(&mut self, mut delivery: Delivery) -> Result<bool> {
         self.make(&delivery.start()).await??;
-        delivery.has_dormant_ties = self.client.level() >= loft_wire::Level::DORMANT_TIES;
-        self.can_withdraw = delivery.has_dormant_ties;
         let writer = self.client.writer();
         let is_given_up =
             |layout: &Layout| layout.curtain_of(writer).is_some_and(|it| it.hanging == Hanging::Abandoned);
@@ -335,11 +326,10 @@ impl<P: FnMut(Progress)> Sending<'_, P> {
         Ok(true)
     }
 
-    /// Waits a while if the client can only deposit. Once the last edit is made, it must go on unless that can be withdrawn.
+    /// Waits a while if the client can only deposit.
     async fn is_served(&mut self, writer: Writer) -> Result<bool> {
         let deadline = Instant::now() + UNSERVED_WAIT;
-        let can_withdraw = self.can_withdraw;
-        let may_stop = |it| it == Hanging::Down || it == Hanging::Pending && can_withdraw;
+        let may_stop = |it| it == Hanging::Down || it == Hanging::Pending;
         while self.client.is_depositing() && self.hanging(writer).is_some_and(may_stop) {
             if timeout_at(deadline, self.hear()).await.ok().transpose()?.is_none() {
                 return Ok(false);

@@ -180,14 +180,10 @@ impl LocalCopy {
         self.clock.watch(now_us);
         self.check_room(request)?;
         let request = &*self.signed(request)?;
-        let loosening =
-            (self.level >= loft_wire::Level::LOOSENING).then(|| request.with_loosening(&self.layout));
-        let request = loosening.as_deref().unwrap_or(request);
+        let request = &*request.with_loosening(&self.layout);
         let stamp = (self.writer, self.server_time(now_us));
         let mut authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
-        if self.level >= loft_wire::Level::FULL_EDITS {
-            self.layout.keep_in_reserve(authored.state_in_full());
-        }
+        self.layout.keep_in_reserve(authored.state_in_full());
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());
         self.own.await_verdicts(&authored.edit, self.syncs.last_id());

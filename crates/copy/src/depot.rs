@@ -5,14 +5,17 @@
 //! needs nothing more of a node for their sake. So it can go back to its own site, even if that is cut off.
 
 use loft_layout::{Layout, Trace, Writer};
-use loft_wire::{Dialled, Evidence, Last, Level, ToCopy, ToServer, Vector};
+use loft_wire::{Dialled, Evidence, Last, ToCopy, ToServer, Vector};
 
 use crate::connection::{Connection, Failure};
 use crate::copy::joined;
 use crate::outbox::{Fate, Unsaved};
 use crate::twins::{Parting, trace_in};
-use crate::wait::{ELSEWHERE_PATIENCE, Phase, time_to_save_us};
+use crate::wait::{Phase, time_to_save_us};
 use crate::{Action, Dialer, Event, LocalCopy};
+
+/// Saving at another site takes a round trip to it, and the node may have to try a second.
+const ELSEWHERE_PATIENCE: u64 = 8;
 
 /// A node that has not failed may take this long to begin a snapshot.
 const LOADING_PATIENCE_US: u64 = 2_500_000;
@@ -53,8 +56,7 @@ impl LocalCopy {
 
     /// Which of a twin's edits, or of those on trial, can be saved is known only from a node's layout.
     fn may_deposit(&self) -> bool {
-        self.level >= Level::DEPOSITS
-            && (self.dialer.is_failing() || self.connection.as_ref().is_none_or(|it| it.phase != Phase::Live))
+        (self.dialer.is_failing() || self.connection.as_ref().is_none_or(|it| it.phase != Phase::Live))
             && self.dialer.has_servers()
             && self.is_online()
             && self.state.is_open()

@@ -55,7 +55,7 @@ impl LocalCopy {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         let mut messages = std::mem::take(&mut self.messages);
         connection.take_messages(&mut messages);
-        self.hears_elsewhere = connection.is_elsewhere || self.dialer.is_far();
+        self.hears_elsewhere = self.dialer.is_far();
         let mut reload = None;
         let result = messages.drain(..).try_for_each(|message| self.route(now_us, message, &mut reload));
         let result = result.and_then(|()| self.receive_second(now_us, &mut messages));
@@ -105,10 +105,7 @@ impl LocalCopy {
                 self.hear_forbidden(loft_layout::Priority::new(time_us, writer, 0), cause)?
             }
             (ToCopy::KeepNothing, _) => self.forbid_keeping(),
-            (ToCopy::Elsewhere(is_elsewhere), _) => {
-                self.connection().is_elsewhere = is_elsewhere;
-                self.hears_elsewhere |= is_elsewhere;
-            }
+            (ToCopy::Unused, _) => {}
             (ToCopy::Nodes(nodes), _) => self.events.push_back(Event::Nodes(nodes)),
             (ToCopy::Snapshot { vector, layout: snapshot, mended_upto }, _) => {
                 let covered =

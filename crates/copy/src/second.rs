@@ -22,7 +22,7 @@ impl LocalCopy {
         }
         let Some(second) = &mut self.second else { return Ok(()) };
         second.take_messages(messages);
-        self.hears_elsewhere = second.is_elsewhere || self.dialer.is_at_another_site(second.node);
+        self.hears_elsewhere = self.dialer.is_at_another_site(second.node);
         let mut is_sound = !second.is_loading() && second.own.failure.is_none();
         for message in messages.drain(..) {
             let (Some(first), Some(second)) = (&mut self.connection, &mut self.second) else { break };
@@ -39,10 +39,6 @@ impl LocalCopy {
                 (_, ToCopy::Permit(permit)) => self.hear_permit(permit),
                 (_, ToCopy::Nodes(nodes)) => self.events.push_back(Event::Nodes(nodes)),
                 (_, ToCopy::KeepNothing) => self.forbid_keeping(),
-                (_, ToCopy::Elsewhere(is_elsewhere)) => {
-                    second.is_elsewhere = is_elsewhere;
-                    self.hears_elsewhere |= is_elsewhere;
-                }
                 // The inbox is followed on the first, which is asked for every sync again.
                 (_, ToCopy::Inbox { .. }) => {}
                 (_, ToCopy::Synced { .. }) if self.inbox.is_wanted() => {}

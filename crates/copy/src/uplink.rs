@@ -21,8 +21,6 @@ pub struct Uplink<Own> {
     pub phase: Phase,
     /// What the other connection has brought before it.
     pub arrears: Arrears,
-    /// Whether its node has another site save.
-    pub is_elsewhere: bool,
     /// When the node was last heard.
     pub heard_us: u64,
     /// When the node last got on with what is awaited.
@@ -44,7 +42,6 @@ impl<Own> Uplink<Own> {
             dialled_time_us,
             phase: Phase::Greeting,
             arrears: Arrears::default(),
-            is_elsewhere: false,
             heard_us: now_us,
             progress_us: now_us,
             unpacker: Unpacker::default(),
@@ -70,7 +67,7 @@ impl<Own> Uplink<Own> {
 
     /// What its time limits go by.
     pub fn wait(&self, unsaved_bytes: usize, slowness: u64) -> Wait {
-        let Self { phase, heard_us, progress_us, is_elsewhere, .. } = *self;
-        Wait { phase, heard_us, progress_us, unsaved_bytes, slowness, is_elsewhere }
+        let Self { phase, heard_us, progress_us, .. } = *self;
+        Wait { phase, heard_us, progress_us, unsaved_bytes, slowness }
     }
 }

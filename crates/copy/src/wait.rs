@@ -9,9 +9,6 @@ const SAVE_US_PER_BYTE: u64 = 1;
 /// Leaving a node means sending again all that is in flight, so the more that is, the longer it may be silent.
 const SILENCE_US_PER_MIB: u64 = 10_000;
 
-/// Saving at another site takes a round trip to it, and the node may have to try a second.
-pub(crate) const ELSEWHERE_PATIENCE: u64 = 8;
-
 /// How far a connection has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -35,8 +32,6 @@ pub struct Wait {
     pub unsaved_bytes: usize,
     /// How many times slower than usual their link may be: see [`Dialer::slowness`](crate::Dialer::slowness).
     pub slowness: u64,
-    /// Whether the node has another site save them.
-    pub is_elsewhere: bool,
 }
 
 /// How much longer than usual it may take to save this much.
@@ -56,8 +51,7 @@ impl Wait {
             Phase::CatchingUp => (CATCH_UP_US, "the server is not sending the layout"),
             Phase::Live if self.unsaved_bytes == 0 => return silence,
             Phase::Live => (
-                stall_us * patience.max(if self.is_elsewhere { ELSEWHERE_PATIENCE } else { 1 })
-                    + time_to_save_us(self.unsaved_bytes) * patience.max(self.slowness),
+                stall_us * patience + time_to_save_us(self.unsaved_bytes) * patience.max(self.slowness),
                 "the server is not saving edits",
             ),
         };

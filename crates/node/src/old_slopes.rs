@@ -1,4 +1,4 @@
-//! Restating the [slopes of earlier releases](loft_authoring::old_slopes), once no node of those can make more.
+//! Restating the [slopes of earlier releases](loft_authoring::old_slopes).
 //!
 //! Only the arbiter does it, so that it is not done twice. Nothing records that it is done, since the layout shows that.
 //! It keeps looking, because an old client's folder can deliver one at any time.
@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use loft_api::{Live, Problem};
 use loft_authoring::{old_slopes, restating_old_slopes, unlocked_old_slopes};
 use loft_layout::{Id, Layout};
-use loft_wire::Level;
 
 use crate::digest::inspect;
 use crate::open_ends::{until_ok, writer_among};
@@ -23,7 +22,6 @@ const PAUSE_PER_LOOK: u32 = 200;
 
 /// Runs as long as its server.
 pub(crate) async fn restate(node: Arc<Node>) {
-    _ = node.register.watch_level().wait_for(|level| *level >= Some(Level::STEADY_SLOPES)).await;
     _ = node.is_upgrading.subscribe().wait_for(|it| !it).await;
     let live = crate::live::of(&node);
     let mut tried = None;

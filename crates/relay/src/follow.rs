@@ -46,10 +46,6 @@ impl Relay {
             }
             (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => uplink.own.has_missing = has_missing,
             (_, ToCopy::Relay(ToRelay::TimeInDoubt)) => self.audience.doubt_time(desk),
-            (_, ToCopy::Elsewhere(is_elsewhere)) => {
-                uplink.is_elsewhere = is_elsewhere;
-                self.audience.set_elsewhere(desk, true);
-            }
             _ if !self.has_feed => return Err("the server sent no tally".into()),
             (_, ToCopy::Packed(packed)) => {
                 let mut items = uplink.unpacker.unpack(&packed).map_err(|error| error.to_string())?;
@@ -154,7 +150,7 @@ impl Relay {
             if desk.unsaved.has_writer(writer.get()) {
                 own.push(Entry { writer: writer.get(), seq, bytes: bytes.clone() });
             }
-            desk.tally.writers.advance(writer.get(), loft_wire::Last::at(desk.level, seq, time_us, bytes))
+            desk.tally.writers.advance(writer.get(), loft_wire::Last::of(seq, time_us, bytes))
         });
         desk.tally.vector.advance(at.stream, at.seq);
         self.awaits_verdicts |= edits.iter().map(Bytes::len).sum::<usize>() > LARGE_BATCH_BYTES;

@@ -196,8 +196,6 @@ impl Relay {
         if let Some(uplink) = self.uplink.as_ref().filter(|it| it.phase == Phase::Live) {
             self.audience.set_unmended(&mut self.desk, &uplink.own.unmended);
             self.audience.set_missing(&mut self.desk, uplink.own.has_missing);
-            let is_elsewhere = uplink.is_elsewhere || self.second.as_ref().is_some_and(|it| it.is_elsewhere);
-            self.audience.set_elsewhere(&mut self.desk, is_elsewhere);
         }
         self.finish_fetch();
         self.audience.poll(&mut self.desk);

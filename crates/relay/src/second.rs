@@ -36,10 +36,6 @@ impl Relay {
             (_, ToCopy::Relay(ToRelay::Tally(_))) => return Err(NOT_FOR_A_SECOND.into()),
             (_, ToCopy::Relay(ToRelay::Unmended(writers))) => second.own.unmended = writers,
             (_, ToCopy::Relay(ToRelay::Missing(has_missing))) => second.own.has_missing = has_missing,
-            (_, ToCopy::Elsewhere(is_elsewhere)) => {
-                second.is_elsewhere = is_elsewhere;
-                self.audience.set_elsewhere(&mut self.desk, true);
-            }
             (_, ToCopy::Forked(forked)) => self.desk.forked = forked,
             (_, ToCopy::Relay(ToRelay::Grown(growth))) => self.audience.record_grown(&growth),
             (_, ToCopy::Relay(ToRelay::Page { ticket, page })) => self.page_read(ticket, page),

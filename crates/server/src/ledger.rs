@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use loft_layout::Edit;
-use loft_wire::{FeedItem, Level, Position, Seals, Tally, Vector, Writers, bounded_count};
+use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers, bounded_count};
 use serde::{Deserialize, Serialize};
 
 use crate::deposits::{Custody, Deposits};
@@ -124,9 +124,8 @@ impl Ledger {
                 let mut is_doubtful =
                     matches!(batch.custody, Some(Custody::Release { has_orphans: true, .. }));
                 batch.custody.iter().for_each(|custody| self.deposits.apply(at, custody));
-                let level = self.level();
                 let new = batch.edits.iter().filter(|edit| {
-                    let (is_new, is_sign) = self.doubts.examine(&mut self.writers, prints, level, at, edit);
+                    let (is_new, is_sign) = self.doubts.examine(&mut self.writers, prints, at, edit);
                     is_doubtful |= is_sign;
                     is_new
                 });
@@ -179,8 +178,8 @@ impl Ledger {
     }
 
     /// A cluster that has yet to note one is new.
-    pub fn level(&self) -> Level {
-        self.rulings.register.level().unwrap_or(Level::own())
+    pub fn level(&self) -> loft_wire::Level {
+        self.rulings.register.level().unwrap_or(loft_wire::Level::own())
     }
 
     /// All that is visible.

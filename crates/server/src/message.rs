@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use loft_wire::{StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +79,6 @@ impl Message {
                 Message::Bundle(bundle) => bundle.size_bytes(),
                 Message::Membership(membership) => membership.size_bytes(),
                 Message::Change(change) => change.size_bytes(),
-                Message::Entrust(.., edits) => edits.iter().map(Bytes::len).sum(),
                 Message::Deposit { deposit, .. } => deposit.size_bytes(),
                 _ => 0,
             }
@@ -126,8 +124,8 @@ pub(crate) enum Message {
     },
     /// Asks the arbiter to put this in a ruling.
     Change(Change),
-    /// What a server of level 6 sends in place of a deposit. It is ignored, so that server's copies go to another site.
-    Entrust([u64; 3], Vector, Vec<Bytes>),
+    /// Holds the tag of a message that level 6 had.
+    Unused,
     /// A deposit to save for a server whose site cannot. Its account numbers them.
     Deposit {
         number: u64,

@@ -4,7 +4,7 @@
 
 use loft_layout::Request;
 use loft_server::{Lane, Status};
-use loft_wire::{Level, MAX_AHEAD_US};
+use loft_wire::MAX_AHEAD_US;
 
 use crate::checks::{
     Check, Checked, bounded, claims, convergence, durability, ensure, files, forks, oracle, verdicts,
@@ -125,11 +125,8 @@ impl World<'_> {
     }
 
     /// A clone may have to wait for a `sync`, and so do edits from a folder that were set aside. Nobody saves
-    /// an edit from the future. It takes deposits, so the site must have heard that the upgrade is finished.
+    /// an edit from the future.
     fn check_that_running_copies_save(&mut self, site: usize) -> Checked {
-        if self.ways_in(site).into_iter().all(|node| self.level_at(node) < Level::DEPOSITS) {
-            return Ok(());
-        }
         for copy in self.running_copies() {
             let is_twin = self.is_twin(copy) || self.has_outdated_folder(copy);
             let desk = &mut self.desks[copy];

@@ -228,7 +228,8 @@ impl History {
         tally.work("rulings");
         tally.add(Section::Path, "corrected a keep", ruling.corrections.len() as u64);
         if let Some(cut) = decision.cut {
-            tally.path(if cut.is_whole() { "a cut was whole" } else { "a cut was of the level before" });
+            let is_newest = cut.level == loft_wire::Level::NEWEST;
+            tally.path(if is_newest { "a cut was of this level" } else { "a cut was of the level before" });
         }
         self.seals.record(number, &decision.sealed);
         self.ruled_on.join(&decision.deps);

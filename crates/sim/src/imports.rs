@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use loft_authoring::{Delivery, Next, Rehearsal, Sweeper};
 use loft_layout::{Hanging, Id, Layout, Op, Request, Value, Writer};
-use loft_wire::Level;
 
 use crate::checks::{Check, Checked, ensure};
 use crate::dice::Topic;
@@ -100,13 +99,7 @@ impl World<'_> {
         for load in requests.chunks(4) {
             rehearsal.add(&mut clone, load.to_vec()).expect("its ids are new");
         }
-        let mut delivery = rehearsal.finish(&clone);
-        delivery.has_dormant_ties = running.level() >= Level::DORMANT_TIES;
-        self.tally.path(if delivery.has_dormant_ties {
-            "an import had dormant ties"
-        } else {
-            "an import was of the level before"
-        });
+        let delivery = rehearsal.finish(&clone);
         let (length, state) = (delivery.progress().1 + 2, State::Going(delivery));
         self.imports.all.push(Import { copy, writer, state, edits: Vec::new(), length });
         self.step_import(number)

@@ -15,7 +15,7 @@ const PATHS: &[&str] = &[
     "a copy crashed with unsaved edits and a folder",
     "a copy crashed with unsaved edits and no folder",
     "a copy merged a patch",
-    "a cut was whole",
+    "a cut was of this level",
     "a cut was of the level before",
     "an edit said what it replaced",
     "a copy opened apart",
@@ -120,13 +120,7 @@ fn changing_the_servers_during_the_storm_keeps_every_promise() {
 #[test]
 fn an_import_in_loads_is_all_or_nothing() {
     let summary = passing(FIRST_IMPORTING_SEED..FIRST_IMPORTING_SEED + 400);
-    for path in [
-        "an import was shown",
-        "an import stopped half way",
-        "an import lost to a sweeper",
-        "an import had dormant ties",
-        "an import was of the level before",
-    ] {
+    for path in ["an import was shown", "an import stopped half way", "an import lost to a sweeper"] {
         assert!(summary.tally.times(Section::Path, path) > 0, "no seed took the path: {path}");
     }
 }

@@ -29,31 +29,8 @@ impl Level {
     pub const PLAIN_UNDOS: Self = Self(8);
     /// The first at which formulas and checks have `hypot`.
     pub const ROOTS: Self = Self(8);
-    /// The first at which a [print](crate::print) covers all of a large edit.
-    pub const WHOLE_PRINTS: Self = Self(7);
-    /// The first at which the register knows a publication by its branch's mark, and not by the name alone.
-    pub const BRANCH_MARKS: Self = Self(7);
-    /// The first at which every node reads a released part's query with all its digits, and turns fittings by their seats.
-    pub const EXACT_PARTS: Self = Self(7);
-    /// The first at which no node defines a slope that may change its length unasked.
-    pub const STEADY_SLOPES: Self = Self(7);
-    /// The first at which servers take [deposits](crate::Dialled::Depositing).
-    pub const DEPOSITS: Self = Self(7);
-    /// The first at which the ties of a large import are out of force until it shows, and the arbiter rejects one that is
-    /// withdrawn or whose ids are taken.
-    pub const DORMANT_TIES: Self = Self(7);
-    /// The first at which a layout that starts from a release gets only what that shows.
-    pub const BARE_SISTERS: Self = Self(7);
-    /// The first at which an edit says which of its removals fall with its definitions, and a shift has a checksum of 64 bits.
-    pub const FULL_EDITS: Self = Self(7);
-    /// The first at which a freeze lets go of an input whose tie is gone.
-    pub const LOOSENING: Self = Self(7);
-    /// The first at which a cut keeps what its edits replaced, however many they are, and follows lost work onto returned shapes.
+    /// The first at which a cut keeps what its edits replaced, however many they are. Stored cuts can be older.
     pub const WHOLE_CUTS: Self = Self(7);
-    /// The first at which a server that lacks its past says which rulings the voters need not keep for it.
-    pub const SPARED_RULINGS: Self = Self(7);
-    /// Programs before this one speak only their own.
-    const FIRST: Self = Self(5);
 
     /// This program's. It leads the first frame of every connection.
     pub fn own() -> Self {
@@ -66,7 +43,7 @@ impl Level {
 
     /// The lowest that a program of this level speaks.
     pub fn lowest_spoken(self) -> Self {
-        if self > Self::FIRST { Self(self.0 - 1) } else { self }
+        Self(self.0.saturating_sub(1))
     }
 
     /// Whether a program of this level can be a node of a cluster at that one.
@@ -94,9 +71,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_program_speaks_its_own_level_and_the_one_before_if_that_had_levels() {
+    fn a_program_speaks_its_own_level_and_the_one_before() {
         let spoken = |own| Vec::from_iter((0..10).filter(|&cluster| Level(own).speaks(Level(cluster))));
-        assert_eq!([4, 5, 6, 7].map(spoken), [vec![4], vec![5], vec![5, 6], vec![6, 7]]);
+        assert_eq!([7, 8].map(spoken), [vec![6, 7], vec![7, 8]]);
     }
 
     #[test]

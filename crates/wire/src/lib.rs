@@ -43,9 +43,7 @@ pub use permit::Permit;
 pub use proof::{Evidence, Proof, Sent};
 pub use relay::{FromRelay, Tally, ToRelay, relay_path};
 pub use vector::{Position, Seals, StreamId, Vector, bounded_count};
-pub use writers::{
-    Forked, Last, Suspects, Suspicion, Writers, long_print, print, print_at, prints, short_print,
-};
+pub use writers::{Forked, Last, Suspects, Suspicion, Writers, long_print, print, prints, short_print};
 
 /// The longest first frame that a server reads.
 pub const MAX_HELLO_BYTES: usize = 64 << 10;

@@ -244,9 +244,8 @@ pub enum ToCopy {
         /// Why not.
         cause: String,
     },
-    /// Whether the edits that it shows or acknowledges from now on may be saved at another site, and not yet at this.
-    /// Only a server of level 6 shows such edits.
-    Elsewhere(bool),
+    /// Holds the tag of a message that level 6 had.
+    Unused,
     /// The answer to a [depositing](Dialled::Depositing) hello, and then to its edits.
     Deposited {
         /// The last saved edit of some of the hello's writers, visible or not.

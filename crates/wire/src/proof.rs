@@ -66,13 +66,13 @@ impl Sent<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Level, print, print_at};
+    use crate::{print, short_print};
 
     #[test]
-    fn a_large_edit_is_known_by_the_print_of_either_level() {
+    fn a_large_edit_is_known_by_its_print_and_by_the_short_one_that_was_stored() {
         let sent = Sent { seq: 2, time_us: 20, bytes: &[7; 1 << 17] };
-        for level in [Level(6), Level(7)] {
-            let (told, last) = ([print_at(level, sent.bytes)].into(), Last::at(level, 2, 20, sent.bytes));
+        for print in [print(sent.bytes), short_print(sent.bytes)] {
+            let (told, last) = ([print].into(), Last { seq: 2, time_us: 20, print: print.try_into().ok() });
             assert_eq!(
                 [Evidence::Acknowledged(&told), Evidence::Reached(last)].map(|it| sent.weigh(it)),
                 [Proof::Saved; 2]

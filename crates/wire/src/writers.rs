@@ -5,8 +5,6 @@ use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Level;
-
 const SHORT_PRINT_BYTES: usize = 64 << 10;
 
 /// Tells an encoded edit from others, even under the same writer and number.
@@ -17,11 +15,6 @@ pub fn print(edit: &[u8]) -> u64 {
 /// The [`print`] of level 6, which covers only the length and the beginning. It is the same for a small edit.
 pub fn short_print(edit: &[u8]) -> u64 {
     print_of_first(edit.len().min(SHORT_PRINT_BYTES), edit)
-}
-
-/// The one of those that nodes make at a level.
-pub fn print_at(level: Level, edit: &[u8]) -> u64 {
-    if level < Level::WHOLE_PRINTS { short_print(edit) } else { print(edit) }
 }
 
 /// All that a node may have made of an edit.
@@ -80,11 +73,6 @@ impl Last {
     /// An encoded edit with this number and time.
     pub fn of(seq: u64, time_us: u64, edit: &[u8]) -> Self {
         Self { seq, time_us, print: NonZeroU64::new(print(edit)) }
-    }
-
-    /// The same, as nodes note it at a level.
-    pub fn at(level: Level, seq: u64, time_us: u64, edit: &[u8]) -> Self {
-        Self { seq, time_us, print: NonZeroU64::new(print_at(level, edit)) }
     }
 
     /// Moves on to an edit, and returns whether that is new.

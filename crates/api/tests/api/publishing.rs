@@ -14,27 +14,22 @@ async fn ask(server: &Scripted, saves: bool, line: &str, body: impl Into<Body>) 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn tries_on_both_sides_of_an_upgrade_send_one_edit() {
-    for is_first_behind in [true, false] {
-        let first = Scripted::default();
-        first.script().is_upgrading = true;
-        assert_eq!(ask(&first, true, "PUT branches/aft", "").await.status(), 200);
-        let valve = r#"{"op":"create","shape":"V1","kind":"valve"}"#;
-        let draft = ask(&first, true, "POST drafts?branch=aft", valve).await.into_body();
-        assert_eq!(ask(&first, true, "POST edits", draft).await.status(), 200);
+async fn tries_at_two_servers_send_one_edit() {
+    let first = Scripted::default();
+    assert_eq!(ask(&first, true, "PUT branches/aft", "").await.status(), 200);
+    let valve = r#"{"op":"create","shape":"V1","kind":"valve"}"#;
+    let draft = ask(&first, true, "POST drafts?branch=aft", valve).await.into_body();
+    assert_eq!(ask(&first, true, "POST edits", draft).await.status(), 200);
 
-        let second = first.peer();
-        second.script().layout = first.script().layout.clone();
-        first.script().sent.clear();
-        first.script().is_upgrading = is_first_behind;
-        second.script().is_upgrading = !is_first_behind;
-        ask(&first, false, "POST branches/aft/publish", "").await;
-        ask(&second, false, "POST branches/aft/publish?timeout_ms=2000", "").await;
-        let sent = first.script().sent[0].writer;
-        assert!(second.script().sent.iter().all(|it| it.writer == sent), "it is published twice");
+    let second = first.peer();
+    second.script().layout = first.script().layout.clone();
+    first.script().sent.clear();
+    ask(&first, false, "POST branches/aft/publish", "").await;
+    ask(&second, false, "POST branches/aft/publish?timeout_ms=2000", "").await;
+    let sent = first.script().sent[0].writer;
+    assert!(second.script().sent.iter().all(|it| it.writer == sent), "it is published twice");
 
-        second.lose_power();
-        assert_eq!(ask(&second, true, "POST branches/aft/publish", "").await.status(), 200);
-        assert!(second.script().layout.shape("V1").is_some());
-    }
+    second.lose_power();
+    assert_eq!(ask(&second, true, "POST branches/aft/publish", "").await.status(), 200);
+    assert!(second.script().layout.shape("V1").is_some());
 }

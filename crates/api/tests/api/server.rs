@@ -45,8 +45,6 @@ pub struct Script {
     pub time_us: u64,
     /// Whether, once it has been sent an edit, the arbiter makes changes and its answers come too late.
     pub has_late_arbiter: bool,
-    /// Whether it has yet to hear that the level is raised.
-    pub is_upgrading: bool,
 }
 
 pub fn reached(edit: &Edit) -> ToCopy {
@@ -112,8 +110,7 @@ pub async fn outcome(response: Response) -> String {
 
 impl Host for Scripted {
     fn level(&self) -> loft_wire::Level {
-        let newest = loft_wire::Level::NEWEST;
-        if self.script().is_upgrading { newest.lowest_spoken() } else { newest }
+        loft_wire::Level::NEWEST
     }
 
     fn name(&self) -> String {

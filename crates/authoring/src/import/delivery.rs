@@ -32,8 +32,6 @@ enum Stage {
 /// An import that has been rehearsed, and is on its way.
 #[derive(Clone)]
 pub struct Delivery {
-    /// Whether its ties are out of force until they show. A cluster below level 7 cannot do that.
-    pub has_dormant_ties: bool,
     stage: Stage,
     loads: VecDeque<Load>,
     /// What its last edit defines.
@@ -51,7 +49,6 @@ pub struct Delivery {
 impl Delivery {
     pub(super) fn new(loads: Vec<Load>, ties: Vec<Request>) -> Self {
         Self {
-            has_dormant_ties: true,
             stage: Stage::Rehearsed,
             loads: loads.into(),
             ties,
@@ -114,9 +111,8 @@ impl Delivery {
         self.times.resize(self.given, time_us);
         let Some(load) = self.loads.pop_front() else {
             self.stage = Stage::Raising;
-            let requests = [Request::Import(ImportStep::Raise(curtain, self.has_dormant_ties))]
-                .into_iter()
-                .chain(self.ties.drain(..));
+            let requests =
+                [Request::Import(ImportStep::Raise(curtain, true))].into_iter().chain(self.ties.drain(..));
             return Request::Batch(requests.collect()).in_gesture(GESTURE);
         };
         self.given += 1;

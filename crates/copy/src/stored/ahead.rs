@@ -4,7 +4,7 @@
 //! [deposits](crate::depot) its edits meanwhile.
 
 use loft_layout::{Layout, Writer};
-use loft_wire::{LACKS_EDITS, Level, MAX_HELLO_WRITERS, Vector};
+use loft_wire::{LACKS_EDITS, MAX_HELLO_WRITERS, Vector};
 
 use crate::connection::Failure;
 use crate::receive::Reload;
@@ -65,9 +65,7 @@ impl LocalCopy {
             reached < saved
                 && self.outbox.edits().iter().all(|it| (it.writer, it.seq) != (writer, reached + 1))
         };
-        // Without deposits, it could not save.
-        let may_lack = self.level >= Level::DEPOSITS && reload.source.snapshot.is_some();
-        let opening = self.state.stored().filter(|_| may_lack);
+        let opening = self.state.stored().filter(|_| reload.source.snapshot.is_some());
         let saved = opening.map(|it| it.stored.saved_beyond(&reload.vector, self.insisted_on()));
         // The journal's edits may be saved too.
         let would_set_aside = self.trial.waived.is_some() && opening.is_some_and(|it| it.beyond() == 0);

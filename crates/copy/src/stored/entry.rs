@@ -25,13 +25,6 @@ pub(super) enum Entry {
     Level(Level),
 }
 
-impl Entry {
-    /// The one for a level, unless a program that speaks only earlier ones may yet read the store.
-    pub fn for_level(level: Option<Level>) -> Option<Self> {
-        level.filter(|&it| it >= Level::FULL_EDITS).map(Self::Level)
-    }
-}
-
 /// An acknowledged edit's batch and print.
 pub(super) type Receipt = (Position, u64);
 

@@ -224,7 +224,7 @@ impl LocalCopy {
         let after =
             stretch.acknowledged.last().map(|it| std::mem::replace(&mut tail.after, vec![receipt(it)]));
         let is_news = tail.level.replace(self.level) != Some(self.level) || base.is_some();
-        let level = Entry::for_level(tail.level.filter(|_| is_news));
+        let level = is_news.then_some(Entry::Level(self.level));
         let entries = level.into_iter().chain(after.map(Entry::After)).chain([Entry::Stretch(stretch)]);
         self.actions.push_back(Action::Keep(match base {
             Some(base) => {

@@ -147,7 +147,7 @@ impl StoredCopy {
         drop((self.base.snapshot, self.feed.items));
         layout.solve();
         let base = Base { vector, mended_upto, lasts, snapshot: layout.live_checkpoint().into() };
-        let level = Entry::for_level(self.level);
+        let level = self.level.map(Entry::Level);
         let snapshot = base.snapshot.clone();
         entries.push(self.owner.encode([Entry::Base(base), Entry::Stretch(rest)].into_iter().chain(level)));
         let entries = entries.into_iter().reduce(|side, next| [side, next].concat().into())?;

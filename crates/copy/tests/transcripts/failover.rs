@@ -234,15 +234,3 @@ fn each_new_cause_that_a_server_gives_for_not_saving_is_told_once() {
     }
     assert_eq!(told(&mut script), ["not saving: no majority", "not saving: a full disk"]);
 }
-
-#[test]
-fn an_edit_is_saved_elsewhere_only_if_another_site_has_said_so() {
-    let mut script = Script::open(|_| {});
-    script.receive([ToCopy::Elsewhere(true)]);
-    script.set("A.x", 1);
-    script.save_and_feed();
-    script.set("A.x", 2);
-    script.receive([ToCopy::Elsewhere(false)]);
-    script.save_and_feed();
-    script.expect(&["send w1", "saved #1 elsewhere", "send w2", "saved #2"]);
-}

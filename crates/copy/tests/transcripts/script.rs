@@ -39,6 +39,8 @@ pub struct Script {
     /// The node that the copy last dialled.
     pub node: usize,
     pub settlement: Settlement,
+    /// Otherwise a depositor's hello has no answer, and is not in the transcript.
+    pub takes_deposits: bool,
     link: Link,
     decoder: Decoder,
     servers: Vec<usize>,
@@ -69,6 +71,7 @@ impl Script {
             epoch_us: 1000 * HOUR_US,
             sent: Vec::new(),
             node: 0,
+            takes_deposits: false,
             link: Link(0),
             decoder: Decoder::default(),
             servers: Vec::new(),
@@ -281,6 +284,7 @@ impl Script {
 
     /// No node serves the copy, and one takes the edits that it deposits. Returns those.
     pub fn take_deposits(&mut self) -> Vec<Bytes> {
+        self.takes_deposits = true;
         while self.hello.as_ref().unwrap().purpose != loft_wire::Dialled::Depositing {
             self.wait_ms(1);
         }
@@ -377,6 +381,9 @@ impl Script {
         Some(match action {
             Action::Connect { link, server, hello } => {
                 let hello = Hello::decode(&hello).unwrap();
+                if hello.purpose == loft_wire::Dialled::Depositing && !self.takes_deposits {
+                    return None;
+                }
                 self.node = server;
                 self.settlement.hang_up();
                 let server = letter(&mut self.servers, server, 'A');

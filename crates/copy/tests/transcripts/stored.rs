@@ -1,10 +1,10 @@
 //! Opening from a stored copy.
 
 use loft_copy::{Owner, StoredCopy};
-use loft_layout::{Edit, Op, Request};
+use loft_layout::Edit;
 use loft_wire::{Level, Position, ToCopy};
 
-use crate::script::{HOUR_US, STREAM, Script, define, set};
+use crate::script::{HOUR_US, STREAM, Script, set};
 use crate::twins::create;
 
 /// A run that has stored the layout, and has then saved a move of a colleague's new shape.
@@ -78,23 +78,14 @@ fn an_edit_that_was_acknowledged_and_never_fed_outlives_the_journal() {
 }
 
 #[test]
-fn a_removal_is_linked_to_its_replacement_once_the_cluster_has_that_level_even_in_a_run_that_opens_apart() {
-    let links = |script: &mut Script| {
-        script.edit(&define("c", "B.x = A.x"));
-        let removal = Request::Remove { constraint: "c".into() };
-        let tie = script.copy.layout().constraint("c").unwrap().request_for(None);
-        let applied = script.copy.edit(script.now_us, &Request::Batch(vec![removal, tie])).unwrap();
-        matches!(Edit::decode(&applied.edit).unwrap().ops.last(), Some(Op::Provisos(_)))
-    };
-    for (level, is_apart) in [(6, false), (6, true), (7, false), (7, true)] {
+fn a_run_that_opens_apart_knows_the_level_that_the_last_one_heard() {
+    for level in [Level::NEWEST.lowest_spoken(), Level::NEWEST] {
         let mut script = worked();
         let feed = script.colleague(&set("A.x", 3));
-        script.receive([ToCopy::Level(Level(level)), feed]);
+        script.receive([ToCopy::Level(level), feed]);
         script.idle_ms(2_100);
-        if is_apart {
-            open_apart(&mut script, 2);
-        }
-        assert_eq!(links(&mut script), level == 7, "{level}, {is_apart}");
+        open_apart(&mut script, 2);
+        assert_eq!(script.copy.level(), level);
     }
 }
 
@@ -320,7 +311,6 @@ fn an_edit_that_was_acknowledged_is_known_to_be_saved_though_it_left_no_trace() 
 #[test]
 fn edits_that_were_saved_unseen_show_though_the_stored_feed_has_a_twins_under_their_numbers() {
     let mut script = worked();
-    script.receive([ToCopy::Level(Level::DEPOSITS)]);
     for edit in [create("Own"), set("Own.x", 5)] {
         script.edit(&edit);
         script.stored();
@@ -353,7 +343,6 @@ fn a_run_insists_on_saved_edits_that_came_in_a_later_runs_snapshot() {
         script.receive(script.reached().into_iter().chain([ToCopy::CaughtUp]));
         (script.saved, script.vector, script.insists) = (behind.saved, behind.vector, true);
         script.resume("yard", 3);
-        script.receive([ToCopy::Level(Level::DEPOSITS)]);
         script.serve();
         assert_eq!((script.copy.opened_ahead(), script.mm("C.x")), (true, 7));
     }
@@ -373,7 +362,6 @@ fn it_insists_on_those_that_are_still_in_its_journal_too() {
     while script.hello.as_ref().unwrap().needs != Default::default() {
         script.idle_ms(10);
     }
-    script.receive([ToCopy::Level(Level::DEPOSITS)]);
     script.serve();
     assert_eq!((script.copy.edits_aside(), script.mm("C.y")), (0, 8));
 }

@@ -240,36 +240,6 @@ fn a_machine_with_no_server_awake_does_not_restart_into_a_program_that_is_too_ne
 }
 
 #[test]
-fn an_upgrade_ends_the_pins_that_have_lost_their_ties_but_not_while_a_layout_is_archived() {
-    use crate::yard::run;
-    let programs = Programs::new();
-    let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1"]);
-    let file = &cluster.path();
-    let open = |layout| Copy::open_with(file, "a", &["--layout", layout]);
-    let digest = |copy: &mut Copy| assert_converged(std::slice::from_mut(copy));
-    run(file, "layout create old");
-    let [of_main, of_old] = ["main", "old"].map(open).map(|mut copy| {
-        ["A", "B"].into_iter().for_each(|shape| copy.save_box(shape, 0));
-        copy.save(json!({"op": "define", "constraint": "c", "eq": "B.x := A.x"}));
-        copy.save(json!({"op": "freeze", "freeze": "aft", "shapes": ["B"]}));
-        copy.sync().save(json!({"op": "remove", "constraint": "c"}));
-        digest(&mut copy)
-    });
-    run(file, "layout archive old");
-    programs.install("a-1", NEW);
-    run(file, "cluster upgrade");
-    let [mut main, mut old] = ["main", "old"].map(open);
-    eventually("the open layout's pin has ended", || digest(&mut main) != of_main);
-    // Each layout's arbiter looks for such pins every 5 s.
-    std::thread::sleep(std::time::Duration::from_secs(11));
-    assert_eq!(digest(&mut old), of_old);
-    run(file, "layout unarchive old");
-    let mut old = open("old");
-    eventually("so has the other's", || digest(&mut old) != of_old);
-    old.save(json!({"op": "set", "values": {"A.x": 5}}));
-}
-
-#[test]
 fn hypot_is_refused_until_the_level_is_raised() {
     let programs = Programs::new();
     let cluster = programs.old_cluster(&["--sites", "1"]);

@@ -177,7 +177,7 @@ async fn check_source(node: &Node, source: &mut Source) -> Result<(), Problem> {
     };
     look.await.map_err(|error| refused(Refusal::Rule(format!("{error:#}"))))?;
     *layout = file.layout;
-    *is_bare = node.register.level() >= Some(loft_wire::Level::BARE_SISTERS);
+    *is_bare = true;
     Ok(())
 }
 

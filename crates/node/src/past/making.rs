@@ -24,7 +24,6 @@ use loft_query::Query;
 use loft_release::{Contents, Deletion, Release, key_of, utc};
 use loft_roster::Stage;
 use loft_server::{Agreement, Register, RegisterError, Roster, Server, Write, short_sites};
-use loft_wire::Level;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::releases::with_stored;
@@ -70,13 +69,12 @@ pub(super) async fn make(
             found = find(node, roster) => found?,
             _ = listings.wait_for(|it| it.roster.version != version) => continue,
         };
-        let is_exact = crate::level::known(node) >= Level::EXACT_PARTS;
         let (contents, problems, doubt) = match part.clone() {
             None if contents.problems == 0 => (contents, Vec::new(), None),
             part => {
                 with_stored(node, contents.state, move |layout| {
                     let problems = survey(layout, part.as_ref())?;
-                    let part = part.map(|part| ready_part(layout, part, is_exact)).transpose()?;
+                    part.iter().for_each(|part| state_facings(layout, part, FacingRule::SeatsFirst));
                     let contents =
                         part.iter().fold(contents, |all, part| all.of_part(layout, part, problems.len()));
                     Ok::<_, Problem>((contents, problems, part.and_then(|part| part.doubt(layout))))
@@ -97,7 +95,7 @@ pub(super) async fn make(
             time,
             sites,
             part: part.clone(),
-            is_exact: is_exact && part.is_some(),
+            is_exact: part.is_some(),
             doubt,
             contents,
             accepted,
@@ -119,21 +117,6 @@ pub(super) async fn make(
         }
     }
     Err(late("the cluster's servers kept changing".into()))
-}
-
-/// Makes a part what every node of the cluster will take it for.
-fn ready_part(layout: &mut Layout, part: Query, is_upgraded: bool) -> Result<Query, Problem> {
-    let older = part.clone().rounding_texts();
-    let slots = |part: &Query| Vec::from_iter(part.shapes(layout).map(|it| it.slot()));
-    if !is_upgraded && slots(&part) != slots(&older) {
-        return Err(Problem::malformed(
-            "nothing was released: 0.4.0 rounds a number in this query, and would pick other shapes. Put it in quotes, or finish `loft cluster upgrade`",
-        ));
-    }
-    let (part, rule) =
-        if is_upgraded { (part, FacingRule::SeatsFirst) } else { (older, FacingRule::Majority) };
-    state_facings(layout, &part, rule);
-    Ok(part)
 }
 
 /// What has been seen while waiting for problems to pass.
@@ -327,20 +310,5 @@ mod tests {
     #[should_panic(expected = "refused for a passing problem")]
     fn problems_that_each_last_a_moment_never_refuse_a_release() {
         assert_eq!(refused_at(|look| (look, look)), None, "refused for a passing problem");
-    }
-
-    #[test]
-    fn a_part_that_an_older_node_reads_otherwise_waits_for_the_upgrade() {
-        use loft_authoring::Authoring;
-        use loft_layout::{Request, Value, Writer};
-
-        let (mut layout, values) = (Layout::new(), vec![("steel".into(), Value::Text("1.4401".into()))]);
-        let tank = Request::Create { shape: "T".into(), kind: "tank".into(), values };
-        layout.author(Writer::from_random(1), 0, &tank).unwrap();
-        let mut is_ready = |part: &str, level| {
-            ready_part(&mut layout, part.parse().unwrap(), Level(level) >= Level::EXACT_PARTS).is_ok()
-        };
-        assert!(!is_ready("steel = 1.4404", 6));
-        assert!(is_ready(r#"steel = "1.4404""#, 6) && is_ready("steel = 1.4404", 7));
     }
 }

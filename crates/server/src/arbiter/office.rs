@@ -365,7 +365,7 @@ impl Office {
             retention: Some(retention),
             order: Default::default(),
             terms: Some(terms),
-            level: self.rulings.register.level().unwrap_or(Cut::OLDEST_LEVEL).max(Cut::OLDEST_LEVEL),
+            level: self.rulings.register.level().unwrap_or(loft_wire::Level::own().lowest_spoken()),
         }
     }
 

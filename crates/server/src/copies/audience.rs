@@ -57,7 +57,6 @@ pub struct Audience {
     is_snapshot_void: bool,
     unmended: Unmended,
     has_missing: bool,
-    is_elsewhere: bool,
     /// When relays may next be told that the time is in doubt.
     next_doubt_us: u64,
 }
@@ -330,15 +329,6 @@ impl Audience {
         }
     }
 
-    /// Takes whether what is shown from now on may be on no majority of this site's disks.
-    pub fn set_elsewhere(&mut self, host: &mut impl Host, is_elsewhere: bool) {
-        if std::mem::replace(&mut self.is_elsewhere, is_elsewhere) != is_elsewhere {
-            self.send_feed(host);
-            let welcomed = self.sessions.values_mut().filter(|it| !matches!(it.stage, Stage::Waiting { .. }));
-            welcomed.for_each(|session| session.send(host, &ToCopy::Elsewhere(is_elsewhere)));
-        }
-    }
-
     fn tell_relays(&mut self, host: &mut impl Host, news: ToRelay) {
         let is_welcomed = |it: &&mut Session| it.is_relay && !matches!(it.stage, Stage::Waiting { .. });
         let news = ToCopy::Relay(news);
@@ -433,8 +423,7 @@ impl Audience {
             if session.is_due(host) {
                 if session.is_live() {
                     session.pay(host);
-                } else if let Some(have) =
-                    welcome(host, session, &self.unmended, self.has_missing, self.is_elsewhere)
+                } else if let Some(have) = welcome(host, session, &self.unmended, self.has_missing)
                     && let Some(feed) = match session.is_relay {
                         true => self.feed.since(&have),
                         false => self.feed.since_sparingly(host.now_us(), &have),
@@ -583,12 +572,8 @@ fn welcome(
     session: &mut Session,
     unmended: &Unmended,
     has_missing: bool,
-    is_elsewhere: bool,
 ) -> Option<Vector> {
     let have = session.welcome(host);
-    if is_elsewhere {
-        session.send(host, &ToCopy::Elsewhere(true));
-    }
     if session.is_relay && !unmended.writers.is_empty() {
         session.send(host, &ToCopy::Relay(ToRelay::Unmended(unmended.writers.clone())));
     }

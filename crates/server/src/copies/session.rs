@@ -271,7 +271,7 @@ impl Session {
     /// Acknowledges its edits in a batch that is now visible, without waiting for the feed.
     pub fn acknowledge(&mut self, host: &mut impl Host, at: Position, edits: &[Entry]) {
         let own = edits.iter().filter(|edit| self.taken.contains_key(&edit.writer));
-        let prints: Vec<u64> = own.map(|edit| loft_wire::print_at(host.level(), &edit.bytes)).collect();
+        let prints: Vec<u64> = own.map(|edit| loft_wire::print(&edit.bytes)).collect();
         for prints in prints.chunks(MAX_LIST_ITEMS) {
             self.send(host, &ToCopy::Saved { at, prints: prints.to_vec() });
         }
@@ -403,7 +403,7 @@ impl Session {
             previous.is_some_and(|it| it.seq == last.seq && it.print != last.print && it.clashes_with(last))
         };
         let follows = is_displaced(entry.writer) || named.iter().any(|(it, _)| is_displaced(it.get()));
-        self.previous.insert(entry.writer, Last::at(host.level(), entry.seq, *time_us, &entry.bytes));
+        self.previous.insert(entry.writer, Last::of(entry.seq, *time_us, &entry.bytes));
         follows
     }
 

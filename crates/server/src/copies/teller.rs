@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use loft_wire::{Hello, Last, Level, Position, Suspicion, ToCopy, Vector};
+use loft_wire::{Hello, Last, Position, Suspicion, ToCopy, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::intake::Intake;
@@ -98,9 +98,6 @@ impl Teller {
         copy: CopyId,
         hello: &Hello,
     ) -> Result<Vec<(u64, Last)>, &'static str> {
-        if hello.permit.as_ref().is_some_and(|it| it.level < Level::DEPOSITS) {
-            return Err("the cluster's upgrade is not finished");
-        }
         let ledger = cx.replica.ledger();
         let mut next = Deposit {
             account: (cx.stream.run, copy),

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use loft_layout::Edit;
-use loft_wire::{Last, Level, Position, Suspects, Suspicion, Vector, Writers};
+use loft_wire::{Last, Position, Suspects, Suspicion, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
 use super::{Forks, Prints};
@@ -79,14 +79,13 @@ impl Doubts {
         &mut self,
         writers: &mut Writers,
         prints: &mut Prints,
-        level: Level,
         at: Position,
         edit: &Entry,
     ) -> (bool, bool) {
         let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
         let last = writers.0.entry(edit.writer).or_default();
         let is_later = time_us > last.time_us;
-        let is_new = last.advance(Last::at(level, edit.seq, time_us, &edit.bytes));
+        let is_new = last.advance(Last::of(edit.seq, time_us, &edit.bytes));
         let is_proof = if is_new {
             self.tips.insert(edit.writer, at);
             prints.add(edit);

@@ -298,7 +298,7 @@ impl Server {
                     office.request(change);
                 }
             }
-            Message::Entrust(..) => {}
+            Message::Unused => {}
             Message::Deposit { number, deposit } => {
                 if self.is_serving() {
                     self.copies.take_deposit(&mut self.cx, from, number, deposit);

@@ -1,6 +1,6 @@
 //! The reports in which servers tell each other, at intervals, what they have and what they are doing.
 
-use loft_wire::{Level, StreamId};
+use loft_wire::StreamId;
 
 use super::Server;
 use super::phase::Phase;
@@ -87,9 +87,7 @@ impl Server {
             copies: self.copies.load(),
             least_relayed: self.copies.least_relayed(),
         };
-        let holds_up_hand_over = common.lacks_past
-            && cx.panel().voters != cx.config.roster.voters()
-            && cx.replica.ledger().level() >= Level::SPARED_RULINGS;
+        let holds_up_hand_over = common.lacks_past && cx.panel().voters != cx.config.roster.voters();
         for (to, way) in receivers {
             cx.inform(to);
             let (peer, hears_directly) = (&cx.peers[to], cx.hears_directly(to));

@@ -202,7 +202,7 @@ impl Copy {
             ) => {}
             ToCopy::Crowded => (self.error, self.connection) = (Some(ErrorKind::Unavailable), None),
             message @ (ToCopy::Relay(_)
-            | ToCopy::Elsewhere(_)
+            | ToCopy::Unused
             | ToCopy::Nodes(_)
             | ToCopy::Level(_)
             | ToCopy::KeepNothing

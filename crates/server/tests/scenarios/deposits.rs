@@ -2,9 +2,9 @@
 
 use loft_layout::{Request, Value};
 use loft_record::Inbox;
-use loft_server::{Checkup, Config, Notice, Register};
+use loft_server::{Checkup, Config, Notice};
 use loft_settlement::lost::Work;
-use loft_wire::{Level, Whose};
+use loft_wire::Whose;
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, remove, set};
@@ -168,8 +168,6 @@ fn with_a_colleague_who_still_has(
     tune: fn(&mut Config),
 ) -> (Cluster, usize) {
     let mut cluster = Cluster::tuned(3, 3, tune);
-    let change = cluster.ask(0, vec![Register::default().setting_level(Level::DEPOSITS)]);
-    cluster.outcome(change).unwrap();
     let [copy, lost, colleague] = [0, 1, 3].map(|server| cluster.open(server));
     cluster.copies[colleague].connection = None;
     cluster.isolate(&[0, 1, 2]);

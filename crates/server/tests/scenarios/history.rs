@@ -56,7 +56,6 @@ fn a_batch_that_its_site_cannot_save_is_not_lost() {
     let (stranded, busy) = (cluster.open(0), cluster.open(3));
     cluster.crash(1);
     cluster.crash(2);
-    cluster.is_lost = |message| crate::cluster::is_a("Entrust", message);
     cluster.edit(stranded, create("B", 5));
     cluster.save(busy, create("A", 0));
     // Nothing is settled while that site has no majority, so every log grows.

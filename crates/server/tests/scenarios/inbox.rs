@@ -314,12 +314,10 @@ fn nobody_can_build_on_an_import_that_ends_in_a_cut_and_is_abandoned() {
     assert_eq!(inbox(&cluster, ann).entries().count(), 0);
 }
 
-/// The numbers of the steps that are kept after a partition in which 100 edits replaced 80 MB.
-fn steps_after_a_busy_partition(level: u32) -> Vec<u64> {
+/// Its 100 edits replace 80 MB.
+#[test]
+fn a_busy_partition_costs_the_activity_no_step() {
     let mut cluster = Cluster::tuned(2, 1, |config| config.cut_step_edits = 5);
-    let write = loft_server::Register::default().setting_level(loft_wire::Level(level));
-    let change = cluster.ask(0, vec![write]);
-    cluster.outcome(change).unwrap();
     let [ann, bob] = [open(&mut cluster, 0, ANN), open(&mut cluster, 1, BOB)];
     cluster.save(ann, create("A", 0));
     cluster.sync(ann);
@@ -340,15 +338,5 @@ fn steps_after_a_busy_partition(level: u32) -> Vec<u64> {
     let mut numbers =
         Vec::from_iter(sheaves.iter().flat_map(|it| it.steps(&mut stacks).unwrap()).map(|it| it.number));
     numbers.sort_unstable();
-    numbers
-}
-
-#[test]
-fn a_busy_partition_costs_the_activity_no_step() {
-    assert_eq!(steps_after_a_busy_partition(7), Vec::from_iter(1..=101));
-}
-
-#[test]
-fn at_level_6_a_busy_partition_leaves_the_steps_that_it_does_on_a_server_of_0_4_0() {
-    assert_eq!(steps_after_a_busy_partition(6)[0], 3);
+    assert_eq!(numbers, Vec::from_iter(1..=101));
 }
