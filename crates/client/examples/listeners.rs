@@ -56,6 +56,7 @@ async fn open(connector: &Connector, address: &str) -> Result<Socket> {
         writers: Vec::new(),
         makers: Vec::new(),
         permit: None,
+        level: loft_wire::Level::own(),
         have: None,
         needs: Default::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -25,6 +25,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, Sleep};
 
 use crate::given::Given;
+use crate::handover::Handover;
 use crate::journal::Journal;
 use crate::memos::Memos;
 use crate::nodes::Nodes;
@@ -69,6 +70,8 @@ pub struct Options {
     pub open_timeout: Duration,
     /// The least time between background digest checks.
     pub check_interval: Duration,
+    /// What the client that this one goes on for has [left](Client::handover). It had the same `dir`.
+    pub handover: Option<Handover>,
 }
 
 impl Default for Options {
@@ -81,6 +84,7 @@ impl Default for Options {
             shelves: false,
             open_timeout: Duration::from_secs(60),
             check_interval: Duration::from_micros(Config::CHECK_INTERVAL_US),
+            handover: None,
         }
     }
 }
@@ -158,7 +162,10 @@ impl Client {
                 copy.iter_mut().filter(|_| insists).for_each(|copy| copy.insist_on(memos.noted()));
                 (Some(Folder { journal, stored: Some(stored) }), Some(memos), copy)
             }
-            None => (None, None, LocalCopy::new(config, Vec::new(), 0)),
+            None => {
+                let records = options.handover.as_ref().map_or(Ok(Vec::new()), Handover::records)?;
+                (None, None, LocalCopy::new(config, records, 0))
+            }
         };
         let epoch = Instant::now();
         let mut client = Client {
@@ -186,7 +193,22 @@ impl Client {
             client.given.recall(memos.noted());
             client.has_input = true;
         }
+        if let Some(Handover { memos, given, .. }) = &options.handover {
+            client.memos.is_none().then(|| client.copy.recall(memos));
+            (client.given, client.has_input) = (given.clone(), true);
+        }
         Ok(client)
+    }
+
+    /// What another client needs to go on in place of this one. Take every event first, and [`close`](Self::close) it next.
+    pub fn handover(&self) -> Handover {
+        Handover::of(&self.copy, &self.given, self.memos.is_some())
+    }
+
+    /// For one that goes on for a client which left no [`Handover`]. Until the next sync, it refuses an id that something of its
+    /// user's has lost to a colleague, and reads that as missing.
+    pub fn doubt_renamed_ids(&mut self) {
+        self.given.doubt();
     }
 
     /// Applies and solves an edit here. It is stored and sent during the next [`next`](Client::next).
@@ -194,6 +216,7 @@ impl Client {
     /// An id that this client gave, and that has gone to a colleague, goes on meaning its own shape, constraint or check
     /// until an edit has used the new id, or a sync has ended after the [notice](Event::Notice).
     pub fn edit(&mut self, request: &Request) -> Result<Applied, Refusal> {
+        self.given.check(&self.copy, request)?;
         let meant = self.given.meant(&self.copy, request);
         self.edit_as_shown(meant.as_ref().unwrap_or(request))
     }
@@ -213,7 +236,7 @@ impl Client {
     /// The values of some attributes, with `None` for what is missing. An id means what it would in an [`edit`](Self::edit).
     pub fn get(&mut self, attributes: &[String]) -> Vec<Option<loft_layout::Value>> {
         let meant = self.given.meant_attributes(&self.copy, attributes);
-        meant.iter().map(|name| self.layout().get(name)).collect()
+        meant.iter().map(|name| self.layout().get(name).filter(|_| !self.given.doubts(&self.copy, name))).collect()
     }
 
     /// Whether this client and a colleague have each defined a constraint with a verdict's id, so that the id alone does not
@@ -338,8 +361,14 @@ impl Client {
 
     /// Asks for [`Event::Synced`] with the returned id, or a later one.
     pub fn request_sync(&mut self) -> u64 {
+        let id = self.request_sync_unasked();
+        *self.given.sync.insert(id)
+    }
+
+    /// The same, for a sync that whoever gives the [edits](Self::edit) does not know of. Their ids keep their meanings.
+    pub fn request_sync_unasked(&mut self) -> u64 {
         self.has_input = true;
-        *self.given.sync.insert(self.copy.sync())
+        self.copy.sync()
     }
 
     /// Waits until this copy's edits are saved, and it has all that any site had saved, with its

@@ -3,25 +3,32 @@
 //! A script's request may have been written before it could hear of that. So in its requests such an id goes on meaning its own,
 //! as it would have a moment earlier, until an edit has used the new id or a sync has finished since. If its own has been
 //! deleted or rejected, the id means nothing until then.
+//!
+//! A client that goes on for one which handed nothing over cannot tell which its script means. It refuses to guess.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
 use loft_layout::{
-    Handle, Id, Request, Subject, Value, WrittenBy, attributes_in, identity_in, split_attribute,
+    Handle, Id, Reason, Refusal, Request, Subject, Value, WrittenBy, attributes_in, identity_in, split_attribute,
 };
 use loft_settlement::lost::{Key, Thing, holder, namesakes};
+use loft_wire::Author;
+use serde::{Deserialize, Serialize};
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Given {
     /// What the script has been told the new id of, and what it must know that of.
     told: Vec<Id>,
     heeded: BTreeSet<Id>,
     /// Those of `told` that lost an id in the live layout, by that id. They may be gone since.
-    lost: BTreeMap<(Thing, String), Id>,
+    lost: BTreeMap<Thing, BTreeMap<String, Id>>,
     /// The script's latest sync, until that has ended.
+    #[serde(skip)]
     pub(crate) sync: Option<u64>,
+    /// Until the script syncs, any id that its user has lost may be one of its own. These are the new ids that it has used.
+    doubt: Option<BTreeSet<Id>>,
 }
 
 /// Calls `visit` with each id that a request looks up.
@@ -76,22 +83,54 @@ impl Given {
         self.heeded.extend(memos.iter().filter_map(renamed));
     }
 
+    pub(crate) fn doubt(&mut self) {
+        self.doubt = Some(BTreeSet::new());
+    }
+
+    /// Refuses a request with an id that is in doubt.
+    pub(crate) fn check(&mut self, copy: &LocalCopy, request: &Request) -> Result<(), Refusal> {
+        let Some(used) = &mut self.doubt else { return Ok(()) };
+        visit_ids(request, &mut |_, name| used.extend(identity_in(name)));
+        let is_in_doubt = |(id, _): &(Id, String)| {
+            let [maker, own] = [id.writer(), copy.writer()].map(|it| Author::of_writer(it.get()));
+            maker == own && id.writer() != copy.writer() && !used.contains(id)
+        };
+        let mut refusal = None;
+        visit_ids(request, &mut |thing, name| {
+            if let Some((_, new)) = namesakes(copy.layout(), thing, name).into_iter().find(is_in_doubt) {
+                let message = format!(
+                    "this client has been upgraded, and cannot tell whether {name} means a colleague's or {new}. Use {new} for yours, or sync first"
+                );
+                refusal = Some(Refusal::new(Reason::Unknown, message));
+            }
+        });
+        refusal.map_or(Ok(()), Err)
+    }
+
+    /// Whether an attribute's shape is in doubt.
+    pub(crate) fn doubts(&self, copy: &LocalCopy, attribute: &str) -> bool {
+        let reading = || Request::Set { values: vec![(attribute.into(), Value::Absent)] };
+        self.doubt.is_some() && self.clone().check(copy, &reading()).is_err()
+    }
+
     /// Takes each event that the script is given.
     pub(crate) fn hear(&mut self, event: &Event) {
         match event {
             Event::Notice { report, .. } if let Matter::Renamed { thing, from, .. } = &report.matter => {
                 self.told.extend(report.own_op);
-                self.lost.extend(report.keys.first().map(|key| ((*thing, from.clone()), key.priority())));
+                let lost = report.keys.first().map(|key| (from.clone(), key.priority()));
+                self.lost.entry(*thing).or_default().extend(lost);
             }
             Event::Verdict { verdict, own: true }
                 if verdict.rejection.is_some() && verdict.subject == Subject::Constraint =>
             {
                 self.told.push(verdict.id);
-                self.lost.insert((Thing::Constraint, verdict.constraint.clone()), verdict.id);
+                self.lost.entry(Thing::Constraint).or_default().insert(verdict.constraint.clone(), verdict.id);
             }
             Event::Synced { id } if self.sync.take_if(|wanted| *wanted <= *id).is_some() => {
                 self.heeded.extend(self.told.drain(..));
                 self.lost.clear();
+                self.doubt = None;
             }
             _ => {}
         }
@@ -120,7 +159,7 @@ impl Given {
             let on_branch = copy.renamings(thing).filter(had_it).last().and_then(<[_]>::last);
             let live = || namesakes(copy.layout(), thing, name).into_iter().find(|&(id, _)| is_meant(id));
             let gone = || {
-                let id = *self.lost.get(&(thing, name.into())).filter(|&&id| is_meant(id))?;
+                let id = *self.lost.get(&thing)?.get(name).filter(|&&id| is_meant(id))?;
                 let is_theirs = !copy.is_own(holder(copy.layout(), thing, name)?.writer());
                 is_theirs.then(|| Handle::first(id).lasting_id(name))
             };

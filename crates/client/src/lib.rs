@@ -19,6 +19,7 @@
 mod client;
 mod finding;
 mod given;
+mod handover;
 mod image;
 mod import;
 mod journal;
@@ -35,6 +36,7 @@ use std::sync::LazyLock;
 
 pub use client::{Client, Options};
 pub use finding::{ask_any, find_layout, find_layout_for};
+pub use handover::Handover;
 pub use import::{Import, Imported, Progress};
 pub use loft_authoring::{Authoring, Restoration, Restoring};
 pub use loft_cluster::ClusterFile;

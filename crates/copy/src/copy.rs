@@ -258,6 +258,11 @@ impl LocalCopy {
         self.keep_at_once();
     }
 
+    /// What a [new](Self::new) copy needs to go on in place of this one: it delivers these edits, and shows no older state.
+    pub fn records(&self) -> Vec<Record> {
+        self.outbox.records(joined(&self.vector, &self.needs))
+    }
+
     /// Takes what the driver's second clock shows. Call it before each edit and each frame, or time for which the copy
     /// was not running goes uncounted.
     pub fn handle_sleep_clock(&mut self, sleep_clock: SleepClock) {

@@ -358,21 +358,15 @@ impl Outbox {
         let slack_bytes =
             if tidy && self.queue.is_empty() && self.aside.is_none() { 0 } else { JOURNAL_SLACK_BYTES };
         let handed_back = self.handed_back.iter().map(|(_, bytes)| bytes);
-        let needed_bytes =
-            self.bytes + handed_back.clone().chain(self.aside()).map(Bytes::len).sum::<usize>();
+        let needed_bytes = self.bytes + handed_back.chain(self.aside()).map(Bytes::len).sum::<usize>();
         let rewrite = journal.is_outdated || journal.bytes > 2 * needed_bytes + slack_bytes;
-        let first = if rewrite { 0 } else { self.index_after(journal.stored_ticket) };
-        let queued = self.queue.range(first..).map(Unsaved::stored);
-        let edits: Vec<Bytes> = handed_back.filter(|_| rewrite).chain(queued).cloned().collect();
-        if edits.is_empty() && !rewrite {
+        let unstored = self.after(journal.stored_ticket).map(Unsaved::stored);
+        if unstored.len() == 0 && !rewrite {
             return None;
         }
         let kept_bytes = if rewrite { 0 } else { journal.bytes };
-        let mut newest = (!edits.is_empty()).then(|| Record { needs: needs(), edits });
-        if let Some((record, (_, rested_on))) = newest.as_mut().zip(self.taken_up.as_ref()) {
-            record.needs.join(rested_on);
-        }
-        let records: Vec<Record> = self.aside.iter().filter(|_| rewrite).cloned().chain(newest).collect();
+        let mut records = if rewrite { self.records(needs()) } else { vec![self.record(needs(), unstored)] };
+        records.pop_if(|it| it.edits.is_empty());
         let size_bytes = |it: &Record| RECORD_OVERHEAD_BYTES + it.edits.iter().map(Bytes::len).sum::<usize>();
         self.journal = Some(Journal {
             stored_ticket: journal.stored_ticket,
@@ -381,6 +375,18 @@ impl Outbox {
             bytes: kept_bytes + records.iter().map(size_bytes).sum::<usize>(),
         });
         Some(if rewrite { Store::Replace(records) } else { Store::Append(records) })
+    }
+
+    /// What a journal would hold if it were rewritten now. The last record may have no edits.
+    pub(crate) fn records(&self, needs: Vector) -> Vec<Record> {
+        let handed_back = self.handed_back.iter().map(|(_, bytes)| bytes);
+        let newest = self.record(needs, handed_back.chain(self.queue.iter().map(Unsaved::stored)));
+        self.aside.iter().cloned().chain([newest]).collect()
+    }
+
+    fn record<'a>(&self, mut needs: Vector, edits: impl Iterator<Item = &'a Bytes>) -> Record {
+        self.taken_up.iter().for_each(|(_, rested_on)| needs.join(rested_on));
+        Record { needs, edits: edits.cloned().collect() }
     }
 
     /// The change is durable. Returns the last ticket in the journal, if that has risen.

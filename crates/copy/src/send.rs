@@ -62,6 +62,7 @@ impl LocalCopy {
             writers: writers.iter().map(|writer| writer.get()).collect(),
             makers: makers.map(Writer::get).take(MAX_HELLO_WRITERS).collect(),
             permit: None,
+            level: loft_wire::Level::own(),
             have,
             needs,
             purpose,

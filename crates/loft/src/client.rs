@@ -1,6 +1,7 @@
 //! `loft client`: one full copy, driven by JSON Lines on standard input.
 
 mod answers;
+mod requests;
 mod session;
 mod successor;
 mod withheld;
@@ -15,7 +16,8 @@ use loft_formats::{FormatError, Lines};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
-use self::session::{Ended, Session};
+use self::session::{Ended, Owed, Session};
+use self::successor::Predecessor;
 
 /// The lines of standard input.
 type Input = mpsc::Receiver<Result<String, FormatError>>;
@@ -52,6 +54,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             loft_client::erase_if_revoked(dir, &ClusterFile { layout, ..file }, refusal);
         }
     };
+    let predecessor = Predecessor::find()?;
+    let lacks_handover = matches!(predecessor, Predecessor::Silent);
+    let (handover, owed) = match predecessor {
+        Predecessor::Some(it) => (Some(it.client), it.owed),
+        _ => (None, Owed::default()),
+    };
     let Ended { unsaved, handed_back, rest } = runtime()?.block_on(async {
         let cluster = args.cluster.find_for(args.dir.as_deref()).await.inspect_err(heed)?;
         let check_interval = Duration::from_millis(args.check_interval_ms.into());
@@ -61,16 +69,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
             has_users_inbox: true,
             shelves: true,
             branch: args.branch.clone(),
+            // A running client outlasts any outage, and so does the one that has its edits.
+            open_timeout: if handover.is_some() { Duration::MAX } else { Options::default().open_timeout },
+            handover,
             ..Options::default()
         };
-        let client = Client::open(&cluster, &args.site, options).await.inspect_err(heed)?;
-        let session = Session::new(client, args.dir.is_some());
-        session.run(read_input(), Duration::from_millis(args.linger_ms.into())).await
+        let (input, goes_on) = (read_input(), options.handover.is_some());
+        let client = tokio::select! {
+            client = Client::open(&cluster, &args.site, options) => client.inspect_err(heed)?,
+            () = long_after_the_end(&input), if goes_on => {
+                anyhow::bail!("no server has opened the layout since the upgrade, so any unsaved edits are not delivered")
+            }
+        };
+        let session = Session::new(client, args.dir.is_some(), owed);
+        session.run(input, Duration::from_millis(args.linger_ms.into()), lacks_handover).await
     })?;
-    let successor = rest.map(successor::run).transpose()?;
+    let successor = rest.map(|(handover, input)| successor::run(handover, input)).transpose()?;
     match (unsaved, args.dir) {
         (0, _) => {}
-        (_, Some(_)) if successor.is_some() => {}
+        _ if successor.is_some() => {}
         (_, Some(dir)) => {
             eprintln!("loft: {unsaved} unsaved edits are kept in {} for the next run", dir.display())
         }
@@ -78,6 +95,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     anyhow::ensure!(handed_back == 0, "{handed_back} edits were handed back as unconfirmed");
     Ok(successor.unwrap_or(ExitCode::SUCCESS))
+}
+
+/// Ends once the script has been gone for as long as a client tries to open.
+async fn long_after_the_end(input: &Input) {
+    while !input.is_closed() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    tokio::time::sleep(Options::default().open_timeout).await
 }
 
 /// A runtime for one client.

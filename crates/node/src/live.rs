@@ -122,6 +122,7 @@ impl Host for Server {
                 writers: writer.iter().map(|writer| writer.get()).collect(),
                 makers: Vec::new(),
                 permit: None,
+                level: loft_wire::Level::own(),
                 have: Some(moment(status)?.visible),
                 needs,
                 purpose,

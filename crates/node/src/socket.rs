@@ -64,7 +64,7 @@ pub fn encode_hello(hello: &impl serde::Serialize) -> Bytes {
 }
 
 pub fn decode_hello<T: DeserializeOwned>(frame: &[u8]) -> Result<T, WireError> {
-    postcard::from_bytes(Level::strip_from(frame)?).map_err(|error| WireError::Malformed(error.to_string()))
+    postcard::from_bytes(Level::split_from(frame)?.1).map_err(|error| WireError::Malformed(error.to_string()))
 }
 
 pub fn bounded(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {

@@ -65,6 +65,7 @@ impl Desk {
             writers: Vec::new(),
             makers: Vec::new(),
             permit: None,
+            level: loft_wire::Level::own(),
             have,
             needs,
             purpose: if is_second { loft_wire::Dialled::Second } else { loft_wire::Dialled::Opening },

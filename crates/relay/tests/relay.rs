@@ -134,6 +134,7 @@ impl Bench {
                 writers: vec![copy],
                 makers: Vec::new(),
                 permit: None,
+                level: loft_wire::Level::own(),
                 have,
                 needs,
                 purpose: loft_wire::Dialled::Opening,

@@ -89,6 +89,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             writers,
             makers: Vec::new(),
             permit: None,
+            level: loft_wire::Level::own(),
             have,
             needs: Vector::default(),
             purpose: loft_wire::Dialled::Opening,

@@ -102,6 +102,7 @@ impl World<'_> {
             writers,
             makers: Vec::new(),
             permit: None,
+            level: loft_wire::Level::own(),
             have: None,
             needs,
             purpose: loft_wire::Dialled::Opening,

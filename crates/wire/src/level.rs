@@ -51,12 +51,12 @@ impl Level {
         (self.lowest_spoken()..=self).contains(&cluster)
     }
 
-    /// What follows the sender's level in a first frame, if that program and this one speak a level in common.
-    pub fn strip_from(frame: &[u8]) -> Result<&[u8], WireError> {
+    /// The sender's level in a first frame and what follows it, if that program and this one speak a level in common.
+    pub fn split_from(frame: &[u8]) -> Result<(Self, &[u8]), WireError> {
         let (theirs, body): (Self, _) =
             postcard::take_from_bytes(frame).map_err(|error| WireError::Malformed(error.to_string()))?;
         let has_common = Self::own().speaks(theirs) || theirs.speaks(Self::own());
-        if has_common { Ok(body) } else { Err(WireError::Level(theirs)) }
+        if has_common { Ok((theirs, body)) } else { Err(WireError::Level(theirs)) }
     }
 }
 
@@ -79,7 +79,7 @@ mod tests {
     #[test]
     fn a_hello_is_taken_from_the_releases_next_to_this_one() {
         let own = Level::NEWEST.0 as u8;
-        let taken = (0..20).filter(|&level| Level::strip_from(&[level]).is_ok());
+        let taken = (0..20).filter(|&level| Level::split_from(&[level]).is_ok());
         assert_eq!(Vec::from_iter(taken), [own - 1, own, own + 1]);
     }
 }

@@ -22,6 +22,9 @@ use crate::{Last, Level, MAX_HELLO_BYTES, MAX_HELLO_WRITERS, Position, StreamId,
 /// The first frame from a copy. It has its own encoding, which starts with its [`Level`].
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
+    /// That of the copy's program.
+    #[serde(skip, default = "Level::own")]
+    pub level: Level,
     /// A user's token, or the cluster's secret.
     pub secret: String,
     /// The layout's name.
@@ -63,8 +66,8 @@ impl Hello {
     /// The frame.
     pub fn encode(&self) -> Bytes {
         match &self.makers[..] {
-            [] => postcard::to_stdvec(&(Level::own(), self)),
-            makers => postcard::to_stdvec(&(Level::own(), self, makers)),
+            [] => postcard::to_stdvec(&(self.level, self)),
+            makers => postcard::to_stdvec(&(self.level, self, makers)),
         }
         .expect("a hello is plain data")
         .into()
@@ -75,7 +78,7 @@ impl Hello {
         if frame.len() > MAX_HELLO_BYTES {
             return Err(WireError::TooLong(MAX_HELLO_BYTES));
         }
-        let body = Level::strip_from(frame)?;
+        let (level, body) = Level::split_from(frame)?;
         let hello: Hello = match decode_whole::<(Hello, Vec<u64>)>(body) {
             Ok((hello, makers)) if !makers.is_empty() => Hello { makers, ..hello },
             _ => decode_whole(body)?,
@@ -83,7 +86,7 @@ impl Hello {
         if hello.writers.len().max(hello.makers.len()) > MAX_HELLO_WRITERS {
             return Err(WireError::Malformed(format!("it names more than {MAX_HELLO_WRITERS} writers")));
         }
-        Ok(hello)
+        Ok(Hello { level, ..hello })
     }
 }
 

@@ -21,6 +21,7 @@ fn hello() -> Hello {
         writers: vec![3, 4],
         makers: Vec::new(),
         permit: None,
+        level: loft_wire::Level::own(),
         have,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

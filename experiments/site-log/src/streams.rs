@@ -91,6 +91,7 @@ impl Design for Streams {
                 writers,
                 makers: Vec::new(),
                 permit: None,
+                level: loft_wire::Level::own(),
                 have,
                 needs: Vector::default(),
                 purpose: loft_wire::Dialled::Opening,

@@ -99,6 +99,7 @@ fn hello() {
         writers: vec![1, 1 << 40],
         makers: Vec::new(),
         permit: None,
+        level: loft_wire::Level::own(),
         have: Some(vector()),
         needs: vector(),
         purpose: loft_wire::Dialled::Opening,

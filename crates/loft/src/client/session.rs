@@ -14,14 +14,14 @@ use loft_layout::{Belated, Refusal, Request};
 use loft_piping::LayoutPiping;
 use loft_query::{Query, QueryError};
 use loft_settlement::lost::Key;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::Input;
 use super::answers::Answers;
+use super::requests::{Asked, Outcome, Requests};
+use super::successor::Handover;
 use super::withheld::Withheld;
-
-/// The ids of this many saved edits are remembered, for a loss to repeat.
-const REMEMBERED_IDS: u64 = 4096;
 
 enum Command {
     Edit(Request),
@@ -93,16 +93,23 @@ fn read_command(mut object: Object) -> Result<Command, FormatError> {
 pub struct Ended {
     pub unsaved: usize,
     pub handed_back: usize,
-    /// The requests that are for a newer program.
-    pub rest: Option<Input>,
+    /// What a newer program goes on with, and the requests that are for it.
+    pub rest: Option<(Handover, Input)>,
+}
+
+/// What a session needs for the events that it still owes its script.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Owed {
+    requests: Vec<Asked>,
+    withheld: Vec<(loft_layout::Id, String)>,
+    unconfirmed_names: Vec<(loft_layout::Id, String)>,
 }
 
 pub struct Session {
     client: Client,
     answers: Answers,
     withheld: Withheld,
-    /// The request ids of this run's edits, by ticket.
-    ids: BTreeMap<u64, Option<String>>,
+    requests: Requests,
     /// The ids of what unconfirmed edits have made.
     unconfirmed_names: BTreeMap<loft_layout::Id, String>,
     handed_back: usize,
@@ -114,38 +121,41 @@ pub struct Session {
     lost: bool,
     /// The last lasting refusal that has been reported.
     refusal: String,
-    has_journal: bool,
     /// Whether something has happened that a newer program may be the answer to.
     wants_successor: bool,
 }
 
 impl Session {
-    pub fn new(client: Client, journal: bool) -> Self {
+    pub fn new(client: Client, journal: bool, owed: Owed) -> Self {
         Session {
             client,
             answers: Answers::new(journal),
-            withheld: Withheld::default(),
-            ids: BTreeMap::new(),
-            unconfirmed_names: BTreeMap::new(),
+            withheld: Withheld(owed.withheld.into_iter().collect()),
+            requests: Requests::new(owed.requests),
+            unconfirmed_names: owed.unconfirmed_names.into_iter().collect(),
             handed_back: 0,
             unasked: BTreeSet::new(),
             synced: 0,
             online: true,
             lost: false,
             refusal: String::new(),
-            has_journal: journal,
             wants_successor: false,
         }
     }
 
-    /// Runs until the input ends, or a newer program is to take over.
-    pub async fn run(mut self, mut input: Input, linger: Duration) -> Result<Ended> {
+    /// Runs until the input ends, or a newer program is to take over. `lacks_handover` if it goes on for one that left none.
+    pub async fn run(mut self, mut input: Input, linger: Duration, lacks_handover: bool) -> Result<Ended> {
         let ready = event::plain("ready", None).field("unsaved", &self.client.unsaved());
         let as_of =
             self.client.opened_apart().map(|date| humantime::format_rfc3339_seconds(date).to_string());
         let ready = ready.optional("as_of", as_of);
         self.answers
             .print(ready.optional("set_aside", Some(self.client.set_aside()).filter(|&edits| edits > 0)))?;
+        if lacks_handover {
+            self.client.doubt_renamed_ids();
+            // The last edits of that one may be deposits, which show a moment after they are saved.
+            self.catch_up(linger).await?;
+        }
         let rest = loop {
             if std::mem::take(&mut self.wants_successor) && self.make_way(linger).await? {
                 break Some(input);
@@ -170,19 +180,28 @@ impl Session {
         self.report_rest()?;
         self.answers.flush()?;
         let unsaved = self.client.unsaved();
+        let owed = Owed {
+            requests: self.requests.into_all(),
+            withheld: self.withheld.0.into_iter().collect(),
+            unconfirmed_names: self.unconfirmed_names.into_iter().collect(),
+        };
+        let rest = rest.map(|input| (Handover { client: self.client.handover(), owed }, input));
         self.client.close().await?;
         Ok(Ended { unsaved, handed_back: self.handed_back, rest })
     }
 
-    /// Says whether a newer program is installed, and can go on from here with no edit lost. It waits for this run's
-    /// verdicts, if a node still serves it.
+    /// Says whether a newer program is installed. If so it waits for this run's verdicts.
     async fn make_way(&mut self, linger: Duration) -> Result<bool> {
         if !loft_node::installed_level().await.is_ok_and(|installed| installed > loft_wire::Level::own()) {
             return Ok(false);
         }
-        let wanted = self.client.request_sync();
-        self.run_until(Some(linger), |session| session.synced >= wanted || session.wants_successor).await?;
-        Ok(self.has_journal || self.client.unsaved() == 0)
+        self.catch_up(linger).await.map(|()| true)
+    }
+
+    /// Syncs, unless that takes long or no node serves this program.
+    async fn catch_up(&mut self, limit: Duration) -> Result<()> {
+        let wanted = self.client.request_sync_unasked();
+        self.run_until(Some(limit), |session| session.synced >= wanted || session.wants_successor).await.map(drop)
     }
 
     /// Reports events until `done`, and says whether that came within the limit.
@@ -292,9 +311,10 @@ impl Session {
     fn answer_edit(&mut self, made: Result<(Applied, Vec<String>), Refusal>, id: Option<&str>) -> Result<()> {
         Ok(match made {
             Err(refusal) => self.answers.print(event::refused(&refusal, id)),
-            Ok((Applied { ticket, left_out: ties, held, .. }, mut left_out)) => {
+            Ok((applied, mut left_out)) => {
+                self.requests.note(&applied, id);
+                let Applied { ticket, left_out: ties, held, .. } = applied;
                 left_out.extend(ties);
-                self.ids.insert(ticket, id.map(str::to_owned));
                 let [left_out, held] = [left_out, held].map(|it| (!it.is_empty()).then_some(it));
                 let answer =
                     event::plain("applied", id).optional("left_out", left_out).optional("held", held);
@@ -323,7 +343,6 @@ impl Session {
         for lines in self.withheld.take_due(self.client.layout()) {
             lines.lines().try_for_each(|line| self.answers.print_line(line.into()))?;
         }
-        let id = |ticket| self.ids.get(&ticket).and_then(Option::as_deref);
         self.wants_successor |=
             matches!(event, Event::Outdated | Event::Disconnected { permanent: true, .. });
         match event {
@@ -336,17 +355,22 @@ impl Session {
                 });
             }
             Event::Saved { ticket, .. } if self.unasked.remove(&ticket) => {}
-            Event::Saved { ticket, is_elsewhere, is_unseen, .. } => {
-                let restored = (!self.ids.contains_key(&ticket)).then_some(true);
-                let saved = event::plain("saved", id(ticket)).optional("restored", restored);
-                let saved = saved.optional("elsewhere", is_elsewhere.then_some(true));
-                self.answers.print(saved.optional("unseen", is_unseen.then_some(true)))?;
-                self.ids.remove(&ticket.saturating_sub(REMEMBERED_IDS));
+            Event::Saved { ticket, writer, seq, is_elsewhere, is_unseen } => {
+                let asked = self.requests.tell(ticket, (writer, seq), Outcome::Saved);
+                if asked.as_ref().is_none_or(|it| it.told.is_none()) {
+                    let saved = event::plain("saved", asked.as_ref().and_then(|it| it.id.as_deref()));
+                    let saved = saved.optional("restored", asked.is_none().then_some(true));
+                    let saved = saved.optional("elsewhere", is_elsewhere.then_some(true));
+                    self.answers.print(saved.optional("unseen", is_unseen.then_some(true)))?;
+                }
             }
             Event::Unconfirmed { ticket, edit } => {
-                self.handed_back += 1;
-                let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
-                self.answers.print(event::unconfirmed(&restated, id(ticket)))?;
+                let asked = self.requests.tell(ticket, (edit.writer, edit.seq), Outcome::Unconfirmed);
+                if asked.as_ref().is_none_or(|it| it.told != Some(Outcome::Unconfirmed)) {
+                    self.handed_back += 1;
+                    let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
+                    self.answers.print(event::unconfirmed(&restated, asked.and_then(|it| it.id).as_deref()))?;
+                }
             }
             Event::Verdict { verdict, own } => {
                 let own = self.client.has_rival(&verdict, own).then_some(own);
@@ -356,7 +380,8 @@ impl Session {
                 }
             }
             Event::Notice { report, ticket } => {
-                let event = self.describe(&report, event::plain(report.kind(), ticket.and_then(id)));
+                let id = self.requests.id_of(ticket, report.own_op);
+                let event = self.describe(&report, event::plain(report.kind(), id.as_deref()));
                 self.answers.print(event)?
             }
             Event::Breach { freeze } => {

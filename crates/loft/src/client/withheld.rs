@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use loft_layout::{Hanging, Id, Layout};
 
 /// The lines of each import, by its curtain.
-#[derive(Default)]
-pub struct Withheld(BTreeMap<Id, String>);
+pub struct Withheld(pub BTreeMap<Id, String>);
 
 impl Withheld {
     /// Keeps a line about something, if that is hidden. Otherwise it gives the line back.

@@ -50,6 +50,7 @@ pub fn connect(address: &str, token: &str, writer: u64) -> Result<crate::door::S
         writers: vec![writer],
         makers: Vec::new(),
         permit: None,
+        level: loft_wire::Level::own(),
         have: None,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -78,6 +78,7 @@ pub fn hello(secret: &str, layout: &str) -> Vec<u8> {
         writers: vec![1],
         makers: Vec::new(),
         permit: None,
+        level: loft_wire::Level::own(),
         have: None,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -29,6 +29,7 @@ impl Side {
             writers,
             makers: Vec::new(),
             permit: None,
+            level: loft_wire::Level::own(),
             have: None,
             needs: Vector::default(),
             purpose: loft_wire::Dialled::Opening,

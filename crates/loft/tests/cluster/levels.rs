@@ -152,6 +152,95 @@ fn a_node_can_go_back_until_the_level_is_raised_which_takes_every_node() {
     assert_eq!(cluster.copy_of("a-1").sync().get("B.x"), 2);
 }
 
+fn await_successor(copy: &Copy) {
+    let children = format!("/proc/{0}/task/{0}/children", copy.pid());
+    let is_client =
+        |pid: &str| std::fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("client"));
+    eventually("it has started its successor", || {
+        std::fs::read_to_string(&children).unwrap().split_whitespace().any(is_client)
+    });
+}
+
+/// Has a script and a colleague each make a shape with one id, apart. The script hears that its own is renamed.
+fn lose_id(script: &mut Copy, colleague: &mut Copy, shape: &str) -> String {
+    let valve = |label| json!({"op": "create", "shape": shape, "kind": "valve", "label": label});
+    script.ask(json!({"op": "offline"}), "offline");
+    colleague.save(valve("theirs"));
+    script.edit(valve("own"));
+    script.ask(json!({"op": "online"}), "online");
+    script.hear("renamed")["to"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_renamed_id_keeps_its_meaning_in_the_new_program() {
+    let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
+    let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1"]);
+    let options: [&[&str]; 2] = [&[], &["--dir", dir.path().to_str().unwrap()]];
+    let mut scripts = options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
+    let mut colleague = cluster.copy("a");
+    for (n, script) in scripts.iter_mut().enumerate() {
+        lose_id(script, &mut colleague, &format!("Heeded{n}"));
+        script.sync();
+        lose_id(script, &mut colleague, &format!("V{n}"));
+    }
+    ["a-1", "desk"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    for (n, script) in scripts.iter_mut().enumerate() {
+        await_successor(script);
+        assert_eq!([format!("Heeded{n}.label"), format!("V{n}.label")].map(|it| script.get(&it)), ["theirs", "own"]);
+        script.save(json!({"op": "delete", "shape": format!("V{n}")}));
+        assert_eq!(script.sync().get(&format!("V{n}.label")), "theirs");
+        assert!(!script.has_heard(|it| it["event"] == "renamed"));
+    }
+}
+
+#[test]
+fn the_new_program_saves_the_edits_that_are_under_way_and_answers_with_their_ids() {
+    let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
+    let mut cluster = programs.old_cluster(&["--sites", "1"]);
+    let options: [&[&str]; 2] = [&["--linger-ms", "200"], &["--linger-ms", "200", "--dir", dir.path().to_str().unwrap()]];
+    let mut scripts = options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
+    let moves = Vec::from_iter(scripts.iter_mut().enumerate().map(|(n, script)| {
+        script.save_box(&format!("A{n}"), 0);
+        script.ask(json!({"op": "offline"}), "offline");
+        [(); 20].map(|()| script.edit(json!({"op": "move", "shapes": [format!("A{n}")], "dx": 1})))
+    }));
+    ["a-1", "a-2", "a-3", "desk"].into_iter().for_each(|machine| _ = programs.install(machine, NEW));
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    wait_for_level(&cluster, NEW);
+
+    // The survivor tells of the level, and cannot save.
+    ["a-2", "a-3"].into_iter().for_each(|it| cluster.kill(it));
+    for script in &mut scripts {
+        script.ask(json!({"op": "online"}), "online");
+        await_successor(script);
+    }
+    ["a-2", "a-3"].into_iter().for_each(|it| cluster.restart(it));
+    for (n, (script, moves)) in scripts.iter_mut().zip(moves).enumerate() {
+        moves.iter().for_each(|id| script.wait_until_saved(id));
+        assert_eq!(script.sync().get(&format!("A{n}.x")), 20);
+        assert!(!script.has_heard(|it| it["event"] == "saved"), "an edit is reported twice");
+    }
+}
+
+#[test]
+fn a_program_that_goes_on_for_0_5_0_does_not_guess_what_a_renamed_id_means() {
+    let cluster = Cluster::start(&["--sites", "1", "--servers", "1"]);
+    let (mut script, mut colleague) = (cluster.copy("a"), cluster.copy("a"));
+    let own = lose_id(&mut script, &mut colleague, "V");
+    script.sync();
+    // As 0.5.0 does, this runs the program with the arguments that it has itself.
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("client"), format!("'{}' client \"$@\"; exit\n", env!("CARGO_BIN_EXE_loft"))).unwrap();
+    let mut parent = Command::new("sh");
+    parent.current_dir(dir.path());
+    let mut script = Copy::open_as(parent, &cluster.path(), "a", &[]);
+    let refusal = script.ask(json!({"op": "delete", "shape": "V"}), "refused");
+    assert!(refusal["message"].as_str().unwrap().contains(&own), "{refusal}");
+    assert_eq!([script.get("V.label"), script.get(&format!("'{own}'.label"))], [json!(null), json!("own")]);
+    assert_eq!(script.sync().get("V.label"), "theirs");
+}
+
 #[test]
 fn a_running_client_becomes_the_new_program_with_its_offline_edits() {
     let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
@@ -166,13 +255,7 @@ fn a_running_client_becomes_the_new_program_with_its_offline_edits() {
     assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
     for copy in &mut copies {
         copy.ask(json!({"op": "online"}), "online");
-        let children = format!("/proc/{0}/task/{0}/children", copy.pid());
-        let is_client = |pid: &str| {
-            std::fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("client"))
-        };
-        eventually("it has started its successor", || {
-            std::fs::read_to_string(&children).unwrap().split_whitespace().any(is_client)
-        });
+        await_successor(copy);
         copy.save_box(&format!("B{}", copy.pid()), 1);
         assert!(!copy.has_heard(|event| event["event"] == "ready"));
     }

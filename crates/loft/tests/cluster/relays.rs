@@ -172,6 +172,7 @@ fn a_copy_that_stops_reading_is_dropped_by_its_relay_while_others_go_on() {
         writers: Vec::new(),
         makers: Vec::new(),
         permit: None,
+        level: loft_wire::Level::own(),
         have: None,
         needs: Vector::default(),
         purpose: loft_wire::Dialled::Opening,

@@ -36,6 +36,8 @@ struct Attempt {
 struct Depositor {
     /// The writers that its hello names.
     named: Vec<u64>,
+    /// The cluster has been raised past its program, which may be unable to read the feed.
+    is_outdated: bool,
     next: Deposit,
     /// The size of its edits, but for the last.
     ahead_bytes: usize,
@@ -82,7 +84,8 @@ impl Teller {
         all_saved: Option<&Vector>,
     ) -> Option<&'static str> {
         let after = &depositor.next.after;
-        if !self.has_proxy && cx.replica.visible().covers(after) && !depositor.awaits_audit(cx) {
+        let can_serve = !depositor.is_outdated && cx.replica.visible().covers(after) && !depositor.awaits_audit(cx);
+        if !self.has_proxy && can_serve {
             Some("the server can serve this copy")
         } else if all_saved.is_some_and(|it| !it.covers(after)) && !self.has_proxy {
             Some("no site has all that this copy has seen")
@@ -105,8 +108,9 @@ impl Teller {
             ..Deposit::default()
         };
         hello.have.iter().chain([&hello.needs]).for_each(|seen| next.after.join(seen));
-        let mut depositor =
-            Depositor { next, named: [&hello.writers[..], &hello.makers].concat(), ..Depositor::default() };
+        let named = [&hello.writers[..], &hello.makers].concat();
+        let is_outdated = Some(hello.level) < ledger.rulings.register.level();
+        let mut depositor = Depositor { next, named, is_outdated, ..Depositor::default() };
         self.refusal(cx, &depositor, lately_saved(cx).as_ref()).map_or(Ok(()), Err)?;
         let mut lasts =
             BTreeMap::from_iter(hello.writers.iter().map(|&it| (it, (ledger.writers.last(it), None))));
@@ -210,6 +214,7 @@ impl Teller {
         let is_awaited = |it: &&mut Depositor| (it.next.account, it.saved) == (account, number);
         let depositor = self.depositors.get_mut(&account.1).filter(is_awaited)?;
         let lasts = depositor.attempt.take()?.deposit.lasts().collect();
+        let is_unseen = is_unseen && !(depositor.is_outdated && cx.replica.visible().covers(&depositor.next.after));
         depositor.saved += 1;
         depositor.next.after.advance(at.stream, at.seq);
         depositor.next.follows = vec![slip];

@@ -259,8 +259,13 @@ impl Cluster {
 
     /// Has a copy deposit its edits at a server from now on.
     pub fn deposit_at(&mut self, copy: usize, server: usize) {
+        self.deposit_as(loft_wire::Level::NEWEST, copy, server);
+    }
+
+    /// The same, for a program of some level.
+    pub fn deposit_as(&mut self, level: loft_wire::Level, copy: usize, server: usize) {
         self.starts += 1;
-        let hello = Hello { purpose: Dialled::Depositing, ..self.copies[copy].dial(server, self.starts) };
+        let hello = Hello { level, purpose: Dialled::Depositing, ..self.copies[copy].dial(server, self.starts) };
         let (now, id) = (self.now(server), self.starts);
         self.parts(server).0.handle_hello(now, id, hello);
     }

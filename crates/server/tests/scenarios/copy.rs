@@ -131,6 +131,7 @@ impl Copy {
             writers,
             makers: Vec::new(),
             permit: None,
+            level: loft_wire::Level::own(),
             have,
             needs: Vector::default(),
             purpose: if self.is_open { loft_wire::Dialled::Returning } else { loft_wire::Dialled::Opening },
