@@ -54,9 +54,11 @@ impl LocalCopy {
         self.depot.iter().flat_map(|it| &it.connection).any(|it| it.phase == Phase::Live)
     }
 
-    /// Which of a twin's edits, or of those on trial, can be saved is known only from a node's layout.
+    /// Which of a twin's edits, or of those on trial, can be saved is known only from a node's layout. A node that is
+    /// sending something large serves the copy, so none would take a deposit.
     fn may_deposit(&self) -> bool {
         (self.dialer.is_failing() || self.connection.as_ref().is_none_or(|it| it.phase != Phase::Live))
+            && (self.is_depositing() || !self.connection.as_ref().is_some_and(Connection::is_busy))
             && self.dialer.has_servers()
             && self.is_online()
             && self.state.is_open()

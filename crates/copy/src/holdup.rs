@@ -8,6 +8,7 @@ const NOTICE_AFTER_US: u64 = 3_000_000;
 /// A node that finds new words each time is not quoted for ever.
 const MAX_TOLD: usize = 32;
 const NO_ANSWER: &str = "the server has not answered yet";
+const BUSY_LINE: &str = "a large download is ahead of the server's answer on this line";
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Holdup {
@@ -45,6 +46,9 @@ impl LocalCopy {
         {
             self.holdup = Holdup { saved_ticket, ..Holdup::default() };
             return;
+        }
+        if self.connection.as_ref().is_some_and(|it| it.is_busy()) {
+            self.holdup.note(BUSY_LINE, true);
         }
         let since_us = *self.holdup.since_us.get_or_insert(now_us);
         if now_us >= since_us + NOTICE_AFTER_US + time_to_save_us(self.outbox.in_flight_bytes()) {

@@ -90,7 +90,7 @@ impl<Own> Uplink<Own> {
     /// Whether this first connection serves so much worse than a live second that they should change places.
     pub fn is_outrun_by(&self, second: &Self, now_us: u64) -> bool {
         self.arrears.lag_us(now_us) >= LATE_US && now_us < second.heard_us + QUIETER_US
-            || second.heard_us >= self.heard_us + QUIETER_US
+            || second.heard_us >= if second.is_busy() { self.quiet_us() } else { self.heard_us } + QUIETER_US
     }
 
     /// How patient to be with this first connection. If the second is no better, the trouble is likely to be at this end.
@@ -102,19 +102,19 @@ impl<Own> Uplink<Own> {
     /// When both will have been silent for so long that the second does better to try a third node, and the node to leave.
     pub fn third_due(&self, second: Option<&Self>, dialer: &Dialer) -> Option<(u64, usize)> {
         let second = second.filter(|it| it.phase == Phase::Live && dialer.has_third())?;
-        Some((self.heard_us.max(second.heard_us) + QUIETER_US * dialer.patience(), second.node))
+        Some((self.quiet_us().max(second.quiet_us()) + QUIETER_US * dialer.patience(), second.node))
     }
 
     /// Whether this second connection is to be given up.
     pub fn is_hopeless(&self, now_us: u64, dialer: &Dialer) -> bool {
-        let since_us = if self.phase == Phase::Live { self.heard_us } else { self.progress_us };
+        let since_us = if self.phase == Phase::Live { self.quiet_us() } else { self.idle_us() };
         now_us.saturating_sub(since_us).max(self.arrears.lag_us(now_us))
             > SECOND_PATIENCE_US * dialer.patience()
     }
 
     /// Whether this second connection could be the first now.
     pub fn can_take_over(&self, now_us: u64, silence_us: u64) -> bool {
-        self.phase == Phase::Live && now_us < self.heard_us + silence_us
+        self.phase == Phase::Live && now_us < self.quiet_us() + silence_us
     }
 }
 

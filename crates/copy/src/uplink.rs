@@ -6,6 +6,9 @@ use crate::Link;
 use crate::pair::Arrears;
 use crate::wait::{Phase, Wait};
 
+/// The next [piece](loft_wire::PIECE_BYTES) of a message may take this long, which is its time at 4 kB a second.
+const PIECE_US: u64 = 4_000_000;
+
 /// One connection. [`pair`](crate::pair) has the rules for two of them.
 #[derive(Clone, Debug)]
 pub struct Uplink<Own> {
@@ -53,8 +56,9 @@ impl<Own> Uplink<Own> {
     /// The message that a frame completes.
     pub fn hear(&mut self, now_us: u64, frame: &[u8]) -> Result<Option<ToCopy>, WireError> {
         self.heard_us = now_us;
+        let was_busy = self.is_busy();
         let message = self.decoder.push(frame)?;
-        if message.is_none() {
+        if message.is_none() || was_busy {
             self.progress_us = now_us;
         }
         Ok(message)
@@ -65,9 +69,23 @@ impl<Own> Uplink<Own> {
         self.decoder.held_bytes()
     }
 
+    /// Whether a message is on its way. All else that the node says is behind it.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.partial_bytes() > 0
+    }
+
+    /// When its silence begins to count.
+    pub(crate) fn quiet_us(&self) -> u64 {
+        self.heard_us + if self.is_busy() { PIECE_US } else { 0 }
+    }
+
+    /// When its lack of progress does.
+    pub(crate) fn idle_us(&self) -> u64 {
+        if self.is_busy() { self.quiet_us() } else { self.progress_us }
+    }
+
     /// What its time limits go by.
     pub fn wait(&self, unsaved_bytes: usize, slowness: u64) -> Wait {
-        let Self { phase, heard_us, progress_us, .. } = *self;
-        Wait { phase, heard_us, progress_us, unsaved_bytes, slowness }
+        Wait { phase: self.phase, heard_us: self.quiet_us(), progress_us: self.idle_us(), unsaved_bytes, slowness }
     }
 }

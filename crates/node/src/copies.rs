@@ -166,7 +166,7 @@ async fn write(
                     frames.extend(waiting.flat_map(|mut queued| std::mem::take(&mut queued.item)));
                     frames = loft_wire::bundle(frames);
                 }
-                socket::feed(sink, frames).await?;
+                if is_copy { feed_in_pieces(sink, frames).await } else { socket::feed(sink, frames).await }?;
             }
         }
         if bundles || drain.is_empty() {
@@ -177,4 +177,20 @@ async fn write(
             tokio::time::sleep(if is_second { SECOND_BUNDLE_INTERVAL } else { BUNDLE_INTERVAL }).await;
         }
     }
+}
+
+/// A copy hears only whole frames, and its line may be slow.
+async fn feed_in_pieces(sink: &mut SplitSink<WebSocket, Message>, frames: Vec<Bytes>) -> Result<()> {
+    for frame in frames {
+        if frame.len() <= loft_wire::PIECE_BYTES {
+            socket::feed(sink, [frame]).await?;
+            continue;
+        }
+        crate::engine_thread::make_way_for(frame.len()).await;
+        let mut pieces = loft_wire::in_pieces(&frame);
+        socket::feed(sink, pieces.next()).await?;
+        socket::flush(sink).await?;
+        socket::feed(sink, pieces).await?;
+    }
+    Ok(())
 }

@@ -2,11 +2,11 @@
 //!
 //! A browser makes objects for each message that only a full collection frees, so a thousand small messages a
 //! second cost a tab tens of megabytes. A bundle is its frames, each after its length, and then an end marker that
-//! no frame has. It is no longer than a frame may be.
+//! no frame has. It is no longer than a [piece](PIECE_BYTES).
 
 use bytes::Bytes;
 
-use crate::MAX_FRAME_BYTES;
+use crate::PIECE_BYTES;
 
 /// The query, in the address of a copy's WebSocket, that asks for bundles.
 pub const BUNDLES_QUERY: &str = "bundles";
@@ -19,7 +19,7 @@ const OVERHEAD_BYTES: usize = 4;
 pub fn bundle(frames: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {
     let (mut messages, mut frames) = (Vec::new(), frames.into_iter().peekable());
     while let Some(first) = frames.next() {
-        let fits = |used_bytes, frame: &Bytes| used_bytes + frame.len() + OVERHEAD_BYTES <= MAX_FRAME_BYTES;
+        let fits = |used_bytes, frame: &Bytes| used_bytes + frame.len() + OVERHEAD_BYTES <= PIECE_BYTES;
         if !frames.peek().is_some_and(|second| fits(first.len() + OVERHEAD_BYTES, second)) {
             messages.push(first);
             continue;
@@ -51,12 +51,12 @@ pub fn unbundle(message: &[u8]) -> impl Iterator<Item = &[u8]> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Decoder, ToServer, encode};
+    use crate::{Decoder, MAX_FRAME_BYTES, ToServer, encode};
 
     #[test]
     fn frames_come_back_in_order_from_fewer_messages_of_no_greater_size() {
         let edits = |size| encode(&ToServer::Edits(vec![vec![BUNDLE; size].into()]));
-        let sizes = [0, 5, 200, 3 * MAX_FRAME_BYTES, 9].into_iter().chain([MAX_FRAME_BYTES / 3; 4]);
+        let sizes = [0, 5, 200, 3 * MAX_FRAME_BYTES, 9].into_iter().chain([PIECE_BYTES / 3; 4]);
         let frames: Vec<Bytes> = sizes.flat_map(edits).collect();
         let messages = bundle(frames.clone());
         assert_eq!((frames.len(), messages.len()), (12, 6));

@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 
 use crate::{Level, MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 
+/// The most that a node sends a copy in one WebSocket message. TLS passes no less on at once.
+pub const PIECE_BYTES: usize = 16 << 10;
+
 const LAST: u8 = 0;
 const MORE: u8 = 1;
 
@@ -38,6 +41,17 @@ pub fn encode<T: Serialize>(message: &T) -> Vec<Bytes> {
     let last = pieces.len() - 1;
     let frame = |(index, piece)| [piece, &[if index == last { LAST } else { MORE }][..]].concat().into();
     pieces.enumerate().map(frame).collect()
+}
+
+/// Frames that stand for a long one on a line that may be slow. The first is tiny, so it soon says that more is on its way.
+pub fn in_pieces(frame: &[u8]) -> impl Iterator<Item = Bytes> {
+    let (marker, body) = frame.split_last().expect("a frame has its end marker");
+    let (first, rest) = body.split_at(1);
+    let (mut pieces, marker) = (std::iter::once(first).chain(rest.chunks(PIECE_BYTES - 1)).peekable(), *marker);
+    std::iter::from_fn(move || {
+        let piece = pieces.next()?;
+        Some([piece, &[if pieces.peek().is_some() { MORE } else { marker }][..]].concat().into())
+    })
 }
 
 /// Puts the frames of one connection back together into messages.

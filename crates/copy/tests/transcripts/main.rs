@@ -11,5 +11,6 @@ mod saving;
 mod script;
 mod settlement;
 mod sides;
+mod slow_lines;
 mod stored;
 mod twins;

@@ -277,6 +277,12 @@ impl Script {
         }
     }
 
+    /// Takes one frame.
+    pub fn hear(&mut self, frame: &[u8]) {
+        self.copy.handle_frame(self.now_us, self.link, frame);
+        self.advance();
+    }
+
     pub fn save_and_feed(&mut self) {
         let feed = self.save();
         self.receive([feed]);

@@ -32,6 +32,7 @@ mod provider;
 mod queries;
 mod relays;
 mod slopes;
+mod slow_lines;
 mod tls;
 mod watching;
 mod yard;
