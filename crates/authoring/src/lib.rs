@@ -32,7 +32,7 @@ pub use blanks::rise_of;
 pub use draft::{Author, Authored, Authoring};
 pub use import::{Delivery, LOAD_WEIGHT, LOOK_INTERVAL_US, Next, Rehearsal, Sweeper};
 pub use obstacles::obstacles;
-pub use old_slopes::{old_slopes, restating_old_slopes, unlocked_old_slopes};
+pub use old_slopes::{adjust_alike, restating_old_slopes};
 pub use restore::{Fit, Refitter, Restoration, Restoring, free_id, numbered_id};
 pub use share::{Share, weight_of, weight_of_edit};
 pub use signing::{needs_signing, signed};

@@ -1,26 +1,34 @@
 //! Slopes that releases before 0.5.0 stored with no `adjust`, and that may therefore change the lengths of their pipes.
 
-use loft_layout::{ConstraintView, Layout, Request, Writer};
+use std::collections::BTreeSet;
+
+use loft_layout::{Layout, Request, Writer};
 
 use crate::Authoring;
+use crate::blanks::rise_of;
 
-/// Those that are enforced, oldest first.
-pub fn old_slopes(layout: &Layout) -> impl Iterator<Item = ConstraintView<'_>> {
-    layout.constraints().filter(|it| it.rise().is_some() && it.adjust().is_none() && it.output().is_some())
+/// Whether two definitions of one equation may adjust the same attributes. An old slope counts as adjusting only its heights,
+/// which is what defining it again gives.
+pub fn adjust_alike(layout: &Layout, one: &Request, other: &Request) -> bool {
+    let (Request::Define { eq, adjust, computes, .. }, Request::Define { adjust: others, computes: other, .. }) = (one, other)
+    else {
+        return true;
+    };
+    let (listed, follower) = match (adjust, others) {
+        (None, Some(listed)) => (listed, computes),
+        (Some(listed), None) => (listed, other),
+        _ => return adjust == others,
+    };
+    rise_of(layout, eq).is_some_and(|heights| {
+        BTreeSet::from_iter(&heights) == BTreeSet::from_iter(listed) && follower.iter().all(|it| heights.contains(it))
+    })
 }
 
-/// Those of them that have a height which is free to move.
-pub fn unlocked_old_slopes(layout: &Layout) -> impl Iterator<Item = ConstraintView<'_>> {
-    let mut holds = layout.holds();
-    old_slopes(layout)
-        .filter(move |slope| slope.rise().iter().flatten().any(|it| !it.is_locked_by(&mut holds)))
-}
-
-/// The edit that defines them again, so that they adjust only their heights. It moves nothing. It leaves out a slope that is
-/// frozen, or whose heights are both locked.
+/// The edit that defines those again which [may stretch](loft_layout::ConstraintView::may_stretch), so that they adjust only
+/// their heights. It leaves out any that would move something.
 pub fn restating_old_slopes(layout: &Layout, writer: Writer) -> Option<Request> {
     let (mut trial, mut requests) = (layout.clone(), Vec::new());
-    for slope in old_slopes(layout) {
+    for slope in layout.constraints().filter(|it| it.may_stretch()) {
         let height = slope.output().filter(|it| slope.rise().is_some_and(|rise| rise.contains(it)));
         let restating = [Request::Remove { constraint: slope.name().into() }, slope.request_for(height)];
         let (batch, mut is_still) = (Request::Batch(restating.to_vec()), false);

@@ -1,6 +1,6 @@
 //! A sloped pipe keeps its length unless an edit means to change it.
 
-use loft_authoring::{Authoring, old_slopes, restating_old_slopes, unlocked_old_slopes};
+use loft_authoring::{Authoring, restating_old_slopes};
 use loft_layout::{Edit, Layout, Op, Request, Value, Writer};
 
 const ACROSS: [&str; 4] = ["Pump.x", "P.x1", "P.x2", "Tank.x"];
@@ -173,6 +173,10 @@ fn two_peoples_heights_leave_the_length_of_a_slope() {
     assert_eq!(run_after_two_heights(made(&plain_drain())), [0, 0, 12_345_440, 12_345_440]);
 }
 
+fn stretching_slopes(layout: &Layout) -> usize {
+    layout.constraints().filter(|it| it.may_stretch()).count()
+}
+
 #[test]
 fn so_they_do_once_a_stored_slope_is_restated_which_moves_nothing() {
     let every = ["P.x1", "P.y1", "P.x2", "P.y2", "Pump.x", "Tank.x"];
@@ -182,7 +186,7 @@ fn so_they_do_once_a_stored_slope_is_restated_which_moves_nothing() {
         let (before, restating) =
             (numbers(&layout, every), restating_old_slopes(&layout, Writer::from_random(3)));
         edit(&mut layout, 3, &restating.unwrap());
-        assert_eq!((numbers(&layout, every), old_slopes(&layout).count()), (before, 0), "{request:?}");
+        assert_eq!((numbers(&layout, every), stretching_slopes(&layout)), (before, 0), "{request:?}");
         assert_eq!(numbers(&layout, ACROSS), run_after_two_heights(layout.clone()));
     }
 }
@@ -192,9 +196,9 @@ fn a_stored_slope_whose_heights_are_both_locked_is_left_until_one_is_free() {
     let mut layout = old_drain();
     edit(&mut layout, 1, &Request::Batch(vec![define("P.y1 := 0"), define("P.y2 := 20")]));
     assert_eq!(restating_old_slopes(&layout, Writer::from_random(3)), None);
-    assert_eq!(unlocked_old_slopes(&layout).count(), 0);
+    assert_eq!(stretching_slopes(&layout), 0);
     edit(&mut layout, 1, &Request::Remove { constraint: "P.y2 := 20".into() });
-    assert_eq!(unlocked_old_slopes(&layout).count(), 1);
+    assert_eq!(stretching_slopes(&layout), 1);
     assert!(restating_old_slopes(&layout, Writer::from_random(3)).is_some());
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_authoring::Refitter;
-use loft_layout::{Field, Id, Layout, Piece, Request, ShapeView, Value};
+use loft_authoring::{Refitter, adjust_alike};
+use loft_layout::{ConstraintView, Field, Id, Layout, Piece, Request, ShapeView, Value};
 use loft_query::Query;
 
 use crate::part::Part;
@@ -145,8 +145,8 @@ fn adjust_of(request: &Request) -> Option<&Vec<String>> {
 /// The constraint or check of a fitter's layout that says what a piece does, and may adjust the same attributes.
 pub fn find_same(fitter: &mut Refitter, layout: &Layout, tie: &Piece) -> Option<Id> {
     let found = fitter.find_tie(tie)?;
-    let adjust = layout.constraint_with(found).and_then(|it| it.adjust());
-    (adjust.as_ref() == adjust_of(&fitter.restate(tie))).then_some(found)
+    let is_alike = |it: ConstraintView| adjust_alike(layout, &it.request_for(None), &fitter.restate(tie));
+    layout.constraint_with(found).is_none_or(is_alike).then_some(found)
 }
 
 /// What would remove a constraint or a check, if a layout has it.

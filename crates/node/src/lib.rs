@@ -37,7 +37,6 @@ mod live;
 mod machine;
 mod members;
 mod metrics;
-mod old_slopes;
 mod open_ends;
 mod outbox;
 mod past;

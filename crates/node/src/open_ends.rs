@@ -105,7 +105,7 @@ async fn finish(node: &Node) {
     }
 }
 
-pub(crate) async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
+async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
     loop {
         if let Ok(outcome) = attempt().await {
             return outcome;
@@ -131,11 +131,11 @@ async fn draft(live: &Live) -> Result<Option<(Draft, (usize, Digest))>, Problem>
     }
 }
 
-/// One of some writers, which is the same on servers that have the same layout.
-pub(crate) fn writer_among(writers: Range<u64>, layout: &Layout) -> Writer {
+/// It is the same on servers that have the same layout.
+fn declarer(layout: &Layout) -> Writer {
     let pick =
         u64::from_le_bytes(*layout.digest().first_chunk().expect("a hash is longer")) ^ layout.latest_time();
-    Writer::from_random(writers.start + pick % (writers.end - writers.start))
+    Writer::from_random(WRITERS.start + pick % (WRITERS.end - WRITERS.start))
 }
 
 fn declaration(layout: &Layout) -> Option<(Writer, Vec<(String, loft_layout::Value)>)> {
@@ -143,7 +143,7 @@ fn declaration(layout: &Layout) -> Option<(Writer, Vec<(String, loft_layout::Val
         return None;
     }
     let ends = layout.shapes().flat_map(|shape| shape.ends()).filter(EndView::was_taken_as_open);
-    Some((writer_among(WRITERS, layout), ends.filter_map(|end| end.declaring(UPGRADE_REASON)).collect()))
+    Some((declarer(layout), ends.filter_map(|end| end.declaring(UPGRADE_REASON)).collect()))
 }
 
 #[cfg(test)]

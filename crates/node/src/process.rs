@@ -297,7 +297,6 @@ async fn serve(options: Options) -> Result<Ending> {
         tokio::spawn(crate::folder::watch(node.clone()));
         tokio::spawn(crate::size::measure(node.clone()));
         tokio::spawn(crate::open_ends::declare(node.clone()));
-        tokio::spawn(crate::old_slopes::restate(node.clone()));
         tokio::spawn(crate::sweeping::sweep(node.clone()));
         tokio::spawn(crate::checkups::watch(node.clone()));
         let attend =

@@ -48,6 +48,30 @@ impl Plant<'_> {
         }
     }
 
+    /// For those whose follower is on a shape.
+    fn slope_problems(self, shape: u32) -> impl Iterator<Item = Problem> {
+        let solver = self.solver();
+        let led = move |(_, attr)| {
+            solver.constraints_at(attr).filter(move |&con| solver.adjustable(con) > 2 && solver.term(con, 0) == attr)
+        };
+        let found = self.raw().attrs(shape).flat_map(led);
+        let found = found.filter_map(move |con| self.layout.constraint_with(self.raw().constraint_id(con)));
+        found.filter(|it| it.may_stretch()).map(move |slope| Problem {
+            kind: ProblemKind::Slope,
+            subject: slope.name().into(),
+            id: slope.id(),
+            by: None,
+            shapes: vec![self.raw().shape_name(shape).into()],
+            gap: None,
+            remedy: None,
+            message: format!(
+                "{} is a slope from an earlier release, which can change the length of {}. Remove it and define it again",
+                slope.name(),
+                self.raw().shape_name(shape)
+            ),
+        })
+    }
+
     fn double_problem(self, shape: u32) -> Option<Problem> {
         let shape = self.layout.shape_at(shape)?;
         let (first, subject) = (shape.double_of()?.name().into_owned(), shape.name().into_owned());
@@ -124,6 +148,7 @@ impl Plant<'_> {
             });
         }
         found.extend(self.flatness(shape));
+        found.extend(self.slope_problems(shape));
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
         self.find_overlaps(index, shape, found);
         found.extend(self.passages(shape));

@@ -12,6 +12,8 @@ pub enum ProblemKind {
     Check,
     /// A constraint has no verdict, and is not enforced because it does not fit.
     Waiting,
+    /// A slope from before 0.5.0 may change the length of its pipe.
+    Slope,
     /// An attribute has the error value.
     Error,
     /// An attribute that nobody has given a value shows as 0 or the empty text, since an equation names it.
@@ -46,6 +48,7 @@ impl ProblemKind {
             Self::Breach => "breach",
             Self::Check => "check",
             Self::Waiting => "waiting",
+            Self::Slope => "slope",
             Self::Error => "error",
             Self::Unset => "unset",
             Self::Negative => "negative",

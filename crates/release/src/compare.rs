@@ -246,13 +246,18 @@ fn changed_constraints<'a>([before, after]: [Vec<ConstraintView<'a>>; 2]) -> Vec
     let (before, after) = (unshared(&before, &after), unshared(&after, &before));
     let kept = before.iter().filter_map(|(name, old)| match after.get(name).copied() {
         None => Some((How::Removed, Some(*old), None)),
-        Some(new) if old.eq() == new.eq() && old.adjust() == new.adjust() => None,
+        Some(new) if old.eq() == new.eq() && adjust_alike(*old, new) => None,
         new => Some((How::Changed, Some(*old), new)),
     });
     let added = after.iter().filter(|(name, _)| !before.contains_key(*name));
     let mut changed: Vec<_> = kept.chain(added.map(|(_, new)| (How::Added, None, Some(*new)))).collect();
     changed.sort_by_key(|(how, ..)| *how);
     changed
+}
+
+fn adjust_alike(old: ConstraintView, new: ConstraintView) -> bool {
+    let layout = new.terms().next().expect("a constraint has a follower").shape().layout();
+    loft_authoring::adjust_alike(layout, &new.request_for(None), &old.request_for(None))
 }
 
 fn constraint_json((how, from, to): &Constraints) -> String {

@@ -127,7 +127,7 @@ export type User = { name: string, isAdministrator: boolean, };
 
 export type Why = { steps: Array<Constraint>, skipped: number, source: Source, offset: Source | null, path: Array<string>, };
 
-export type Wrong = { name: string, title: string, detail: string | null, shapes: Array<string>, double: string | null, end: End | null, mend: string | null, };
+export type Wrong = { name: string, title: string, detail: string | null, shapes: Array<string>, double: string | null, end: End | null, mend: string | null, slope: boolean, };
 
 /** Each call's arguments and answer. A command answers whether it was done. */
 export type Calls = {
@@ -209,6 +209,7 @@ export type Calls = {
   fix: [{ index: number, }, boolean];
   /** Merges a double, and those that came back with it, into the shapes that stand for them. */
   mergeDouble: [{ shape: string, }, boolean];
+  restateSlopes: [Record<symbol, never>, boolean];
   /** These three answer why they were refused, if they were. With no query, the selection is frozen. */
   freeze: [{ name: string, note: string, query: Query | null, }, string | null];
   thaw: [{ identity: string, }, string | null];

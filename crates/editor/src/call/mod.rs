@@ -214,6 +214,7 @@ calls! { |editor, host, layout|
     Fix(index: usize) -> bool = editor.fix(host, index);
     /// Merges a double, and those that came back with it, into the shapes that stand for them.
     MergeDouble(shape: String) -> bool = editor.merge_doubles(host, &shape);
+    RestateSlopes() -> bool = editor.restate_slopes(host);
     /// These three answer why they were refused, if they were. With no query, the selection is frozen.
     Freeze(name: String, note: String, query: Option<Query>) -> Option<String> =
         editor.freeze(host, Sign { name, note, ..Default::default() }, query.map(|it| it.0));

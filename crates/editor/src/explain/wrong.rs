@@ -34,6 +34,8 @@ pub struct Wrong {
     end: Option<End>,
     /// The freeze that can be mended.
     mend: Option<String>,
+    /// Whether it is an old slope, which can be restated.
+    slope: bool,
 }
 
 /// What one click can do for a pipe's end or a fitting.
@@ -93,7 +95,7 @@ impl Wrong {
         };
         let mend = if let Some(Remedy::Mend(freeze)) = &problem.remedy { Some(freeze.clone()) } else { None };
         let double = (problem.kind == ProblemKind::Double).then(|| problem.subject.clone());
-        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double, mend, end: None }
+        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double, mend, slope: problem.kind == ProblemKind::Slope, end: None }
     }
 
     /// The same, with what would mend it.

@@ -117,6 +117,8 @@ pub enum Shortfall {
     Unmeasured(usize),
     /// A bill counts the shape with this id, which may not be in its region.
     Unplaced(String),
+    /// The file of a part that 0.4.0 released does not name these fittings, which come off its pipes.
+    Fittings(Vec<Lack>),
     /// So many attributes have no column.
     Columns(usize),
     /// No font has this character.
@@ -145,6 +147,15 @@ impl fmt::Display for Shortfall {
                 "some letters, such as U+{:04X}, show as boxes: install a font that has them where the file is made",
                 u32::from(*char)
             ),
+            Self::Fittings(lacks) => {
+                let some = Vec::from_iter(lacks.iter().take(10).map(|it| format!("{:.40} in {:.40}", it.fitting, it.pipe)));
+                write!(
+                    formatter,
+                    "a cut list from this file is too long, since it cannot name the fittings outside it ({} in all: {}): use `loft bom --release`",
+                    lacks.len(),
+                    some.join(", ").escape_default()
+                )
+            }
             Self::Columns(count) => {
                 write!(formatter, "the list has no room for {count} of the rarest attributes")
             }
@@ -221,12 +232,13 @@ fn layout_file(
     let shapes = query.map_or(layout.shape_count(), hold);
     let holds = |shape: ShapeView| is_held[shape.slot() as usize];
     loft_formats::write_part(layout, holds, format == Format::Jsonl, &mut output)?;
+    let is_part = query.is_some() || !lacks.is_empty();
+    let lacks = if is_part { crate::lacks::of_part(layout, lacks, holds) } else { Vec::new() };
     // An old release's file keeps its bytes.
-    if query.map_or(!lacks.is_empty(), |it| !it.is_of_old_release()) {
-        crate::lacks::of_part(layout, lacks, holds)
-            .iter()
-            .try_for_each(|it| writeln!(output, "{}", it.line()))?;
-        output.flush()?;
+    if query.is_some_and(Query::is_of_old_release) && !lacks.is_empty() {
+        return Ok(Exported { shapes, shortfall: Some(Shortfall::Fittings(lacks)), ..Exported::default() });
     }
+    lacks.iter().try_for_each(|it| writeln!(output, "{}", it.line()))?;
+    output.flush()?;
     Ok(Exported { shapes, ..Exported::default() })
 }

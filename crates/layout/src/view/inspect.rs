@@ -176,6 +176,13 @@ impl<'a> ConstraintView<'a> {
         Some(rise.map(|term| terms[term]).collect())
     }
 
+    /// Whether it is a slope in force that a release before 0.5.0 stored with no `adjust`, and that has a free height. Two
+    /// people's heights then change the length of its pipe.
+    pub fn may_stretch(&self) -> bool {
+        let is_free = |height: &AttributeView| !height.is_locked_by(&mut self.layout.holds());
+        self.rise().is_some_and(|it| self.adjust().is_none() && self.output.is_some() && it.iter().any(is_free))
+    }
+
     /// The attribute that it computes now.
     pub fn output(&self) -> Option<AttributeView<'a>> {
         self.output.map(|attr| AttributeView { layout: self.layout, attr })

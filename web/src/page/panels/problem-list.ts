@@ -60,7 +60,15 @@ function row(wrong: Wrong): HTMLElement {
       },
       "Merge them",
     );
-  return h("li", {}, h("button", options, icon("warning"), words), merge, remedies(wrong));
+  const restate =
+    wrong.slope &&
+    canEdit() &&
+    h(
+      "button",
+      { type: "button", class: "link", testid: "problem-restate", on: { click: () => call("restateSlopes", {}) } },
+      "Do that for all such slopes",
+    );
+  return h("li", {}, h("button", options, icon("warning"), words), merge, restate, remedies(wrong));
 }
 
 function showRest(): void {

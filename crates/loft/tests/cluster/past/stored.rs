@@ -411,3 +411,15 @@ fn a_client_folder_with_a_stored_copy_delivers_its_edits() {
     Copy::open_with(&cluster.path(), "a", &["--dir", folder.to_str().unwrap()]).sync();
     assert_eq!(cluster.copy("a").sync().get("Tank.x"), 1110);
 }
+
+/// The part is a pipe of 4 m, whose valve is outside it.
+#[test]
+fn the_export_of_a_part_that_0_4_0_released_keeps_its_bytes_and_names_the_fittings_that_it_lacks() {
+    let cluster = TEAMWORK.new_cluster("--restore", "part.loftbackup");
+    let output = command(&cluster, "release export pipe -o pipe.jsonl").output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("V in P"), "{output:?}");
+    let digest = "b1bfefe1b315f7aa1352b261ba7fb199b276ee8df9b950e6e031575ae9760852";
+    output_of(offline(&cluster, &format!("release verify pipe.jsonl --digest {digest}")));
+    assert!(run(&cluster, "bom --release pipe").contains(",3730,"));
+}
