@@ -119,6 +119,9 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Servers that are given up](servers-that-are-given-up.md)
 - [A site that saves by proxy](a-site-that-saves-by-proxy.md)
 - [Levels: upgrading node by node](levels.md)
+- [Handing a client over](handing-a-client-over.md)
+- [Old slopes are problems, and nobody edits them unasked](old-slopes-are-problems.md)
+- [Hearing a slow line](hearing-a-slow-line.md)
 - [Many layouts on one cluster](many-layouts.md)
 - [Rest](rest.md)
 - [Neighbours on a machine](neighbours-on-a-machine.md)

@@ -37,3 +37,11 @@ the first peer that dials it.
 
 `LOFT_LEVEL` gives the program another level, so one build plays both releases. That shows the order of events, the handovers and the gates. It cannot show that a real
 earlier build reads all that a later one sends below its own level: a change that alters an old message in place would pass. So a release must also be tried beside the last one.
+
+## Dropping level 6
+
+Raising the program to level 8 made level 7 the oldest that it speaks, and ten gates, two messages and a second key for publications went: about 400 lines. What reads or replays older data stayed. The messages' tags are held by empty variants, since the encoding is positional.
+
+One surprise: the copy's scripted tests had all run at the lowest level, and so without deposits. Four failed as soon as that level had them, because their one scripted connection went to the depositor. A default level that moves with each release changes what old tests test.
+
+The sample of 0.5.0 has everything twice: once behind the checkpoints, and once only in the log, which is replayed. It keeps the answers that 0.5.0 gave, before and after a client folder's overdue removal takes settlement through the log again.

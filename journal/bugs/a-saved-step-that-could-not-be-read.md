@@ -12,3 +12,5 @@ would let any editor make every tab inflate gigabytes, so a step of that size th
 **Test.** `a_step_that_could_not_be_read_again_is_refused_and_undone`.
 
 **Cost.** Such an edit must be split.
+
+**Left.** Reading any size would let 6 MiB of one editor's post take 6 GiB of a server. A post's date is its author's, so old steps cannot be told from new. The way out is a reading with no limit that only an administrator can ask for.

@@ -17,3 +17,5 @@ All founders must come to one state, so the directory's record says which rule t
 **Cost.** One copy of a release's snapshot for each download. Loading it to drop the posts was the first version, and would have made each opening wait for a turn and a solve.
 
 **Left.** A sister that was made before level 7 keeps what it got. An administrator's backup has releases as they are stored.
+
+**Left.** A sister that 0.4.0 made still has those values. One edit that rewrites them looked simple. Dated now, it outranks every offline edit. Dated just after the release, it outranks the keeps of later removals, which rank beside the inherited writes, so shapes would jump. It needs an op that changes a write's value and not its priority.

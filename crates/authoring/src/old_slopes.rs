@@ -10,7 +10,10 @@ use crate::blanks::rise_of;
 /// Whether two definitions of one equation may adjust the same attributes. An old slope counts as adjusting only its heights,
 /// which is what defining it again gives.
 pub fn adjust_alike(layout: &Layout, one: &Request, other: &Request) -> bool {
-    let (Request::Define { eq, adjust, computes, .. }, Request::Define { adjust: others, computes: other, .. }) = (one, other)
+    let (
+        Request::Define { eq, adjust, computes, .. },
+        Request::Define { adjust: others, computes: other, .. },
+    ) = (one, other)
     else {
         return true;
     };
@@ -20,7 +23,8 @@ pub fn adjust_alike(layout: &Layout, one: &Request, other: &Request) -> bool {
         _ => return adjust == others,
     };
     rise_of(layout, eq).is_some_and(|heights| {
-        BTreeSet::from_iter(&heights) == BTreeSet::from_iter(listed) && follower.iter().all(|it| heights.contains(it))
+        BTreeSet::from_iter(&heights) == BTreeSet::from_iter(listed)
+            && follower.iter().all(|it| heights.contains(it))
     })
 }
 

@@ -236,7 +236,10 @@ impl Client {
     /// The values of some attributes, with `None` for what is missing. An id means what it would in an [`edit`](Self::edit).
     pub fn get(&mut self, attributes: &[String]) -> Vec<Option<loft_layout::Value>> {
         let meant = self.given.meant_attributes(&self.copy, attributes);
-        meant.iter().map(|name| self.layout().get(name).filter(|_| !self.given.doubts(&self.copy, name))).collect()
+        meant
+            .iter()
+            .map(|name| self.layout().get(name).filter(|_| !self.given.doubts(&self.copy, name)))
+            .collect()
     }
 
     /// Whether this client and a colleague have each defined a constraint with a verdict's id, so that the id alone does not

@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loft_copy::{Event, LocalCopy, Matter, Memo, Renaming};
 use loft_layout::{
-    Handle, Id, Reason, Refusal, Request, Subject, Value, WrittenBy, attributes_in, identity_in, split_attribute,
+    Handle, Id, Reason, Refusal, Request, Subject, Value, WrittenBy, attributes_in, identity_in,
+    split_attribute,
 };
 use loft_settlement::lost::{Key, Thing, holder, namesakes};
 use loft_wire::Author;
@@ -125,7 +126,10 @@ impl Given {
                 if verdict.rejection.is_some() && verdict.subject == Subject::Constraint =>
             {
                 self.told.push(verdict.id);
-                self.lost.entry(Thing::Constraint).or_default().insert(verdict.constraint.clone(), verdict.id);
+                self.lost
+                    .entry(Thing::Constraint)
+                    .or_default()
+                    .insert(verdict.constraint.clone(), verdict.id);
             }
             Event::Synced { id } if self.sync.take_if(|wanted| *wanted <= *id).is_some() => {
                 self.heeded.extend(self.told.drain(..));

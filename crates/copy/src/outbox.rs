@@ -360,12 +360,13 @@ impl Outbox {
         let handed_back = self.handed_back.iter().map(|(_, bytes)| bytes);
         let needed_bytes = self.bytes + handed_back.chain(self.aside()).map(Bytes::len).sum::<usize>();
         let rewrite = journal.is_outdated || journal.bytes > 2 * needed_bytes + slack_bytes;
-        let unstored = self.after(journal.stored_ticket).map(Unsaved::stored);
-        if unstored.len() == 0 && !rewrite {
+        let unstored = || self.after(journal.stored_ticket).map(Unsaved::stored);
+        if unstored().len() == 0 && !rewrite {
             return None;
         }
         let kept_bytes = if rewrite { 0 } else { journal.bytes };
-        let mut records = if rewrite { self.records(needs()) } else { vec![self.record(needs(), unstored)] };
+        let mut records =
+            if rewrite { self.records(needs()) } else { vec![self.record(needs(), unstored())] };
         records.pop_if(|it| it.edits.is_empty());
         let size_bytes = |it: &Record| RECORD_OVERHEAD_BYTES + it.edits.iter().map(Bytes::len).sum::<usize>();
         self.journal = Some(Journal {

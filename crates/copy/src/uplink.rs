@@ -86,6 +86,12 @@ impl<Own> Uplink<Own> {
 
     /// What its time limits go by.
     pub fn wait(&self, unsaved_bytes: usize, slowness: u64) -> Wait {
-        Wait { phase: self.phase, heard_us: self.quiet_us(), progress_us: self.idle_us(), unsaved_bytes, slowness }
+        Wait {
+            phase: self.phase,
+            heard_us: self.quiet_us(),
+            progress_us: self.idle_us(),
+            unsaved_bytes,
+            slowness,
+        }
     }
 }

@@ -58,7 +58,8 @@ impl Editor {
 
     /// Has every slope from an earlier release keep the length of its pipe.
     pub(crate) fn restate_slopes(&mut self, host: &mut impl Host) -> bool {
-        let request = loft_authoring::restating_old_slopes(host.layout(), loft_layout::Writer::from_random(1));
+        let request =
+            loft_authoring::restating_old_slopes(host.layout(), loft_layout::Writer::from_random(1));
         let cause = || "that would move something: remove the slope, and define it again".into();
         self.commit_parsed(host, "Keep the slopes’ lengths", request.ok_or_else(cause))
     }

@@ -52,7 +52,9 @@ impl Plant<'_> {
     fn slope_problems(self, shape: u32) -> impl Iterator<Item = Problem> {
         let solver = self.solver();
         let led = move |(_, attr)| {
-            solver.constraints_at(attr).filter(move |&con| solver.adjustable(con) > 2 && solver.term(con, 0) == attr)
+            solver
+                .constraints_at(attr)
+                .filter(move |&con| solver.adjustable(con) > 2 && solver.term(con, 0) == attr)
         };
         let found = self.raw().attrs(shape).flat_map(led);
         let found = found.filter_map(move |con| self.layout.constraint_with(self.raw().constraint_id(con)));

@@ -47,7 +47,8 @@ pub fn encode<T: Serialize>(message: &T) -> Vec<Bytes> {
 pub fn in_pieces(frame: &[u8]) -> impl Iterator<Item = Bytes> {
     let (marker, body) = frame.split_last().expect("a frame has its end marker");
     let (first, rest) = body.split_at(1);
-    let (mut pieces, marker) = (std::iter::once(first).chain(rest.chunks(PIECE_BYTES - 1)).peekable(), *marker);
+    let (mut pieces, marker) =
+        (std::iter::once(first).chain(rest.chunks(PIECE_BYTES - 1)).peekable(), *marker);
     std::iter::from_fn(move || {
         let piece = pieces.next()?;
         Some([piece, &[if pieces.peek().is_some() { MORE } else { marker }][..]].concat().into())

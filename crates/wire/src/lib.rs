@@ -33,7 +33,7 @@ pub use author::{Author, Claims, Role};
 pub use bundle::{BUNDLES_QUERY, bundle, unbundle};
 pub use difference::{put_runs, take_runs};
 pub use entries::take_entry;
-pub use frame::{PIECE_BYTES, in_pieces, Decoder, WireError, encode};
+pub use frame::{Decoder, PIECE_BYTES, WireError, encode, in_pieces};
 pub use inbox::{Bookmark, Growth, InboxRequest, Page, Reading, Whose};
 pub use level::Level;
 pub use message::{Dialled, ErrorKind, FeedItem, Hello, ToCopy, ToServer};

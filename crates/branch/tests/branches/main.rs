@@ -264,6 +264,19 @@ fn a_drag_takes_no_more_room_for_its_frames() {
 }
 
 #[test]
+#[should_panic(expected = "a step that cannot be read")]
+fn a_step_of_over_256_mib_that_0_4_0_saved_is_read() {
+    use std::io::Read;
+    let json = br#"{"time_us":1,"parts":[{"caution":"read"}]"#.chain(std::io::repeat(b' ').take(256 << 20)).chain(&b"}"[..]);
+    let mut packed = Vec::new();
+    flate2::read::DeflateEncoder::new(json, flate2::Compression::new(3)).read_to_end(&mut packed).unwrap();
+    let body = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, packed);
+    let mut desk = Desk::new();
+    desk.colleague(&format!(r#"{{"op":"post","name":"branches/b/steps/0","body":"{body}"}}"#));
+    assert_eq!(desk.questions(), ["read"]);
+}
+
+#[test]
 fn a_step_that_cannot_be_read_is_asked_about() {
     let mut desk = Desk::new();
     desk.colleague(r#"{"op":"post","name":"branches/b/steps/0","body":"?"}"#);

@@ -9,7 +9,8 @@ const BYTES_PER_MS: usize = 32;
 
 /// The pieces of a colleague's paste.
 fn paste(script: &mut Script) -> Vec<Bytes> {
-    let valve = |n: u64| format!(r#"{{"op":"create","shape":"V{n}","kind":"box","label":"{:064x}"}}"#, n * 7919);
+    let valve =
+        |n: u64| format!(r#"{{"op":"create","shape":"V{n}","kind":"box","label":"{:064x}"}}"#, n * 7919);
     let valves = Vec::from_iter((0..5_000).map(valve)).join(",");
     let feed: ToCopy = script.colleague(&format!(r#"{{"op":"batch","edits":[{valves}]}}"#));
     let pieces = Vec::from_iter(encode(&feed).iter().flat_map(|frame| in_pieces(frame)));
@@ -32,7 +33,11 @@ fn a_copy_whose_answer_is_behind_a_paste_dials_nobody_and_blames_no_server() {
     trickle(&mut script, &pieces);
     script.wait_ms(50);
     script.save_and_feed();
-    script.expect(&["send w1", "not saving: a large download is ahead of the server's answer on this line", "saved #1"]);
+    script.expect(&[
+        "send w1",
+        "not saving: a large download is ahead of the server's answer on this line",
+        "saved #1",
+    ]);
     assert_eq!(script.mm("V4999.x"), 0);
 }
 

@@ -95,7 +95,16 @@ impl Wrong {
         };
         let mend = if let Some(Remedy::Mend(freeze)) = &problem.remedy { Some(freeze.clone()) } else { None };
         let double = (problem.kind == ProblemKind::Double).then(|| problem.subject.clone());
-        Self { name: problem.name(), title, detail, shapes: problem.shapes.clone(), double, mend, slope: problem.kind == ProblemKind::Slope, end: None }
+        Self {
+            name: problem.name(),
+            title,
+            detail,
+            shapes: problem.shapes.clone(),
+            double,
+            mend,
+            slope: problem.kind == ProblemKind::Slope,
+            end: None,
+        }
     }
 
     /// The same, with what would mend it.

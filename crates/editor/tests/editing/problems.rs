@@ -123,3 +123,27 @@ fn a_locked_edge_cannot_be_dragged_but_the_opposite_one_can() {
     desk.drag_handle(json!(["high", "middle"]), [30.0, 0.0], false);
     assert_eq!((desk.mm(["A.w"]), desk.problem()), ([130.0], Json::Null));
 }
+
+#[test]
+fn one_click_has_a_slope_from_an_earlier_release_keep_its_length() {
+    use loft_authoring::Authoring;
+    use loft_layout::{Layout, Op, Writer};
+    let pipe =
+        json!({"op": "create", "shape": "P", "kind": "pipe", "x2": 5000, "start_open": "a", "end_open": "b"});
+    let (eq, adjust) = ("P.y2 = P.y1 + (P.x2 - P.x1) / 1000", ["P.y2", "P.y1", "P.x2", "P.x1"]);
+    let drain = json!({"op": "batch", "edits": [pipe, {"op": "define", "constraint": "fall", "eq": eq, "adjust": adjust}]});
+    let request = loft_formats::parse_edit(&drain.to_string()).unwrap();
+    let (mut old, mut layout) =
+        (Layout::new().author(Writer::from_random(9), 0, &request).unwrap().edit, Layout::new());
+    for op in &mut old.ops {
+        if let Op::Template(template) = op {
+            template.adjust = None;
+        }
+    }
+    assert!(layout.apply(&old));
+    layout.solve();
+    let mut desk = Desk::opening(&layout, 1);
+    assert_eq!([&desk.listed()[0]["name"], &desk.listed()[0]["slope"]], [&json!("slope:fall"), &json!(true)]);
+    assert_eq!(desk.run("restateSlopes"), true);
+    assert_eq!((desk.listed().len(), desk.mm(["P.x2", "P.y2"])), (0, [5000.0, 5.0]));
+}

@@ -148,7 +148,9 @@ impl fmt::Display for Shortfall {
                 u32::from(*char)
             ),
             Self::Fittings(lacks) => {
-                let some = Vec::from_iter(lacks.iter().take(10).map(|it| format!("{:.40} in {:.40}", it.fitting, it.pipe)));
+                let some = Vec::from_iter(
+                    lacks.iter().take(10).map(|it| format!("{:.40} in {:.40}", it.fitting, it.pipe)),
+                );
                 write!(
                     formatter,
                     "a cut list from this file is too long, since it cannot name the fittings outside it ({} in all: {}): use `loft bom --release`",

@@ -180,7 +180,8 @@ impl<'a> ConstraintView<'a> {
     /// people's heights then change the length of its pipe.
     pub fn may_stretch(&self) -> bool {
         let is_free = |height: &AttributeView| !height.is_locked_by(&mut self.layout.holds());
-        self.rise().is_some_and(|it| self.adjust().is_none() && self.output.is_some() && it.iter().any(is_free))
+        self.rise()
+            .is_some_and(|it| self.adjust().is_none() && self.output.is_some() && it.iter().any(is_free))
     }
 
     /// The attribute that it computes now.

@@ -201,7 +201,9 @@ impl Session {
     /// Syncs, unless that takes long or no node serves this program.
     async fn catch_up(&mut self, limit: Duration) -> Result<()> {
         let wanted = self.client.request_sync_unasked();
-        self.run_until(Some(limit), |session| session.synced >= wanted || session.wants_successor).await.map(drop)
+        self.run_until(Some(limit), |session| session.synced >= wanted || session.wants_successor)
+            .await
+            .map(drop)
     }
 
     /// Reports events until `done`, and says whether that came within the limit.
@@ -369,7 +371,8 @@ impl Session {
                 if asked.as_ref().is_none_or(|it| it.told != Some(Outcome::Unconfirmed)) {
                     self.handed_back += 1;
                     let restated = self.client.layout().restate(&edit, &mut self.unconfirmed_names);
-                    self.answers.print(event::unconfirmed(&restated, asked.and_then(|it| it.id).as_deref()))?;
+                    self.answers
+                        .print(event::unconfirmed(&restated, asked.and_then(|it| it.id).as_deref()))?;
                 }
             }
             Event::Verdict { verdict, own } => {

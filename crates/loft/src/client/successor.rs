@@ -47,7 +47,8 @@ fn has_parent_with_same_arguments() -> bool {
         let line = std::fs::read(format!("/proc/{pid}/cmdline")).ok()?;
         Some(line[line.iter().position(|&byte| byte == 0)?..].to_vec())
     };
-    arguments(std::process::id()).is_some_and(|own| Some(own) == arguments(std::os::unix::process::parent_id()))
+    arguments(std::process::id())
+        .is_some_and(|own| Some(own) == arguments(std::os::unix::process::parent_id()))
 }
 
 /// Runs that program on the rest of the input. Its `ready` is left out, since one has been printed.
@@ -59,7 +60,8 @@ pub fn run(handover: Handover, mut input: Input) -> Result<ExitCode> {
     let first = serde_json::to_string(&handover)?;
     std::thread::spawn(move || {
         // A line that could not be read is passed on as its error, which is refused in its turn.
-        let rest = std::iter::from_fn(|| input.blocking_recv()).map(|it| it.unwrap_or_else(|it| it.to_string()));
+        let rest =
+            std::iter::from_fn(|| input.blocking_recv()).map(|it| it.unwrap_or_else(|it| it.to_string()));
         std::iter::once(first).chain(rest).try_for_each(|line| requests.write_all((line + "\n").as_bytes()))
     });
     for event in BufReader::new(successor.stdout.take().expect("it is piped")).lines().skip(1) {

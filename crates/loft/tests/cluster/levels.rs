@@ -154,8 +154,9 @@ fn a_node_can_go_back_until_the_level_is_raised_which_takes_every_node() {
 
 fn await_successor(copy: &Copy) {
     let children = format!("/proc/{0}/task/{0}/children", copy.pid());
-    let is_client =
-        |pid: &str| std::fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("client"));
+    let is_client = |pid: &str| {
+        std::fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("client"))
+    };
     eventually("it has started its successor", || {
         std::fs::read_to_string(&children).unwrap().split_whitespace().any(is_client)
     });
@@ -176,7 +177,8 @@ fn a_renamed_id_keeps_its_meaning_in_the_new_program() {
     let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
     let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1"]);
     let options: [&[&str]; 2] = [&[], &["--dir", dir.path().to_str().unwrap()]];
-    let mut scripts = options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
+    let mut scripts =
+        options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
     let mut colleague = cluster.copy("a");
     for (n, script) in scripts.iter_mut().enumerate() {
         lose_id(script, &mut colleague, &format!("Heeded{n}"));
@@ -187,7 +189,10 @@ fn a_renamed_id_keeps_its_meaning_in_the_new_program() {
     assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
     for (n, script) in scripts.iter_mut().enumerate() {
         await_successor(script);
-        assert_eq!([format!("Heeded{n}.label"), format!("V{n}.label")].map(|it| script.get(&it)), ["theirs", "own"]);
+        assert_eq!(
+            [format!("Heeded{n}.label"), format!("V{n}.label")].map(|it| script.get(&it)),
+            ["theirs", "own"]
+        );
         script.save(json!({"op": "delete", "shape": format!("V{n}")}));
         assert_eq!(script.sync().get(&format!("V{n}.label")), "theirs");
         assert!(!script.has_heard(|it| it["event"] == "renamed"));
@@ -198,8 +203,10 @@ fn a_renamed_id_keeps_its_meaning_in_the_new_program() {
 fn the_new_program_saves_the_edits_that_are_under_way_and_answers_with_their_ids() {
     let (programs, dir) = (Programs::new(), tempfile::tempdir().unwrap());
     let mut cluster = programs.old_cluster(&["--sites", "1"]);
-    let options: [&[&str]; 2] = [&["--linger-ms", "200"], &["--linger-ms", "200", "--dir", dir.path().to_str().unwrap()]];
-    let mut scripts = options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
+    let options: [&[&str]; 2] =
+        [&["--linger-ms", "200"], &["--linger-ms", "200", "--dir", dir.path().to_str().unwrap()]];
+    let mut scripts =
+        options.map(|it| Copy::open_as(programs.install("desk", OLD), &cluster.path(), "a", it));
     let moves = Vec::from_iter(scripts.iter_mut().enumerate().map(|(n, script)| {
         script.save_box(&format!("A{n}"), 0);
         script.ask(json!({"op": "offline"}), "offline");
@@ -231,7 +238,11 @@ fn a_program_that_goes_on_for_0_5_0_does_not_guess_what_a_renamed_id_means() {
     script.sync();
     // As 0.5.0 does, this runs the program with the arguments that it has itself.
     let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("client"), format!("'{}' client \"$@\"; exit\n", env!("CARGO_BIN_EXE_loft"))).unwrap();
+    std::fs::write(
+        dir.path().join("client"),
+        format!("'{}' client \"$@\"; exit\n", env!("CARGO_BIN_EXE_loft")),
+    )
+    .unwrap();
     let mut parent = Command::new("sh");
     parent.current_dir(dir.path());
     let mut script = Copy::open_as(parent, &cluster.path(), "a", &[]);

@@ -48,7 +48,8 @@ fn stored_slopes_are_problems_until_they_are_defined_again_and_then_keep_their_l
 #[test]
 fn frozen_ones_are_listed_from_their_thaw_and_a_removal_from_before_that_ends_them() {
     let cluster = restored("frozen-slopes");
-    let (mut copy, mut laptop, thaw) = (cluster.copy("a"), cluster.copy("a"), json!({"op": "thaw", "freeze": "block"}));
+    let (mut copy, mut laptop, thaw) =
+        (cluster.copy("a"), cluster.copy("a"), json!({"op": "thaw", "freeze": "block"}));
     assert!(listed(&mut laptop).is_empty());
     laptop.ask(json!({"op": "offline"}), "offline");
     laptop.edit(thaw.clone());

@@ -27,19 +27,23 @@ struct Line {
 impl Line {
     /// Also gives a cluster file that leads through it.
     fn to(cluster: &Cluster) -> (Arc<Self>, PathBuf) {
-        let line = Arc::new(Self { is_slow: false.into(), free: Instant::now().into(), carried: Mutex::default() });
+        let line =
+            Arc::new(Self { is_slow: false.into(), free: Instant::now().into(), carried: Mutex::default() });
         let (mut file, path) = (cluster.file.clone(), cluster.dir().join("line.json"));
         for node in &mut file.nodes {
             let (listener, line) = (TcpListener::bind("127.0.0.1:0").unwrap(), line.clone());
             let address = std::mem::replace(&mut node.address, listener.local_addr().unwrap().to_string());
-            std::thread::spawn(move || listener.incoming().flatten().for_each(|near| _ = line.join(near, &address)));
+            std::thread::spawn(move || {
+                listener.incoming().flatten().for_each(|near| _ = line.join(near, &address))
+            });
         }
         file.write(&path).unwrap();
         (line, path)
     }
 
     fn join(self: &Arc<Self>, mut near: TcpStream, address: &str) -> std::io::Result<()> {
-        let (mut far, carried, line) = (TcpStream::connect(address)?, Arc::<AtomicUsize>::default(), self.clone());
+        let (mut far, carried, line) =
+            (TcpStream::connect(address)?, Arc::<AtomicUsize>::default(), self.clone());
         self.carried.lock().unwrap().push(carried.clone());
         [&near, &far].iter().try_for_each(|it| it.set_nodelay(true))?;
         let (mut from, mut to) = (near.try_clone()?, far.try_clone()?);

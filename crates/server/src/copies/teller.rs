@@ -84,7 +84,8 @@ impl Teller {
         all_saved: Option<&Vector>,
     ) -> Option<&'static str> {
         let after = &depositor.next.after;
-        let can_serve = !depositor.is_outdated && cx.replica.visible().covers(after) && !depositor.awaits_audit(cx);
+        let can_serve =
+            !depositor.is_outdated && cx.replica.visible().covers(after) && !depositor.awaits_audit(cx);
         if !self.has_proxy && can_serve {
             Some("the server can serve this copy")
         } else if all_saved.is_some_and(|it| !it.covers(after)) && !self.has_proxy {
@@ -214,7 +215,8 @@ impl Teller {
         let is_awaited = |it: &&mut Depositor| (it.next.account, it.saved) == (account, number);
         let depositor = self.depositors.get_mut(&account.1).filter(is_awaited)?;
         let lasts = depositor.attempt.take()?.deposit.lasts().collect();
-        let is_unseen = is_unseen && !(depositor.is_outdated && cx.replica.visible().covers(&depositor.next.after));
+        let is_unseen =
+            is_unseen && !(depositor.is_outdated && cx.replica.visible().covers(&depositor.next.after));
         depositor.saved += 1;
         depositor.next.after.advance(at.stream, at.seq);
         depositor.next.follows = vec![slip];

@@ -265,7 +265,8 @@ impl Cluster {
     /// The same, for a program of some level.
     pub fn deposit_as(&mut self, level: loft_wire::Level, copy: usize, server: usize) {
         self.starts += 1;
-        let hello = Hello { level, purpose: Dialled::Depositing, ..self.copies[copy].dial(server, self.starts) };
+        let hello =
+            Hello { level, purpose: Dialled::Depositing, ..self.copies[copy].dial(server, self.starts) };
         let (now, id) = (self.now(server), self.starts);
         self.parts(server).0.handle_hello(now, id, hello);
     }

@@ -281,7 +281,8 @@ fn a_deposited_definition_holds_or_is_in_the_inbox_whenever_its_lost_shape_is_se
 #[test]
 fn a_server_that_could_serve_a_copy_takes_its_deposits_once_the_cluster_is_raised_past_its_program() {
     let (newest, older) = (loft_wire::Level::NEWEST, loft_wire::Level::NEWEST.lowest_spoken());
-    for (level, program, is_taken) in [(older, older, false), (newest, newest, false), (newest, older, true)] {
+    for (level, program, is_taken) in [(older, older, false), (newest, newest, false), (newest, older, true)]
+    {
         let mut cluster = Cluster::tuned(1, 3, |_| {});
         let change = cluster.ask(0, vec![loft_server::Register::default().setting_level(level)]);
         cluster.outcome(change).unwrap();

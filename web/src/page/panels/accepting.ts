@@ -48,7 +48,16 @@ export class Accepting {
     const ticked = [...this.rows.children].filter((row) => row.querySelector(":checked"));
     const others = problems.map(
       ({ name, message, shapes }) =>
-        own.get(name) ?? { name, title: message, detail: null, double: null, end: null, mend: null, shapes },
+        own.get(name) ?? {
+          name,
+          title: message,
+          detail: null,
+          double: null,
+          end: null,
+          mend: null,
+          slope: false,
+          shapes,
+        },
     );
     this.show(ticked, others, ticked.length + total);
   }

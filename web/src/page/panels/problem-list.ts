@@ -65,7 +65,12 @@ function row(wrong: Wrong): HTMLElement {
     canEdit() &&
     h(
       "button",
-      { type: "button", class: "link", testid: "problem-restate", on: { click: () => call("restateSlopes", {}) } },
+      {
+        type: "button",
+        class: "link",
+        testid: "problem-restate",
+        on: { click: () => call("restateSlopes", {}) },
+      },
       "Do that for all such slopes",
     );
   return h("li", {}, h("button", options, icon("warning"), words), merge, restate, remedies(wrong));

@@ -423,3 +423,14 @@ fn the_export_of_a_part_that_0_4_0_released_keeps_its_bytes_and_names_the_fittin
     output_of(offline(&cluster, &format!("release verify pipe.jsonl --digest {digest}")));
     assert!(run(&cluster, "bom --release pipe").contains(",3730,"));
 }
+
+/// `A.part` follows `B.part`, and the first ship had given it another text.
+#[test]
+#[should_panic(expected = "it holds a hidden value")]
+fn a_sister_that_0_4_0_made_holds_nothing_that_its_release_did_not_show() {
+    let cluster = TEAMWORK.new_cluster("--restore", "sister.loftbackup");
+    assert_eq!(cluster.copy("a").sync().get("A.part"), "KW-7");
+    run(&cluster, "backup create new.loftbackup");
+    let snapshot = Backup::open(&beside(&cluster, "new.loftbackup")).unwrap().layout().unwrap().snapshot();
+    assert!(!String::from_utf8_lossy(&snapshot).contains("Of the first ship"), "it holds a hidden value");
+}
