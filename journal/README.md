@@ -99,6 +99,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 ### Lost work, undo and taking back
 
 - [One rule for lost work](one-rule-for-lost-work.md)
+- [A write ends with its person's next](a-write-ends-with-its-persons-next.md)
 - [A record that travels with settlement](a-record-that-travels-with-settlement.md)
 - [An inbox in every copy](an-inbox-in-every-copy.md)
 - [Edits say which gesture they belong to](gestures-in-edits.md)

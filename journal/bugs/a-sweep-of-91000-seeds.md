@@ -5,12 +5,12 @@ These stayed. They replay at `5b66cad1`, where the first seed of each row with a
 
 | what shows | seeds | what is known |
 |---|---|---|
-| Lost work is in no inbox * | 2300130133, 2000133552, 1300131313 and ten more | All but one have forks. Not traced |
-| A notice of work that is not lost * | 300133311, 300134483, 2300131568 and six more | All have forks or freezes. Not traced |
-| A copy syncs without a notice | 3300131444 | Forks. Not traced |
-| Two servers' records differ * | 3000130887 | Forks, and a change of servers. Not traced |
-| A verdict is reported twice *, or is not what the checker expects | 2000135664, 2000137645, 2300132532, 2300130953 | Forks. Not traced |
-| Something frozen changes with no breach * | 3300131518 | Fixed: [two freezes of a deleted shape](two-freezes-of-a-deleted-shape.md) |
+| Lost work is in no inbox * | 2300130133, 2000133552, 1300131313 and ten more | The first and third, and three more: [lines](../a-write-ends-with-its-persons-next.md#lines), now the last two tests of `record/tests/returns.rs`. The second, and three more: the checker knew an edit by its priority, and so took one twin's idle name for the other's |
+| A notice of work that is not lost * | 300133311, 300134483, 2300131568 and six more | Lines again. In the first and third, the checker held cuts of level 6 to the rule of level 7. 2300131773 has an edit that moved, and was not traced further |
+| A copy syncs without a notice | 3300131444 | A false alarm. The write showed until after the sync. The checker took it for its own cause, since no colleague had won |
+| Two servers' records differ * | 3000130887 | Fixed: [twins' writes had one priority](what-twins-left-in-their-first-place.md) |
+| A verdict is reported twice *, or is not what the checker expects | 2000135664, 2000137645, 2300132532, 2300130953 | Fixed: [a definition on record twice](a-definition-on-record-twice.md), and a mending of doubles |
+| Something frozen changes with no breach * | 3300131518 | Fixed: [two freezes of a deleted shape](two-freezes-of-a-deleted-shape.md). Should two accepted freezes still disagree, that is now a breach |
 | Forked edits are out of their places | 3000133411 | [The known case](two-seeds-that-stay-open.md): no past was kept, and cuts went in steps of three edits |
 | A server serves without saved edits * | 405130800, 200133302, 405133689 | Fixed: [it woke beside an old disk](whoever-may-have-forgotten.md) |
 | The same, at a new server | 1720131105 | [A false alarm](whoever-may-have-forgotten.md) |

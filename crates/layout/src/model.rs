@@ -4,6 +4,7 @@
 //! solver at each removal, and ignores the keeps that authors sent. It shares only the equation compiler with
 //! [`Layout`].
 
+mod lost;
 mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use loft_solver::{Pin, Rank, Texts, Tier, reference};
 
+pub use self::lost::{Losses, losses};
 pub use self::names::Names;
 use crate::equation::{Form, Rule, compile};
 use crate::twins::{MOST_MOVES, overlap};
@@ -411,7 +413,7 @@ pub fn replay(edits: &[Edit], rulings: &[Ruling]) -> Picture {
 ///
 /// Those that a ruling calls belated come where it says, and under the last resort.
 pub fn replay_from(start: &Layout, edits: &[Edit], rulings: &[Ruling]) -> Picture {
-    replay_placing(start, edits, rulings, &BTreeSet::new(), |edit| word_on(edit, rulings))
+    replay_placing(start, edits, rulings, &Twins::default(), |edit| word_on(edit, rulings))
 }
 
 fn word_on<'a>(edit: &Edit, rulings: &'a [Ruling]) -> Option<&'a Belated> {
@@ -420,18 +422,27 @@ fn word_on<'a>(edit: &Edit, rulings: &'a [Ruling]) -> Option<&'a Belated> {
     rulings.iter().flat_map(|ruling| &ruling.belated).find(is_among)
 }
 
+/// How settlement has placed edits that claim one identity, where that does not follow from the edits.
+#[derive(Default)]
+pub struct Twins {
+    /// The priorities at which the first kept its identities.
+    pub fixed: BTreeSet<Priority>,
+    /// Whether all of a later one was applied before it moved, as it was before level 8.
+    pub buries_whole: bool,
+}
+
 /// The same, with word of which edits were belated: a ruling names times, which twins' edits can share.
 ///
-/// Twins' edits of one turn come in the order given. Those that make something go to their [`places`], but at the `fixed`
+/// Twins' edits of one turn come in the order given. Those that make something go to their [`places`], but at the fixed
 /// priorities. Of the rest, one with no start of its own is set aside, unless it is the first of its priority, or the first to make something.
 pub fn replay_placing<'a>(
     start: &Layout,
     edits: &[Edit],
     rulings: &[Ruling],
-    fixed: &BTreeSet<Priority>,
+    twins: &Twins,
     belated: impl Fn(&Edit) -> Option<&'a Belated>,
 ) -> Picture {
-    play(start, edits, rulings, fixed, belated, |_, _| {})
+    play(start, edits, rulings, twins, belated, |_, _| {})
 }
 
 /// The same, with a look at the model after each edit.
@@ -439,7 +450,7 @@ fn play<'a>(
     start: &Layout,
     edits: &[Edit],
     rulings: &[Ruling],
-    fixed: &BTreeSet<Priority>,
+    twins: &Twins,
     belated: impl Fn(&Edit) -> Option<&'a Belated>,
     mut look: impl FnMut(&Model, &Edit),
 ) -> Picture {
@@ -456,7 +467,7 @@ fn play<'a>(
             let (is_first, makers) = (seen.insert(priority), makers.entry(priority).or_default());
             let (before, is_first_maker) = (places(makers), makers.is_empty() && edit.makes_something());
             makers.extend(edit.makes_something().then(|| edit.clone()));
-            if edit.makes_something() && !fixed.contains(&priority) {
+            if edit.makes_something() && !twins.fixed.contains(&priority) {
                 let after = places(makers);
                 for gone in before.iter().filter(|it| !after.contains(it)) {
                     rejected.extend(gone.judged());
@@ -464,7 +475,8 @@ fn play<'a>(
                 }
                 if !after.contains(edit) {
                     rejected.extend(edit.judged());
-                    steps.extend([false, true].map(|is_taken_back| (turn, edit.clone(), is_taken_back)));
+                    let buried = if twins.buries_whole { edit.clone() } else { edit.clone().only_shapes() };
+                    steps.extend([false, true].map(|is_taken_back| (turn, buried.clone(), is_taken_back)));
                 }
                 steps.extend(after.into_iter().filter(|it| !before.contains(it)).map(|it| (turn, it, false)));
             } else {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::registry::derived;
-use crate::{Field, Id, Layout, ShapeView};
+use crate::{Edit, Field, Id, Layout, Op, Priority, ShapeView, Value, parse_identity};
 
 const ORIGIN: &str = "\0origin";
 
@@ -75,6 +75,18 @@ impl Lines {
 
     pub fn earliest(&self, origin: Id) -> Option<Id> {
         self.members.range((origin, origin)..).next().filter(|it| it.0 == origin).map(|it| it.1)
+    }
+}
+
+impl Edit {
+    /// The shapes that it makes to stand for others, each with the op that says so.
+    pub fn returned_shapes(&self) -> impl Iterator<Item = (Priority, Handle)> {
+        self.parts().filter_map(|(at, op)| match op {
+            Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
+                Some((at, Handle { origin: parse_identity(origin)?, shape: shape.resolve(self.priority()) }))
+            }
+            _ => None,
+        })
     }
 }
 

@@ -310,6 +310,19 @@ impl Edit {
         Edit { ops, ..*self }
     }
 
+    /// The same edit, doing nothing but make its shapes.
+    pub fn only_shapes(mut self) -> Self {
+        let (here, span) = (self.priority(), self.span());
+        for op in &mut self.ops {
+            match op {
+                Op::Start { .. } | Op::Create { .. } => {}
+                Op::Write { shape, .. } if span.contains(&shape.resolve(here)) => {}
+                _ => *op = Op::Incidental,
+            }
+        }
+        self
+    }
+
     /// The same edit with another start, where its parts are clear of a twin's with the same time.
     pub fn set_aside(self) -> Self {
         let print = self.print();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Field, Handle, Id, Layout, Priority, Writer, WrittenBy};
+use loft_layout::{Field, Handle, Id, Priority, Writer, WrittenBy};
 use loft_settlement::lost::{Closing, Entry, Key, Work};
 use loft_wire::Author;
 use serde::{Deserialize, Serialize};
@@ -19,18 +19,11 @@ pub const MAX_OPEN_ENTRIES: usize = 500_000;
 /// An entry, and the writer that it is filed under.
 pub(crate) type Closed = (Writer, Key, Side);
 
-/// Who a later write must be by, to close an entry. Many people may share the cluster's secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Person {
-    User(Author),
-    Writer(Writer),
-}
+/// Who a later write must be by, to close an entry.
+type Person = u64;
 
-impl Person {
-    fn of(writer: Writer) -> Self {
-        let user = Author::of_writer(writer.get()).filter(|&user| user != Author::SECRET);
-        user.map_or(Self::Writer(writer), Self::User)
-    }
+fn person_of(writer: Writer) -> Person {
+    *Author::writers_of_person(writer.get()).start()
 }
 
 fn have_one_user(a: Writer, b: Writer) -> bool {
@@ -108,7 +101,7 @@ impl Serialize for Open {
 }
 
 fn write_of(id: Priority, opening: &Opening) -> Vec<(Id, Field, Person, Priority)> {
-    let under = |shape, field: &Field| (shape, field.clone(), Person::of(opening.loser), id);
+    let under = |shape, field: &Field| (shape, field.clone(), person_of(opening.loser), id);
     match &opening.attribute {
         Attribute::None => Vec::new(),
         Attribute::OfShape(shape, field) => vec![under(*shape, field)],
@@ -136,7 +129,7 @@ impl Open {
 
     /// Those who have lost a write to a shape.
     pub fn losers_on(&self, shape: Id) -> impl Iterator<Item = Writer> {
-        let middle = (shape, Field::X, Person::User(Author::SECRET), Priority::default());
+        let middle = (shape, Field::X, 0, Priority::default());
         let is_on = move |it: &&(Id, _, _, _)| it.0 == shape;
         let earlier = self.writes.range(..middle.clone()).rev().take_while(is_on);
         earlier.chain(self.writes.range(middle..).take_while(is_on)).map(|it| it.3.writer())
@@ -154,18 +147,23 @@ impl Open {
         Vec::from_iter(named).into_iter().flat_map(|key| self.close(key)).collect()
     }
 
-    /// A write closes no entry of another shape of its line that is still there, as when two people bring one back at once.
-    pub fn wrote(&mut self, shape: Id, field: Field, write: Priority, layout: &Layout) -> Vec<Closed> {
-        let at = |priority| (shape, field.clone(), Person::of(write.writer()), priority);
+    /// Closes a person's entries for earlier writes to a shape or its line, on the shapes that `is_ended` picks. Another of the line
+    /// may still be there, as when two people bring one back at once.
+    pub fn wrote(
+        &mut self,
+        shape: Id,
+        field: Field,
+        write: Priority,
+        is_ended: impl Fn(Id) -> bool,
+    ) -> Vec<Closed> {
+        let at = |priority| (shape, field.clone(), person_of(write.writer()), priority);
         let earlier = self.writes.range(at(Priority::default())..at(write)).map(|&(.., id)| Key::Work(id));
-        let is_of_another = |key: &Key| {
-            let attribute = &self.stored.entries[&(key.priority(), *key)].attribute;
-            matches!(attribute, Attribute::OfLine(it, _) if it.shape != shape && layout.shape_with(it.shape).is_some())
+        let on = |key: &Key| match &self.stored.entries[&(key.priority(), *key)].attribute {
+            Attribute::OfLine(it, _) => it.shape,
+            _ => shape,
         };
-        Vec::from_iter(earlier.filter(|key| !is_of_another(key)))
-            .into_iter()
-            .flat_map(|key| self.close(key))
-            .collect()
+        let ended = Vec::from_iter(earlier.filter(|key| is_ended(on(key))));
+        ended.into_iter().flat_map(|key| self.close(key)).collect()
     }
 
     /// Only the user who has a side may close it.

@@ -139,7 +139,9 @@ impl Record {
                 Row::Untied { tie, by } => _ = removers.insert(tie, by),
                 Row::OnLine(key) => _ = on_lines.insert(key),
                 Row::Rejected(it) => rejections.push((it.id.writer(), InboxRow::Rejected(*it))),
-                Row::Named { .. } | Row::Wrote { .. } | Row::Closed { .. } => closings.push(row),
+                Row::Named { .. } | Row::Wrote { .. } | Row::WroteOnLine { .. } | Row::Closed { .. } => {
+                    closings.push(row)
+                }
             }
         }
         self.append(Topic::Changes, changes.into_iter(), bound_us, terms, library)?;
@@ -276,7 +278,12 @@ impl Record {
     fn close(&mut self, row: Row, layout: &Layout) -> Vec<Closed> {
         match row {
             Row::Named { first, last } => self.open.named(first, last),
-            Row::Wrote { shape, field, write } => self.open.wrote(shape, field, write, layout),
+            Row::Wrote { shape, field, write } => {
+                self.open.wrote(shape, field, write, |on| on == shape || layout.shape_with(on).is_none())
+            }
+            Row::WroteOnLine { origin, field, write } => {
+                self.open.wrote(origin, field, write, |on| layout.shape_with(on).is_none())
+            }
             Row::Closed { key, closing, by } => self.open.closed(key, closing, by),
             _ => Vec::new(),
         }

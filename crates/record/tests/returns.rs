@@ -1,6 +1,6 @@
 //! Work on shapes that are deleted and brought back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loft_authoring::{Authoring, Restoring};
 use loft_layout::{Edit, Layout, Request, Ruling, Sign, Value, Writer};
@@ -294,4 +294,75 @@ fn a_loss_to_a_freeze_says_so_after_the_thaw_and_a_loss_to_a_colleague_does_not(
         });
         assert_eq!(Vec::from_iter(causes), [("y".into(), false), ("x".into(), true)]);
     }
+}
+
+/// An edit that brings A back as C, by somebody from whom a fork hides A. Also returns the layout with both.
+fn double_of_a(yard: &mut Yard) -> (Edit, Layout) {
+    let (mut both, mut without) = (yard.copy(), yard.copy());
+    let origin = Request::Origin { shape: "C".into(), origin: both.shape("A").unwrap().origin() };
+    let create = Request::Create { shape: "C".into(), kind: "box".into(), values: Vec::new() };
+    yard.make(&mut without, BEN, DELETE);
+    let edit = yard.ask(&mut without, CY, &Request::Batch(vec![create, origin]));
+    both.apply(&edit);
+    both.solve();
+    (edit, both)
+}
+
+/// What Ann is told after each way of settling some edits: one a cut, or all the rest at once, with any one of them held back
+/// until after those that do not need it.
+fn lost_in_any_order(edits: impl Fn(&mut Yard) -> Vec<(Edit, Option<usize>)>) -> BTreeSet<Vec<i64>> {
+    let count = edits(&mut Yard::new()).len();
+    let ways = (0..=count).flat_map(|late| (0..=count).map(move |singly| (late, singly)));
+    let told = ways.map(|(late, singly)| {
+        let (mut yard, mut held) = (Yard::new(), vec![late]);
+        let edits = edits(&mut yard);
+        held.extend((0..count).filter(|&it| edits[it].1 == Some(late)));
+        let (last, first): (Vec<_>, Vec<_>) = (0..count).partition(|it| held.contains(it));
+        let mut order = first.into_iter().chain(last).map(|it| edits[it].0.clone());
+        order.by_ref().take(singly).for_each(|edit| yard.cut([edit]));
+        yard.cut(order);
+        yard.lost_mm(ANN)
+    });
+    told.collect()
+}
+
+/// A has a double, C. Ann writes one and then the other, and Ben deletes some, before or after, having seen neither write.
+#[test]
+fn a_write_to_a_deleted_shape_is_replaced_by_its_users_later_one_on_its_line_in_any_order() {
+    let cases: [(_, _, &[&str], &[i64]); 4] = [
+        ("A", "C", &["A"], &[]),
+        ("C", "A", &["C"], &[]),
+        ("A", "C", &["A", "C"], &[2]),
+        ("C", "A", &["A", "C"], &[2]),
+    ];
+    for (first, second, deleted, lost) in cases {
+        for is_deleted_first in [false, true] {
+            let told = lost_in_any_order(|yard| {
+                let (double, both) = double_of_a(yard);
+                let mut edits = vec![(double, None)];
+                let writes =
+                    [(first, 1), (second, 2)].map(|(shape, mm)| (ANN, shape, set(&format!("{shape}.y"), mm)));
+                let mut steps = Vec::from(writes);
+                steps.extend(deleted.iter().map(|&it| (BEN, it, DELETE.replace('A', it))));
+                steps.rotate_right(if is_deleted_first { deleted.len() } else { 0 });
+                for (user, shape, json) in steps {
+                    edits.push((yard.make(&mut both.clone(), user, &json), (shape == "C").then_some(0)));
+                }
+                edits
+            });
+            assert_eq!(told, [lost.to_vec()].into(), "{first}, then {second}, and {deleted:?} deleted");
+        }
+    }
+}
+
+#[test]
+fn a_write_to_a_double_closes_no_loss_on_the_first_of_its_line() {
+    let told = lost_in_any_order(|yard| {
+        let writes =
+            [(ANN, 3), (BEN, 4)].map(|(user, mm)| (yard.make(&mut yard.copy(), user, &set("A.y", mm)), None));
+        let (double, mut both) = double_of_a(yard);
+        let double = [(double, None), (yard.make(&mut both, ANN, &set("C.y", 5)), Some(2))];
+        [writes, double].concat()
+    });
+    assert_eq!(told, [vec![3]].into());
 }

@@ -20,6 +20,9 @@ pub(crate) enum Step {
     Apply(Edit),
     /// Take back what this edit has made.
     Vacate(Edit),
+    /// Make this edit's shapes and take them back, for their graves. Before level 8 all of it was applied, at priorities that
+    /// its rival's writes still had. Which of two equal ones won then depended on how the layout had been built.
+    Bury(Edit),
 }
 
 /// How much of an edit tells it from its twins. It affects the result, so each cut states it.
@@ -100,7 +103,7 @@ impl Vacated {
                 self.add(claim);
                 if may_show {
                     // Somebody may have seen it there, and needs the graves of its shapes.
-                    steps.extend([Step::Apply(edit.clone()), Step::Vacate(edit.clone())]);
+                    steps.push(Step::Bury(edit.clone()));
                 }
                 moving.push_back((printing.set_aside(edit), moves + 1));
             } else if !layout.raw().has_identity_of(&edit) {

@@ -22,7 +22,7 @@ mod upstream;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::raw::{LATEST_TIME, Slot, require};
+use loft_layout::raw::{LATEST_TIME, Slot, overlap, require};
 use loft_layout::{Belated, Correction, DecodeError, Edit, Id, Layout, Priority, Ruling, Trace, Writer};
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
 use self::level_7::Level7;
-use self::lost::{Aftermath, Recorder, Row, Timing, trace_winners};
+use self::lost::{Aftermath, Lines, Recorder, Row, Rules, Timing, trace_winners};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, Replayed, replay};
 pub use self::stepper::RemovalOrder;
@@ -43,7 +43,8 @@ pub use self::understudy::Understudy;
 
 /// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work, and vacates no claim.
 /// Format 3, which release 0.4.0 reads, has no [`Aftermath`], and is used while that is empty.
-const FORMAT: u8 = 4;
+/// Format 4, which release 0.5.0 reads, has no [`Lines`], and is used while there are none.
+const FORMAT: u8 = 5;
 
 /// What a cut found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,7 +264,7 @@ impl Trailing {
         self.forked.recall(&self.layout, &self.annals, &mut self.progress.buffered, library)?;
         let ties = self.recall_ties(library)?;
         self.settle_up_to(bound_us, retention.is_some(), ties);
-        self.reopened.judges_names = self.watch.recorder().is_some_and(|it| it.judges_names());
+        self.reopened.naming = self.watch.recorder().filter(|it| it.judges_names()).map(|it| it.rules());
         let reopened = std::mem::take(&mut self.reopened);
         let Replayed { keeps, spared, .. } = self.replay(reopened, bound_us, library)?;
         self.end_step(bound_us, keeps);
@@ -379,6 +380,9 @@ impl Trailing {
         for pair in buffered.windows(2).filter(|pair| pair[0].priority() == pair[1].priority()) {
             ties.holders.entry(pair[0].priority()).or_default();
             ties.crowded.extend((pair[1].span().start == pair[0].priority()).then(|| pair[0].priority()));
+            if pair.iter().all(Edit::makes_something) && overlap(&pair[0].claim(), &pair[1].claim()) {
+                self.watch.recorder().into_iter().for_each(|it| it.expect_move(&pair[0]));
+            }
         }
         for edit in buffered {
             if self.layout.has_seen(edit.priority()) {
@@ -396,6 +400,12 @@ impl Trailing {
                 match step {
                     Step::Apply(edit) => self.settle(&edit, &mut draft, has_past),
                     Step::Vacate(edit) => self.vacate(&edit, &mut draft),
+                    Step::Bury(edit) => {
+                        let is_whole = self.watch.recorder().is_some_and(|it| it.rules() < Rules::Level8);
+                        let edit = if is_whole { edit } else { edit.only_shapes() };
+                        self.settle(&edit, &mut draft, has_past);
+                        self.vacate(&edit, &mut draft);
+                    }
                 }
             }
         }
@@ -510,7 +520,9 @@ impl Trailing {
         let layout = self.layout.checkpoint();
         let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
         let aftermath = aftermath.filter(|it| !it.is_empty()).map(|it| (it, &self.level_7));
-        let format = if aftermath.is_some() { FORMAT } else { 3 };
+        let lines = if let Watch::On(it) = &self.watch { Some(&it.lines) } else { None };
+        let lines = aftermath.and(lines).filter(|it| !it.is_empty());
+        let format = 3 + u8::from(aftermath.is_some()) + u8::from(lines.is_some());
         let mut bytes =
             postcard::to_stdvec(&(format, &self.progress, &self.annals, &self.forked, &self.watch))
                 .expect("a vector takes any bytes");
@@ -518,6 +530,7 @@ impl Trailing {
         bytes.extend(
             aftermath.iter().flat_map(|it| postcard::to_stdvec(it).expect("a vector takes any bytes")),
         );
+        bytes.extend(lines.iter().flat_map(|it| postcard::to_stdvec(it).expect("a vector takes any bytes")));
         bytes.extend(layout);
         bytes
     }
@@ -554,8 +567,10 @@ impl Trailing {
         forked.vacated = vacated;
         let ((aftermath, level_7), rest): ((Aftermath, _), _) =
             if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        let (lines, rest) =
+            if version < 5 { (Lines::default(), rest) } else { postcard::take_from_bytes(rest)? };
         if let Some(recorder) = watch.recorder() {
-            recorder.aftermath = aftermath;
+            (recorder.aftermath, recorder.lines) = (aftermath, lines);
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::annals::{Annals, AnnalsError, Chapter, Edits, Library};
 use crate::deferred::Deferred;
-use crate::lost::Spared;
+use crate::lost::{Rules, Spared};
 use crate::notes::{self, Kept, Place, Reinstatement, Track};
 use crate::stepper::{Changes, RemovalOrder, Rule, Severed, Stepper};
 use crate::upstream::reaches;
@@ -28,8 +28,8 @@ pub(crate) struct Reopened {
     /// Those that are older than the horizon.
     belated: Spans,
     traced: BTreeSet<Priority>,
-    /// Whether to find what is [`Spared`].
-    pub judges_names: bool,
+    /// The rules by which to find what is [`Spared`], if that is wanted.
+    pub naming: Option<Rules>,
 }
 
 /// The [spans](Edit::span) of some edits, each end by its start. A priority would stand for a twin's edit of that time too.
@@ -103,15 +103,14 @@ pub(crate) fn replay(
     order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
-    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, judges_names } = reopened
-    else {
+    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, naming } = reopened else {
         return Ok(Replayed::default());
     };
     let mut past = Past { belated, ..Past::default() };
-    let mut spared = Spared::default();
+    let mut spared = Spared::under(naming.unwrap_or_default());
     annals.read_from(from_us, library, |chapter| {
         // Writes alone only displace more.
-        if judges_names && is_certain {
+        if naming.is_some() && is_certain {
             chapter.visit_edits(|edit| spared.expect(&edit))?;
         }
         past.gather(&chapter)

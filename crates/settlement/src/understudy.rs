@@ -103,6 +103,7 @@ impl Understudy {
                         keep(&mut self.makers, &edit);
                     }
                 }
+                Step::Bury(_) => {}
                 Step::Vacate(holder) => {
                     self.layout.raw_mut().withdraw_unjudged(&holder);
                     self.play(&holder.vacating(), accepted);

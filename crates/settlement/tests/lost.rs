@@ -141,7 +141,7 @@ impl Office {
                 let is_there = matches!(&it.work, Work::Write { shape: on, field: at, .. } if on.identity() == *shape && at == field);
                 !(is_there && it.loser() == write.writer() && it.id < *write)
             }),
-            Row::Rejected(_) | Row::Tied(_) | Row::Untied { .. } | Row::OnLine(_) => {}
+            Row::Rejected(_) | Row::Tied(_) | Row::Untied { .. } | Row::OnLine(_) | Row::WroteOnLine { .. } => {}
             Row::Closed { key, .. } => _ = self.open.remove(key),
         }
     }

@@ -157,6 +157,35 @@ fn a_write_to_an_identity_that_two_edits_claim_lands_on_neither_and_is_lost_work
     }
 }
 
+/// Where the twins' edits first stand, their writes have one priority. An overdue edit then ties the two attributes.
+#[test]
+fn a_server_that_has_restarted_settles_twins_writes_as_any_other_does() {
+    let mut base = Layout::new();
+    let start = [create("B"), create("A"), create("C"), lock("A.x = B.x")];
+    let start = start.map(|request| base.author(Writer::from_random(2), 0, &request).unwrap().edit);
+    let author = |writer, now_us, requests| {
+        base.clone().author(Writer::from_random(writer), now_us, &Request::Batch(requests)).unwrap().edit
+    };
+    let west = author(1, 20, vec![create("West"), set("B.x", 2)]);
+    let east = author(1, 20, vec![create("East"), set("C.x", 7), Request::Remove { constraint: "c".into() }]);
+    let tie =
+        Request::Define { constraint: "d".into(), eq: "C.x = B.x".into(), adjust: None, computes: None };
+    let cuts = [(start.to_vec(), 10), (vec![west, east], 30), (vec![author(3, 15, vec![tie])], 40)];
+    let [steady, restarted] = [false, true].map(|restarts| {
+        let (mut trailing, mut library) = (Trailing::new(), BTreeMap::new());
+        cuts.clone().map(|(edits, bound_us)| {
+            if restarts && bound_us == 40 {
+                trailing = Trailing::load(&trailing.checkpoint()).unwrap();
+            }
+            edits.into_iter().for_each(|edit| trailing.add(edit));
+            trailing
+                .cut(bound_us, Some(Retention { volume_bytes: 1, ..Retention::ALL }), &mut library)
+                .unwrap()
+        })
+    });
+    assert!(steady == restarted, "the servers differ");
+}
+
 #[test]
 fn nor_does_a_deletion_or_a_constraint_land_on_either() {
     let mut base = Layout::new();

@@ -8,7 +8,7 @@ use loft_server::Lane;
 use loft_wire::{Author, Claims, Role};
 
 use crate::checks::claims::Placed;
-use crate::checks::{Checked, Kind, ensure, inbox};
+use crate::checks::{Check, Checked, ensure, inbox};
 use crate::dice::Topic;
 use crate::world::World;
 
@@ -60,7 +60,7 @@ impl World<'_> {
         inboxes(first).iter().try_for_each(|it| inbox::has_the_verdicts(&self.history, it))?;
         for server in present {
             let is_same = record(server) == record(first) && read(server) == entries;
-            ensure!(is_same, Kind::RecordsDiffer, "s{server} has another record than s{first}");
+            ensure!(is_same, Check::Inbox, "s{server} has another record than s{first}");
         }
         if record(first).volumes().next().is_some() {
             self.tally.path("the record had volumes");

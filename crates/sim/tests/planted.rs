@@ -16,7 +16,7 @@ fn assert_caught_from(first: u64, planted: Planted, check: Check) {
     let is_caught = |&seed: &u64| match check {
         // Nearly every wrong sync comes after something that another check sees.
         Check::Sync => check.catches(seed, &faulty),
-        _ => run(seed, &faulty).violation.is_some_and(|violation| violation.kind.check() == check),
+        _ => run(seed, &faulty).violation.is_some_and(|violation| violation.check == check),
     };
     let seed = (0..MAX_SEEDS)
         .into_par_iter()

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use loft_sim::{
     Detail, FIRST_CHANGING_SEED, FIRST_FORKING_SEED, FIRST_FREEZING_SEED, FIRST_IMPORTING_SEED,
-    FIRST_POSTING_SEED, FIRST_RELAYED_SEED, FIRST_RING_SEED, Kind, Options, Section, fault_names, has_relays,
-    run, run_many,
+    FIRST_POSTING_SEED, FIRST_RELAYED_SEED, FIRST_RING_SEED, Options, Section, fault_names, has_relays, run,
+    run_many,
 };
 
 const SEEDS: u64 = 3_000;
@@ -60,19 +60,11 @@ const PATHS: &[&str] = &[
     "two edits had one timestamp",
 ];
 
-/// The known issues that seeds meet, and how many of one test's seeds may. Each row goes with its line among the known
-/// issues. No failure of convergence or durability may ever be here.
-const TOLERATED: &[(Kind, usize)] =
-    &[(Kind::LostWorkUntold, 2), (Kind::FalseNotice, 2), (Kind::RecordsDiffer, 1)];
-
-/// Runs some seeds, none of which may break a promise, but for the few that are [`TOLERATED`].
+/// Runs some seeds, none of which may break a promise.
 #[track_caller]
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> loft_sim::Summary {
     let summary = run_many(seeds, &Options::default(), |_, _| {});
-    let count = |kind| summary.violations.values().filter(|it| it.kind == kind).count();
-    let is_tolerated = |kind| TOLERATED.iter().any(|&(it, most)| it == kind && count(kind) <= most);
-    let failures: Vec<_> =
-        summary.violations.iter().filter(|(_, it)| !is_tolerated(it.kind)).take(5).collect();
+    let failures: Vec<_> = summary.violations.iter().take(5).collect();
     assert!(failures.is_empty(), "see `cargo run -p loft-sim -- replay SEED`: {failures:#?}");
     summary
 }

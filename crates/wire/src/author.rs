@@ -43,6 +43,11 @@ impl Author {
         }
     }
 
+    /// All writers of the person who has one. Many may share the cluster's secret, so each of its writers is a person.
+    pub fn writers_of_person(writer: u64) -> RangeInclusive<u64> {
+        Self::of_writer(writer).filter(|&it| it != Self::SECRET).map_or(writer..=writer, Self::writers)
+    }
+
     /// One of this user's writers.
     pub fn writer(self, random: u64) -> u64 {
         match self {

@@ -26,6 +26,7 @@ impl Level {
     /// The first at which a server asks for several volumes of the past at once.
     pub const SEVERAL_VOLUMES: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
+    /// Such a cut also knows which writers are one person, and applies only the shapes of a twin's edit that has to move.
     pub const PLAIN_UNDOS: Self = Self(8);
     /// The first at which formulas and checks have `hypot`.
     pub const ROOTS: Self = Self(8);

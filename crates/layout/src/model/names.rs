@@ -3,10 +3,10 @@
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
-use super::{Model, play, word_on};
+use super::{Model, Twins, play, word_on};
 use crate::{Edit, Id, Layout, Op, Priority, Ruling, WrittenBy};
 
-/// Some writes, each with an edit that names it and after which it is still a source.
+/// Some writes, each with the start of an edit that names it and after which it is still a source. Twins' edits share a priority.
 type Idle = BTreeSet<(Priority, Priority)>;
 
 /// The names in a run's edits.
@@ -46,17 +46,30 @@ impl<'a> Names<'a> {
     /// shown after all of them, so its loss can be told whatever arrived afterwards.
     pub fn was_spared(&self, write: Id) -> bool {
         let once_spared = |edit: &Edit| {
-            self.stages.iter().filter(|(edits, _)| edits.contains(&edit)).any(|(edits, idle)| {
+            let has_it = |edits: &[&Edit]| edits.iter().any(|it| it.priority() == edit.priority());
+            self.stages.iter().filter(|(edits, _)| has_it(edits)).any(|(edits, idle)| {
                 let find = || idle_names(&Vec::from_iter(edits.iter().copied().cloned()), self.rulings);
-                idle.get_or_init(find).contains(&(write, edit.priority()))
+                // It may have had another place then.
+                let places = [0, Priority::MAX_PART].map(|part| (write, edit.priority().with_part(part)));
+                idle.get_or_init(find).range(places[0]..=places[1]).next().is_some()
             })
         };
         self.of(write).any(|edit| edit.writer != write.writer())
             && self.of(write).all(|edit| self.spares(edit, write) || once_spared(edit))
     }
 
+    /// Whether one of some edits that have since had to move names some work, and was accepted where it first stood.
+    pub fn was_given_up_by(&self, moved: &[Edit], work: Id) -> bool {
+        let was_judged = |edit: &Edit| {
+            edit.judged().iter().any(|&id| self.rulings.iter().any(|it| it.verdicts.judges(id)))
+        };
+        moved.iter().any(|edit| {
+            edit.named().any(|run| run.contains(&work)) && was_judged(edit) && !self.is_void(edit)
+        })
+    }
+
     fn spares(&self, edit: &Edit, work: Id) -> bool {
-        self.idle.contains(&(work, edit.priority())) || self.is_void(edit)
+        self.idle.contains(&(work, edit.span().start)) || self.is_void(edit)
     }
 
     fn is_void(&self, edit: &Edit) -> bool {
@@ -80,9 +93,9 @@ fn idle_names(edits: &[Edit], rulings: &[Ruling]) -> Idle {
         });
         if !named.is_empty() {
             model.solve().outputs.values().for_each(|(output, _)| _ = named.remove(output));
-            idle.extend(named.values().map(|(rank, _)| (rank.wish, edit.priority())));
+            idle.extend(named.values().map(|(rank, _)| (rank.wish, edit.span().start)));
         }
     };
-    play(&Layout::new(), edits, rulings, &BTreeSet::new(), |edit| word_on(edit, rulings), look);
+    play(&Layout::new(), edits, rulings, &Twins::default(), |edit| word_on(edit, rulings), look);
     idle
 }

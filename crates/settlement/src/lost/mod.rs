@@ -7,12 +7,17 @@
 //! A colleague's name does not count if settlement has found the write still a source just after that edit, or if the edit
 //! has only rejected definitions.
 //!
+//! A write to a deleted shape is replaced by its user's later one to any shape of that line.
+//!
 //! A shape's first values are not watched, but for the lost ones that are restored with it.
 //! Nor is an edit that has no list of names, since the release that made it did not name all that it displaced.
 
 mod aftermath;
 mod causes;
 mod grave;
+#[cfg(test)]
+mod growth;
+mod lines;
 mod open;
 mod provisional;
 mod reading;
@@ -20,6 +25,7 @@ mod recorder;
 mod replaced;
 mod retied;
 mod row;
+mod shelf;
 mod spared;
 mod stirred;
 mod successors;
@@ -29,7 +35,8 @@ pub use loft_layout::{Closing, Key, NotAKey};
 
 pub(crate) use self::aftermath::Aftermath;
 pub use self::grave::{BuriedTie, Grave, Shape};
-pub(crate) use self::open::{Open, writes_in};
+pub(crate) use self::lines::Lines;
+pub(crate) use self::open::{Open, Rules, writes_in};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::{holder, namesakes};
 pub(crate) use self::recorder::{Recorder, Timing};

@@ -1,14 +1,17 @@
-//! The writes that may yet be lost: each writer's last of each attribute, until an edit names it.
+//! The writes that may yet be lost: each person's last of each attribute, until an edit names it.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use loft_layout::raw::FETCHED_OPS;
-use loft_layout::{Edit, Field, Id, Op, Priority, Value, WrittenBy};
+use loft_layout::{Edit, Field, Id, Op, Priority, Value, Writer, WrittenBy};
+use loft_wire::Author;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::shelf::Shelf;
 
 /// An attribute: its shape's identity and its field.
 pub(super) type Place = (Id, Field);
@@ -16,22 +19,53 @@ pub(super) type Place = (Id, Field);
 pub(super) const HIGHEST: Priority =
     Priority::new(Priority::MAX_TIME, Priority::MAX_WRITER, Priority::MAX_PART);
 
+/// The level whose rules a cut goes by.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rules {
+    /// An emptying is held as the empty value, and no restored value is watched.
+    Level6,
+    /// Only its own writer's next write ends one. The record works out which [later](Write::later) ones are its person's.
+    Level7,
+    #[default]
+    Level8,
+}
+
+/// The numbers of all writers of a writer's person.
+pub(super) fn writers_like(writer: Writer) -> RangeInclusive<u64> {
+    Author::writers_of_person(writer.get())
+}
+
+/// A number that is the same for all of those.
+pub(super) fn person_of(writer: Writer) -> u64 {
+    *writers_like(writer).start()
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Write {
     pub place: Place,
     pub value: Value,
     pub sure: bool,
-    /// One later write of the attribute by each other writer that has made one. Any may be the same user's.
+    /// Before level 8, one later write of the attribute by each other writer that has made one.
     pub later: Vec<Priority>,
+}
+
+impl Write {
+    /// About the memory that it takes. It decides what is forgotten, so it is the same on every machine.
+    fn size_bytes(&self) -> usize {
+        96 + if let Value::Text(text) = &self.value { text.len() } else { 0 }
+    }
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Open {
-    shapes: FxHashMap<Id, SmallVec<[(Priority, Write); 1]>>,
+    shapes: FxHashMap<Id, Shelf>,
     edits: BTreeMap<Priority, Listing>,
     /// The edits whose listings are to be shortened, unless the edit in hand goes on to empty them.
     sparse: Vec<Priority>,
     len: usize,
+    size_bytes: usize,
+    /// Whether any may have [later writes](Write::later).
+    has_later: bool,
 }
 
 /// Where to find one edit's.
@@ -78,10 +112,9 @@ pub(super) fn watched_in(
 }
 
 impl Open {
-    /// Takes in an edit's writes. Those that it names itself only replace their writer's earlier ones.
-    /// Before level 7, an emptying is held as the empty value, and no restored value is watched.
-    pub fn take_writes(&mut self, edit: &Edit, is_at_level_7: bool, sure: bool) {
-        let restores = is_at_level_7 && loft_layout::restores_work(&edit.ops);
+    /// Takes in an edit's writes. Those that it names itself only replace their person's earlier ones.
+    pub fn take_writes(&mut self, edit: &Edit, rules: Rules, sure: bool) {
+        let restores = rules > Rules::Level6 && loft_layout::restores_work(&edit.ops);
         let (here, is_watched) = (edit.priority(), edit.has_names());
         let mut own = edit.named().filter(|run| run.start().with_part(0) == here).peekable();
         let mut ahead = watched_in(edit, restores).map(|(_, shape, ..)| shape);
@@ -93,56 +126,55 @@ impl Open {
             let is_open = is_watched && own.peek().is_none_or(|run| !run.contains(&priority));
             let write = is_open.then(|| Write {
                 place: (shape, field.clone()),
-                value: if is_at_level_7 { value.clone() } else { value.or_empty(field) }.shown(),
+                value: if rules > Rules::Level6 { value.clone() } else { value.or_empty(field) }.shown(),
                 sure,
                 later: Vec::new(),
             });
-            self.replace(shape, field, priority, write);
+            self.replace(shape, field, priority, write, rules);
         }
         self.shorten_listings();
     }
 
     /// Brings some shapes' writes into the cache, one step for all at a time.
     fn fetch(&self, shapes: &[Id]) {
-        let lists =
+        let shelves =
             SmallVec::<[_; FETCHED_OPS]>::from_iter(shapes.iter().filter_map(|it| self.shapes.get(it)));
-        let writes = lists.into_iter().flatten();
-        std::hint::black_box(writes.fold(0, |sum, (at, write)| sum ^ at.part() as usize ^ write.later.len()));
+        std::hint::black_box(shelves.into_iter().fold(0, |sum, shelf| sum ^ shelf.touch()));
     }
 
     /// Takes in a write that is not to be watched.
-    pub fn supersede(&mut self, (shape, field): &Place, new: Priority) {
-        self.replace(*shape, field, new, None);
+    pub fn supersede(&mut self, shape: Id, field: &Field, new: Priority, rules: Rules) {
+        self.replace(shape, field, new, None, rules);
     }
 
-    /// Ends the writer's earlier write of an attribute, and tells other writers' of the new one. That takes its place, unless the
-    /// writer has a later write there already, as the other side of a fork can.
-    fn replace(&mut self, shape: Id, field: &Field, new: Priority, mut write: Option<Write>) {
+    /// Ends its person's earlier write of an attribute. The new one takes that place, unless they have a later one there already.
+    fn replace(&mut self, shape: Id, field: &Field, new: Priority, mut write: Option<Write>, rules: Rules) {
         let (mut earlier, mut there) = (SmallVec::<[_; 1]>::new(), self.shapes.get_mut(&shape));
-        let all = there.iter_mut().flat_map(|it| it.iter_mut()).enumerate();
-        for (index, (other, Write { later, .. })) in all.filter(|(_, it)| it.1.place.1 == *field) {
-            if other.writer() != new.writer() {
-                later.extend(
-                    (*other < new && later.iter().all(|it| it.writer() != new.writer())).then_some(new),
-                );
-            } else if *other < new {
-                earlier.push((index, *other));
-            } else if *other > new {
-                write = None;
+        if let Some(shelf) = &mut there {
+            let own = new.writer_number();
+            let writers = if rules < Rules::Level8 { own..=own } else { writers_like(new.writer()) };
+            for (other, _) in shelf.by(writers).filter(|it| it.1.place.1 == *field) {
+                earlier.extend((other < new).then_some(other));
+                write.take_if(|_| other > new);
+            }
+            if rules < Rules::Level8 {
+                shelf.note_later(field, new);
+                self.has_later = true;
             }
         }
         if let Some(write) = write {
             let listing = self.edits.entry(new.with_part(0)).or_default();
             // A step of a drag takes the last one's room.
-            if let (Some(there), &[(index, old)]) = (there, &earlier[..])
+            if let (Some(shelf), &[old]) = (there, &earlier[..])
                 && listing.append(new, shape)
             {
-                there[index] = (new, write);
+                self.size_bytes += write.size_bytes();
+                self.size_bytes -= shelf.swap(old, new, write).map_or(0, |it| it.size_bytes());
                 return self.unlist(old);
             }
             self.insert(new, write);
         }
-        earlier.into_iter().for_each(|(_, earlier)| drop(self.remove_from(shape, earlier)));
+        earlier.into_iter().for_each(|earlier| drop(self.remove_from(shape, earlier)));
     }
 
     pub fn insert(&mut self, priority: Priority, write: Write) {
@@ -157,7 +189,9 @@ impl Open {
             *open += 1;
         }
         self.len += 1;
-        self.shapes.entry(shape).or_default().push((priority, write));
+        self.has_later |= !write.later.is_empty();
+        self.size_bytes += write.size_bytes();
+        self.shapes.entry(shape).or_default().insert(priority, write);
     }
 
     pub fn remove(&mut self, priority: Priority) -> Option<Write> {
@@ -166,11 +200,12 @@ impl Open {
 
     fn remove_from(&mut self, shape: Id, priority: Priority) -> Option<Write> {
         let there = self.shapes.get_mut(&shape)?;
-        let (_, write) = there.remove(there.iter().position(|it| it.0 == priority)?);
+        let write = there.remove(priority)?;
         if there.is_empty() {
             self.shapes.remove(&shape);
         }
         self.len -= 1;
+        self.size_bytes -= write.size_bytes();
         self.unlist(priority);
         Some(write)
     }
@@ -189,8 +224,9 @@ impl Open {
     fn shorten_listings(&mut self) {
         while let Some(edit) = self.sparse.pop() {
             let Some(listing) = self.edits.get_mut(&edit) else { continue };
-            let on = |shape: &Id| self.shapes.get(shape).into_iter().flatten();
-            let is_open = |&(part, shape): &(u32, Id)| on(&shape).any(|it| it.0 == edit.with_part(part));
+            let is_open = |&(part, shape): &(u32, Id)| {
+                self.shapes.get(&shape).is_some_and(|it| it.get(edit.with_part(part)).is_some())
+            };
             listing.parts = listing.parts.iter().copied().filter(is_open).collect();
         }
     }
@@ -203,15 +239,23 @@ impl Open {
 
     /// Drops the oldest, until the rest take about so much memory.
     pub fn keep_newest(&mut self, most_bytes: usize) {
-        let mut bytes = 0;
-        let first_over = self.within(Priority::default()..=HIGHEST).rev().find(|(_, write)| {
-            bytes += size_of::<Write>() + if let Value::Text(text) = &write.value { text.len() } else { 0 };
-            bytes > most_bytes
+        let mut bytes = self.size_bytes;
+        let over = self.iter().take_while(|(_, write)| {
+            let is_over = bytes > most_bytes;
+            bytes -= write.size_bytes();
+            is_over
         });
-        if let Some((last, _)) = first_over {
+        if let Some((last, _)) = over.last() {
             self.take_name(Priority::default()..=last);
         }
         self.shorten_listings();
+    }
+
+    /// Frees what only cuts before level 8 need.
+    pub fn forget_later_writes(&mut self) {
+        if std::mem::take(&mut self.has_later) {
+            self.shapes.values_mut().flat_map(Shelf::writes_mut).for_each(|it| it.1.later = Vec::new());
+        }
     }
 
     /// The shapes that have any.
@@ -221,7 +265,19 @@ impl Open {
 
     /// Those of one shape.
     pub fn on(&self, shape: Id) -> impl Iterator<Item = (Priority, &Write)> {
-        self.shapes.get(&shape).into_iter().flatten().map(|(priority, write)| (*priority, write))
+        self.by(shape, 0..=u64::MAX)
+    }
+
+    /// Those of them that are by some writers.
+    pub fn by(&self, shape: Id, writers: RangeInclusive<u64>) -> impl Iterator<Item = (Priority, &Write)> {
+        self.shapes.get(&shape).map(|it| it.by(writers)).into_iter().flatten()
+    }
+
+    /// Adds those of a shape that [have fallen](Shelf::pick).
+    pub fn pick(&self, shape: Id, has_fallen: impl FnMut(&Write) -> bool, picked: &mut Vec<Priority>) {
+        if let Some(shelf) = self.shapes.get(&shape) {
+            shelf.pick(has_fallen, picked);
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -230,6 +286,11 @@ impl Open {
 
     pub fn get(&self, priority: Priority) -> Option<&Write> {
         self.within(priority..=priority).next().map(|(_, write)| write)
+    }
+
+    /// All of them, in no order.
+    pub fn unlisted(&self) -> impl Iterator<Item = &Write> {
+        self.shapes.values().flat_map(Shelf::writes)
     }
 
     /// All of them, in order.
@@ -242,7 +303,8 @@ impl Open {
         &self,
         run: RangeInclusive<Priority>,
     ) -> impl DoubleEndedIterator<Item = (Priority, &Write)> {
-        self.listed(run).filter_map(|(priority, shape)| self.on(shape).find(|it| it.0 == priority))
+        self.listed(run)
+            .filter_map(|(priority, shape)| Some((priority, self.shapes.get(&shape)?.get(priority)?)))
     }
 
     /// The priorities and shapes of those, and of some that are no longer open.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use loft_layout::{Edit, Id, Layout, Op, Priority, Reason, Ref, Template, Verdict, Writer, WrittenBy};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::open::{HIGHEST, Open};
+use super::open::{HIGHEST, Open, Rules};
 use super::{Closing, Entry, Key, Shape, Thing, Work, reading};
 
 /// How the provisional entries have changed.
@@ -63,7 +63,7 @@ impl Provisional {
             return;
         }
         self.writers.insert(edit.writer);
-        self.open.take_writes(edit, true, true);
+        self.open.take_writes(edit, Rules::Level8, true);
         for (_, id) in self.open.listed(here..=here.with_part(Priority::MAX_PART)) {
             self.shapes.entry(id).or_insert_with(|| (reading::shape(layout, id), None));
         }

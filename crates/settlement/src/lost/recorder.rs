@@ -12,12 +12,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::causes::Causes;
-use super::open::{Open, Place, Write, watched_in};
+use super::open::{Open, Place, Rules, Write, watched_in};
 use super::reading::{self, Ties};
 use super::spared::{always_counts, covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
-use super::successors::{self, Overdue};
-use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Row, Shape, Spared, Thing, Work};
+use super::successors::Overdue;
+use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Lines, Row, Shape, Spared, Thing, Work};
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
@@ -61,6 +61,9 @@ pub(crate) struct Recorder {
     /// A checkpoint has it apart from the rest.
     #[serde(skip)]
     pub aftermath: Aftermath,
+    /// So it has these.
+    #[serde(skip)]
+    pub lines: Lines,
 }
 
 /// What is gathered during a cut.
@@ -78,9 +81,13 @@ struct Cut {
     closed: Vec<Row>,
     /// The size of the rows for what gestures have replaced.
     replaced_bytes: usize,
-    is_at_level_6: bool,
-    /// Whether it is of that level or an earlier one.
-    is_at_level_7: bool,
+    rules: Rules,
+    /// The same as `wrote` for the shapes that have others in their lines, by origin.
+    wrote_on_lines: BTreeMap<(Place, Writer), Priority>,
+    /// The starts of its edits that will move, since a twin's claims the same identities.
+    moving: BTreeSet<Priority>,
+    /// The shapes that it has deleted.
+    deleted: Vec<Id>,
 }
 
 /// When an edit is settled.
@@ -136,7 +143,7 @@ impl Recorder {
     /// Tells of the doomed definitions that none of the edits which wait for a later cut will end. Their shapes were
     /// not deleted, but came after the verdict, in lost edits that were sent again.
     pub fn reject_undeleted(&mut self, waiting: &[Edit]) {
-        if self.doomed.is_empty() || self.cut.is_at_level_6 {
+        if self.doomed.is_empty() || self.cut.is_at_level_6() {
             return;
         }
         let ends = waiting.iter().flat_map(|edit| edit.deletions().map(|it| it.1).chain(edit.removals()));
@@ -169,16 +176,16 @@ impl Recorder {
         is_overdue: bool,
         written: impl Fn(loft_solver::Attr) -> (i64, Priority),
     ) {
-        if is_overdue && !self.cut.is_at_level_6 {
+        if is_overdue && !self.cut.is_at_level_6() {
             self.cut.causes.note(layout, edit);
         }
-        let Some(row) = self.gestures.row(layout, edit, is_overdue, self.cut.is_at_level_6, written) else {
+        let Some(row) = self.gestures.row(layout, edit, is_overdue, self.cut.is_at_level_6(), written) else {
             return;
         };
-        if !self.cut.is_at_level_6 {
+        if !self.cut.is_at_level_6() {
             self.gestures.note_ties(edit, &row);
         }
-        if self.cut.is_at_level_6 && self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
+        if self.cut.is_at_level_6() && self.cut.replaced_bytes > super::replaced::MOST_BYTES_IN_A_CUT {
             self.rows.retain(|row| !matches!(row, Row::Replaced(_) | Row::ReplacedTooMuch));
             self.rows.push(Row::ReplacedTooMuch);
             self.cut.replaced_bytes = 0;
@@ -188,11 +195,16 @@ impl Recorder {
     }
 
     pub fn record_as_at_level_6(&mut self) {
-        self.cut.is_at_level_6 = true;
+        self.cut.rules = Rules::Level6;
     }
 
     pub fn settle_as_at_level_7(&mut self) {
-        self.cut.is_at_level_7 = true;
+        self.cut.rules = self.cut.rules.min(Rules::Level7);
+    }
+
+    /// Those of the cut in hand.
+    pub fn rules(&self) -> Rules {
+        self.cut.rules
     }
 
     pub fn take_replaced(&mut self, least_bytes: usize) -> Option<Vec<super::Replaced>> {
@@ -214,7 +226,7 @@ impl Recorder {
         let causes = std::mem::take(&mut self.cut.causes).of(layout, keeps, severed);
         self.rows.extend(
             self.gestures
-                .rows_for_keeps(layout, keeps, &causes, self.cut.is_at_level_6)
+                .rows_for_keeps(layout, keeps, &causes, self.cut.is_at_level_6())
                 .into_iter()
                 .map(|row| Row::Replaced(row.into())),
         );
@@ -231,37 +243,58 @@ impl Recorder {
         let (here, sure) = (edit.priority(), timing != Timing::Belated);
         let named = self.take_names(layout, edit, rejected);
         let mut needs_replay = timing != Timing::OnTime && !covers_all(edit, &named);
-        let restores = !self.cut.is_at_level_6 && loft_layout::restores_work(&edit.ops);
-        self.open.take_writes(edit, !self.cut.is_at_level_6, sure);
+        let restores = !self.cut.is_at_level_6() && loft_layout::restores_work(&edit.ops);
+        self.open.take_writes(edit, self.cut.rules, sure);
         for (first, last) in self.early.extract_if(here..=here.with_part(Priority::MAX_PART), |_, _| true) {
-            needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6;
+            needs_replay |= !self.open.take_name(first..=last).is_empty() && !self.cut.is_at_level_6();
         }
-        let (mut last, mut origin) = (None, None);
-        for (write, shape, field, _) in watched_in(edit, restores) {
-            self.aftermath.lost.supersede(&(shape, field.clone()), write);
-            if last.replace(shape) != Some(shape) {
-                self.stirred.shapes.insert(shape);
-                origin = layout.shape_with(shape).map(|it| it.origin());
-            }
-            if let Some(origin) = origin.filter(|&it| it != shape && !self.cut.is_at_level_6) {
-                self.cut.note_write((origin, field.clone()), write);
-            }
-            let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
-                Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
-                Some(_) => true,
-                None => origin.is_none(),
-            };
-            if is_due {
-                self.cut.note_write((shape, field.clone()), write);
-            }
+        if self.cut.rules == Rules::Level8 {
+            self.note_returns(edit, timing != Timing::OnTime);
         }
+        self.note_writes(layout, edit, restores);
         self.bury(layout, edit, sure);
         let template = |op: &'a Op| if let Op::Template(it) = op { Some(&**it) } else { None };
         let deletes = edit.deletions().next().is_some();
         let own_names = edit.named().filter(|run| deletes && run.start().with_part(0) == here).collect();
-        let unties = !deletes && !self.cut.is_at_level_6;
+        let unties = !deletes && !self.cut.is_at_level_6();
         let templates = edit.ops.iter().filter_map(template).collect();
         Reading { own_names, templates, unties, sure, named, needs_replay }
+    }
+
+    /// Takes in the shapes that an edit brings back.
+    fn note_returns(&mut self, edit: &Edit, is_overdue: bool) {
+        for (op, handle) in edit.returned_shapes() {
+            if self.lines.note_shape(handle, op) && is_overdue {
+                self.cut.overdue.origins.insert(handle.origin, op);
+            }
+        }
+    }
+
+    /// Notes the writes of an edit that may close their person's entries.
+    fn note_writes(&mut self, layout: &Layout, edit: &Edit, restores: bool) {
+        let (Cut { rules, wrote, wrote_on_lines, .. }, mut last) = (&mut self.cut, None);
+        let (mut is_here, mut origin) = (false, None);
+        for (write, shape, field, _) in watched_in(edit, restores) {
+            self.aftermath.lost.supersede(shape, field, write, *rules);
+            if last.replace(shape) != Some(shape) {
+                self.stirred.shapes.insert(shape);
+                is_here = layout.shape_with(shape).is_some();
+                origin = self.lines.origin_of(layout, shape);
+            }
+            match (origin, *rules) {
+                (Some(origin), Rules::Level7) => note_write(wrote, (origin, field.clone()), write),
+                (Some(origin), Rules::Level8) => note_write(wrote_on_lines, (origin, field.clone()), write),
+                _ => {}
+            }
+            let is_due = match self.contests.get_mut(&shape).and_then(|fields| fields.get_mut(field)) {
+                Some(it) if write > it.newest_lost => it.told.replace(edit.writer) != Some(edit.writer),
+                Some(_) => true,
+                None => !is_here,
+            };
+            if is_due {
+                note_write(wrote, (shape, field.clone()), write);
+            }
+        }
     }
 
     /// Once an edit is settled, watches again the colleagues' writes that it has named and not displaced.
@@ -280,7 +313,7 @@ impl Recorder {
 
     /// Whether the cut in hand looks for those.
     pub fn judges_names(&self) -> bool {
-        !self.cut.is_at_level_6
+        !self.cut.is_at_level_6()
     }
 
     fn watch_again(&mut self, priority: Priority, write: Write) {
@@ -299,19 +332,18 @@ impl Recorder {
         forked: &Forked,
         library: &mut dyn Library,
     ) -> Result<(), AnnalsError> {
-        successors::meet(
-            &mut self.open,
-            std::mem::take(&mut self.cut.overdue),
-            layout,
-            annals,
-            forked,
-            library,
-        )
+        let watch = (&mut self.open, &mut self.lines, self.cut.rules);
+        std::mem::take(&mut self.cut.overdue).meet(watch, layout, annals, forked, library)
     }
 
     /// Notes that an edit may be settled after later ones.
     pub fn note_overdue(&mut self, edit: &Edit) {
         self.cut.overdue.note(edit);
+    }
+
+    /// Notes that an edit will be made again in this cut. Only the verdicts on its new place say whether its names count.
+    pub fn expect_move(&mut self, edit: &Edit) {
+        self.cut.moving.extend((self.cut.rules == Rules::Level8).then(|| edit.span().start));
     }
 
     /// Stops watching the writes of an edit that is about to be made again.
@@ -329,9 +361,12 @@ impl Recorder {
         edit: &Edit,
         rejected: &BTreeSet<Id>,
     ) -> Vec<(Priority, Place)> {
+        if self.cut.moving.contains(&edit.span().start) {
+            return Vec::new();
+        }
         let (mut named, is_void) = (Vec::new(), LazyCell::new(|| is_void(edit, rejected)));
         for run in edit.named().filter(|run| run.start().with_part(0) != edit.priority()) {
-            let is_final = self.cut.is_at_level_6 || always_counts(edit, &run, rejected);
+            let is_final = self.cut.is_at_level_6() || always_counts(edit, &run, rejected);
             if is_final || !*is_void {
                 let ops = (run.end().part() - run.start().part()) / Priority::PARTS_PER_OP + 1;
                 let [open, lost] =
@@ -381,7 +416,7 @@ impl Recorder {
             let doomed = self.doomed.extract_if(.., |_, it| is_on_it(it));
             let lost = Vec::from_iter(unseen.chain(doomed).filter(|(id, _)| accounted.insert(*id)));
             let buried =
-                ties.iter().filter(|_| !self.cut.is_at_level_6).filter_map(|&(id, thing, ref piece)| {
+                ties.iter().filter(|_| !self.cut.is_at_level_6()).filter_map(|&(id, thing, ref piece)| {
                     Some(BuriedTie { id, shape: view.id(), thing, name: piece.request().stated()?.0.into() })
                 });
             self.rows.extend(buried.map(|tie| Row::Tied(tie.into())));
@@ -394,6 +429,10 @@ impl Recorder {
             }
             self.stirred.shapes.insert(view.id());
             self.contests.remove(&view.id());
+            if self.cut.rules == Rules::Level8 {
+                self.lines.note_shape(shape.handle, deletion);
+                self.cut.deleted.push(view.id());
+            }
         }
     }
 
@@ -458,9 +497,10 @@ impl Recorder {
         self.rejections.retain(|&id, _| is_awaited(id));
         self.gestures.end_cut();
         let mut cut = std::mem::take(&mut self.cut);
-        self.aftermath.is_upgraded = !cut.is_at_level_6;
+        self.aftermath.is_upgraded = !cut.is_at_level_6();
         let fallen = self.stirred.fallen(layout, &self.open).into_iter();
-        let lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
+        let mut lost = Vec::from_iter(fallen.filter_map(|at| Some((at, self.open.remove(at)?))));
+        let on_lines = self.follow_lines(layout, &mut cut, &mut lost);
         let untold = lost.iter().filter(|(at, Write { place: (shape, field), .. })| {
             let last_lost = self.contests.get(shape).and_then(|it| it.get(field)).map(|it| it.newest_lost);
             let attribute = layout.raw().attr_of(*shape, field).map(|it| layout.raw().attribute_view(it));
@@ -468,14 +508,22 @@ impl Recorder {
         });
         let untold = Vec::from_iter(untold).into_iter();
         let mut entries = Vec::from_iter(untold.map(|(at, write)| reading::entry(layout, *at, write)));
-        for winner in entries.iter_mut().filter(|_| !cut.is_at_level_7).flat_map(|it| &mut it.winner) {
+        for winner in entries.iter_mut().filter(|_| cut.rules == Rules::Level8).flat_map(|it| &mut it.winner)
+        {
             *winner = layout.freeze_with(*winner).map_or(*winner, |it| loft_layout::pins_of(it.id()));
+        }
+        for entry in &mut entries {
+            if let Work::Write { shape: Shape { handle, .. }, .. } = &mut entry.work {
+                handle.origin = self.lines.origin_of(layout, handle.shape).unwrap_or(handle.origin);
+            }
         }
         let spared = BTreeSet::from_iter(lost.iter().map(|it| it.0).filter(|it| cut.spared.contains(it)));
         self.rows = unnaming(std::mem::take(&mut self.rows), &spared);
-        if !cut.is_at_level_6 && !lost.is_empty() {
-            lost.iter().for_each(|(priority, write)| self.aftermath.lost.insert(*priority, write.clone()));
-            self.aftermath.trim();
+        if !cut.is_at_level_6() && !lost.is_empty() {
+            self.aftermath.remember(&lost);
+        }
+        if cut.rules == Rules::Level8 {
+            self.aftermath.lost.forget_later_writes();
         }
         for (priority, write) in lost {
             let (shape, field) = &write.place;
@@ -488,22 +536,46 @@ impl Recorder {
                 .later
                 .into_iter()
                 .chain(latest.filter(|&it| it > priority && !loft_layout::is_thawed(it)));
-            later.for_each(|later| cut.note_write(write.place.clone(), later));
+            later.for_each(|later| note_write(&mut cut.wrote, write.place.clone(), later));
         }
         let may_have_returned = |it: &&Entry| {
             it.shape().is_some_and(|it| {
                 it.handle.origin != it.identity() || layout.shape_with(it.identity()).is_none()
             })
         };
-        let on_lines = entries.iter().filter(|_| !cut.is_at_level_6).filter(may_have_returned);
-        self.rows.extend(on_lines.map(|it| Row::OnLine(it.key())));
+        let returned = entries.iter().filter(|_| !cut.is_at_level_6()).filter(may_have_returned);
+        self.rows.extend(returned.map(|it| Row::OnLine(it.key())));
         entries.extend(cut.namesakes.into_iter().filter_map(|(id, it)| reading::renaming(layout, it, id)));
         entries.into_iter().for_each(|entry| self.lose(entry));
         let wrote =
             cut.wrote.into_iter().map(|(((shape, field), _), write)| Row::Wrote { shape, field, write });
-        self.rows.extend(wrote.chain(cut.closed));
+        self.rows.extend(wrote.chain(on_lines).chain(cut.closed));
         self.rows.retain(|row| !matches!(row, Row::Lost(entry) if reading::is_nobodys(layout, entry)));
         recognised(std::mem::take(&mut self.rows))
+    }
+
+    /// Leaves out the writes to deleted shapes that their people have replaced on those lines, and returns the rows
+    /// that close such entries of earlier cuts.
+    fn follow_lines(
+        &mut self,
+        layout: &Layout,
+        cut: &mut Cut,
+        fallen: &mut Vec<(Priority, Write)>,
+    ) -> Vec<Row> {
+        let (lines, mut wrote) = (&mut self.lines, std::mem::take(&mut cut.wrote_on_lines));
+        wrote.iter_mut().for_each(|(((origin, field), _), it)| *it = lines.note_write(*origin, field, *it));
+        let successor = |at: Priority, Write { place: (shape, field), .. }: &Write| {
+            let origin = lines.origin_of(layout, *shape).filter(|_| layout.shape_with(*shape).is_none())?;
+            Some(((origin, field.clone()), lines.successor(origin, field, at)?))
+        };
+        fallen.retain(|(at, write)| successor(*at, write).is_none());
+        let earlier = cut.deleted.iter().flat_map(|&shape| self.aftermath.lost.on(shape));
+        earlier.filter_map(|(at, it)| successor(at, it)).for_each(|it| note_write(&mut wrote, it.0, it.1));
+        lines.trim();
+        wrote
+            .into_iter()
+            .map(|(((origin, field), _), write)| Row::WroteOnLine { origin, field, write })
+            .collect()
     }
 }
 
@@ -511,7 +583,7 @@ impl Recorder {
 impl Recorder {
     /// Whether the cut in hand is of that level.
     pub fn has_undos_give_way(&self) -> bool {
-        self.cut.is_at_level_7 && !self.cut.is_at_level_6
+        self.cut.rules == Rules::Level7
     }
 
     /// Notes that keeps may be put down to the edit in hand.
@@ -544,10 +616,15 @@ impl Recorder {
 }
 
 impl Cut {
-    fn note_write(&mut self, place: Place, write: Priority) {
-        let held = self.wrote.entry((place, write.writer())).or_insert(write);
-        *held = write.max(*held);
+    fn is_at_level_6(&self) -> bool {
+        self.rules == Rules::Level6
     }
+}
+
+/// Keeps each writer's last write of each attribute.
+fn note_write(wrote: &mut BTreeMap<(Place, Writer), Priority>, place: Place, write: Priority) {
+    let held = wrote.entry((place, write.writer())).or_insert(write);
+    *held = write.max(*held);
 }
 
 /// Shows each entry the graves that came before it in the same cut.

@@ -21,7 +21,7 @@ pub enum Row {
     },
     /// Closes, for both people, the entries for earlier writes of an attribute by the same user.
     Wrote {
-        /// The shape's identity, or its origin.
+        /// The shape's identity, or at level 7 its origin.
         shape: Id,
         /// The attribute.
         field: Field,
@@ -52,8 +52,17 @@ pub enum Row {
         /// Who removed it.
         by: Writer,
     },
-    /// This cut's entry for a write is also closed by a [`Wrote`](Self::Wrote) that gives its shape's origin.
+    /// This cut's entry for a write is also closed by a row that gives its shape's origin.
     OnLine(Key),
+    /// Closes the entries for the same user's earlier writes of an attribute, on the deleted shapes of a line. It needs level 8.
+    WroteOnLine {
+        /// The line's origin.
+        origin: Id,
+        /// The attribute.
+        field: Field,
+        /// The later write.
+        write: Priority,
+    },
 }
 
 /// One piece of lost work. The loser and the winner read the same entry.

@@ -7,7 +7,7 @@ use loft_layout::{Closing, Edit, Id, Key, Layout, Op, Priority, Value, WrittenBy
 use rustc_hash::FxHashSet;
 
 use super::Row;
-use super::open::{Open, Place, Write, watched_in, writes_in};
+use super::open::{Open, Place, Rules, Write, watched_in, writes_in};
 use crate::deferred::Deferred;
 use crate::notes::place_of;
 
@@ -86,6 +86,7 @@ pub(super) fn still_sources(
 /// Finds them during a replay, since an overdue edit may have taken away the constraint that a name rested on.
 #[derive(Clone, Default)]
 pub(crate) struct Spared {
+    rules: Rules,
     /// The edits of which colleagues name something, and where those have written.
     named_edits: FxHashSet<Priority>,
     places: BTreeMap<Priority, Place>,
@@ -95,6 +96,10 @@ pub(crate) struct Spared {
 }
 
 impl Spared {
+    pub fn under(rules: Rules) -> Self {
+        Self { rules, ..Self::default() }
+    }
+
     /// Takes each edit that will be replayed, before the first is.
     pub fn expect(&mut self, edit: &Edit) {
         self.named_edits.extend(edit.named_of_others().map(|run| run.start().with_part(0)));
@@ -126,7 +131,7 @@ impl Spared {
             self.places.extend(writes.map(|(write, shape, field, _)| (write, (shape, field.clone()))));
         }
         for (write, shape, field, _) in writes_in(edit) {
-            self.writes.supersede(&(shape, field.clone()), write);
+            self.writes.supersede(shape, field, write, self.rules);
         }
         let is_own = |run: &RangeInclusive<_>| always_counts(edit, run, rejected);
         let restored = edit.ops.iter().filter_map(|op| match *op {

@@ -38,19 +38,20 @@ impl Stirred {
             }
         }
         let mut fallen = Vec::new();
-        for (shape, (priority, write)) in
-            shapes.into_iter().flat_map(|id| open.on(id).map(move |it| (id, it)))
-        {
-            if !reading::shows(layout, shape, &write.place.1, &write.value) {
-                fallen.push(priority);
-            } else if let Some(mover) = reading::mover(layout, &write.place) {
-                self.by_mover.entry(mover).or_default().push(shape);
-                self.listed += 1;
-            }
+        for shape in shapes {
+            let has_fallen = |write: &Write| {
+                let shows = reading::shows(layout, shape, &write.place.1, &write.value);
+                if let Some(mover) = shows.then(|| reading::mover(layout, &write.place)).flatten() {
+                    self.by_mover.entry(mover).or_default().push(shape);
+                    self.listed += 1;
+                }
+                !shows
+            };
+            open.pick(shape, has_fallen, &mut fallen);
         }
         fallen.sort_unstable();
         let is_hidden = |it: &Write| !reading::shows(layout, it.place.0, &it.place.1, &it.value);
-        debug_assert_eq!(fallen.len(), open.iter().filter(|it| is_hidden(it.1)).count());
+        debug_assert_eq!(fallen.len(), open.unlisted().filter(|it| is_hidden(it)).count());
         fallen
     }
 }

@@ -165,7 +165,11 @@ fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> 
                     if on.identity() == *shape && at == field);
                 !(is_there && entry.id < *write && user(entry.loser()) == user(write.writer()))
             }),
-            Row::Rejected(_) | Row::Tied(_) | Row::Untied { .. } | Row::OnLine(_) => {}
+            Row::Rejected(_)
+            | Row::Tied(_)
+            | Row::Untied { .. }
+            | Row::OnLine(_)
+            | Row::WroteOnLine { .. } => {}
             Row::Replaced(_) | Row::ReplacedTooMuch => {}
             Row::Closed { .. } => unreachable!("nobody closes an entry here"),
         }
@@ -200,7 +204,6 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
         );
         let open = check_record(&run);
         compared += usize::from(overdue > 0);
-        check_two_writers_of_one_user(&run);
         for entry in open.values() {
             kinds[match entry.work {
                 Work::Write { .. } => 0,
@@ -230,6 +233,15 @@ fn the_record_and_each_running_copy_come_to_the_plain_rule_however_the_edits_arr
     }
     println!("writes, ties, rejections and renamings: {kinds:?}; named in vain: {spared}");
     assert!(compared > 0 && spared > 0 && kinds.iter().all(|&count| count > 0));
+}
+
+#[test]
+fn at_level_7_the_rows_let_the_record_tell_which_writers_are_one_user() {
+    for seed in seeds(200) {
+        let (run, _) = converge(seed, Mix::Level7);
+        check_record(&run);
+        check_two_writers_of_one_user(&run);
+    }
 }
 
 /// Of a write from before the oldest edits that are kept, nothing can say whether its user wrote again. Its entry is not sure.

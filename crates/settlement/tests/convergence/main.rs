@@ -1,6 +1,7 @@
 //! Seeded runs of several authors, an arbiter and a trailing copy, with edits delivered late and twice.
 
 mod freezes;
+mod inboxes;
 mod lost;
 mod replacements;
 #[path = "../../../layout/tests/support/mod.rs"]
@@ -81,6 +82,8 @@ impl Copy {
 #[derive(Clone, Copy, PartialEq)]
 enum Mix {
     Plain,
+    /// The same, with cuts of level 7.
+    Level7,
     Forgeries,
     Freezes,
     /// As below level 7, where a removal stands though its replacement is rejected.
@@ -247,6 +250,9 @@ impl Run {
         // A loaded one reads every open write, and any other only those that have been stirred.
         if self.reloads {
             self.trailing = Trailing::load(&self.trailing.checkpoint()).unwrap();
+        }
+        if self.mix == Mix::Level7 {
+            self.trailing.settle_as_at_level_7();
         }
         let (retention, library) = (Some(self.retention), &mut self.library);
         while self.random.random() {

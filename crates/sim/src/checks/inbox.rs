@@ -2,18 +2,18 @@
 //!
 //! The rule is stated here over the whole set of saved edits and the layout at rest. It knows nothing of cuts, rows or volumes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use loft_copy::LocalCopy;
-use loft_layout::model::Names;
-use loft_layout::{Edit, Field, Handle, Id, Layout, Op, Priority, Value, Writer, WrittenBy, identity_in};
+use loft_layout::model::{Losses, Names, losses};
+use loft_layout::{Edit, Id, Layout, Op, Writer, WrittenBy};
 use loft_record::{Inbox, OpenEntry, Record, Side};
 use loft_settlement::Library;
 use loft_settlement::lost::{Closing, Entry, Key, Work};
-use loft_wire::{Author, Reading, Whose};
+use loft_wire::{Author, Level, Reading, Whose};
 
 use super::claims::Placed;
-use super::{Check, Checked, Kind, ensure};
+use super::{Check, Checked, ensure};
 use crate::Tally;
 use crate::history::{Edits, History};
 
@@ -78,7 +78,7 @@ impl Shown {
             ops.filter_map(|op| if let Op::Close { key, .. } = op { Some(*key) } else { None }),
         );
         for open @ OpenEntry { side, entry, .. } in at_rest {
-            let is_caused = match (&entry.work, entry.winner.and_then(op)) {
+            let is_caused = match (&entry.work, entry.winner.filter(|&it| it != entry.id).and_then(op)) {
                 (Work::Rejected { .. } | Work::Unfrozen(_), _) => true,
                 (_, Some((_, Op::Delete { .. }))) => true,
                 (
@@ -184,16 +184,25 @@ pub fn follow_the_rule(
     let cuts = cuts.map(|ruled| ruled.cut.ones().map(|it| &history.edits[it].edit).collect());
     let names = Names::new(&placed.edits, &rulings, cuts.collect());
     let is_given_up = |id: Id| {
-        let is_told = [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id)));
-        // A known issue: an edit that has had to move gave it up in its first place, where it had no verdict.
-        let has_moved = |edit: &Edit| placed.moved.iter().any(|it| it.priority() == edit.priority());
-        if !is_told && names.of(id).any(has_moved) {
-            return true;
+        if [&losers, &winners].iter().any(|it| it.contains(&Key::Work(id))) {
+            return names.gives_up(id) && !names.was_spared(id);
         }
-        (names.gives_up(id) || names.of(id).any(|edit| was_cut_at_level_6(history, edit)))
-            && !(is_told && names.was_spared(id))
+        // Level 7 counted the names of an edit that had to move, whatever its verdicts.
+        let names_it =
+            |edit: &&Edit| placed.moved.contains(edit) && edit.named().any(|run| run.contains(&id));
+        names.gives_up(id)
+            || names.was_given_up_by(&placed.moved, id)
+            || cut_at_level_7(history).any(|edit| names_it(&edit))
     };
-    let mut lost = lost_work(&edits, at_rest, follows_lines(history));
+    let Losses { keys: mut lost, rewritten } = losses(&edits, at_rest, person_of);
+    for key in rewritten.into_iter().filter(|it| began_at_level_7(history, it.1)).map(|it| Key::Work(it.0)) {
+        tally.path("a line that began at level 7 had a write replaced");
+        _ = if losers.contains(&key) || winners.contains(&key) {
+            lost.insert(key)
+        } else {
+            lost.remove(&key)
+        };
+    }
     lost.retain(|key| !matches!(*key, Key::Work(id) if is_given_up(id)));
     let rejections = history.rulings.iter().flat_map(|ruled| &ruled.ruling.verdicts.rejected);
     lost.extend(
@@ -208,7 +217,7 @@ pub fn follow_the_rule(
         "the inboxes followed the rule"
     });
     let untold = Vec::from_iter(due.difference(&losers).filter(|it| !twice.contains(it)));
-    ensure!(untold.is_empty(), Kind::LostWorkUntold, "no inbox has {untold:?}");
+    ensure!(untold.is_empty(), Check::Inbox, "no inbox has {untold:?}");
 
     for OpenEntry { side, entry, grave } in shown {
         let (key, winner) =
@@ -221,11 +230,7 @@ pub fn follow_the_rule(
             tally.path("a write's successor had left the stored past");
         }
         let is_right = (lost.contains(&key) || is_unknowable) && (*side == Side::Winner || is_open(&key));
-        ensure!(
-            is_right,
-            Kind::FalseNotice,
-            "the {side:?} has {entry:?}, which is not lost or was dismissed"
-        );
+        ensure!(is_right, Check::Inbox, "the {side:?} has {entry:?}, which is not lost or was dismissed");
         let is_for_winner =
             winner.is_some_and(|it| !is_dismissed(key, Closing::DismissedByWinner, user_of(it.writer())));
         ensure!(
@@ -260,61 +265,18 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
             && Some(edit.time) <= horizon_us
     };
     let kept = Vec::from_iter(edits.iter().copied().filter(|edit| !is_dropped(edit)));
-    lost_work(&kept, at_rest, follows_lines(history)).contains(&entry.key())
+    losses(&kept, at_rest, person_of).keys.contains(&entry.key())
 }
 
-/// Every name counts in such a cut.
-fn was_cut_at_level_6(history: &History, edit: &Edit) -> bool {
-    let last = history.rulings.iter().rfind(|ruled| ruled.decision.cut.is_some_and(|cut| !cut.is_whole()));
-    last.is_some_and(|ruled| ruled.cut.ones().any(|it| history.edits[it].edit.priority() == edit.priority()))
+fn cut_at_level_7(history: &History) -> impl Iterator<Item = &Edit> {
+    let last =
+        history.rulings.iter().rfind(|it| it.decision.cut.is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
+    last.into_iter().flat_map(|it| it.cut.ones()).map(|it| &history.edits[it].edit)
 }
 
-/// From level 7, a user's write to a shape that has come back replaces theirs to the deleted one.
-fn follows_lines(history: &History) -> bool {
-    history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|cut| cut.is_whole()))
-}
-
-/// The keys of all that is lost unless it has been given up or dismissed.
-fn lost_work(edits: &[&Edit], at_rest: &Layout, follows_lines: bool) -> BTreeSet<Key> {
-    let mut last_writes = BTreeMap::<_, (Priority, &Value, bool)>::new();
-    let (mut ties, mut removed, mut lost) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-    let mut origins = BTreeMap::new();
-    for edit in edits {
-        let here = edit.priority();
-        // Whoever shares the cluster's secret is a person for each writer.
-        let person = (user_of(edit.writer), (user_of(edit.writer) == Author::SECRET).then_some(edit.writer));
-        for (id, op) in edit.parts() {
-            match op {
-                Op::Write { shape, field, value: Value::Text(origin) } if field.is_origin() => {
-                    origins.extend(identity_in(&format!("~{origin}")).map(|it| (shape.resolve(here), it)))
-                }
-                Op::Write { shape, field, value } if shape.resolve(here).with_part(0) != here => {
-                    let write = (id, value, edit.has_names());
-                    let last = last_writes.entry((person, shape.resolve(here), field)).or_insert(write);
-                    *last = if id > last.0 { write } else { *last };
-                }
-                Op::Define { name, .. } if loft_layout::is_reserved(name) => {}
-                _ if at_rest.is_hidden(id) => {}
-                Op::Define { .. } | Op::Check { .. } => _ = ties.insert(id),
-                Op::Remove { constraint: tie, .. } | Op::Uncheck { check: tie } => {
-                    _ = removed.insert(tie.resolve(here))
-                }
-                _ => {}
-            }
-        }
-    }
-    for (&(person, shape, field), &(id, value, is_watched)) in &last_writes {
-        let shape = Handle { origin: origins.get(&shape).copied().unwrap_or(shape), shape };
-        let mut line = origins.iter().filter(|it| follows_lines && *it.1 == shape.origin);
-        let deletions = edits.iter().flat_map(|it| it.deletions()).filter(|it| it.1 == shape.shape);
-        let gone = deletions.map(|it| it.0).min().map_or(id, |it| it.max(id));
-        let is_replaced = at_rest.shape_with(shape.shape).is_none()
-            && line.any(|(&other, _)| last_writes.get(&(person, other, field)).is_some_and(|it| it.0 > gone));
-        lost.extend((is_watched && !is_replaced && !shows(at_rest, shape, field, value)).then_some(id));
-    }
-    let is_gone = |id: &Id| !at_rest.has_constraint(*id) && at_rest.check_with(*id).is_none();
-    lost.extend(ties.difference(&removed).copied().filter(is_gone));
-    lost.into_iter().map(Key::Work).chain(renamed(edits, at_rest).map(Key::Name)).collect()
+/// Level 7 followed a line only in some orders of arrival, so either answer stands for a line that it began.
+fn began_at_level_7(history: &History, origin: Id) -> bool {
+    cut_at_level_7(history).flat_map(Edit::returned_shapes).any(|(_, shape)| shape.origin == origin)
 }
 
 /// Whether an entry may be left out, if a freeze has its thing back: it is a mending's tie, or about an id that a mending gave too.
@@ -330,39 +292,23 @@ fn is_made_twice_by_mending(edits: &[&Edit], entry: &loft_settlement::lost::Entr
     }
 }
 
-/// A deleted shape's value shows on whichever stands for its line.
-fn shows(layout: &Layout, shape: Handle, field: &Field, value: &Value) -> bool {
-    layout.shape_by(shape).is_some_and(|shape| {
-        let shown = shape.attributes().find(|it| it.field() == field).map(|it| it.value());
-        let may_lack = *value == Value::Absent || matches!(field, Field::Number(_) | Field::Text(_));
-        shown.or(may_lack.then(|| Value::empty(field))) == Some(value.or_empty(field).shown())
-    })
-}
-
-/// All that shows another id than its author gave it.
-fn renamed<'a>(edits: &'a [&Edit], layout: &'a Layout) -> impl Iterator<Item = Id> + 'a {
-    edits.iter().flat_map(|edit| edit.parts()).filter_map(|(id, op)| {
-        let (given, shown) = match op {
-            Op::Create { name, .. } => (name, layout.shape_with(id)?.name().into_owned()),
-            Op::Define { name, .. } => (name, layout.constraint_with(id)?.name().into_owned()),
-            Op::Check { name, .. } => (name, layout.check_with(id)?.name().into_owned()),
-            _ => return None,
-        };
-        (**given != shown).then_some(id)
-    })
+fn person_of(writer: Writer) -> u64 {
+    *Author::writers_of_person(writer.get()).start()
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use loft_authoring::Authoring;
-    use loft_layout::Request;
+    use loft_layout::{Request, Value};
     use loft_settlement::lost::Row;
     use loft_settlement::{Retention, Trailing};
 
     use super::*;
 
-    /// Ann's write is lost, and then named by a lock that is rejected.
-    fn assert_a_rejected_lock_closes_nothing(has_twin: bool) {
+    /// Ann's write is lost, and then named by a lock that is rejected. A twin's edit may claim its identity, before its cut or after.
+    fn assert_a_rejected_lock_closes_nothing(has_twin: bool, is_twin_late: bool) {
         let set = |y| Request::Set { values: vec![("A.y".into(), Value::Number(y))] };
         let create =
             |name: &str| Request::Create { shape: name.into(), kind: "box".into(), values: Vec::new() };
@@ -377,26 +323,36 @@ mod tests {
 
         let requests = [lock].into_iter().chain(has_twin.then(|| create("B")));
         let twins = Vec::from_iter(requests.map(|it| layout.clone().author(cy, 40, &it).unwrap().edit));
+        let mut rows = Vec::new();
+        if is_twin_late {
+            trailing.add(twins[0].clone());
+            rows = trailing.cut(45, Some(Retention::ALL), &mut library).unwrap().rows;
+        }
         let id = loft_layout::model::places(&twins)[0].definitions().next().unwrap();
         let mut ruling = loft_layout::Ruling::default();
         ruling.verdicts.rejected.push(loft_layout::Rejection::forgotten(id, "c".into()));
         trailing.note(&ruling);
         twins.into_iter().for_each(|edit| trailing.add(edit));
-        let rows = trailing.cut(50, Some(Retention::ALL), &mut library).unwrap().rows;
+        rows.extend(trailing.cut(50, Some(Retention::ALL), &mut library).unwrap().rows);
         let closes = |row: &Row| matches!(row, Row::Named { first, .. } if first.writer() == ann);
         assert!(!rows.iter().any(closes), "her loss is closed");
     }
 
     #[test]
     fn a_rejected_lock_closes_no_loss() {
-        assert_a_rejected_lock_closes_nothing(false);
+        assert_a_rejected_lock_closes_nothing(false, false);
+    }
+
+    #[test]
+    fn nor_does_one_that_shared_its_identity() {
+        assert_a_rejected_lock_closes_nothing(true, false);
     }
 
     /// A known issue.
     #[test]
     #[should_panic(expected = "her loss is closed")]
-    fn nor_does_one_that_shared_its_identity() {
-        assert_a_rejected_lock_closes_nothing(true);
+    fn nor_does_one_that_was_accepted_before_its_twin_came() {
+        assert_a_rejected_lock_closes_nothing(true, true);
     }
 
     #[test]
@@ -423,7 +379,7 @@ mod tests {
                 _ => None,
             }));
             assert_eq!(told.len(), usize::from(is_lost));
-            assert_eq!(lost_work(&Vec::from_iter(&edits), trailing.layout(), true), told);
+            assert_eq!(losses(&Vec::from_iter(&edits), trailing.layout(), person_of).keys, told);
         }
     }
 }

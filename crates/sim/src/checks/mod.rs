@@ -53,53 +53,24 @@ pub enum Check {
     Panic,
 }
 
-/// A failure that is told apart from the rest of its check's, since it is a known issue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    /// Lost work is in no inbox.
-    LostWorkUntold,
-    /// An inbox has work that is not lost.
-    FalseNotice,
-    /// Two servers have different records.
-    RecordsDiffer,
-    /// Any other failure of this check.
-    Other(Check),
-}
-
-impl Kind {
-    /// The checker that notices it.
-    pub fn check(self) -> Check {
-        match self {
-            Kind::LostWorkUntold | Kind::FalseNotice | Kind::RecordsDiffer => Check::Inbox,
-            Kind::Other(check) => check,
-        }
-    }
-}
-
-impl From<Check> for Kind {
-    fn from(check: Check) -> Self {
-        Kind::Other(check)
-    }
-}
-
 /// The first thing that went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     /// What sort of thing it was.
-    pub kind: Kind,
+    pub check: Check,
     /// What the checker saw.
     pub message: String,
 }
 
 impl Violation {
-    pub(crate) fn new(kind: impl Into<Kind>, message: String) -> Self {
-        Self { kind: kind.into(), message }
+    pub(crate) fn new(check: Check, message: String) -> Self {
+        Self { check, message }
     }
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}: {}", self.kind.check(), self.message)
+        write!(f, "{:?}: {}", self.check, self.message)
     }
 }
 
@@ -107,9 +78,9 @@ pub type Checked<T = ()> = Result<T, Violation>;
 
 /// Ends the run with a violation unless the condition holds.
 macro_rules! ensure {
-    ($condition:expr, $kind:expr, $($format:tt)*) => {
-        if !$condition && $crate::checks::Kind::from($kind).check().is_heeded() {
-            return Err($crate::checks::Violation::new($kind, format!($($format)*)));
+    ($condition:expr, $check:expr, $($format:tt)*) => {
+        if !$condition && $check.is_heeded() {
+            return Err($crate::checks::Violation::new($check, format!($($format)*)));
         }
     };
 }
@@ -132,6 +103,6 @@ impl Check {
         SOUGHT.set(Some(self));
         let violation = crate::run(seed, options).violation;
         SOUGHT.set(None);
-        violation.is_some_and(|it| it.kind.check() == self)
+        violation.is_some_and(|it| it.check == self)
     }
 }

@@ -7,9 +7,10 @@
 use std::cmp::Reverse;
 use std::fmt::Write;
 
-use loft_layout::model::{self, Picture};
+use loft_layout::model::{self, Picture, Twins};
 use loft_layout::{Belated, Edit, Layout};
 use loft_server::Config;
+use loft_wire::Level;
 
 use super::claims::Placed;
 use super::convergence::difference;
@@ -34,8 +35,14 @@ pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let replays = forks::orders(edits)
-        .map(|edits| model::replay_placing(&Layout::new(), &edits, &rulings, &placed.fixed, word_of));
+    let had_level_7 =
+        history.rulings.iter().any(|it| it.decision.cut.is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
+    let rules = [false, true].map(|buries_whole| Twins { fixed: placed.fixed.clone(), buries_whole });
+    let rules = &rules[..1 + usize::from(had_level_7 && !placed.moved.is_empty())];
+    let replays =
+        rules.iter().flat_map(|twins| forks::orders(edits.clone()).map(move |edits| (edits, twins)));
+    let replays =
+        replays.map(|(edits, twins)| model::replay_placing(&Layout::new(), &edits, &rulings, twins, word_of));
     let replayed = replays.clone().find(|it| *it == found);
     let nearest = || replays.min_by_key(|it| compare(&found, it).len());
     let replayed = replayed.or_else(nearest).expect("there is an order");
