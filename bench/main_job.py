@@ -3,20 +3,24 @@
 
 A case is some words with commas between: habits, `knots`, `real` for a real ship, and flags of
 `loft generate script` such as `rate=10000`. `ordinary` adds nothing, and `backlog=N` has a laptop return
-a fifth of the way through with so many edits. Each run has a fresh cluster, and
-several programs take turns on the same inputs. Times are in ms. A server's are for each second of the
+a fifth of the way through with so many edits. `aged` gives the cluster a year's past before the import, and
+`aged=N` so many days'. Each run has a fresh cluster, and several programs and cases take turns. Times are in ms. A server's are for each second of the
 script's second half, when no copy is opening.
 """
 
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from itertools import product
 from operator import itemgetter
 from pathlib import Path
 
@@ -24,6 +28,8 @@ HEADS = "p50 p99 max saved local verdict late join server MB cores"
 SAMPLE_SECONDS = 0.25
 # The script waits this long for a backlog to be made.
 BACKLOG_MS = 5_000
+# Wakings, runs of clients, and those of them that lose their write.
+A_DAY = (10, 1_000, 15)
 
 
 def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
@@ -31,7 +37,9 @@ def generate(args: argparse.Namespace, case: str, folder: Path) -> None:
     script = {"script-seed": args.seed, "clients": args.clients, "seconds": args.seconds, "laptops": 0, "joiners": 0}
     for word in case.split(","):
         name, is_flag, value = word.partition("=")
-        if name == "shapes":
+        if name == "aged":
+            age(args, int(value or 365), folder)
+        elif name == "shapes":
             layout.append(f"--{word}")
         elif is_flag:
             script[name] = value
@@ -124,16 +132,43 @@ def load(args: argparse.Namespace, loft: str, cluster: Path, folder: Path) -> tu
     return row + (watch.result() if watch else ""), run.returncode == 0
 
 
+@contextmanager
+def running(loft: str, data: Path, *flags: str) -> Iterator[Path]:
+    """The file of a cluster that is ready."""
+    log = data.parent / "up"
+    command = [loft, "up", f"--dir={data}", *flags]
+    with log.open("w") as errors, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as up:
+        try:
+            if not any(line.startswith(b"ready") for line in up.stdout or []):
+                raise RuntimeError(f"no cluster: {log.read_text()[-200:]!r}")
+            yield data / "cluster.json"
+        finally:
+            up.terminate()
+
+
+def age(args: argparse.Namespace, days: int, folder: Path) -> None:
+    """Leaves a stopped cluster in `aged`. It is made in memory, since its servers start thousands of times."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
+        data = Path(scratch) / "data"
+        with running(args.loft[0], data, *args.up):
+            pass
+        subprocess.run([args.ager, data, *(str(days * count) for count in A_DAY)], check=True, stdout=sys.stderr)
+        shutil.copytree(data, folder / "aged")
+
+
 def measure(args: argparse.Namespace, loft: str, folder: Path) -> tuple[str, bool]:
-    with tempfile.TemporaryDirectory(dir=folder) as data, (folder / "up").open("w") as errors:
-        command = [loft, "up", f"--dir={data}", "--wan-ms=80", f"--import={folder}/layout.jsonl", *args.up]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as up:
-            try:
-                if not any(line.startswith(b"ready") for line in up.stdout or []):
-                    return f"no cluster: {(folder / 'up').read_text()[-200:]!r}", False
-                return load(args, loft, Path(data) / "cluster.json", folder)
-            finally:
-                up.terminate()
+    aged, layout = folder / "aged", folder / "layout.jsonl"
+    with tempfile.TemporaryDirectory(dir=folder) as data:
+        if aged.exists():
+            shutil.copytree(aged, data, dirs_exist_ok=True)
+        flags = ["--wan-ms=80", *args.up] + [f"--import={layout}"] * (not aged.exists())
+        try:
+            with running(loft, Path(data), *flags) as cluster:
+                if aged.exists():
+                    subprocess.run([loft, "import", layout, f"--cluster={cluster}"], check=True, capture_output=True)
+                return load(args, loft, cluster, folder)
+        except (RuntimeError, subprocess.CalledProcessError) as error:
+            return str(error), False
 
 
 def main() -> int:
@@ -141,6 +176,9 @@ def main() -> int:
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--loft", action="append", help="a program to time; default target/release/loft")
     parser.add_argument("--generator", help="the program that makes the inputs; default the first")
+    parser.add_argument(
+        "--ager", default="target/release/examples/age", help="what ages a cluster; default %(default)s"
+    )
     parser.add_argument("--up", action="append", default=[], help="a flag for `loft up`, as in --up=--port=7400")
     parser.add_argument("--dir", default=".", help="where the servers keep their data")
     parser.add_argument("--windows", action="store_true", help="add the p99 of each 10 s")
@@ -151,13 +189,14 @@ def main() -> int:
     args.loft = args.loft or ["target/release/loft"]
     print("".join(f"{head:>8}" for head in HEADS.split()))
     is_right = True
-    for case in args.cases:
-        with tempfile.TemporaryDirectory(dir=args.dir) as folder:
-            generate(args, case, Path(folder))
-            for loft in args.loft * args.runs:
-                row, ended_right = measure(args, loft, Path(folder))
-                is_right &= ended_right
-                print(row, case, *[loft] * (len(args.loft) > 1), *["FAILED"] * (not ended_right), flush=True)
+    with ExitStack() as stack:
+        folders = {case: Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.dir))) for case in args.cases}
+        for case, folder in folders.items():
+            generate(args, case, folder)
+        for _, (case, folder), loft in product(range(args.runs), folders.items(), args.loft):
+            row, ended_right = measure(args, loft, folder)
+            is_right &= ended_right
+            print(row, case, *[loft] * (len(args.loft) > 1), *["FAILED"] * (not ended_right), flush=True)
     return 0 if is_right else 1
 
 

@@ -75,6 +75,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Taking settlement up again](taking-settlement-up-again.md)
 - [Healing a long partition](healing-a-long-partition.md)
 - [Settling a long cut](settling-a-long-cut.md)
+- [Deposits behind the steps of a long cut](deposits-behind-the-steps.md)
 - [One way to fetch](one-way-to-fetch.md)
 - [Routes below the protocol](routes-below-the-protocol.md)
 
@@ -85,6 +86,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 - [Room for the cut that ends a wait](room-for-the-cut.md)
 - [One set of volumes](one-set-of-volumes.md)
 - [The smallest disk sets the reach](the-smallest-disk-sets-the-reach.md)
+- [Vectors that stand on the seals](vectors-that-stand-on-the-seals.md)
 - [History outside the log](history-outside-the-log.md)
 - [Restoring by seeding folders](restoring-by-seeding.md)
 - [A backup that destroys nothing](a-backup-that-destroys-nothing.md)

@@ -24,3 +24,21 @@ gestures had replaced, 143 MiB when the disk ran out, and only then dropped all 
 Those rows were also in memory until the cut's end, however long the partition had been: that server had 453 MiB, and its peers 140 afterwards. Past 128 MiB a cut now drops them, and the record its earlier ones, so that what is left has no gap.
 
 **Still possible.** A server that no arbiter has heard from, and that has the log for a cut that was made without it, works through that cut with the larger retention.
+
+## Free space no longer drops the past
+
+The cost above was a wrong answer. With one disk nearly full for some seconds, every server dropped its volumes, and a laptop's edit from half a minute before left a freed shape at 0 where priority order gives 7.
+
+| what a server could report | |
+|---|---|
+| Its set budget alone | Three small disks under the default budget would fill, and their site would stop for good |
+| The most room that it has had lately | A timer would decide results, and a restart forgets it. A full disk causes restarts |
+| The arbiter takes a majority's room | A lone server, or one of two, is still everybody |
+| **What its budget and its disk's size allow. Free space lowers that only as far as the past that is kept already** | Built. No message changed |
+
+So lack of space stops the past from growing, and drops nothing. The floor is the size of the trailing copy's volumes plus one, or each new volume would wear half of one away, and it never rises above the last report, or it would creep.
+A server that is behind does not know what the cluster keeps, and goes by its last report, or after a start by the disk's size. That was the objection to the first row of the table above.
+
+**Cost.** A server whose disk stays full cannot make room by dropping the past. Its writes fail, and it steps aside until somebody frees space or lowers its budget.
+
+**Test.** `a_disk_that_something_else_fills_for_a_while_drops_nobodys_past`, with a restart, and with a lone server. The script for this issue used a small budget to stand for a full disk. The two now differ, so it stays for the edit from beyond the reach.

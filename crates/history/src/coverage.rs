@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loft_server::Source;
-use loft_wire::{StreamId, Vector};
+use loft_wire::{Position, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 /// A stream, or `None` for the rulings.
@@ -41,6 +41,15 @@ impl Coverage {
     /// How many batches and rulings it has.
     pub fn count(&self) -> u64 {
         self.iter().map(|(_, first, last)| (last - first).saturating_add(1)).fold(0, u64::saturating_add)
+    }
+
+    /// Whether it has a stream from its start up to a batch.
+    pub(crate) fn has_all_of(&self, at: Position) -> bool {
+        self.runs.get(&(Some(at.stream), 1)).is_some_and(|&last| last >= at.seq)
+    }
+
+    pub(crate) fn has_any_of(&self, at: Position) -> bool {
+        self.overlapping((Some(at.stream), 1, at.seq)).next().is_some()
     }
 
     /// Whether something is in both.

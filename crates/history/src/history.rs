@@ -11,7 +11,7 @@ use loft_layout::Layout;
 pub use loft_record::{RETENTION_DAYS, RETENTION_US};
 use loft_server::Item;
 use loft_store::{Annex, is_bad_sector};
-use loft_wire::Vector;
+use loft_wire::{Position, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::Coverage;
@@ -234,7 +234,14 @@ impl History {
     /// The items of a vector, with its sealed streams listed, that it neither has nor has forgotten for good.
     pub fn missing(&self, visible: &Vector) -> Coverage {
         let state = self.lock();
-        Coverage::of(visible).without(&state.have.without(&state.wanted_back))
+        // There is a stream for every run that there has been, and nearly all are whole.
+        let is_whole = |at: &Position| state.have.has_all_of(*at) && !state.wanted_back.has_any_of(*at);
+        let mut rest = Vector::from_iter(visible.iter().filter(|at| !is_whole(at)));
+        rest.rulings = visible.rulings;
+        let rest = Coverage::of(&rest);
+        let mut missing = rest.without(&state.have);
+        missing.join(&rest.without(&rest.without(&state.wanted_back)));
+        missing
     }
 
     /// The segments that have something which a peer lacks, the newest first.

@@ -70,7 +70,7 @@ pub use machine::{
     Joining, ListedLayout, ListedLayouts, MachineOptions, MachineRun, create_first_folder, has_servers,
     run_machine,
 };
-pub use members::{check_cluster, check_name, create_folder, editor_url, port_of};
+pub use members::{check_cluster, check_name, create_folder, editor_url, identity, port_of};
 pub use past::Restore;
 pub use peers::peer_path;
 pub use process::{Ending, Options, REMOVED, max_connections, run};

@@ -90,7 +90,8 @@ pub(crate) fn index_of(cluster: &ClusterFile, name: &str) -> Result<usize> {
     })
 }
 
-pub(crate) fn identity(cluster: &ClusterFile, name: &str) -> Identity {
+/// What a server's data folder must say that it is for.
+pub fn identity(cluster: &ClusterFile, name: &str) -> Identity {
     Identity { cluster: cluster_id(cluster), layout: cluster.layout.clone(), server: name.into() }
 }
 

@@ -122,6 +122,10 @@ impl Disk for Watched<Arc<dyn Disk>> {
     fn free_bytes(&self) -> io::Result<u64> {
         self.1.time(|| self.0.free_bytes())
     }
+
+    fn total_bytes(&self) -> io::Result<u64> {
+        self.1.time(|| self.0.total_bytes())
+    }
 }
 
 impl DiskFile for Watched<Box<dyn DiskFile>> {

@@ -99,7 +99,8 @@ impl Relay {
         }
     }
 
-    fn take_tally(&mut self, tally: Tally) -> Result<(), String> {
+    fn take_tally(&mut self, mut tally: Tally) -> Result<(), String> {
+        tally.seals.fold(&mut tally.vector);
         let desk = &mut self.desk;
         if !tally.vector.covers(&desk.tally.vector) {
             return Err("the server's tally lacks something that the relay has shown".into());
@@ -123,6 +124,7 @@ impl Relay {
                 let ruling = Ruling::decode(ruling).map_err(|error| format!("bad ruling: {error}"))?;
                 self.desk.tally.vector.rulings = number;
                 self.desk.tally.seals.record(number, sealed);
+                self.desk.tally.seals.fold(&mut self.desk.tally.vector);
                 // As on a server, a snapshot from before an import's verdicts is not kept for later copies.
                 if !ruling.verdicts.is_empty() && std::mem::take(&mut self.awaits_verdicts) {
                     self.audience.outdate_snapshot();

@@ -135,14 +135,9 @@ impl Deposits {
         self.queues().flatten().flat_map(|(_, it)| &it.edits).any(|edit| edit.writer == writer)
     }
 
-    /// The time of the earliest edit that rests only on what is `visible`.
-    pub fn earliest_ready_us(&self, visible: &Vector) -> Option<u64> {
-        let firsts = self.queues().filter_map(|mut queue| queue.next());
-        firsts
-            .filter(|(_, it)| visible.covers(&it.after))
-            .filter_map(|(_, it)| it.edits.first())
-            .map(time_of)
-            .min()
+    /// The time of the earliest edit.
+    pub fn earliest_us(&self) -> Option<u64> {
+        self.queues().filter_map(|mut queue| queue.next()?.1.edits.first()).map(time_of).min()
     }
 
     /// Takes a batch that has become visible.

@@ -57,8 +57,16 @@ impl Forecaster {
             match self.merge.next(&self.aim) {
                 Ok(task) => self.take(task, library)?,
                 Err(starved) => {
-                    let upto = self.aim.only(|source, _| self.merge.has_room(source, WINDOW_BYTES));
-                    let portion = read(Lack(Need { starved, after: self.merge.loaded().clone(), upto }));
+                    let upto = self
+                        .aim
+                        .beyond(self.merge.loaded())
+                        .only(|source, _| self.merge.has_room(source, WINDOW_BYTES));
+                    let portion = read(Lack(Need {
+                        starved,
+                        after: self.merge.loaded().clone(),
+                        upto,
+                        is_scouting: false,
+                    }));
                     if !portion.is_some_and(|Portion(spool)| self.merge.take(spool)) {
                         break;
                     }

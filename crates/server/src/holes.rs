@@ -92,7 +92,7 @@ impl Holes {
 
     fn clip(&self, after: &Vector, upto: &Vector, end: impl Fn(u64, Option<Stretch>) -> u64) -> Vector {
         let mut part = Vector::default();
-        for (source, last) in upto.entries() {
+        for (source, last) in upto.beyond(after).entries() {
             let seq = after.at(source);
             part.raise(source, last.min(end(seq, self.first_past(source, seq))));
         }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deposits::Custody;
 use crate::register::Change;
+use crate::stragglers::Stragglers;
 
 /// What an item, an edit and a vector's entry take in memory besides their contents, roughly.
 const ITEM_BYTES: usize = 200;
@@ -58,7 +59,7 @@ pub struct Batch {
 }
 
 /// Tells every trailing copy to take in all that the ruling depends on, and settle it up to a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
     /// Edits up to and including this time are settled.
     pub bound_us: u64,
@@ -75,6 +76,8 @@ pub struct Cut {
     pub terms: Option<loft_record::Terms>,
     /// The level whose rules it goes by. All before level 7 count as level 6.
     pub level: Level,
+    /// Where the edits are that it takes in before its first step.
+    pub stragglers: Stragglers,
 }
 
 impl Cut {
@@ -221,20 +224,41 @@ pub(crate) trait BySource {
     /// The entries that pass a test.
     fn only(&self, keep: impl Fn(Source, u64) -> bool) -> Vector;
     /// The entries that are ahead of `other`'s.
-    fn beyond(&self, other: &Vector) -> Vector {
-        self.only(|source, seq| seq > other.at(source))
-    }
+    fn beyond(&self, other: &Vector) -> Vector;
     /// How many items it has that `other` lacks.
     fn lead_over(&self, other: &Vector) -> u64 {
-        self.entries().map(|(source, seq)| seq.saturating_sub(other.at(source))).fold(0, u64::saturating_add)
+        self.beyond(other).entries().map(|(source, seq)| seq - other.at(source)).fold(0, u64::saturating_add)
+    }
+    /// Its rulings, and no batches.
+    fn only_rulings(&self) -> Vector {
+        let mut rulings = Vector::default();
+        rulings.rulings = self.at(Source::Rulings);
+        rulings
+    }
+    /// Its rulings, and its entries for the streams that `other` has.
+    fn at_those_of(&self, other: &Vector) -> Vector {
+        let mut kept = Vector::from_iter(
+            other.iter().map(|at| Position { seq: self.at(Source::Stream(at.stream)), ..at }),
+        );
+        kept.rulings = self.at(Source::Rulings);
+        kept
     }
     /// Whether it has every item that is in both `a` and `b`.
-    fn covers_both(&self, a: &Vector, b: &Vector) -> bool {
-        a.entries().all(|(source, seq)| self.at(source) >= seq.min(b.at(source)))
-    }
+    fn covers_both(&self, a: &Vector, b: &Vector) -> bool;
 }
 
 impl BySource for Vector {
+    fn beyond(&self, other: &Vector) -> Vector {
+        let mut beyond = self.streams_beyond(other);
+        beyond.rulings = if self.rulings > other.rulings { self.rulings } else { 0 };
+        beyond
+    }
+
+    fn covers_both(&self, a: &Vector, b: &Vector) -> bool {
+        self.rulings >= a.rulings.min(b.rulings)
+            && a.ahead_of(self).all(|at| self.get(at.stream) >= b.get(at.stream))
+    }
+
     fn at(&self, source: Source) -> u64 {
         match source {
             Source::Rulings => self.rulings,

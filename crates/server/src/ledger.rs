@@ -1,13 +1,13 @@
 //! The little that a server knows about the visible edits without holding a layout.
 //!
-//! But for its doubts and its `settling`, a ledger is a function of the set of visible items. It is checkpointed with the live
+//! But for its doubts, its stragglers and its `settling`, a ledger is a function of the set of visible items. It is checkpointed with the live
 //! layout, and two ledgers merge as their layouts do.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use loft_layout::Edit;
-use loft_wire::{FeedItem, Position, Seals, Tally, Vector, Writers, bounded_count};
+use loft_wire::{FeedItem, Level, Position, Seals, Tally, Vector, Writers, bounded_count};
 use serde::{Deserialize, Serialize};
 
 use crate::deposits::{Custody, Deposits};
@@ -15,6 +15,7 @@ use crate::forks::{Doubts, Prints, Span};
 use crate::item::{BySource, Decision, Entry, Item};
 use crate::register::Register;
 use crate::sequels::Sequels;
+use crate::stragglers::Stragglers;
 
 /// [`stored`](crate::stored) encodes it.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +32,7 @@ pub(crate) struct Ledger {
     pub doubts: Doubts,
     pub deposits: Deposits,
     pub sequels: Sequels,
+    pub stragglers: Stragglers,
 }
 
 /// Some batches, and a time.
@@ -80,12 +82,13 @@ impl Rulings {
         self.count = decision.number;
         self.judged.join(&decision.deps);
         self.seals.record(decision.number, &decision.sealed);
+        self.seals.fold(&mut self.judged);
         self.overdue = add_overdue(self.overdue, decision.overdue);
         if decision.retires > 0 {
             self.retirement = decision.number;
         }
         decision.changes.iter().for_each(|change| Arc::make_mut(&mut self.register).apply(change));
-        if let Some(cut) = decision.cut {
+        if let Some(cut) = &decision.cut {
             let reach = Reach { batches: self.judged.clone(), time_us: cut.bound_us };
             self.unreleased.push_back((decision.number, reach));
         }
@@ -115,10 +118,13 @@ impl Ledger {
                     Edit::heading(&edit.bytes).is_ok_and(|(.., time_us)| time_us <= self.settling.time_us)
                 };
                 if batch.settles {
-                    self.settling.batches = self.vector.iter().collect();
+                    self.settling.batches = self.vector.batches();
                     self.settling.time_us = self.settling.time_us.max(batch.time_us);
                 } else if batch.edits.iter().any(is_earlier) {
                     self.settling.batches.advance(batch.stream, batch.seq);
+                }
+                if self.rulings.register.level() >= Some(Level::STRAGGLERS) {
+                    self.stragglers.note(batch);
                 }
                 let at = Position { stream: batch.stream, seq: batch.seq };
                 let mut is_doubtful =
@@ -140,6 +146,8 @@ impl Ledger {
             }
             Item::Ruling(decision) => {
                 self.rulings.apply(decision);
+                self.rulings.seals.fold(&mut self.vector);
+                self.stragglers.pass(&self.rulings.last_cut().batches);
                 self.upset_if(decision.rebase && self.doubts.was_ever_raised());
                 let Decision { number, ruling, sealed, .. } = decision;
                 FeedItem::Ruling { number: *number, ruling: ruling.clone(), sealed: sealed.clone() }
@@ -158,13 +166,25 @@ impl Ledger {
         self.sequels.merge(&other.sequels, &self.writers);
         self.settling.time_us = self.settling.time_us.max(other.settling.time_us);
         if self.settling.time_us > 0 {
-            self.settling.batches = self.vector.iter().collect();
+            self.settling.batches = self.vector.batches();
         }
         // Before the first ruling, only a seed's have anything in them.
         if other.rulings.count > self.rulings.count || !self.rulings.judged.covers(&other.rulings.judged) {
             self.rulings = other.rulings.clone();
         }
+        self.stragglers.merge(&other.stragglers);
+        self.stragglers.pass(&self.rulings.last_cut().batches);
         self.upset_if(is_doubtful);
+        self.fold();
+    }
+
+    /// Has its vectors stand on its seals. Those that were decoded do not.
+    pub fn fold(&mut self) {
+        let Rulings { seals, judged, unreleased, released, .. } = &mut self.rulings;
+        let reaches = unreleased.iter_mut().map(|it| &mut it.1).chain([released, &mut self.settling]);
+        let others = [judged, &mut self.vector, &mut self.doubts.raised.vector];
+        reaches.map(|it| &mut it.batches).chain(others).for_each(|vector| seals.fold(vector));
+        self.doubts.rebuilt_for.iter_mut().for_each(|it| seals.fold(&mut it.vector));
     }
 
     /// Whether a lost edit has come, and some removal of what it makes is not saved yet.
@@ -174,7 +194,7 @@ impl Ledger {
 
     /// Every visible batch, and the time of the newest edit.
     pub fn reach(&self) -> Reach {
-        Reach { batches: self.vector.iter().collect(), time_us: self.latest_us }
+        Reach { batches: self.vector.batches(), time_us: self.latest_us }
     }
 
     /// A cluster that has yet to note one is new.

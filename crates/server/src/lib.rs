@@ -65,6 +65,7 @@ mod shelf;
 mod spool;
 mod status;
 mod stored;
+mod stragglers;
 mod workers;
 
 pub use beat::{Beat, Strain};
@@ -88,6 +89,7 @@ pub use register::{Change, Register, RegisterError, Stored, Write};
 pub use seed::Seed;
 pub use server::{Bookmark, MAX_REPLAYED_US, Server};
 pub use status::{Role, Status};
+pub use stragglers::Stragglers;
 pub use workers::{Done, Job, Lane, Stacks, Worker, is_volume};
 
 /// The part of serving copies that a relay shares with a server.

@@ -185,9 +185,10 @@ impl Peer {
         }
     }
 
-    pub fn take_stock(&mut self, stock: Stock) {
+    pub fn take_stock(&mut self, stock: Stock, ledger: &Ledger) {
         if self.run == Some(stock.run) {
             self.floor.join(&stock.floor);
+            self.floor.fold_like(&ledger.vector);
             (self.missing, self.trailing) = (stock.missing, stock.trailing);
         }
     }

@@ -67,7 +67,7 @@ pub fn start(
     if !is_waking {
         live.build().map_err(|cause| unusable("the live layout", cause))?;
     }
-    let (place, trailing, record, lookups, unbuilt) =
+    let (mut place, trailing, record, lookups, unbuilt) =
         match read_blob(&folder, TRAILING_BLOB, TrailingCheckpoint::decode)? {
             Some(it) => {
                 let (trailing, layout) = Trailing::load_all_but_layout(&it.trailing)
@@ -79,7 +79,7 @@ pub fn start(
     let runs = read_blob(&folder, RUNS_BLOB, stored::decode::<Runs>)?.unwrap_or_default();
     let mut shelf = Shelf::default();
     shelf.checkpointed_us = now.monotonic_us;
-    (shelf.live, shelf.trailing) = (replica.accepted().clone(), place.done.clone());
+    shelf.live = replica.accepted().clone();
     shelf.blobs = Blobs::of(&folder);
     let mut replay = Replay {
         feed: Feed::starting_at(replica.visible().clone()),
@@ -95,6 +95,8 @@ pub fn start(
     };
     replay.follow_register(&mut config);
     replay.read_log(&mut config, &folder, &mut shelf)?;
+    place.fold(&replay.replica.ledger().rulings.seals);
+    shelf.trailing.clone_from(&place.done);
 
     let condition = store.condition();
     let disk = match condition {
@@ -222,7 +224,11 @@ impl Replay {
             index(&self.logged, Position { segment, offset: size_bytes });
             finished_bytes += size_bytes;
         }
-        self.skip_to(&self.replica.accepted().clone());
+        let accepted = self.replica.accepted().clone();
+        let trimmed = accepted.ahead_of(&self.logged).filter(|at| self.logged.get(at.stream) == 0).collect();
+        shelf.begin_after(trimmed, self.replica.visible());
+        self.skip_to(&accepted);
+        self.replica.fold();
         self.replica.hold_recovered(config);
         Ok(())
     }
@@ -276,16 +282,17 @@ impl Replay {
         self.replica.hold_recovered(config);
         // At a site of one server, to be on this disk is to be saved.
         if config.roster.sets(config.site()).flatten().eq([config.me]) {
-            self.replica.learn_saved(&self.logged);
+            self.replica.learn_saved(&self.replica.accepted().clone());
         }
         self.show(config)?;
+        self.logged.fold_like(self.replica.visible());
         self.follow_register(config);
         let version = Forks::version(&self.replica.ledger().rulings.register);
         if std::mem::replace(&mut self.forks_version, version) != version {
             self.feed = Feed::starting_at(self.replica.visible().clone());
         }
         self.feed.take_unsent(false);
-        self.feed.shrink(config.feed_bytes);
+        self.feed.shrink(config.feed_bytes, self.replica.visible());
         Ok(())
     }
 

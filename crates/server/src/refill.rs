@@ -22,8 +22,8 @@ pub(crate) fn lacks_past(cx: &Context, done: &Vector) -> bool {
 /// For each source that this server answers for, the first items after `done` that it lacks.
 fn lacked<'a>(cx: &'a Context, done: &'a Vector) -> impl Iterator<Item = Stretch> + 'a {
     let is_own = |source| !matches!(source, Source::Stream(stream) if cx.config.is_far(stream.server.into()));
-    let own = cx.replica.floor().entries().filter(move |&(source, _)| is_own(source));
-    own.filter_map(|(source, _)| cx.replica.missing().first_past(source, done.at(source)))
+    let own = Vec::from_iter(cx.replica.floor().beyond(done).entries().filter(|&(source, _)| is_own(source)));
+    own.into_iter().filter_map(|(source, _)| cx.replica.missing().first_past(source, done.at(source)))
 }
 
 /// How many rulings this server holds, and needs no consensus log for. Those up to `owed_after` are behind its trailing copy's

@@ -44,6 +44,8 @@ pub(crate) struct Replica {
     pub prints: Prints,
     /// The log has every accepted item after these.
     floor: Vector,
+    /// Covers the segments that have gone in this run.
+    trimmed: Vector,
     /// Covers the items that came in patches during this run, and so were never shown singly.
     merged: Vector,
     /// The accepted items that it has in no form, and the records that have put others back.
@@ -63,7 +65,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn at_checkpoint(ledger: Ledger) -> Self {
+    pub fn at_checkpoint(mut ledger: Ledger) -> Self {
+        ledger.fold();
         let (accepted, saved) = (ledger.vector.clone(), ledger.vector.clone());
         let mut replica = Self { accepted, saved, ledger, ..Self::default() };
         replica.recent.skip(&replica.accepted);
@@ -215,6 +218,7 @@ impl Replica {
         let overtaken = self.pending.extract_if(.., |item| item.is_in(&self.ledger.vector)).collect();
         self.pending_bytes = self.pending.iter().map(|item| item.size_bytes()).sum();
         self.unlogged.push(Logged::Merge(patch));
+        self.fold();
         self.accept_early(config);
         Merged { shown, suits_copies, overtaken }
     }
@@ -239,6 +243,9 @@ impl Replica {
             }
             !is_ready
         });
+        if shown.iter().any(|(item, _)| matches!(&**item, Item::Ruling(it) if !it.sealed.is_empty())) {
+            self.fold();
+        }
         shown
     }
 
@@ -272,8 +279,20 @@ impl Replica {
 
     /// Notes that the segments before `first_kept` are gone, which had nothing beyond `before`.
     pub fn trim(&mut self, first_kept: u64, before: &Vector) {
-        self.skip(&Vector::default(), before);
+        // What an earlier trimming took out is still missing, unless it has been put back.
+        let gone = if self.refills.is_empty() { before.beyond(&self.trimmed) } else { before.clone() };
+        self.skip(&Vector::default(), &gone);
+        self.trimmed.clone_from(before);
+        self.fold();
         self.refills.retain(|(_, position)| position.segment >= first_kept);
+    }
+
+    /// Has its vectors stand on the ledger's seals, so that they list only the streams that are at work.
+    pub fn fold(&mut self) {
+        for vector in [&mut self.accepted, &mut self.held, &mut self.saved, &mut self.floor, &mut self.merged]
+        {
+            vector.fold_like(&self.ledger.vector);
+        }
     }
 
     fn accept(&mut self, config: &Config, item: Arc<Item>) {

@@ -62,6 +62,12 @@ impl Settlement {
         self.progress.past.from_us
     }
 
+    /// The size of the volumes that the cluster keeps, unless this server is too far behind to know.
+    pub fn past_bytes(&self, cx: &Context) -> Option<u64> {
+        let has_settled = self.place().done.covers(&cx.replica.ledger().rulings.released.batches);
+        (cx.is_member() && self.is_current(cx) && has_settled).then_some(self.progress.past.size_bytes)
+    }
+
     /// Whether it depends on peers for a part of the past.
     pub fn lacks_past(&self, cx: &Context, shelf: &Shelf) -> bool {
         self.is_stuck
@@ -122,7 +128,9 @@ impl Settlement {
 
     pub fn progressed(&mut self, cx: &mut Context, mut progress: Progress) {
         self.working -= 1;
-        if let (Some(new), Some(old), 1..) = (&mut progress.need, &self.progress.need, self.working) {
+        if let (Some(new), Some(old), 1..) = (&mut progress.need, &self.progress.need, self.working)
+            && new.is_scouting == old.is_scouting
+        {
             new.after.join(&old.after);
         }
         if let Some(peer) = progress.lender {
@@ -255,7 +263,8 @@ impl Settlement {
             (visible.rulings > done.rulings).then(|| Need {
                 starved: Source::Rulings,
                 after: done.clone(),
-                upto: visible.only(|source, _| source == Source::Rulings),
+                upto: visible.only_rulings(),
+                is_scouting: false,
             })
         })
     }
@@ -266,7 +275,7 @@ impl Settlement {
     }
 
     /// Asks for a trailing copy in place of the items that this one needs, if that is better.
-    fn skip_reading(&self, cx: &mut Context, Need { starved, after, upto }: &Need) -> Choice {
+    fn skip_reading(&self, cx: &mut Context, Need { starved, after, upto, .. }: &Need) -> Choice {
         let is_past = |vector: &Vector| vector.at(*starved) > after.at(*starved);
         if cx.missed(Purpose::Trailing) > 0 {
             // The only log that has them may be on a disk that does not answer.
@@ -306,11 +315,12 @@ impl Settlement {
             }
         }
         let was_patched = spool.stretches().any(|it| it.after < cx.replica.merged().at(it.source));
-        if was_patched && self.recording < MAX_RECORDING {
+        let is_scouting = self.progress.need.as_ref().is_some_and(|it| it.is_scouting);
+        if was_patched && !is_scouting && self.recording < MAX_RECORDING {
             self.recording += 1;
             cx.work(FileTask::Record(spool.clone()));
         }
-        self.work(cx, TrailingTask::Take(spool));
+        self.work(cx, TrailingTask::Take(spool, cx.replica.ledger().rulings.seals.clone()));
     }
 
     fn work(&mut self, cx: &mut Context, task: TrailingTask) {

@@ -3,8 +3,8 @@
 //! Nothing is trimmed before checkpoints of both the live layout and the trailing copy cover it, whatever the disk
 //! budget. Within the budget, trimming also waits for peers that are not long gone.
 //!
-//! All servers keep the same volumes of past edits. So each reports how much of them it has room for, by its budget and by
-//! its disk, and a cut keeps the least of those.
+//! All servers keep the same volumes of past edits. So each reports how much of them it has room for, and a cut keeps the least
+//! of those. Only its budget and its disk's size can put that below what is kept already. Lack of free space stops it growing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -39,6 +39,15 @@ pub(crate) struct Mark {
     pub before: Vector,
     /// How much was written before it, from some fixed point.
     pub written_bytes: u64,
+}
+
+/// One measure of the disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    /// By the log and the blobs.
+    pub used_bytes: u64,
 }
 
 /// How much room the disk has while settlement waits. What goes for one state goes for the later ones too.
@@ -89,6 +98,10 @@ pub(crate) struct Shelf {
     pub is_packing: bool,
     /// The most that the log and the blobs could take, by the last measure of the disk.
     capacity_bytes: Option<u64>,
+    /// The disk's size.
+    total_bytes: u64,
+    /// How much of the past it keeps room for, however little is free.
+    granted_bytes: Option<u64>,
     /// When the disk's free space was last asked for, how much may be written before the next time, and whether the
     /// answer has yet to come.
     measured_us: u64,
@@ -109,6 +122,15 @@ impl Shelf {
             let mark = Mark { position, before: before.clone(), written_bytes };
             self.boundaries.extend(is_boundary.then(|| mark.clone()));
             self.marks.push_back(mark);
+        }
+    }
+
+    /// Once the log has been read, takes the streams that had left it, so that its marks can stand on the seals.
+    pub fn begin_after(&mut self, mut trimmed: Vector, visible: &Vector) {
+        trimmed.fold_like(visible);
+        for mark in self.marks.iter_mut().chain(&mut self.boundaries) {
+            mark.before.join(&trimmed);
+            mark.before.fold_like(visible);
         }
     }
 
@@ -144,18 +166,24 @@ impl Shelf {
     fn least_room(&self, cx: &Context) -> (u64, usize) {
         let serving = cx.members.sets.iter().flatten().flatten();
         let rooms = serving.filter_map(|&server| Some((cx.peers[server].volume_room_bytes?, server)));
-        let own_bytes = self.volume_room_bytes(cx).unwrap_or(self.share_of(cx, self.budget_bytes(cx)));
+        let own_bytes = self.volume_room_bytes(cx).unwrap_or(self.share_of(cx, cx.config.disk_budget_bytes));
         rooms.fold((own_bytes, cx.config.me), Ord::min)
     }
 
     /// How much of the past this server has room for, once it has measured its disk.
     pub fn volume_room_bytes(&self, cx: &Context) -> Option<u64> {
+        let by_size_bytes = self.share_of(cx, budget_within(cx, self.total_bytes));
+        let by_space_bytes = self.volume_room_within(cx, self.capacity_bytes?);
+        Some(by_size_bytes.min(by_space_bytes.max(self.granted_bytes.unwrap_or(u64::MAX))))
+    }
+
+    fn volume_room_within(&self, cx: &Context, capacity_bytes: u64) -> u64 {
         let others_bytes = self.disk_bytes() - self.blobs.volume_bytes
             + self.reserve_bytes(cx)
             + cx.config.history_growth_bytes;
         let left_bytes =
-            self.capacity_bytes?.saturating_sub(cx.config.disk_margin_bytes).saturating_sub(others_bytes);
-        Some(self.share_of(cx, self.budget_bytes(cx)).min(left_bytes / SETS_OF_VOLUMES))
+            capacity_bytes.saturating_sub(cx.config.disk_margin_bytes).saturating_sub(others_bytes);
+        self.share_of(cx, budget_within(cx, capacity_bytes)).min(left_bytes / SETS_OF_VOLUMES)
     }
 
     /// Whether the disk can take another volume from a peer, whose copy may be from cuts that did not know its size.
@@ -170,9 +198,7 @@ impl Shelf {
 
     /// The disk budget, lowered on a small disk so that this holds every set of volumes.
     fn budget_bytes(&self, cx: &Context) -> u64 {
-        let kept_bytes = cx.config.disk_margin_bytes.saturating_add(cx.config.history_growth_bytes);
-        let usable_bytes = self.capacity_bytes.unwrap_or(u64::MAX).saturating_sub(kept_bytes);
-        cx.config.disk_budget_bytes.min(usable_bytes / SETS_OF_VOLUMES * 2)
+        budget_within(cx, self.capacity_bytes.unwrap_or(u64::MAX))
     }
 
     /// Takes an item that has become visible.
@@ -301,7 +327,12 @@ impl Shelf {
     }
 
     /// The cut that ends the wait may have to keep volumes of all that it settles, and every site may have saved as much.
-    pub fn measured(&mut self, cx: &Context, settled: &Vector, free_bytes: u64, used_bytes: u64) {
+    pub fn measured(&mut self, cx: &Context, settled: &Vector, past_bytes: Option<u64>, space: Space) {
+        let Space { total_bytes, free_bytes, used_bytes } = space;
+        // With room for one more volume, each new one takes only the place of the oldest.
+        let kept_bytes = past_bytes.map(|it| it + cx.config.segment_bytes / VOLUMES_IN_A_SEGMENT);
+        self.granted_bytes = kept_bytes.into_iter().chain(self.volume_room_bytes(cx)).min();
+        self.total_bytes = total_bytes;
         (self.is_measuring, self.capacity_bytes) = (false, Some(free_bytes.saturating_add(used_bytes)));
         if !self.is_held_up(cx, settled) {
             self.unmeasured_until_bytes = self.written_bytes;
@@ -314,7 +345,8 @@ impl Shelf {
         if self.room == Room::Ample {
             self.short_at_bytes = self.written_bytes;
         }
-        let volume_bytes = (SETS_OF_VOLUMES - 1) * self.share_of(cx, self.budget_bytes(cx));
+        let volume_bytes = (SETS_OF_VOLUMES - 1)
+            * self.share_of(cx, self.budget_bytes(cx)).max(self.volume_room_bytes(cx).unwrap_or(0));
         let cut_bytes = self.reserve_bytes(cx) + volume_bytes + cx.config.history_growth_bytes;
         self.room = if room_bytes >= needed_bytes {
             Room::Ample
@@ -362,6 +394,11 @@ impl Shelf {
         let log_bytes = self.written_bytes - start.written_bytes;
         log_bytes + self.blobs.volume_bytes + self.reserve_bytes(cx) > self.budget_bytes(cx)
     }
+}
+
+fn budget_within(cx: &Context, capacity_bytes: u64) -> u64 {
+    let kept_bytes = cx.config.disk_margin_bytes.saturating_add(cx.config.history_growth_bytes);
+    cx.config.disk_budget_bytes.min(capacity_bytes.saturating_sub(kept_bytes) / SETS_OF_VOLUMES * 2)
 }
 
 /// Whether the peers that are not long gone hold `vector`, and their trailing copies have worked through `rulings`.

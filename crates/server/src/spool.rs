@@ -153,9 +153,19 @@ pub(crate) struct Queue {
     read_bytes: usize,
     /// The next batch's time and number of edits. Its edits come next.
     head: Option<(u64, usize)>,
+    /// The last batch that has been at the head.
+    seq: u64,
 }
 
 impl Queue {
+    pub fn after(seq: u64) -> Self {
+        Self { seq, ..Self::default() }
+    }
+
+    pub fn head_seq(&self) -> u64 {
+        self.seq
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.runs.iter().map(Vec::len).sum::<usize>() - self.read_bytes
     }
@@ -181,6 +191,7 @@ impl Queue {
             self.read_bytes = 0;
         }
         self.head = if self.runs.is_empty() { None } else { Some(self.take()?) };
+        self.seq += u64::from(self.head.is_some());
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use loft_layout::{Belated, Correction};
 use loft_record::Record;
-use loft_wire::{Vector, bounded_count};
+use loft_wire::{Seals, Vector, bounded_count};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +120,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    pub fn fold(&mut self, seals: &Seals) {
+        seals.fold(&mut self.done);
+        seals.fold(&mut self.judged);
+    }
+
     pub fn extent(&self) -> Extent {
         Extent { epoch: self.epoch, done: self.done.clone() }
     }
@@ -154,7 +159,8 @@ fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), String>
     }
 }
 
-/// A ledger, in a form that is level 6's unless it has deposits or sequels. Those follow its time, which is then out of that level's range.
+/// A ledger, in a form that is level 6's unless it has deposits or sequels, and level 7's unless it has stragglers. Those follow
+/// its time, which is then out of that level's range.
 mod stored_ledger {
     use serde::de::{Error, SeqAccess, Visitor};
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -162,17 +168,24 @@ mod stored_ledger {
     use crate::deposits::Deposits;
     use crate::ledger::Ledger;
     use crate::sequels::Sequels;
+    use crate::stragglers::Stragglers;
 
     const HAS_DEPOSITS: u64 = 1 << 62;
+    const HAS_STRAGGLERS: u64 = 2 * HAS_DEPOSITS;
 
     #[derive(Default)]
-    struct TimeAndDeposits(u64, (Deposits, Sequels));
+    struct TimeAndDeposits(u64, (Deposits, Sequels), Stragglers);
 
     impl Serialize for Ledger {
         fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            let Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels } = self;
+            let Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels, stragglers } =
+                self;
             let rest = (writers, settling, rulings, doubts);
             match deposits.is_empty() && sequels.is_empty() {
+                _ if !stragglers.is_empty() => {
+                    (vector, (latest_us + HAS_STRAGGLERS, (deposits, sequels, stragglers)), rest)
+                        .serialize(serializer)
+                }
                 true => (vector, latest_us, rest).serialize(serializer),
                 false => {
                     (vector, (latest_us + HAS_DEPOSITS, (deposits, sequels)), rest).serialize(serializer)
@@ -185,10 +198,10 @@ mod stored_ledger {
         fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
             let (
                 vector,
-                TimeAndDeposits(latest_us, (deposits, sequels)),
+                TimeAndDeposits(latest_us, (deposits, sequels), stragglers),
                 (writers, settling, rulings, doubts),
             ) = Deserialize::deserialize(deserializer)?;
-            Ok(Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels })
+            Ok(Self { vector, latest_us, writers, settling, rulings, doubts, deposits, sequels, stragglers })
         }
     }
 
@@ -207,8 +220,12 @@ mod stored_ledger {
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self, A::Error> {
             match parts.next_element::<u64>()?.map(|it| (it / HAS_DEPOSITS, it % HAS_DEPOSITS)) {
-                Some((0, time_us)) => Ok(Self(time_us, self.1)),
-                Some((1, time_us)) => Ok(Self(time_us, parts.next_element()?.unwrap_or(self.1))),
+                Some((0, time_us)) => Ok(Self(time_us, self.1, self.2)),
+                Some((1, time_us)) => Ok(Self(time_us, parts.next_element()?.unwrap_or(self.1), self.2)),
+                Some((2, time_us)) => {
+                    let (deposits, sequels, stragglers) = parts.next_element()?.unwrap_or_default();
+                    Ok(Self(time_us, (deposits, sequels), stragglers))
+                }
                 _ => Err(Error::custom("a time is out of range")),
             }
         }
@@ -224,6 +241,7 @@ pub(crate) mod stored_cut {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::item::Cut;
+    use crate::stragglers::Stragglers;
 
     #[derive(Serialize, Deserialize)]
     enum Stored {
@@ -234,20 +252,28 @@ pub(crate) mod stored_cut {
         Recorded(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
         Whole(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms),
         /// From level 8 on.
-        AtLevel(#[serde(deserialize_with = "bounded_count")] u64, u64, u64, Retention, Terms, Level),
+        AtLevel(
+            #[serde(deserialize_with = "bounded_count")] u64,
+            u64,
+            u64,
+            Retention,
+            Terms,
+            Level,
+            Stragglers,
+        ),
     }
 
     pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored = cut.map_or(
+        let stored = cut.clone().map_or(
             Stored::None,
-            |Cut { bound_us, step_edits, grace_us, retention, order, terms, level }| match (
+            |Cut { bound_us, step_edits, grace_us, retention, order, terms, level, stragglers }| match (
                 retention, order, terms,
             ) {
                 (None, ..) => Stored::WithoutRetention(bound_us, step_edits, grace_us),
                 (Some(it), OldestFirst, _) => Stored::OldestFirst(bound_us, step_edits, grace_us, it),
                 (Some(it), WaitingFirst, None) => Stored::WaitingFirst(bound_us, step_edits, grace_us, it),
                 (Some(it), WaitingFirst, Some(terms)) if level > Level::WHOLE_CUTS => {
-                    Stored::AtLevel(bound_us, step_edits, grace_us, it, terms, level)
+                    Stored::AtLevel(bound_us, step_edits, grace_us, it, terms, level, stragglers)
                 }
                 (Some(it), WaitingFirst, Some(terms)) if level == Level::WHOLE_CUTS => {
                     Stored::Whole(bound_us, step_edits, grace_us, it, terms)
@@ -262,10 +288,10 @@ pub(crate) mod stored_cut {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
         let stored = Stored::deserialize(deserializer)?;
-        let level = match stored {
-            Stored::AtLevel(.., level) => level,
-            Stored::Whole(..) => Level::WHOLE_CUTS,
-            _ => Cut::OLDEST_LEVEL,
+        let (level, stragglers) = match &stored {
+            Stored::AtLevel(.., level, stragglers) => (*level, stragglers.clone()),
+            Stored::Whole(..) => (Level::WHOLE_CUTS, Stragglers::default()),
+            _ => (Cut::OLDEST_LEVEL, Stragglers::default()),
         };
         let (bound_us, step_edits, grace_us, retention, order, terms) = match stored {
             Stored::None => return Ok(None),
@@ -276,11 +302,11 @@ pub(crate) mod stored_cut {
             }
             Stored::Recorded(bound, step, grace, it, terms)
             | Stored::Whole(bound, step, grace, it, terms)
-            | Stored::AtLevel(bound, step, grace, it, terms, _) => {
+            | Stored::AtLevel(bound, step, grace, it, terms, ..) => {
                 (bound, step, grace, Some(it), WaitingFirst, Some(terms))
             }
         };
-        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms, level }))
+        Ok(Some(Cut { bound_us, step_edits, grace_us, retention, order, terms, level, stragglers }))
     }
 
     #[test]
@@ -294,10 +320,10 @@ pub(crate) mod stored_cut {
     #[test]
     fn a_cut_keeps_its_level_and_has_a_new_form_only_from_level_8() {
         let terms = [7, 8, 9, 5, 6, 1, 2, 3, 4];
-        for (tag, ending, level) in [(4, &[][..], 6), (5, &[], 7), (6, &[8], 8)] {
+        for (tag, ending, level) in [(4, &[][..], 6), (5, &[], 7), (6, &[8, 0], 8)] {
             let stored = [&[tag][..], &terms, ending].concat();
             let cut = deserialize(&mut postcard::Deserializer::from_bytes(&stored)).unwrap();
-            assert_eq!(cut.map(|cut| cut.level), Some(Level(level)));
+            assert_eq!(cut.as_ref().map(|cut| cut.level), Some(Level(level)));
             let mut again = postcard::Serializer { output: postcard::ser_flavors::StdVec::new() };
             serialize(&cut, &mut again).unwrap();
             assert_eq!(postcard::ser_flavors::Flavor::finalize(again.output).unwrap(), stored);
@@ -321,6 +347,7 @@ mod tests {
     fn a_count_or_time_that_could_overflow_is_refused() {
         const MAX: u64 = u64::MAX;
         let cut = Cut {
+            stragglers: Default::default(),
             bound_us: MAX,
             step_edits: 1,
             grace_us: 1,

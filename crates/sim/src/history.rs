@@ -227,14 +227,15 @@ impl History {
         let ruling = Ruling::decode(&decision.ruling).expect("a committed ruling decodes");
         tally.work("rulings");
         tally.add(Section::Path, "corrected a keep", ruling.corrections.len() as u64);
-        if let Some(cut) = decision.cut {
+        if let Some(cut) = &decision.cut {
             let is_newest = cut.level == loft_wire::Level::NEWEST;
             tally.path(if is_newest { "a cut was of this level" } else { "a cut was of the level before" });
         }
         self.seals.record(number, &decision.sealed);
         self.ruled_on.join(&decision.deps);
-        let in_bounds =
-            |&edit: &usize| decision.cut.is_some_and(|cut| self.edits[edit].edit.time <= cut.bound_us);
+        let in_bounds = |&edit: &usize| {
+            decision.cut.as_ref().is_some_and(|cut| self.edits[edit].edit.time <= cut.bound_us)
+        };
         let cut: Edits = self.contents(&self.ruled_on).edits.ones().filter(in_bounds).collect();
         let mut released = Edits::new();
         self.rulings

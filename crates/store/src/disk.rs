@@ -26,6 +26,10 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(u64::MAX)
     }
+    /// How much it holds in all, whoever has written that.
+    fn total_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
 }
 
 /// An open file.

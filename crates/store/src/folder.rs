@@ -73,6 +73,11 @@ impl Disk for Folder {
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
+    fn total_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(space.f_blocks.saturating_mul(space.f_frsize))
+    }
+
     fn stamp(&self, name: &str) -> io::Result<Stamp> {
         let metadata = fs::metadata(self.path.join(name))?;
         // Inode numbers are reused at once, hence the birth time, where the file system keeps one.

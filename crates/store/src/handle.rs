@@ -145,6 +145,11 @@ impl Handle {
         self.0.disk.free_bytes().during("measure", "the free space")
     }
 
+    /// The size of the file system.
+    pub fn total_bytes(&self) -> Result<u64, Error> {
+        self.0.disk.total_bytes().during("measure", "the disk")
+    }
+
     pub(crate) fn sizes(&self) -> MutexGuard<'_, Sizes> {
         lock(&self.0.state)
     }

@@ -25,6 +25,10 @@ impl Level {
     pub const TIME_IN_DOUBT: Self = Self(8);
     /// The first at which a server asks for several volumes of the past at once.
     pub const SEVERAL_VOLUMES: Self = Self(8);
+    /// The first at which ledgers note the edits that are much earlier than their batches, and a cut reads those first.
+    pub const STRAGGLERS: Self = Self(8);
+    /// The first at which a request for items leaves out the streams that are sealed.
+    pub const SHORT_REQUESTS: Self = Self(8);
     /// The first at which a cut settles an undo as it does any other edit.
     /// Such a cut also knows which writers are one person, and applies only the shapes of a twin's edit that has to move.
     pub const PLAIN_UNDOS: Self = Self(8);

@@ -26,6 +26,7 @@ mod permit;
 mod proof;
 mod relay;
 pub mod revocation;
+mod seals;
 mod vector;
 mod writers;
 
@@ -42,8 +43,11 @@ pub use pack::{Packer, Unpacker};
 pub use permit::Permit;
 pub use proof::{Evidence, Proof, Sent};
 pub use relay::{FromRelay, Tally, ToRelay, relay_path};
-pub use vector::{Position, Seals, StreamId, Vector, bounded_count};
-pub use writers::{Forked, Last, Suspects, Suspicion, Writers, long_print, print, prints, short_print};
+pub use seals::Seals;
+pub use vector::{Position, StreamId, Vector, bounded_count, vector_steps};
+pub use writers::{
+    ByWriter, Forked, Last, Suspects, Suspicion, Writers, by_writer, long_print, print, prints, short_print,
+};
 
 /// The longest first frame that a server reads.
 pub const MAX_HELLO_BYTES: usize = 64 << 10;

@@ -75,6 +75,7 @@ impl Tally {
     pub fn merge(&mut self, other: &Tally) {
         self.vector.join(&other.vector);
         self.seals.merge(&other.seals);
+        self.seals.fold(&mut self.vector);
         self.writers.merge(&other.writers);
         self.latest_us = self.latest_us.max(other.latest_us);
     }

@@ -141,3 +141,62 @@ fn a_copys_compact_vector_always_expands_to_all_that_it_was_fed() {
         assert_eq!(seals.expand(&joined), full);
     }
 }
+
+fn stream(run: u64) -> StreamId {
+    StreamId { server: (run % 3) as u16, run }
+}
+
+#[test]
+fn a_vector_with_more_streams_than_a_list_may_have_is_read_back() {
+    let runs = 0..MAX_LIST_ITEMS as u64 + 1;
+    let vector = Vector::from_iter(runs.map(|run| Position { stream: stream(run), seq: 1 }));
+    assert!(postcard::from_bytes::<Vector>(&postcard::to_stdvec(&vector).unwrap()).unwrap() == vector);
+}
+
+/// Two tables that part ways, as an arbiter's and the one that was committed may.
+#[test]
+fn vectors_that_stand_on_seals_are_the_same_sets_as_those_that_list_all() {
+    type Plain = std::collections::BTreeMap<StreamId, u64>;
+    let plain = |vector: &Vector| Plain::from_iter(vector.iter().map(|at| (at.stream, at.seq)));
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    let any = |random: &mut ChaCha8Rng| Position {
+        stream: stream(random.random_range(0..6)),
+        seq: random.random_range(1..4),
+    };
+    for _ in 0..5_000 {
+        let mut tables = [Seals::default(), Seals::default()];
+        for ruling in 1..6 {
+            let sealed = [any(random), any(random)];
+            tables[0].record(ruling, &sealed);
+            tables[1].record(ruling, &sealed[usize::from(random.random_bool(0.1))..]);
+        }
+        let [(a, plain_a), (b, plain_b)] = [(); 2].map(|()| {
+            let (mut vector, table) =
+                (Vector::from_iter((0..4).map(|_| any(random))), &tables[random.random_range(0..2)]);
+            vector.rulings = random.random_range(0..6);
+            vector = postcard::from_bytes(&postcard::to_stdvec(&table.expand(&vector)).unwrap()).unwrap();
+            let listed = plain(&vector);
+            random.random_bool(0.8).then(|| table.fold(&mut vector));
+            assert_eq!(
+                (plain(&vector), plain(&table.expand(&table.compact(&vector)))),
+                (listed.clone(), listed.clone())
+            );
+            (vector.batches(), listed)
+        });
+        let both = |pick: fn(u64, u64) -> u64| {
+            let at = |it: &Plain, run| it.get(&stream(run)).copied().unwrap_or(0);
+            Plain::from_iter(
+                (0..6)
+                    .map(|run| (stream(run), pick(at(&plain_a, run), at(&plain_b, run))))
+                    .filter(|it| it.1 > 0),
+            )
+        };
+        let [mut joined, mut met] = [a.clone(), a.clone()];
+        joined.join(&b);
+        met.meet(&b);
+        assert_eq!((plain(&joined), plain(&met)), (both(u64::max), both(u64::min)));
+        assert!(plain(&joined).into_iter().all(|(stream, seq)| joined.get(stream) == seq));
+        assert_eq!(plain(&a.streams_beyond(&b)), both(|a, b| if a > b { a } else { 0 }));
+        assert_eq!((a.covers(&b), a == b), (both(u64::max) == plain_a, plain_a == plain_b));
+    }
+}

@@ -9,7 +9,7 @@ fn patch(script: &Script, patch: Vec<u8>) -> ToCopy {
     let writer = script.copy.writer();
     let last =
         Last { seq: script.saved.last_seq(writer), time_us: script.saved.last_time(writer), print: None };
-    let writers = Writers([(writer.get(), last)].into());
+    let writers = Writers([(writer.get(), last)].into_iter().collect());
     let tally = Box::new(Tally { vector: script.vector.clone(), writers, ..Tally::default() });
     ToCopy::Feed(vec![FeedItem::Patch { tally, retires: false, patch: patch.into() }])
 }

@@ -41,7 +41,7 @@ pub(crate) struct Marks {
     sites: BTreeMap<usize, Site>,
     /// The same limit by the peers' marks, since a server that has just caught up cannot tell from its own past.
     least_bound_us: u64,
-    /// The earliest deposited edit that is about to be released. A cut that passed it would make it overdue.
+    /// The earliest deposited edit. A cut that passed it would make it overdue.
     deposited_us: Option<u64>,
 }
 
@@ -67,7 +67,7 @@ impl Marks {
 
     pub fn tick(&mut self, cx: &Context) {
         let oldest_us = self.remember(cx);
-        self.deposited_us = cx.replica.ledger().deposits.earliest_ready_us(cx.replica.visible());
+        self.deposited_us = cx.replica.ledger().deposits.earliest_us();
         self.tallies.resize(cx.peers.len(), Default::default());
         self.sites.retain(|site, _| cx.members.serving_sites.contains(site));
         cx.members.serving_sites.iter().for_each(|&site| _ = self.sites.entry(site).or_default());

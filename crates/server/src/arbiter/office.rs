@@ -155,8 +155,8 @@ impl Office {
     /// Takes a request for a cut of some edits, which a `Sync` has found to be all that any site had saved.
     pub fn ask_cut(&mut self, cx: &Context, vector: &Vector, time_us: u64) {
         let ledger = cx.replica.ledger();
-        let edits = Reach { batches: vector.iter().collect(), time_us: time_us.min(ledger.latest_us) };
-        let in_hand = self.hearing.as_ref().and_then(|(decision, _)| decision.cut);
+        let edits = Reach { batches: vector.batches(), time_us: time_us.min(ledger.latest_us) };
+        let in_hand = self.hearing.as_ref().and_then(|(decision, _)| decision.cut.as_ref());
         let cut_us = in_hand.map_or(self.rulings.last_cut().time_us, |cut| cut.bound_us);
         let has_crossed = vector.rulings < self.cut_number && edits.time_us <= cut_us;
         if !has_crossed && ledger.vector.covers(vector) && !self.rulings.last_cut().covers(&edits) {
@@ -279,11 +279,12 @@ impl Office {
             decision.cut = self.bound_us(cx, marks).map(|bound_us| self.cut(cx, bound_us, retention));
             if let Some(cut) = decision
                 .cut
+                .as_ref()
                 .filter(|cut| Some(cut.bound_us) > marks.bound_us() && self.hurried_us(cx, marks).is_some())
             {
                 cx.notice(Notice::Hurried(cut.bound_us));
             }
-            self.cut_number = decision.cut.map_or(self.cut_number, |_| decision.number);
+            self.cut_number = decision.cut.as_ref().map_or(self.cut_number, |_| decision.number);
             self.asked_us = None;
             decision.sealed = self.ended_streams(cx);
             // An understudy does not know who has been retired.
@@ -366,6 +367,7 @@ impl Office {
             order: Default::default(),
             terms: Some(terms),
             level: self.rulings.register.level().unwrap_or(loft_wire::Level::own().lowest_spoken()),
+            stragglers: cx.replica.ledger().stragglers.for_a_cut(),
         }
     }
 

@@ -375,7 +375,7 @@ impl Audience {
     pub fn snapshot_failed(&mut self, host: &mut impl Host) {
         self.is_making_snapshot = false;
         self.send_feed(host);
-        self.feed.shrink(host.limits().feed_bytes);
+        self.feed.shrink(host.limits().feed_bytes, host.visible());
     }
 
     /// Keeps the last snapshot, and one that is being made, from later copies.
@@ -449,7 +449,7 @@ impl Audience {
         }
         // A snapshot is no use without the feed since it was begun.
         if !self.is_making_snapshot {
-            self.feed.shrink(host.limits().feed_bytes);
+            self.feed.shrink(host.limits().feed_bytes, host.visible());
         }
     }
 

@@ -131,7 +131,8 @@ impl Feed {
     }
 
     /// Packs and drops old items, once all have been sent.
-    pub fn shrink(&mut self, limit_bytes: usize) {
+    pub fn shrink(&mut self, limit_bytes: usize, visible: &Vector) {
+        self.end.fold_like(visible);
         let open_limit_bytes = CHUNK_BYTES.min(limit_bytes / 4);
         if self.has_unsent() || self.open_bytes <= open_limit_bytes {
             return;
@@ -225,7 +226,7 @@ mod tests {
             feed.push(FeedItem::Ruling { number: seq, ruling: Bytes::new(), sealed: Vec::new() }, false);
             feed.push(FeedItem::Batch { stream, seq, edits: vec![vec![0; MESSAGE_BYTES].into()] }, false);
             feed.take_unsent(false);
-            feed.shrink(24 << 20);
+            feed.shrink(24 << 20, &Vector::default());
         }
         let with_rulings = |rulings| {
             let mut vector = Vector::default();

@@ -122,13 +122,13 @@ impl Intake {
     pub fn append(&mut self, cx: &mut Context, custody: Option<Custody>) -> Position {
         let seq = cx.replica.accepted().get(cx.stream) + 1;
         let (stream, ledger) = (cx.stream, cx.replica.ledger());
-        let new =
-            ledger.vector.only(|source, seq| source != Source::Stream(stream) && seq > self.deps.at(source));
-        self.deps.join(&new);
+        let is_new = |source, seq| source != Source::Stream(stream) && seq > self.deps.at(source);
+        let deps = ledger.compact(&ledger.vector).only(is_new);
+        self.deps.clone_from(&ledger.vector);
         let item = Arc::new(Item::Batch(Batch {
             stream,
             seq,
-            deps: if planted!(cx.config, SkipDependency) { Vector::default() } else { ledger.compact(&new) },
+            deps: if planted!(cx.config, SkipDependency) { Vector::default() } else { deps },
             time_us: self.latest_us(cx),
             settles: std::mem::take(&mut self.settles),
             edits: self.open.drain(..).collect(),

@@ -11,6 +11,7 @@ use super::{Choice, Purpose, Want};
 use crate::Config;
 use crate::context::Context;
 use crate::holes::Holes;
+use crate::item::BySource;
 use crate::spool::Spool;
 
 /// The last spools from other sites.
@@ -67,7 +68,7 @@ impl Context {
         let choice = self.choose(purpose, &Vec::from_iter(self.reachable().filter(may_help)));
         if let Choice::Peer(peer) = choice {
             let upto = self.past_at(peer, &after, upto);
-            self.ask(purpose, peer, Want::Spool { after, upto });
+            self.ask(purpose, peer, Want::Spool { after: after.at_those_of(&upto), upto });
         }
         choice
     }

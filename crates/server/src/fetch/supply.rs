@@ -37,8 +37,8 @@ impl Supply {
     pub fn ask(&mut self, cx: &mut Context, shelf: &Shelf, reader: Reader, want: Want) -> Option<Goods> {
         match want {
             Want::Items { after, upto, had } => {
-                let (mut upto, window_bytes) =
-                    (cx.replica.ledger().expand(&upto), cx.config.gap_window_bytes());
+                let [after, mut upto] = [after, upto].map(|it| cx.replica.ledger().expand(&it));
+                let window_bytes = cx.config.gap_window_bytes();
                 upto.meet(cx.offer_to(reader.server));
                 if !after.covers_both(&upto, cx.replica.floor()) {
                     return Some(Goods::Nothing);

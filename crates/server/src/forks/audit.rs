@@ -204,11 +204,12 @@ impl Audit {
                 self.stage = Stage::Awaiting { since_us: cx.now_us() };
                 cx.notice(Notice::Doubted);
             }
-            Stage::Idle if has_settled(&doubts.raised) => {
-                if let Some(may_mend) = self.asked_checkup.take() {
-                    self.checkups += 1;
-                    self.begin(cx, Kind::Checkup { may_mend });
-                }
+            Stage::Idle
+                if let Some(may_mend) = self.asked_checkup
+                    && has_settled(&doubts.raised) =>
+            {
+                (self.asked_checkup, self.checkups) = (None, self.checkups + 1);
+                self.begin(cx, Kind::Checkup { may_mend });
             }
             Stage::Awaiting { .. } if has_settled(&self.span) => self.begin(cx, Kind::Settled),
             Stage::Awaiting { since_us } if self.is_due_ahead(cx, since_us) => self.begin(cx, Kind::Ahead),
@@ -251,7 +252,7 @@ impl Audit {
 
     fn is_due_ahead(&self, cx: &Context, since_us: u64) -> bool {
         let ledger = cx.replica.ledger();
-        let doubted = Reach { batches: self.span.vector.iter().collect(), time_us: self.span.time_us };
+        let doubted = Reach { batches: self.span.vector.batches(), time_us: self.span.time_us };
         cx.since(since_us) >= AHEAD_SILENCES * cx.config.silence_us
             && (self.is_distrusted || self.ahead_of.as_ref() != Some(&ledger.doubts.raised))
             && !ledger.rulings.last_cut().covers(&doubted)

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use loft_layout::Edit;
-use loft_wire::{Last, Position, Suspects, Suspicion, Vector, Writers};
+use loft_wire::{ByWriter, Last, Position, Suspects, Suspicion, Vector, Writers};
 use serde::{Deserialize, Serialize};
 
 use super::{Forks, Prints};
@@ -70,7 +70,8 @@ pub(crate) struct Doubts {
     #[serde(skip)]
     mended_upto: u64,
     /// The batch that brought each writer's last edit.
-    tips: BTreeMap<u64, Position>,
+    #[serde(deserialize_with = "loft_wire::by_writer")]
+    tips: ByWriter<Position>,
 }
 
 impl Doubts {
@@ -83,11 +84,11 @@ impl Doubts {
         edit: &Entry,
     ) -> (bool, bool) {
         let time_us = Edit::heading(&edit.bytes).map_or(0, |(.., time_us)| time_us);
-        let last = writers.0.entry(edit.writer).or_default();
+        let last = writers.0.get_or_default_cow(edit.writer);
         let is_later = time_us > last.time_us;
         let is_new = last.advance(Last::of(edit.seq, time_us, &edit.bytes));
         let is_proof = if is_new {
-            self.tips.insert(edit.writer, at);
+            self.tips.insert_cow(edit.writer, at);
             prints.add(edit);
             (!is_later).then_some(true)
         } else {
@@ -119,7 +120,7 @@ impl Doubts {
                 is_doubtful = true;
             }
             if their.seq > own.seq {
-                self.tips.insert(writer, their_tip);
+                self.tips.insert_cow(writer, their_tip);
             }
         }
         is_doubtful

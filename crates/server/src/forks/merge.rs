@@ -104,7 +104,7 @@ impl Merge {
                 true => self.rulings.front().ok_or(Source::Rulings)?.deps(),
                 false => visible,
             };
-            let batches: Vector = batches.iter().collect();
+            let batches = batches.batches();
             if self.given.covers(&batches)
                 && let Some(ruling) = self.rulings.pop_front()
             {
@@ -118,7 +118,7 @@ impl Merge {
         let (are_judged, mut closed) = (*are_judged, 0);
         let starved = loop {
             let time_of = |stream| Some(self.queues.get(&stream)?.batches.front()?.0);
-            let open = goal.iter().filter(|at| self.taken.get(at.stream) < at.seq);
+            let open = goal.ahead_of(&self.taken);
             // An empty queue sorts first, and stops the merge.
             let Some((time_us, stream)) = open.map(|at| (time_of(at.stream), at.stream)).min() else {
                 break None;

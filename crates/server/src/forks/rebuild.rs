@@ -122,8 +122,15 @@ impl Rebuild {
                 Err(starved) => starved,
             };
             let after = replay.merge.loaded().clone();
-            let upto = visible.only(|source, _| replay.merge.has_room(source, cx.config.window_bytes));
-            match replay.round.ask(cx, sources, self.purpose, &Need { starved, after, upto }) {
+            let upto = visible
+                .beyond(replay.merge.loaded())
+                .only(|source, _| replay.merge.has_room(source, cx.config.window_bytes));
+            match replay.round.ask(
+                cx,
+                sources,
+                self.purpose,
+                &Need { starved, after, upto, is_scouting: false },
+            ) {
                 Asked::Here(spool) => {
                     self.read(cx, cx.config.me, spool);
                     continue;

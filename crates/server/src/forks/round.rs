@@ -42,7 +42,7 @@ impl Round {
 
     /// Asks the next server.
     pub fn ask(&mut self, cx: &mut Context, sources: &mut Sources, purpose: Purpose, need: &Need) -> Asked {
-        let Need { starved, after, upto } = need.clone();
+        let Need { starved, after, upto, .. } = need.clone();
         let may_help =
             |server, upto: &Vector| !self.tried.contains(&server) && upto.at(starved) > after.at(starved);
         let (me, here) = (cx.config.me, cx.unreadable().reach(&after, &upto));
@@ -56,7 +56,8 @@ impl Round {
         match cx.choose(purpose, &Vec::from_iter(peers)) {
             Choice::Peer(peer) => {
                 self.tried.insert(peer);
-                cx.ask(purpose, peer, Want::Spool { upto: cx.past_at(peer, &after, &upto), after });
+                let upto = cx.past_at(peer, &after, &upto);
+                cx.ask(purpose, peer, Want::Spool { after: after.at_those_of(&upto), upto });
                 Asked::Later
             }
             Choice::Later => Asked::Later,

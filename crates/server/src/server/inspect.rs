@@ -38,7 +38,7 @@ impl Server {
 
     /// Whether a visible ruling has made a cut that takes in every edit of an earlier [`extent`](Self::extent).
     pub fn has_cut(&self, (vector, time_us): &(Vector, u64)) -> bool {
-        let edits = Reach { batches: vector.iter().collect(), time_us: *time_us };
+        let edits = Reach { batches: vector.batches(), time_us: *time_us };
         self.cx.replica.ledger().rulings.last_cut().covers(&edits)
     }
 

@@ -1,7 +1,7 @@
 //! What holds at the end of every poll, before any of its actions leaves. A server that finds otherwise panics, which is a
 //! crash like any other.
 //!
-//! A vector has an entry for every run that there has been. So whole ones are compared only [on request](crate::Config::asserts_vectors).
+//! Comparing vectors would be much of a poll's work, so that is done only [on request](crate::Config::asserts_vectors).
 
 use loft_wire::Vector;
 

@@ -306,7 +306,7 @@ impl Server {
             }
             Message::Deposited(receipt) => self.copies.deposited(cx, receipt),
             Message::Spared { run, rulings } => cx.peers[from].take_spared(run, rulings),
-            Message::Stock(stock) => cx.peers[from].take_stock(stock),
+            Message::Stock(stock) => cx.peers[from].take_stock(stock, cx.replica.ledger()),
             Message::Patch(patch) => self.take_patch(from, patch, Vec::new()),
         }
     }
@@ -341,10 +341,13 @@ impl Server {
             }
             Finished::Vetted(copy, edits) => self.copies.vetted(cx, self.clock.time_us(cx), copy, edits),
             Finished::LiveSaved { vector } => self.shelf.saved(cx, vector),
-            Finished::TrailingSaved { done } => self.shelf.trailing = done,
+            Finished::TrailingSaved { done } => {
+                self.shelf.trailing = done;
+                self.shelf.trailing.fold_like(cx.replica.visible());
+            }
             Finished::Blobs(blobs) => self.shelf.blobs = blobs,
-            Finished::Room { free_bytes, used_bytes } => {
-                self.shelf.measured(cx, &self.settlement.place().done, free_bytes, used_bytes)
+            Finished::Room(space) => {
+                self.shelf.measured(cx, &self.settlement.place().done, self.settlement.past_bytes(cx), space)
             }
             Finished::Recorded => self.settlement.recording -= 1,
             Finished::VolumeCopied => cx.notice(Notice::CopiedVolume),
@@ -370,8 +373,9 @@ impl Server {
             }
             Finished::Compared { differed } => self.compared(differed),
             Finished::Progress(mut progress) => {
+                progress.place.fold(&cx.replica.ledger().rulings.seals);
                 self.copies.recorded(cx, &mut progress);
-                self.settlement.progressed(cx, progress)
+                self.settlement.progressed(cx, *progress)
             }
             Finished::Page { copy, ticket, page } => self.copies.page_read(cx, copy, ticket, page),
             Finished::Outdated { copy, reading } => self.copies.read_again(copy, reading),

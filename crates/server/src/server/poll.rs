@@ -12,7 +12,7 @@ use super::Server;
 use super::tempo::Tempo;
 use crate::arbiter::Event;
 use crate::context::Context;
-use crate::item::{BySource, Item, Source};
+use crate::item::{BySource, Item};
 use crate::message::Message;
 use crate::refill::{lacks_past, spared};
 use crate::stored::Logged;
@@ -325,7 +325,7 @@ fn announce(cx: &mut Context, item: &Arc<Item>) {
         Item::Batch(batch) => {
             let current = cx.peers.get(usize::from(batch.stream.server)).and_then(|peer| peer.run);
             if batch.stream != cx.stream && current != Some(batch.stream.run) {
-                let rulings = cx.replica.visible().only(|source, _| source == Source::Rulings);
+                let rulings = cx.replica.visible().only_rulings();
                 if batch.seq > 1 && cx.replica.ledger().expand(&rulings).get(batch.stream) == batch.seq - 1 {
                     cx.notice(Notice::Relisted(Position { stream: batch.stream, seq: batch.seq }));
                 }

@@ -14,6 +14,7 @@ use crate::fetch::{Goods, Reader};
 use crate::holes::Holes;
 use crate::item::{BySource, Item};
 use crate::runs::{RUNS_BLOB, Runs};
+use crate::shelf::Space;
 use crate::spool::Spool;
 use crate::stored::{self, Checkpoint, LIVE_BLOB, Logged};
 
@@ -99,7 +100,8 @@ impl Archive {
             }
             ArchiveTask::MeasureRoom => {
                 let Usage { log_bytes, blob_bytes } = self.folder.usage();
-                Finished::Room { free_bytes: self.folder.free_bytes()?, used_bytes: log_bytes + blob_bytes }
+                let (free_bytes, total_bytes) = (self.folder.free_bytes()?, self.folder.total_bytes()?);
+                Finished::Room(Space { free_bytes, total_bytes, used_bytes: log_bytes + blob_bytes })
             }
             ArchiveTask::Save(checkpoint) => {
                 self.folder.write_blob(LIVE_BLOB, &stored::encode(&checkpoint))?;

@@ -23,6 +23,8 @@ const PREFIX: &str = "past-";
 pub(crate) struct Past {
     /// It could take settlement up again for any edit after this time.
     pub from_us: u64,
+    /// The size of all the volumes, here or not.
+    pub size_bytes: u64,
     /// The volumes that it lacks, and how many of them, at the front, a cut or a take-over waits for.
     pub lacking: Vec<String>,
     pub urgent: usize,
@@ -216,6 +218,7 @@ impl Shelved {
         let mut dropped = self.saved.iter().take_while(|&it| Some(it) != names_in(trailing).next());
         Past {
             from_us: oldest.map_or(trailing.recent_from_us(), |volume| volume.from_us),
+            size_bytes: trailing.volumes().map(|volume| volume.size_bytes).sum(),
             urgent: incoming.clone().count() + awaited,
             lacking: incoming.chain(self.useful(trailing).rev().filter(is_lacking)).cloned().collect(),
             is_awaited: awaited > 0,
@@ -296,6 +299,7 @@ mod tests {
             let (retention, order) =
                 (Some(Retention { total_bytes: 400, volume_bytes: 1 }), Default::default());
             let cut = Cut {
+                stragglers: Default::default(),
                 bound_us: 100 * ruling,
                 step_edits: 1,
                 grace_us: 0,

@@ -199,10 +199,7 @@ pub(crate) enum Finished {
         done: Vector,
     },
     Blobs(Blobs),
-    Room {
-        free_bytes: u64,
-        used_bytes: u64,
-    },
+    Room(crate::shelf::Space),
     VolumeCopied,
     Recorded,
     Snapshot {
@@ -243,7 +240,7 @@ pub(crate) enum Finished {
     Compared {
         differed: bool,
     },
-    Progress(Progress),
+    Progress(Box<Progress>),
     Exported(Arc<Loan>),
     Page {
         copy: CopyId,

@@ -2,7 +2,8 @@
 //!
 //! The result is a function of the rulings alone, however the items are handed in. A cut may span hours,
 //! so its batches are merged by time across their streams, a window at a time, and settled in steps. A
-//! batch's time is at least that of all it depends on, so each step takes in a causally closed set.
+//! batch's time is at least that of all it depends on, so each step takes in a causally closed set. The cut's
+//! [stragglers](crate::stragglers) are read before all that.
 //!
 //! A peer's copy takes this one's place only once its volumes, of past edits and of the record, are here too. Until then this one
 //! can still go on, and so make them again, should the peer be lost.
@@ -16,16 +17,17 @@ use loft_record::{Inboxes, Record};
 use loft_settlement::lost::Row;
 use loft_settlement::{Printing, Settlement, Trailing};
 use loft_store::Handle;
-use loft_wire::{StreamId, Vector};
+use loft_wire::{Position, Seals, StreamId, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::library::{Shelved, Stacks};
 use super::{Blobs, Failure, Finished, Lookups, Past, Task};
 use crate::fetch::Purpose;
 use crate::files::POINT_KEY;
-use crate::item::{BySource, Cut, Decision, Item, Source};
+use crate::item::{Cut, Decision, Item, Source};
 use crate::spool::{Queue, Spool};
 use crate::stored::{self, Outcome, Place, TRAILING_BLOB, TrailingCheckpoint};
+use crate::stragglers::{Scouted, straggling_us};
 
 const MAX_WATCHERS: usize = 32;
 /// A long cut files what its edits have replaced once that takes so much memory.
@@ -36,8 +38,8 @@ type PointWatcher = Box<dyn FnMut(&Layout, u64) + Send>;
 
 #[derive(Debug)]
 pub(crate) enum TrailingTask {
-    /// Rulings or batches that were asked for. Any others are ignored.
-    Take(Spool),
+    /// Rulings or batches that were asked for. Any others are ignored. Its place is to stand on the seals.
+    Take(Spool, Seals),
     /// A copy to take over, and the peer that it is from. One from no peer is this server's rebase, which keeps its record.
     Install(Option<usize>, Arc<Loan>),
     /// A volume from a peer.
@@ -102,6 +104,8 @@ pub(crate) struct Need {
     pub starved: Source,
     pub after: Vector,
     pub upto: Vector,
+    /// Whether they are for a cut's stragglers, and will be needed again.
+    pub is_scouting: bool,
 }
 
 /// A cut in hand.
@@ -111,8 +115,12 @@ struct Cutting {
     number: u64,
     /// The bound that it will leave the trailing copy with.
     end_us: u64,
-    /// What has been read.
+    /// What has been read, and how far this reading goes.
     loaded: Vector,
+    last: Vector,
+    /// Whether this is the first reading, which only puts aside the [stragglers](crate::stragglers).
+    is_scouting: bool,
+    scouted: Scouted,
     /// The streams that have more to give.
     queues: BTreeMap<StreamId, Queue>,
     /// The time of the last batch taken in, and the edits taken in since the last step.
@@ -232,9 +240,10 @@ impl Settler {
                 self.make_understudy(results);
                 return Ok(());
             }
-            TrailingTask::Take(spool) => {
+            TrailingTask::Take(spool, seals) => {
                 self.take(spool)?;
                 self.advance(results)?;
+                self.place.fold(&seals);
             }
             TrailingTask::Shelve(contents) => {
                 results
@@ -251,7 +260,7 @@ impl Settler {
         self.library.weed(&self.trailing)?;
         self.make_understudy(results);
         let progress = Progress { lender, stirred: self.stirred.replace(BTreeSet::new()), ..self.progress() };
-        results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress)]);
+        results.extend([Finished::Blobs(Blobs::of(&self.folder)), Finished::Progress(progress.into())]);
         Ok(())
     }
 
@@ -339,7 +348,7 @@ impl Settler {
         };
         for (stream, run) in spool.runs {
             if run.after == cutting.loaded.get(stream)
-                && run.last <= self.place.judged.get(stream)
+                && run.last <= cutting.last.get(stream)
                 && let Some(queue) = cutting.queues.get_mut(&stream)
             {
                 cutting.loaded.advance(stream, run.last);
@@ -352,7 +361,10 @@ impl Settler {
     fn advance(&mut self, results: &mut Vec<Finished>) -> Result<(), Failure> {
         loop {
             if let Some(cutting) = &mut self.cutting {
-                cutting.take_in(&mut self.trailing, &self.record, &mut self.library, &self.place.judged)?;
+                cutting.take_in(&mut self.trailing, &self.record, &mut self.library)?;
+                if cutting.is_scouting && cutting.queues.is_empty() {
+                    cutting.read(&self.place, false);
+                }
             }
             let can_end =
                 |it: &mut Cutting| it.queues.is_empty() && self.library.lacked_by_cut(&self.trailing) == 0;
@@ -395,11 +407,11 @@ impl Settler {
         {
             watcher(self.trailing.layout(), decision.number);
         }
-        decision.cut.inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
+        decision.cut.as_ref().inspect(|cut| self.trailing.set_watching(cut.terms.is_some()));
         self.trailing.note(&Ruling::decode(&decision.ruling)?);
         self.place.judged.join(&decision.deps);
         self.place.outcomes.retain(|outcome| outcome.number > decision.released);
-        match decision.cut {
+        match decision.cut.clone() {
             None => self.place.done.rulings = decision.number,
             Some(cut) => {
                 self.trailing.set_removal_order(cut.order);
@@ -410,34 +422,53 @@ impl Settler {
                 if cut.level < loft_wire::Level::PLAIN_UNDOS {
                     self.trailing.settle_as_at_level_7();
                 }
-                let streams = self.place.judged.beyond(&self.place.done);
-                self.cutting = Some(Cutting {
+                let (loaded, last, queues) = Default::default();
+                let cutting = self.cutting.insert(Cutting {
+                    end_us: cut.bound_us.max(self.trailing.bound() + 1),
                     cut,
                     number: decision.number,
-                    loaded: self.place.done.clone(),
-                    queues: streams.iter().map(|at| (at.stream, Queue::default())).collect(),
+                    loaded,
+                    last,
+                    is_scouting: true,
+                    scouted: Scouted::default(),
+                    queues,
                     time_us: 0,
                     step_edits: 0,
-                    end_us: cut.bound_us.max(self.trailing.bound() + 1),
                     draft: None,
                 });
+                cutting.read(&self.place, true);
             }
         }
         Ok(())
     }
 
     fn need(&self) -> Option<Need> {
-        let Cutting { queues, loaded, .. } = self.cutting.as_ref()?;
+        let Cutting { queues, loaded, last, is_scouting, .. } = self.cutting.as_ref()?;
         let (&starved, _) = queues.iter().find(|(_, queue)| queue.head().is_none())?;
-        let has_room = |at: &loft_wire::Position| {
-            queues.get(&at.stream).is_some_and(|queue| queue.size_bytes() <= self.window_bytes / 4)
-        };
-        let upto = self.place.judged.iter().filter(has_room).collect();
-        Some(Need { starved: Source::Stream(starved), after: loaded.clone(), upto })
+        let with_room = queues.iter().filter(|(_, queue)| queue.size_bytes() <= self.window_bytes / 4);
+        let upto = with_room.map(|(&stream, _)| Position { stream, seq: last.get(stream) }).collect();
+        Some(Need {
+            starved: Source::Stream(starved),
+            after: loaded.clone(),
+            upto,
+            is_scouting: *is_scouting,
+        })
     }
 }
 
 impl Cutting {
+    /// Begins a reading.
+    fn read(&mut self, Place { done, judged, .. }: &Place, is_scouting: bool) {
+        self.is_scouting = is_scouting;
+        [self.loaded, self.last] = if is_scouting {
+            self.cut.stragglers.within(done, judged)
+        } else {
+            [done.clone(), judged.clone()]
+        };
+        let queue = |at: Position| (at.stream, Queue::after(self.loaded.get(at.stream)));
+        self.queues = self.last.ahead_of(&self.loaded).map(queue).collect();
+    }
+
     fn file_steps(
         &mut self,
         trailing: &mut Trailing,
@@ -460,7 +491,6 @@ impl Cutting {
         trailing: &mut Trailing,
         record: &Record,
         library: &mut Shelved,
-        last: &Vector,
     ) -> Result<(), Failure> {
         // An empty queue sorts first, and stops the merge.
         let time_of = |queue: &Queue| queue.head().map(|(time_us, _)| time_us);
@@ -476,15 +506,26 @@ impl Cutting {
                 self.step_edits = 0;
             }
             let queue = self.queues.get_mut(&stream).expect("it was just found");
+            let is_scouted = self.cut.stragglers.has(Position { stream, seq: queue.head_seq() });
             for _ in 0..edits {
-                trailing.add(Edit::decode(queue.next_edit()?)?);
+                let edit = queue.next_edit()?;
+                match (is_scouted.then(|| straggling_us(edit, time_us)).flatten(), self.is_scouting) {
+                    (Some(own_us), true) => _ = self.scouted.0.insert((own_us, edit.into())),
+                    (None, false) => trailing.add(Edit::decode(edit)?),
+                    _ => {}
+                }
             }
             queue.next_batch()?;
-            if queue.head().is_none() && self.loaded.get(stream) == last.get(stream) {
+            if queue.head().is_none() && self.loaded.get(stream) == self.last.get(stream) {
                 self.queues.remove(&stream);
             }
-            self.time_us = time_us;
-            self.step_edits += edits as u64;
+            if !self.is_scouting {
+                self.time_us = time_us;
+                self.step_edits += edits as u64;
+                for edit in self.scouted.take_due(time_us) {
+                    trailing.add(Edit::decode(&edit)?);
+                }
+            }
         }
         Ok(())
     }

@@ -2,9 +2,9 @@
 
 use loft_layout::{Request, Value};
 use loft_record::Inbox;
-use loft_server::{Checkup, Config, Notice};
+use loft_server::{Checkup, Config, Notice, Register};
 use loft_settlement::lost::Work;
-use loft_wire::Whose;
+use loft_wire::{Level, Whose};
 
 use crate::cluster::{Cluster, SECOND};
 use crate::copy::{create, define, remove, set};
@@ -293,4 +293,58 @@ fn a_server_that_could_serve_a_copy_takes_its_deposits_once_the_cluster_is_raise
         cluster.run(SECOND);
         assert_eq!(after_a_sync(&mut cluster, 2), [Some(1), is_taken.then_some(2)], "{level}, {program}");
     }
+}
+
+/// The first site dies with the only `Last`. Its copy then deposits a drag of A, and B is untied from that at another site.
+/// More is saved there than is kept of the past. Returns the copy that did.
+fn after_a_long_outage() -> (Cluster, usize) {
+    let mut cluster = Cluster::tuned(3, 3, |config| {
+        (config.cut_step_edits, config.disk_budget_bytes, config.segment_bytes) = (5, 1, 4_000);
+        config.window_bytes = 2_000;
+    });
+    let change = cluster.ask(0, vec![Register::default().setting_level(Level::STRAGGLERS)]);
+    cluster.outcome(change).unwrap();
+    let (copy, colleague) = crate::arbiter::link(&mut cluster, 0, 4);
+    cluster.isolate(&[0, 1, 2]);
+    cluster.save(copy, create("Last", 1));
+    kill_the_first_site(&mut cluster);
+    cluster.deposit_at(copy, 3);
+    cluster.save(copy, set("A.x", 1_000));
+    cluster.copies[copy].connection = None;
+    cluster.run(SECOND);
+    cluster.save(colleague, remove("ab"));
+    for step in 0..400 {
+        cluster.edit(colleague, set("C.x", step));
+        cluster.run(SECOND / 10);
+    }
+    (cluster, colleague)
+}
+
+fn assert_settled_in_order(cluster: &mut Cluster, colleague: usize) {
+    assert_eq!(after_a_sync(cluster, 6), [Some(1_000); 2]);
+    cluster.assert_agreed(&[colleague]);
+    assert_eq!(cluster.status(6).overdue, 0);
+}
+
+#[test]
+fn deposits_are_settled_in_priority_order_after_a_long_outage_however_that_ends() {
+    let start_it = |cluster: &mut Cluster| (0..3).for_each(|server| cluster.start(server));
+    for end in [start_it, refill_the_first_site, abandon_the_first_site] {
+        let (mut cluster, colleague) = after_a_long_outage();
+        end(&mut cluster);
+        assert_settled_in_order(&mut cluster, colleague);
+    }
+}
+
+#[test]
+fn so_they_are_if_the_power_fails_between_their_release_and_their_cut() {
+    let (mut cluster, colleague) = after_a_long_outage();
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.until("it is released", |it| it.copies[colleague].get("A.x") == Some(1_000));
+    cluster.servers().for_each(|server| cluster.crash(server));
+    cluster.servers().for_each(|server| cluster.start(server));
+    cluster.until("it serves", |it| it.status(4).serving);
+    cluster.connect(colleague, 4);
+    cluster.until("it is open", |it| it.copies[colleague].is_caught_up);
+    assert_settled_in_order(&mut cluster, colleague);
 }

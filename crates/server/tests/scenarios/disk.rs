@@ -64,4 +64,8 @@ impl Disk for SmallDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.check())
     }
+
+    fn total_bytes(&self) -> io::Result<u64> {
+        Ok(self.size_bytes)
+    }
 }

@@ -1,5 +1,6 @@
 //! Scripted scenarios for a whole cluster, in virtual time, on real data folders.
 
+mod ageing;
 mod arbiter;
 mod cabinet;
 mod cluster;

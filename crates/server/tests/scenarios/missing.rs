@@ -1,11 +1,12 @@
 //! Servers that were given up, and come back with saved edits that no other has.
 
 use loft_roster::{Node, Request, Roster, Stage};
-use loft_wire::ToServer;
+use loft_server::{Lane, Register};
+use loft_wire::{Level, ToServer};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, SECOND, STEP_US, is_a};
-use crate::copy::{create, define};
+use crate::copy::{create, define, set};
 use crate::restart::copy_of;
 
 const LOST: [usize; 2] = [7, 8];
@@ -239,4 +240,30 @@ fn what_a_copy_of_their_folders_has_is_taken_when_they_are_written_off() {
     cluster.until("it is retired", |it| it.server(0).roster().is_retired(7));
     write_off(&mut cluster, &[8]);
     assert_a_sync_has_the_edit(&mut cluster, 0);
+}
+
+/// All are overdue, so each step of their cut settles all that it has been given.
+#[test]
+fn a_late_deposit_is_not_settled_before_its_writers_edits_that_come_back() {
+    let mut cluster = Cluster::tuned(3, 3, |config| config.cut_step_edits = 2);
+    let level = cluster.ask(0, vec![Register::default().setting_level(Level::STRAGGLERS)]);
+    cluster.outcome(level).unwrap();
+    let [author, colleague] = [8, 0].map(|server| cluster.open(server));
+    cluster.isolate(&LOST);
+    cluster.part(&LOST, &[9, 10]);
+    (0..10).for_each(|shape| cluster.save(author, create(&format!("S{shape}"), 0)));
+    cluster.copies[author].connection = None;
+    cluster.edit(author, set("S9.x", 1));
+    give_up(&mut cluster);
+    cluster.run(5 * SECOND);
+    cluster.save(colleague, create("B", 0));
+    cluster.run(5 * SECOND);
+    cluster.deposit_at(author, 0);
+    cluster.until("it is saved", |it| it.copies[author].unsaved.is_empty());
+    cluster.cut.clear();
+    cluster.sync(colleague);
+    cluster.run(10 * SECOND);
+    assert_eq!((cluster.copies[colleague].get("S9.x"), cluster.status(0).overdue), (Some(1), 11));
+    let settled = cluster.parts(0).1[Lane::Trailing as usize].layout().unwrap();
+    assert_eq!(settled.get("S9.x"), Some(loft_layout::Value::Number(1)));
 }

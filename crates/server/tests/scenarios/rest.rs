@@ -13,12 +13,12 @@ fn cluster() -> Cluster {
     })
 }
 
-fn leave(cluster: &mut Cluster, copy: usize) {
+pub fn leave(cluster: &mut Cluster, copy: usize) {
     let (server, id) = cluster.copies[copy].connection.take().unwrap();
     cluster.parts(server).0.handle_copy_closed(id);
 }
 
-fn rest(cluster: &mut Cluster, servers: &[usize]) {
+pub fn rest(cluster: &mut Cluster, servers: &[usize]) {
     for &server in servers {
         let bookmark = |it: &Cluster| match it.nodes[server].notices.last() {
             Some(&Notice::Rested(bookmark)) => Some(bookmark),
@@ -31,7 +31,7 @@ fn rest(cluster: &mut Cluster, servers: &[usize]) {
     }
 }
 
-fn wake(cluster: &mut Cluster, servers: &[usize]) {
+pub fn wake(cluster: &mut Cluster, servers: &[usize]) {
     servers.iter().for_each(|&server| cluster.start(server));
     cluster.until("they serve", |it| servers.iter().all(|&server| it.status(server).serving));
 }

@@ -224,3 +224,49 @@ fn a_small_disk_that_nobody_knew_of_takes_the_past_once_a_cut_has_made_that_fit(
     cluster.save(west, set("A.x", 7));
     cluster.until("it has the past", |it| it.status(2).unfinished.is_none());
 }
+
+#[test]
+fn a_disk_that_something_else_fills_for_a_while_drops_nobodys_past() {
+    for (servers, restarts) in [(3, false), (3, true), (1, false)] {
+        let mut cluster = Cluster::unstarted(1, servers, |config| {
+            in_short_steps(config);
+            config.disk_margin_bytes = 300 * KB;
+        });
+        cluster.nodes[0].disk_bytes = Some(10 * DISK_BYTES);
+        cluster.servers().for_each(|server| cluster.boot(server, true));
+        cluster.until("it is ready", |it| {
+            it.servers().all(|at| it.status(at).serving) && it.arbiter().is_some()
+        });
+        let (west, laptop) = link(&mut cluster, servers - 1, servers - 1);
+        cluster.copies[laptop].connection = None;
+        cluster.edit(laptop, set("A.x", 7));
+        cluster.run(SECOND);
+        cluster.save(west, remove("ab"));
+        for step in 0..20 {
+            cluster.save(
+                west,
+                Request::Set { values: vec![("C.label".into(), Value::Text(format!("{step:>8000}")))] },
+            );
+            cluster.run(SECOND);
+        }
+        cluster.until("all is settled", |it| it.status(0).settled);
+        assert!(volume_bytes(&cluster, 0) > 100 * KB);
+
+        let (dir, filler) = (cluster.nodes[0].dir.path(), cluster.nodes[0].dir.path().join("not-lofts"));
+        let used_bytes: u64 =
+            std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum();
+        std::fs::File::create(&filler).unwrap().set_len(10 * DISK_BYTES - used_bytes - 200 * KB).unwrap();
+        if restarts {
+            cluster.crash(0);
+            cluster.start(0);
+        }
+        for step in 0..8 {
+            cluster.save(west, set("C.x", step));
+            cluster.run(SECOND);
+        }
+        std::fs::remove_file(filler).unwrap();
+        cluster.connect(laptop, servers - 1);
+        cluster.assert_agreed(&[laptop, west]);
+        assert_eq!((cluster.copies[west].get("B.x"), cluster.status(0).reach_us), (Some(7), None));
+    }
+}

@@ -269,8 +269,10 @@ fn is_lost_in_reach(history: &History, edits: &[&Edit], at_rest: &Layout, entry:
 }
 
 fn cut_at_level_7(history: &History) -> impl Iterator<Item = &Edit> {
-    let last =
-        history.rulings.iter().rfind(|it| it.decision.cut.is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
+    let last = history
+        .rulings
+        .iter()
+        .rfind(|it| it.decision.cut.as_ref().is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
     last.into_iter().flat_map(|it| it.cut.ones()).map(|it| &history.edits[it].edit)
 }
 

@@ -35,8 +35,10 @@ pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut
     if forks::orders(edits.clone()).nth(1).is_some() {
         tally.check("equals the replay, where twins' edits had one time");
     }
-    let had_level_7 =
-        history.rulings.iter().any(|it| it.decision.cut.is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
+    let had_level_7 = history
+        .rulings
+        .iter()
+        .any(|it| it.decision.cut.as_ref().is_some_and(|cut| cut.level < Level::PLAIN_UNDOS));
     let rules = [false, true].map(|buries_whole| Twins { fixed: placed.fixed.clone(), buries_whole });
     let rules = &rules[..1 + usize::from(had_level_7 && !placed.moved.is_empty())];
     let replays =
@@ -59,9 +61,10 @@ pub fn settled(history: &History, placed: &Placed, at_rest: &Layout, tally: &mut
 
 /// A ruling names a stretch of a writer's time. After a fork, that also has edits of another side, which came sooner or later.
 fn each_of<'a>(history: &'a History, all: &Belated) -> impl Iterator<Item = &'a Edit> + use<'a> {
-    let is_earlier = |ruled: &&Ruled| ruled.decision.cut.is_some_and(|cut| cut.bound_us < all.cut_us);
+    let is_earlier =
+        |ruled: &&Ruled| ruled.decision.cut.as_ref().is_some_and(|cut| cut.bound_us < all.cut_us);
     let earlier = history.rulings.iter().rfind(is_earlier);
-    let is_own = |ruled: &&Ruled| ruled.decision.cut.is_some_and(|cut| cut.bound_us >= all.cut_us);
+    let is_own = |ruled: &&Ruled| ruled.decision.cut.as_ref().is_some_and(|cut| cut.bound_us >= all.cut_us);
     let own = history.rulings.iter().find(is_own);
     let in_stretch = |&(&index, _): &(&usize, &u64)| {
         let edit = &history.edits[index].edit;
@@ -83,7 +86,7 @@ pub fn last_resort_had_cause(history: &History) -> Checked {
     let (mut least_bytes, mut past) = (u64::MAX, Edits::new());
     for Ruled { decision, ruling, cut, .. } in &history.rulings {
         past.union_with(cut);
-        if let Some(cut) = decision.cut {
+        if let Some(cut) = &decision.cut {
             least_bytes = least_bytes.min(cut.retention.map_or(0, |retention| retention.total_bytes));
         }
         for belated in &ruling.belated {
@@ -106,7 +109,7 @@ pub fn may_have_dropped_one(history: &History, edits: &[usize]) -> bool {
     history.rulings.iter().any(|Ruled { decision, cut, .. }| {
         let held = edits.iter().filter(|&&edit| past.contains(edit)).count();
         past.union_with(cut);
-        if let Some(cut) = decision.cut {
+        if let Some(cut) = &decision.cut {
             least_bytes = least_bytes.min(cut.retention.map_or(0, |retention| retention.total_bytes));
         }
         let all = past.ones().map(|it| history.edits[it].bytes.len() as u64 + MOST_NOTED_BYTES);
@@ -122,11 +125,14 @@ pub fn nothing_overdue(history: &History, config: &Config) -> Checked {
     ensure!(hurried <= asked, Check::Settlement, "{hurried} cuts were hurried for {asked} syncs");
     let is_an_edits = |&time_us: &u64| history.saved.ones().any(|it| history.edits[it].edit.time == time_us);
     let is_least = |&bound_us: &u64| {
-        history.rulings.iter().any(|ruled| ruled.decision.cut.is_some_and(|it| it.bound_us + 1 == bound_us))
+        history
+            .rulings
+            .iter()
+            .any(|ruled| ruled.decision.cut.as_ref().is_some_and(|it| it.bound_us + 1 == bound_us))
     };
     let too_far = history.hurried_us.iter().find(|it| !is_an_edits(it) && !is_least(it));
     ensure!(too_far.is_none(), Check::Settlement, "no sync needed a cut up to {too_far:?}");
-    let bounds_us = history.rulings.iter().filter_map(|ruled| Some(ruled.decision.cut?.bound_us));
+    let bounds_us = history.rulings.iter().filter_map(|ruled| Some(ruled.decision.cut.as_ref()?.bound_us));
     let was_hurried = |&edit: &usize| {
         let passing_us = bounds_us.clone().find(|&bound_us| history.edits[edit].edit.time <= bound_us);
         passing_us.is_some_and(|bound_us| history.hurried_us.contains(&bound_us))
@@ -161,8 +167,10 @@ pub fn follows_trailing(server: usize, trailing: &Layout, at_rest: &Layout) -> C
 fn missed_their_cut(history: &History) -> Edits {
     let missed = |&edit: &usize| {
         let passed = |bound_us| history.edits[edit].edit.time <= bound_us;
-        let first =
-            history.rulings.iter().find(|ruled| ruled.decision.cut.is_some_and(|cut| passed(cut.bound_us)));
+        let first = history
+            .rulings
+            .iter()
+            .find(|ruled| ruled.decision.cut.as_ref().is_some_and(|cut| passed(cut.bound_us)));
         first.is_some_and(|ruled| !ruled.cut.contains(edit))
     };
     history.saved.ones().filter(missed).collect()

@@ -1,6 +1,6 @@
-"""One server has little room for a moment, and an offline edit from a minute ago is settled by the last resort.
+"""An offline edit from beyond the servers' reach is settled by the last resort.
 
-A small budget stands for a disk that something else fills: either lowers the room that the server reports.
+One server is given a small budget for a moment, which sets the reach for all.
 --control restarts the server with its usual budget.
 """
 
