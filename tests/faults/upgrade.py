@@ -4,21 +4,14 @@ LOFT_OLD is that release's program, and LOFT_NEW this one. LOFT is where each is
 """
 
 import itertools
-import os
-import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from api import Api
-from loft import LOFT, Cluster, Copy, need, run, sync, until
+from loft import LOFT, Cluster, Copy, install, need, run, sync, until
 
 SITES = "abc"
-
-
-def install(variable):
-    shutil.copy(os.environ[variable], f"{LOFT}.next")
-    os.replace(f"{LOFT}.next", LOFT)
 
 
 def save(copy, op, **fields):
