@@ -55,5 +55,8 @@ If an overdue edit makes a line's second shape, the annals give the first's writ
 
 **Should all inboxes be worked out from such facts?** A review proposed it, since the causes looked many. Traced, the seeds had [few](bugs/a-sweep-of-91000-seeds.md), and ordinary shapes had none. Facts for every attribute would cost each write of a wide move an insertion, and grow with attributes times users.
 
-**The check that was missing.** `convergence/inboxes.rs` has users with two copies, returns, doubles, freezes, mendings, overdue edits and twins. It holds the real record to the plain rule after every cut, beside a server that restarts for each. A seed takes 12 ms, and a simulated one 220.
+**One more fact.** A later sweep had a false notice with no fork and no freeze. A colleague had knowingly displaced a write, and a belated removal made it show again. A replay then found it in the layout that it started from, met only a second edit's name for it, and watched it again.
+The first name lay before the replay, and beyond the annals. So the trailing copy now notes which edit took each write out of the watch, unless that edit overwrote it, and a replay gives back only what its own edits took. Where the notes do not reach, it errs towards a notice as before.
+
+**The check that was missing.** `convergence/inboxes.rs` has users with two copies, returns, doubles, freezes, mendings, overdue and belated edits, and twins. It holds the real record to the plain rule after every cut, beside a server that restarts for each. A seed takes 12 ms, and a simulated one 220.
 By level 7's rules 15 of 2,000 seeds fail, and by level 8's none of 16,000. The simulator and it now share one statement of the rule.

@@ -34,7 +34,7 @@ use self::deferred::Deferred;
 pub use self::forerunner::Forerunner;
 use self::forked::{Forked, Rivals, Ties};
 use self::level_7::Level7;
-use self::lost::{Aftermath, Lines, Recorder, Row, Rules, Timing, trace_winners};
+use self::lost::{Aftermath, Lines, Namings, Recorder, Row, Rules, Timing, trace_winners};
 use self::notes::{Kept, Place};
 use self::replay::{Reopened, Replayed, replay};
 pub use self::stepper::RemovalOrder;
@@ -43,7 +43,7 @@ pub use self::understudy::Understudy;
 
 /// The format of checkpoints. Format 1 has no annals, and remembers no edits for forks. Format 2 watches no work, and vacates no claim.
 /// Format 3, which release 0.4.0 reads, has no [`Aftermath`], and is used while that is empty.
-/// Format 4, which release 0.5.0 reads, has no [`Lines`], and is used while there are none.
+/// Format 4, which release 0.5.0 reads, has no [`Lines`] or [`Namings`], and is used before level 8.
 const FORMAT: u8 = 5;
 
 /// What a cut found.
@@ -369,6 +369,7 @@ impl Trailing {
     }
 
     fn settle_up_to(&mut self, bound_us: u64, has_past: bool, mut ties: Ties) {
+        self.watch.recorder().into_iter().for_each(|it| it.go_on_from(self.progress.bound_us));
         let mut buffered = std::mem::take(&mut self.progress.buffered);
         buffered.sort_by(settling_order);
         buffered.dedup();
@@ -486,9 +487,7 @@ impl Trailing {
         });
         if let Some((reading, recorder)) = watch {
             self.reopened.is_certain |= reading.needs_replay && self.reopened.from_us.is_some();
-            if !self.reopened.is_certain {
-                recorder.end(layout, deferred, edit.priority(), reading);
-            }
+            recorder.end(layout, deferred, edit.priority(), reading, self.reopened.is_certain);
         }
         self.layout.raw_mut().count_edit(edit);
     }
@@ -520,9 +519,9 @@ impl Trailing {
         let layout = self.layout.checkpoint();
         let aftermath = if let Watch::On(it) = &self.watch { Some(&it.aftermath) } else { None };
         let aftermath = aftermath.filter(|it| !it.is_empty()).map(|it| (it, &self.level_7));
-        let lines = if let Watch::On(it) = &self.watch { Some(&it.lines) } else { None };
-        let lines = aftermath.and(lines).filter(|it| !it.is_empty());
-        let format = 3 + u8::from(aftermath.is_some()) + u8::from(lines.is_some());
+        let facts = if let Watch::On(it) = &self.watch { Some((&it.lines, &it.namings)) } else { None };
+        let facts = aftermath.and(facts).filter(|it| it.1.has_begun());
+        let format = 3 + u8::from(aftermath.is_some()) + u8::from(facts.is_some());
         let mut bytes =
             postcard::to_stdvec(&(format, &self.progress, &self.annals, &self.forked, &self.watch))
                 .expect("a vector takes any bytes");
@@ -530,7 +529,7 @@ impl Trailing {
         bytes.extend(
             aftermath.iter().flat_map(|it| postcard::to_stdvec(it).expect("a vector takes any bytes")),
         );
-        bytes.extend(lines.iter().flat_map(|it| postcard::to_stdvec(it).expect("a vector takes any bytes")));
+        bytes.extend(facts.iter().flat_map(|it| postcard::to_stdvec(it).expect("a vector takes any bytes")));
         bytes.extend(layout);
         bytes
     }
@@ -567,10 +566,10 @@ impl Trailing {
         forked.vacated = vacated;
         let ((aftermath, level_7), rest): ((Aftermath, _), _) =
             if version < 4 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
-        let (lines, rest) =
-            if version < 5 { (Lines::default(), rest) } else { postcard::take_from_bytes(rest)? };
+        let ((lines, namings), rest): ((Lines, Namings), _) =
+            if version < 5 { (Default::default(), rest) } else { postcard::take_from_bytes(rest)? };
         if let Some(recorder) = watch.recorder() {
-            (recorder.aftermath, recorder.lines) = (aftermath, lines);
+            (recorder.aftermath, recorder.lines, recorder.namings) = (aftermath, lines, namings);
         }
         let in_range = annals.lifts < Priority::MAX_PART && forked.is_in_range();
         require(in_range, "a count in the trailing copy is out of range")?;

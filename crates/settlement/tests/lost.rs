@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loft_authoring::{Author, Restoring};
+use loft_authoring::{Author, Authoring, Restoring};
 use loft_layout::{Edit, Layout, Op, Request, Ruling, Sight, Value, Writer, WrittenBy, format_mm};
 use loft_settlement::lost::{Change, Closing, Entry, Grave, Key, Provisional, Row, Work};
 use loft_settlement::{Retention, Trailing};
@@ -338,6 +338,27 @@ fn it_is_not_lost_to_somebody_who_had_both() {
     office.settle();
     office.edit(CY, "A.x 2");
     assert_eq!(office.recorded(), NONE, "a false notice");
+}
+
+/// Ben displaces Ana's write. Cy's removal then comes from beyond the reach, so that it shows again. The replay meets only a second
+/// name for it, which is in vain.
+#[test]
+fn a_write_that_was_given_up_before_a_replay_begins_stays_so() {
+    let mut office = Office { forgets: true, ..Office::with(&[LINK]) };
+    office.people[CY].is_away = true;
+    office.edit(CY, "remove c");
+    office.edit(ANA, "A.x 1");
+    office.settle();
+    let mut unaware = office.people[BEN].layout.clone();
+    office.edit(BEN, "B.x 2");
+    office.settle();
+    office.now_us += 1_000;
+    office
+        .trailing
+        .add(unaware.author(Writer::from_random(4), office.now_us, &request("B.x 2")).unwrap().edit);
+    office.edit(CY, "delete A");
+    office.people[CY].is_away = false;
+    assert_eq!(office.recorded(), NONE);
 }
 
 #[test]

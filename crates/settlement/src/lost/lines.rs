@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::open::person_of;
 
-/// Beyond this many of either kind of fact, the older half is forgotten. That can only leave a needless notice.
+/// Beyond this many of one kind of fact, the older half is forgotten. That can only leave a needless notice.
 const MOST_FACTS: usize = 1 << 16;
 
 /// It has only lines of more than one shape.
@@ -23,10 +23,6 @@ pub(crate) struct Lines {
 }
 
 impl Lines {
-    pub fn is_empty(&self) -> bool {
-        self.origins.is_empty() && self.lasts.is_empty()
-    }
-
     /// Takes in a shape that an op makes or deletes. Returns whether that shows its line to have a second.
     pub(super) fn note_shape(&mut self, Handle { origin, shape }: Handle, op: Priority) -> bool {
         origin != shape && {
@@ -59,10 +55,15 @@ impl Lines {
     }
 }
 
-fn halve<K: Ord, V>(facts: &mut BTreeMap<K, V>, date: impl Fn(&V) -> Priority) {
-    if facts.len() > MOST_FACTS {
+/// Forgets the older half of some facts if they are too many, and then returns the date up to which it has.
+pub(super) fn halve<K: Ord, V>(
+    facts: &mut BTreeMap<K, V>,
+    date: impl Fn(&V) -> Priority,
+) -> Option<Priority> {
+    (facts.len() > MOST_FACTS).then(|| {
         let mut dates = Vec::from_iter(facts.values().map(&date));
         let (_, &mut middle, _) = dates.select_nth_unstable(facts.len() - MOST_FACTS / 2);
-        facts.retain(|_, it| date(it) >= middle);
-    }
+        facts.retain(|_, it| date(it) > middle);
+        middle
+    })
 }

@@ -18,6 +18,7 @@ mod grave;
 #[cfg(test)]
 mod growth;
 mod lines;
+mod namings;
 mod open;
 mod provisional;
 mod reading;
@@ -36,6 +37,7 @@ pub use loft_layout::{Closing, Key, NotAKey};
 pub(crate) use self::aftermath::Aftermath;
 pub use self::grave::{BuriedTie, Grave, Shape};
 pub(crate) use self::lines::Lines;
+pub(crate) use self::namings::Namings;
 pub(crate) use self::open::{Open, Rules, writes_in};
 pub use self::provisional::{Change, Provisional};
 pub use self::reading::{holder, namesakes};

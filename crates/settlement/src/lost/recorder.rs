@@ -17,7 +17,9 @@ use super::reading::{self, Ties};
 use super::spared::{always_counts, covers_all, is_void, still_sources, unnaming};
 use super::stirred::Stirred;
 use super::successors::Overdue;
-use super::{Aftermath, BuriedTie, Closing, Entry, Grave, Key, Lines, Row, Shape, Spared, Thing, Work};
+use super::{
+    Aftermath, BuriedTie, Closing, Entry, Grave, Key, Lines, Namings, Row, Shape, Spared, Thing, Work,
+};
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
@@ -64,6 +66,8 @@ pub(crate) struct Recorder {
     /// So it has these.
     #[serde(skip)]
     pub lines: Lines,
+    #[serde(skip)]
+    pub namings: Namings,
 }
 
 /// What is gathered during a cut.
@@ -202,6 +206,13 @@ impl Recorder {
         self.cut.rules = self.cut.rules.min(Rules::Level7);
     }
 
+    /// Call it before any of a cut's edits is settled, with the time up to which others have been.
+    pub fn go_on_from(&mut self, settled_us: u64) {
+        if self.cut.rules == Rules::Level8 {
+            self.namings.go_on_from(settled_us);
+        }
+    }
+
     /// Those of the cut in hand.
     pub fn rules(&self) -> Rules {
         self.cut.rules
@@ -297,8 +308,24 @@ impl Recorder {
         }
     }
 
-    /// Once an edit is settled, watches again the colleagues' writes that it has named and not displaced.
-    pub fn end(&mut self, layout: &mut Layout, deferred: &mut Deferred, edit: Priority, reading: Reading) {
+    /// Once an edit is settled, watches again the colleagues' writes that it has named and not displaced, unless a replay is to.
+    pub fn end(
+        &mut self,
+        layout: &mut Layout,
+        deferred: &mut Deferred,
+        edit: Priority,
+        reading: Reading,
+        is_replayed: bool,
+    ) {
+        for (write, (shape, field)) in reading.named.iter().filter(|_| self.cut.rules == Rules::Level8) {
+            let latest = layout.raw().attr_of(*shape, field).map(|attr| deferred.written(layout, attr).1);
+            if latest.is_none_or(|it| it.with_part(0) != edit) {
+                self.namings.note(*write, edit);
+            }
+        }
+        if is_replayed {
+            return;
+        }
         let spared = still_sources(layout, deferred, edit, reading.named);
         spared.into_iter().for_each(|(priority, write)| self.watch_again(priority, write));
     }
@@ -308,7 +335,11 @@ impl Recorder {
         for write in spared.displaced.into_iter().filter(|it| self.cut.spared.remove(it)) {
             self.open.remove(write);
         }
-        spared.writes.iter().for_each(|(priority, write)| self.watch_again(priority, write.clone()));
+        for (at, write) in spared.writes.iter() {
+            if spared.replayed.contains(&at.with_part(0)) || self.namings.may_be_by(at, &spared.replayed) {
+                self.watch_again(at, write.clone());
+            }
+        }
     }
 
     /// Whether the cut in hand looks for those.

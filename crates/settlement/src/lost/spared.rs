@@ -93,6 +93,8 @@ pub(crate) struct Spared {
     pub(super) writes: Open,
     /// Those that a name has displaced.
     pub(super) displaced: BTreeSet<Priority>,
+    /// The replayed edits that name colleagues' work, or whose own is named.
+    pub(super) replayed: BTreeSet<Priority>,
 }
 
 impl Spared {
@@ -126,7 +128,9 @@ impl Spared {
         edit: &Edit,
         rejected: &BTreeSet<Id>,
     ) {
-        if self.named_edits.contains(&edit.priority()) {
+        let is_named = self.named_edits.contains(&edit.priority());
+        self.replayed.extend((is_named || edit.named_of_others().next().is_some()).then(|| edit.priority()));
+        if is_named {
             let writes = watched_in(edit, loft_layout::restores_work(&edit.ops));
             self.places.extend(writes.map(|(write, shape, field, _)| (write, (shape, field.clone()))));
         }

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use loft_authoring::Authoring;
 use loft_layout::model::{Names, losses, places};
 use loft_layout::{
-    Edit, Id, Key, Layout, Op, Priority, Request, Ruling, Subject, Value, Writer, attribute_name,
+    Belated, Edit, Id, Key, Layout, Op, Priority, Request, Ruling, Subject, Value, Writer, attribute_name,
 };
 use loft_record::{Inbox, OpenEntry, Record, Side, Terms};
-use loft_settlement::{Retention, Trailing};
+use loft_settlement::lost::Entry;
+use loft_settlement::{Retention, Settlement, Trailing};
 use loft_wire::{Author, Reading, Whose};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -41,15 +42,17 @@ impl Server {
         Ruling { verdicts: arbiter.layout_mut().judge_after(&[]), ..Ruling::default() }
     }
 
-    fn cut(&mut self, edits: &[Edit], ruling: &Ruling, bound_us: u64) {
+    fn cut(&mut self, edits: &[Edit], ruling: &Ruling, bound_us: u64, total_bytes: u64) -> Vec<Belated> {
         let times_us = self.trailing.bound()..bound_us;
         self.trailing.note(ruling);
         edits.iter().for_each(|edit| self.trailing.add(edit.clone()));
-        let retention = Retention { volume_bytes: 300, ..Retention::ALL };
-        let rows = self.trailing.cut(bound_us, Some(retention), &mut self.library).unwrap().rows;
+        let retention = Retention { volume_bytes: 300, total_bytes };
+        let Settlement { rows, belated, .. } =
+            self.trailing.cut(bound_us, Some(retention), &mut self.library).unwrap();
         let terms =
             Terms { forgotten_us: 0, budget_bytes: u64::MAX, changes_bytes: u64::MAX, run_bytes: 4_000 };
         self.record.write(rows, self.trailing.layout(), times_us, terms, &mut self.library).unwrap();
+        belated
     }
 
     /// What all users have lost.
@@ -74,6 +77,8 @@ impl Server {
 struct Yard {
     random: ChaCha8Rng,
     now_us: u64,
+    /// How much of the past is kept.
+    past_bytes: u64,
     desks: Vec<Desk>,
     /// The second starts from a checkpoint for each cut.
     servers: [Server; 2],
@@ -144,9 +149,10 @@ impl Yard {
     /// Some desks send their edits, and start again from the settled layout.
     fn settle(&mut self, desks: &[usize]) {
         let edits = Vec::from_iter(desks.iter().flat_map(|&it| std::mem::take(&mut self.desks[it].unsent)));
-        let ruling = self.servers[0].judge(&edits);
+        let mut ruling = self.servers[0].judge(&edits);
         self.servers[1].trailing = Trailing::load(&self.servers[1].trailing.checkpoint()).unwrap();
-        self.servers.iter_mut().for_each(|it| it.cut(&edits, &ruling, self.now_us));
+        [ruling.belated, _] =
+            self.servers.each_mut().map(|it| it.cut(&edits, &ruling, self.now_us, self.past_bytes));
         let [live, loaded] = &self.servers;
         assert!(live.record == loaded.record, "a checkpoint changes the record");
         assert_eq!(live.trailing.layout().digest(), loaded.trailing.layout().digest());
@@ -198,8 +204,13 @@ impl Yard {
         due.keys.retain(is_judged);
         told.retain(|key, _| is_judged(key));
         let untold = Vec::from_iter(due.keys.iter().filter(|key| !told.contains_key(key)));
-        let needless = Vec::from_iter(told.values().filter(|it| !due.keys.contains(&it.entry.key())));
-        let needless = Vec::from_iter(needless.iter().map(|it| &it.entry));
+        // Nothing can say whether the user of a write from before the past wrote again.
+        let is_unknowable = |it: &Entry| !it.sure && !names.gives_up(it.id);
+        let needless = told
+            .values()
+            .map(|it| &it.entry)
+            .filter(|it| !due.keys.contains(&it.key()) && !is_unknowable(it));
+        let needless = Vec::from_iter(needless);
         assert!(
             untold.is_empty() && needless.is_empty(),
             "no inbox has {untold:?}, and {needless:?} are not lost"
@@ -214,8 +225,18 @@ fn play(seed: u64) -> [usize; 2] {
         USERS.map(|_| Desk { layout: Layout::new(), writer: Writer::from_random(1), unsent: Vec::new() });
     let (servers, origins, settled, cuts, rulings, forged) = Default::default();
     let random = ChaCha8Rng::seed_from_u64(seed);
-    let mut yard =
-        Yard { random, now_us: 100, desks: desks.into(), servers, origins, settled, cuts, rulings, forged };
+    let mut yard = Yard {
+        random,
+        now_us: 100,
+        past_bytes: [u64::MAX, u64::MAX, 1_000, u64::MAX, 0, u64::MAX][seed as usize % 6],
+        desks: desks.into(),
+        servers,
+        origins,
+        settled,
+        cuts,
+        rulings,
+        forged,
+    };
     let everybody = Vec::from_iter(0..USERS.len());
     for step in 0..70 {
         yard.now_us += 100;
