@@ -91,7 +91,7 @@ scenario(
     await ann.click([700, 200]);
     const [valve] = await ann.selection();
     await bob.setOnline(true);
-    await ann.has({ "M.x2": 760, [`${valve}.right`]: 760 });
+    await ann.has({ "M.x2": 760, [`${valve}.cx`]: 610 });
     await counts(ann, 0);
     await bob.enter("attr-x2", "600");
     await ann.says("shape-problems", /no longer fits on M/);
@@ -242,7 +242,7 @@ scenario("a sloped pipe keeps its fittings, and takes more", { layout: plant }, 
   const [early] = await put(ann, "flange", [800, 180]);
   await ann.enter("equation", `${main}.y2 = ${main}.y1 + (${main}.x2 - ${main}.x1) / 20`);
   await ann.the("problem-fix").first().click();
-  await bob.has({ [`${early}.cy`]: 196 });
+  await bob.has({ [`${early}.sits_at`]: -100, [`${early}.cy`]: 196.006 });
   const branch = await run(ann, "C", [700, 191]);
   assert.equal(branch.length, 1);
   const [late] = await put(ann, "flange", [600, 186]);
@@ -261,4 +261,20 @@ scenario("a valve that is pushed onto a tee is listed", { layout: plant }, async
   await bob.the("canvas").focus();
   await bob.press("Shift+P");
   await bob.says("problem-entry", /V\S+ lies over T\S+ on P/);
+});
+
+scenario("a flange that a drag leads past a branch is listed", { layout: plant }, async ({ ann, bob }) => {
+  await run(ann, "A", "B");
+  await run(ann, "C", [700, 180]);
+  const [flange] = await put(ann, "flange", [600, 180]);
+  await ann.press("Escape");
+  await ann.move("B", [100, 0]);
+  await bob.has({ "B.x": 1000, [`${flange}.cx`]: 600 });
+  await counts(bob, 0);
+  await ann.move("C", [-160, 0]);
+  await bob.the("canvas").focus();
+  await bob.press("Shift+P");
+  await bob.says("problem-entry", /have changed places on P/);
+  await bob.the("order-accept").first().click();
+  await counts(ann, 0);
 });

@@ -223,6 +223,8 @@ impl Editor {
         if pasted {
             self.select_named(host.layout(), &names);
             self.history.reopen(label);
+            let pasted = Vec::from_iter(self.selection.shapes(host.layout()).iter().map(|it| it.id()));
+            self.renew_seats(host, &pasted);
             self.seat_selection(host);
             self.history.close(label);
             self.trouble.remark = remark;

@@ -7,11 +7,12 @@ use loft_layout::{
 use loft_piping::LayoutPiping;
 
 use crate::explain::{Problem, eq_showing, noun};
-use crate::figure::{SYSTEM, number, term};
+use crate::figure::{SYSTEM, axis_of, number, term};
 use crate::gesture::{offset_of, unwatching};
 use crate::history::{definition_of, in_deleting_order};
 use crate::length::{parse_equation, parse_length};
 use crate::recipes::Recipe;
+use crate::seat::tied_outside;
 use crate::selection::Mode;
 use crate::slope::typed_ties;
 use crate::typed::Typed;
@@ -112,6 +113,9 @@ impl Editor {
             },
             None => shape.to_owned(),
         };
+        let handled = host.layout().shape(shape).filter(|_| axis_of(field).is_some()).map(|it| it.id());
+        self.end_drag();
+        self.renew_seats(host, handled.as_slice());
         let (view, meant) = (host.layout().shape(shape), Typed::named(host.layout(), field));
         let field = &*meant.name;
         let attribute = view.and_then(|shape| shape.attribute(field));
@@ -139,7 +143,14 @@ impl Editor {
         });
         let sight = self.history.end_typing();
         self.history.enter(sight.filter(|_| request.is_ok()));
-        self.commit_parsed(host, &format!("Change {field}"), request)
+        let label = format!("Change {field}");
+        match request {
+            Ok(request) => self.commit_on(host, &label, &request, handled),
+            refused => {
+                self.history.close(&label);
+                self.commit_parsed(host, "", refused)
+            }
+        }
     }
 
     /// Applies a recipe with the gap that was typed, if one was.
@@ -163,6 +174,8 @@ impl Editor {
     }
 
     pub(crate) fn delete_marked(&mut self, host: &mut impl Host, mark: u32) -> bool {
+        let leaving = tied_outside(&self.selection.marked(host.layout(), mark));
+        self.renew_seats_for_good(host, &leaving);
         let shapes = self.selection.marked(host.layout(), mark);
         let requests = Vec::from_iter(in_deleting_order(shapes));
         let sight = self.selection.seen_at_mark.take_if(|_| !requests.is_empty());
@@ -175,7 +188,7 @@ impl Editor {
     }
 
     pub(crate) fn define(&mut self, host: &mut impl Host, eq: &str) -> bool {
-        let ties = parse_equation(eq).map(|eq| typed_ties(host.layout(), eq));
+        let ties = parse_equation(eq).map(|eq| typed_ties(host, eq));
         let request = ties.map(|ties| self.define_all(host.layout(), ties));
         self.focus.show_moving(&[]);
         self.commit_parsed(host, "Add constraint", request)

@@ -137,6 +137,10 @@ impl Figure {
         Self { symbol: Symbol::Pipe, colour: 0, from, to, bore: 0, broken: false }
     }
 
+    pub fn line(&self) -> loft_piping::Line {
+        loft_piping::Line([self.from.0, self.to.0])
+    }
+
     pub fn bounds(&self) -> Rect {
         Rect::between(self.from, self.to)
     }

@@ -41,6 +41,9 @@ pub trait Host {
 
     /// How many more definitions it would take now.
     fn room_for_definitions(&self) -> usize;
+
+    /// Whether its formulas may use `hypot`, which needs level 8.
+    fn has_roots(&self) -> bool;
 }
 
 /// A layout with one writer and no cluster.
@@ -59,6 +62,8 @@ pub struct Solo {
     pub room_for_definitions: usize,
     /// Whether its edits say what needs level 7.
     pub states_in_full: bool,
+    /// Whether it [has roots](Host::has_roots).
+    pub has_roots: bool,
     writer: Writer,
 }
 
@@ -75,6 +80,7 @@ impl Solo {
             now_us,
             room_for_definitions: usize::MAX,
             states_in_full: false,
+            has_roots: true,
             writer: Writer::from_random(seed),
         }
     }
@@ -126,5 +132,9 @@ impl Host for Solo {
 
     fn room_for_definitions(&self) -> usize {
         self.room_for_definitions
+    }
+
+    fn has_roots(&self) -> bool {
+        self.has_roots
     }
 }

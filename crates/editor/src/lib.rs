@@ -35,6 +35,7 @@ pub mod length;
 pub mod look;
 mod named;
 mod names;
+mod order;
 mod panel;
 mod plans;
 pub mod pose;
@@ -43,6 +44,7 @@ mod recipes;
 mod rules;
 mod scene;
 mod search;
+mod seat;
 mod selection;
 mod slope;
 mod survivors;
@@ -50,7 +52,7 @@ mod ties;
 mod turn;
 pub mod typed;
 
-use loft_layout::{Refusal, Request, Role, Sight, Writer};
+use loft_layout::{Id, Refusal, Request, Role, Sight, Writer};
 
 use self::history::Step;
 
@@ -65,7 +67,7 @@ pub struct Editor {
     scene: scene::Scene,
     selection: selection::Selection,
     filter: filter::Filter,
-    hovered: Option<loft_layout::Id>,
+    hovered: Option<Id>,
     drag: Option<gesture::Drag>,
     history: history::History,
     names: names::Names,
@@ -215,9 +217,24 @@ impl Editor {
 
     /// Attempts an edit as one step of the history.
     fn commit(&mut self, host: &mut impl Host, label: &str, request: &Request) -> bool {
+        self.commit_on(host, label, request, None)
+    }
+
+    /// The same, for an edit that may be meant to take one shape past its neighbours on a pipe.
+    fn commit_on(
+        &mut self,
+        host: &mut impl Host,
+        label: &str,
+        request: &Request,
+        handled: Option<Id>,
+    ) -> bool {
         self.end_drag();
-        let notes = Step::before(host.layout(), request);
+        let (notes, lineups) =
+            (Step::before(host.layout(), request), order::Lineups::before(host.layout(), request));
         let done = self.has_room_for(host, request, &notes) && self.attempt_noted(host, request, Some(notes));
+        if done {
+            self.keep_order(host, &lineups, handled);
+        }
         self.history.close(label);
         self.focus.invalidate();
         done

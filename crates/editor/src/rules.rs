@@ -26,7 +26,11 @@ pub enum Rule {
     CentreOn,
     /// Two fittings do not overlap.
     Apart,
-    /// The formulas by which `A` rides at an offset from the middle of `B`, and stops at its ends.
+    /// The formula that puts `A` at its [seat](crate::seat) on `B`.
+    Seat,
+    /// The same before level 8, which measures a slanted pipe along the axis that it mainly follows.
+    PlainSeat,
+    /// The formulas by which releases before 0.6.0 had `A` ride at an offset from the middle of `B`.
     BodyRides,
     CentreRides,
     /// The formulas that keep the centre of `A`, its start or its end on the slanted pipe `B`, which runs mainly along the axis.
@@ -36,7 +40,7 @@ pub enum Rule {
 }
 
 /// Each rule's text, what it says, and what is wrong when it is broken.
-const RULES: [(Rule, &str, &str, &str); 14] = [
+const RULES: [(Rule, &str, &str, &str); 16] = [
     (Rule::Square, "A.x2 = A.x1", "{A} stays {way}", "{A} is no longer {way}"),
     (Rule::Forwards, "A.x2 >= A.x1", "{A} keeps its direction", "{A} runs backwards"),
     (Rule::Backwards, "A.x2 <= A.x1", "{A} keeps its direction", "{A} runs backwards"),
@@ -71,6 +75,18 @@ const RULES: [(Rule, &str, &str, &str); 14] = [
         "{A} is off {B}",
     ),
     (Rule::Apart, "abs(A.cx - B.cx) >= (A.w + B.w) / 2", "{A} stays clear of {B}", "{A} overlaps {B}"),
+    (
+        Rule::Seat,
+        "A.cx := B.x1 + (B.x2 - B.x1) * ((A.sits_at + 0.0001) / max(hypot(B.x2 - B.x1, B.y2 - B.y1), 0.001) + max(0, min(1, -1000 * A.sits_at)))",
+        "{A} rides on {B}",
+        "{A} is off {B}",
+    ),
+    (
+        Rule::PlainSeat,
+        "A.cx := B.x1 + (B.x2 - B.x1) * ((A.sits_at + 0.0001) / max(abs(B.x2 - B.x1), abs(B.y2 - B.y1), 0.001) + max(0, min(1, -1000 * A.sits_at)))",
+        "{A} rides on {B}",
+        "{A} is off {B}",
+    ),
     (
         Rule::BodyRides,
         "A.cx := max(min(B.x1, B.x2) + A.w / 2, min(max(B.x1, B.x2) - A.w / 2, (B.x1 + B.x2) / 2 + A.dx))",

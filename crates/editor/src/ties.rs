@@ -10,6 +10,7 @@ use crate::explain::Problem;
 use crate::facing::{awaits_a_pipe, turning_to_its_pipes};
 use crate::figure::{Figure, Symbol, end_field, term};
 use crate::geometry::{Axis, Side};
+use crate::order::Lineups;
 use crate::rules::{self, Rule};
 use crate::{Editor, Host, items};
 
@@ -31,6 +32,8 @@ pub struct Tie {
     pub retires: Vec<String>,
     /// The id of the constraint that it takes the place of.
     pub replaces: Option<String>,
+    /// An offset that only that constraint reads.
+    pub clears: Option<String>,
 }
 
 impl Tie {
@@ -119,8 +122,12 @@ fn batch_of(ties: &[Tie], mut name: impl FnMut(&'static str) -> String) -> Reque
     let mut requests: Vec<_> = (!values.is_empty()).then_some(Request::Set { values }).into_iter().collect();
     requests
         .extend(ties.iter().filter_map(|tie| Some(Request::Remove { constraint: tie.replaces.clone()? })));
+    let values = Vec::from_iter(ties.iter().filter_map(|tie| Some((tie.clears.clone()?, Value::Absent))));
+    requests.extend((!values.is_empty()).then_some(Request::Set { values }));
+    let mut retired = FxHashSet::default();
     for Tie { eq, adjust, is_check, watch, retires, .. } in ties.iter().cloned() {
-        requests.extend(retires.into_iter().map(|check| Request::Uncheck { check }));
+        let retires = retires.into_iter().filter(|check| retired.insert(check.clone()));
+        requests.extend(retires.map(|check| Request::Uncheck { check }));
         let rule = if is_check {
             Some(eq)
         } else {
@@ -178,7 +185,11 @@ impl Editor {
             let request =
                 Request::Batch([shapes, items(&self.define_all(host.layout(), ties.clone()))].concat());
             let request = with_turns(host, request, &bare);
-            let Err(refusal) = self.edit(host, &request) else { break None };
+            let lineups = Lineups::before(host.layout(), &request);
+            let Err(refusal) = self.edit(host, &request) else {
+                self.keep_order(host, &lineups, None);
+                break None;
+            };
             let clashing = match refusal.item.and_then(|item| items(&request).get(item)) {
                 Some(Request::Define { eq, .. })
                     if matches!(refusal.reason, Reason::Cycle | Reason::Conflict) =>

@@ -13,7 +13,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
         ProblemKind::Loose | ProblemKind::Unset => "attr",
         ProblemKind::Overlap | ProblemKind::Through => "shape",
-        ProblemKind::Fitting | ProblemKind::Double | ProblemKind::Breach => "shape",
+        ProblemKind::Fitting | ProblemKind::Order | ProblemKind::Double | ProblemKind::Breach => "shape",
     };
     let object = ObjectWriter::default().field(subject, &problem.subject);
     let object = match problem.by {
@@ -24,7 +24,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         Some(Remedy::Declare(attr)) => object.field("declare", attr),
         Some(Remedy::Undeclare(attr)) => object.field("undeclare", attr),
         Some(Remedy::Mend(freeze)) => object.field("freeze", freeze),
-        None => object,
+        Some(Remedy::Rank) | None => object,
     };
     object
         .field("name", &problem.name())

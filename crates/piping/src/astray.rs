@@ -7,6 +7,7 @@ use loft_layout::raw::PIPE_KIND;
 use loft_layout::{CheckView, Field, format_mm};
 use loft_solver::{Attr, Con, in_range};
 
+use crate::contacts::EXACTLY;
 use crate::geometry::{Line, Point, distance};
 use crate::joints::Part;
 use crate::{Plant, Problem, ProblemKind, Remedy};
@@ -82,7 +83,8 @@ impl<'a> Plant<'a> {
     }
 
     /// A fitting that follows some pipes one way, and is on none of them. It is on one whose line passes through it,
-    /// and if it is placed by both of the pipe's ends, its middle must lie between them.
+    /// and if it is placed by both of the pipe's ends, its middle must lie between them. One that was put on a pipe
+    /// and keeps the height of one end is left behind when that pipe slopes.
     fn loose_fitting(self, fitting: u32) -> Option<Astray> {
         let (corner, size) =
             (self.pair(fitting, &[Field::X, Field::Y])?, self.pair(fitting, &[Field::W, Field::H])?);
@@ -106,7 +108,17 @@ impl<'a> Plant<'a> {
             let is_inside =
                 (0..2).all(|axis| (nearest[axis] - middle[axis]).abs() <= (size[axis].abs() + 1) / 2);
             let rides = pipes.iter().any(|other| other.0 == pipe && other.2);
-            is_inside && !(is_beyond && rides && distance(nearest, middle) > 1)
+            let is_left_behind = || {
+                distance(nearest, middle) > EXACTLY
+                    && self.line(pipe).is_some_and(|line| line.heading().is_none())
+                    && self.mount_of(Part::fitting(fitting)) == Some(&self.raw().shape_name(pipe))
+            };
+            is_inside
+                && if rides {
+                    !(is_beyond && distance(nearest, middle) > 1)
+                } else {
+                    is_beyond || !is_left_behind()
+                }
         };
         if pipes.iter().any(is_on) {
             return None;

@@ -14,7 +14,7 @@ use crate::{EndView, Plant};
 const DECK: &str = "deck";
 
 /// How near to its middle a pipe must pass to be in a fitting that has other pipes, if no tie says so.
-const EXACTLY: i64 = 1000;
+pub(crate) const EXACTLY: i64 = 1000;
 
 /// How a fitting and a pipe touch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub(crate) enum Doubt {
     Junction,
     /// It sits on a pipe that is shorter than itself.
     Overhang,
+    /// Its seat puts some of it beyond an end of the pipe.
+    Protrusion,
     /// The fitting is in other pipes, and may be in this one too.
     Untied,
 }

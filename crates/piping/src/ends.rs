@@ -34,6 +34,11 @@ impl<'a> EndView<'a> {
         DECLARATIONS[self.part.index]
     }
 
+    /// Its [rank](crate::RANKS).
+    pub fn rank_field(&self) -> &'static str {
+        crate::RANKS[self.part.index]
+    }
+
     /// The shapes that it is joined to. One may come more than once.
     pub fn hosts(&self) -> impl Iterator<Item = ShapeView<'a>> + use<'a> {
         let Self { plant, part } = *self;

@@ -46,7 +46,8 @@ impl Line {
         Self(self.0.map(|end| end.map(|at| 2 * at)))
     }
 
-    pub(crate) fn length(self) -> i64 {
+    /// Its length to the nearest micrometre, as `hypot` gives it.
+    pub fn length(self) -> i64 {
         let Self([from, to]) = self.doubled();
         (distance(from, to) + 1) / 2
     }
@@ -87,6 +88,25 @@ impl Line {
     fn place(self, point: Point) -> [i64; 2] {
         let (away, length) = (offset(self.0[0], point), i128::from(self.length().max(1)));
         [dot, cross].map(|product| (product(self.run(), away) / length) as i64)
+    }
+
+    /// How far the place abreast of a point is from its start.
+    pub fn along(self, point: Point) -> i64 {
+        self.along_to_middle([point; 2])
+    }
+
+    /// The same for the middle of a rectangle. A half rounds down.
+    pub fn along_to_middle(self, [low, high]: Area) -> i64 {
+        let twice = offset(self.doubled().0[0], [0, 1].map(|axis| low[axis] + high[axis]));
+        let length = i128::from(self.length().max(1));
+        (dot(self.run(), twice) + length - 1).div_euclid(2 * length) as i64
+    }
+
+    /// The place that is so far from its start.
+    pub fn at(self, along: i64) -> Point {
+        let length = i128::from(self.length().max(1));
+        let share = |axis: usize| (2 * self.run()[axis] * i128::from(along) + length).div_euclid(2 * length);
+        [0, 1].map(|axis| self.0[0][axis] + share(axis) as i64)
     }
 
     /// The same line, from its start or from its end.

@@ -5,9 +5,9 @@
 use loft_layout::Field;
 use loft_layout::raw::PIPE_KIND;
 
-use crate::Plant;
 use crate::astray::{ENDS, is_fitting};
 use crate::geometry::{Body, Point, ROUNDING, distance};
+use crate::{Plant, SEAT};
 
 static CORNER: [Field; 2] = [Field::X, Field::Y];
 
@@ -62,7 +62,7 @@ impl Plant<'_> {
         })
     }
 
-    fn holds_on(self, part: Part, host: u32, axis: usize) -> bool {
+    pub(crate) fn holds_on(self, part: Part, host: u32, axis: usize) -> bool {
         self.tied_on(part, axis).any(|tie| tie == (host, true))
     }
 
@@ -81,6 +81,14 @@ impl Plant<'_> {
             let mut ties = own.into_iter().flat_map(|own| self.solver().constraints_at(own));
             ties.any(|con| ends.iter().all(|&end| self.solver().terms(con).any(|term| Some(term) == end)))
         })
+    }
+
+    /// The pipe along which a fitting is placed by its [distance](SEAT).
+    pub(crate) fn pipe_seating(self, fitting: u32) -> Option<u32> {
+        let (solver, (_, seat)) = (self.solver(), self.raw().attr_named(fitting, SEAT)?);
+        let mut named =
+            solver.constraints_at(seat).flat_map(|con| solver.terms(con)).map(|it| solver.owner(it));
+        named.find(|&it| self.raw().kind(it) == PIPE_KIND && self.rides(fitting, it))
     }
 
     /// The other shapes in the constraints on a part's position.

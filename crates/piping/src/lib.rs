@@ -11,6 +11,7 @@ mod geometry;
 mod joints;
 mod list;
 mod nearby;
+mod order;
 mod overlaps;
 mod problem;
 mod runs;
@@ -27,6 +28,7 @@ pub use self::geometry::{Area, Line, Point, ROUNDING};
 pub use self::list::problem_part_of;
 use self::nearby::Atlas;
 pub use self::nearby::{Nearby, Sort};
+pub use self::order::{Guest, out_of_order};
 pub use self::problem::{CheckPiping, Problem, ProblemKind, Remedy};
 pub use self::upgrade::UPGRADE_REASON;
 
@@ -35,6 +37,12 @@ pub const DECLARATIONS: [&str; 3] = ["start_open", "end_open", "sits_open"];
 
 /// The texts that name what a pipe's start, a pipe's end and a fitting were put on.
 pub const MOUNTS: [&str; 3] = ["start_on", "end_on", "sits_on"];
+
+/// The numbers that say in what order a pipe's start, a pipe's end and a fitting come among the [guests](Guest) of a pipe.
+pub const RANKS: [&str; 3] = ["start_rank", "end_rank", "sits_rank"];
+
+/// How far a fitting's middle is from the start of its pipe, or if it is negative, from the end.
+pub const SEAT: &str = "sits_at";
 
 /// A solved layout, read as pipes and fittings.
 #[derive(Clone, Copy)]
@@ -121,6 +129,12 @@ pub trait ShapePiping<'a> {
     /// A pipe's start and end, or a fitting itself.
     fn ends(self) -> impl Iterator<Item = EndView<'a>>;
 
+    /// The slots of the shapes that its ends are tied to, wherever those are. One may come more than once.
+    fn tied_slots(self) -> impl Iterator<Item = u32>;
+
+    /// The fittings and branches along a pipe, from its start on.
+    fn guests(self) -> Vec<Guest<'a>>;
+
     /// Whether it is placed by both ends of a pipe, and so holds neither.
     fn rides_on(self, pipe: ShapeView) -> bool;
 
@@ -156,6 +170,15 @@ impl<'a> ShapePiping<'a> for ShapeView<'a> {
     fn ends(self) -> impl Iterator<Item = EndView<'a>> {
         let plant = Plant::of(self.layout());
         plant.parts_of(self.slot()).map(move |part| EndView { plant, part })
+    }
+
+    fn tied_slots(self) -> impl Iterator<Item = u32> {
+        let plant = Plant::of(self.layout());
+        plant.parts_of(self.slot()).flat_map(move |part| plant.tied_to(part))
+    }
+
+    fn guests(self) -> Vec<Guest<'a>> {
+        Plant::of(self.layout()).guests(self.slot(), false)
     }
 
     fn rides_on(self, pipe: ShapeView) -> bool {

@@ -154,5 +154,6 @@ impl Plant<'_> {
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));
         self.find_overlaps(index, shape, found);
         found.extend(self.passages(shape));
+        found.extend(self.disorder(shape));
     }
 }

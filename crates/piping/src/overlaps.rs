@@ -21,16 +21,27 @@ impl Plant<'_> {
             Some((Sort::Fitting, _)) => {
                 let contacts = self.contacts(index, shape);
                 found.extend(contacts.iter().filter_map(|&(pipe, contact)| self.doubt(shape, pipe, contact)));
-                let is_new = |pipe: &u32| {
-                    !contacts.iter().any(|it| matches!(it, (it, Contact::Doubt(_)) if it == pipe))
-                };
-                let across = self.pipe_across(shape).filter(is_new);
-                found.extend(across.and_then(|pipe| self.doubt(shape, pipe, Contact::Doubt(Doubt::Across))));
+                let is_new =
+                    |pipe| !contacts.iter().any(|it| it.0 == pipe && matches!(it.1, Contact::Doubt(_)));
+                let across = self.pipe_across(shape).map(|pipe| (pipe, Doubt::Across));
+                let misfit = across.or_else(|| Some((self.pipe_overhung(shape)?, Doubt::Protrusion)));
+                let misfit = misfit.filter(|it| is_new(it.0));
+                found.extend(misfit.and_then(|(pipe, doubt)| self.doubt(shape, pipe, Contact::Doubt(doubt))));
                 found.extend(contacts.iter().filter_map(|&(pipe, contact)| self.recut(shape, pipe, contact)));
                 found.extend(self.pile(shape, self.fitting_overlaps(index, shape, &contacts)));
             }
             None => {}
         }
+    }
+
+    /// The pipe that a fitting is seated on and touches, if it reaches past an end of that. A tee may.
+    fn pipe_overhung(self, fitting: u32) -> Option<u32> {
+        let pipe = self.pipe_seating(fitting).filter(|_| self.raw().kind(fitting) != "tee")?;
+        let (body, line) = (self.body(fitting)?, self.line(pipe)?);
+        let axis = self.stated_facing(fitting).map_or(line.major_axis(), |it| it % 2);
+        let [start, end] = body.span_on(line, body.size()[axis]);
+        ((start < -ROUNDING || end > line.length() + ROUNDING) && self.touches(Part::fitting(fitting), pipe))
+            .then_some(pipe)
     }
 
     /// A problem between the first two of some shapes.
@@ -82,6 +93,7 @@ impl Plant<'_> {
             Doubt::Aside => format!("{own} lies over {under}, off its centre line"),
             Doubt::Junction => format!("{own} lies over a joint of {under}"),
             Doubt::Overhang => format!("{own} is longer than {under}"),
+            Doubt::Protrusion => format!("{own} no longer fits on {under}"),
             Doubt::Untied => format!("{own} lies over {under}, and no tie says whether it is in it"),
         };
         let at = self.spot(Part::fitting(fitting));

@@ -30,6 +30,8 @@ pub enum ProblemKind {
     Loose,
     /// One pipe runs inside another, two fittings take up one stretch of a pipe, or a fitting may or may not be in a pipe.
     Overlap,
+    /// Two fittings or branches have changed places along a pipe.
+    Order,
     /// A run passes through the shape that it leaves, and no check watches for that.
     Through,
     /// Two people have each brought one deleted shape back, and this is the later of the two.
@@ -57,6 +59,7 @@ impl ProblemKind {
             Self::Fitting => "fitting",
             Self::Loose => "loose",
             Self::Overlap => "overlap",
+            Self::Order => "order",
             Self::Through => "through",
             Self::Double => "double",
         }
@@ -72,6 +75,8 @@ pub enum Remedy {
     Undeclare(String),
     /// Mend the freeze with this name.
     Mend(String),
+    /// Give the guests of its pipe new [ranks](crate::RANKS).
+    Rank,
 }
 
 /// One entry in the problem list.

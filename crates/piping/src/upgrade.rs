@@ -15,7 +15,7 @@ impl Problem {
             Some(Remedy::Declare(name)) => {
                 !layout.end_declared_by(name).is_some_and(|end| end.was_taken_as_open())
             }
-            Some(Remedy::Undeclare(_) | Remedy::Mend(_)) => false,
+            Some(Remedy::Undeclare(_) | Remedy::Mend(_) | Remedy::Rank) => false,
             None => self.kind != ProblemKind::Flat,
         }
     }

@@ -127,7 +127,7 @@ export type User = { name: string, isAdministrator: boolean, };
 
 export type Why = { steps: Array<Constraint>, skipped: number, source: Source, offset: Source | null, path: Array<string>, };
 
-export type Wrong = { name: string, title: string, detail: string | null, shapes: Array<string>, double: string | null, end: End | null, mend: string | null, slope: boolean, };
+export type Wrong = { name: string, title: string, detail: string | null, shapes: Array<string>, double: string | null, end: End | null, mend: string | null, slope: boolean, order: string | null, };
 
 /** Each call's arguments and answer. A command answers whether it was done. */
 export type Calls = {
@@ -204,6 +204,7 @@ export type Calls = {
   declareOpen: [{ attributes: Array<string>, }, boolean];
   undeclare: [{ attribute: string, }, boolean];
   tieEnd: [{ attribute: string, }, boolean];
+  acceptOrder: [{ pipe: string, }, boolean];
   removeCheck: [{ check: string, }, boolean];
   watch: [Record<symbol, never>, boolean];
   fix: [{ index: number, }, boolean];

@@ -138,7 +138,7 @@ calls! { |editor, host, layout|
     PreviewRecipe(recipe: Recipe, gap: String) -> Preview =
         editor.preview_recipe(host, recipe, parse_length(&gap).ok());
     PreviewEquation(eq: String) -> Preview = {
-        let ties = typed_ties(layout, parse_equation(&eq).unwrap_or_default());
+        let ties = typed_ties(host, parse_equation(&eq).unwrap_or_default());
         editor.preview(host, ties)
     };
     Trace(deeds: Vec<Deed>) -> Traced = editor.trace(layout, &deeds);
@@ -209,6 +209,7 @@ calls! { |editor, host, layout|
     DeclareOpen(attributes: Vec<String>) -> bool = editor.declare_open(host, &attributes);
     Undeclare(attribute: String) -> bool = editor.undeclare(host, attribute);
     TieEnd(attribute: String) -> bool = editor.tie_end(host, &attribute);
+    AcceptOrder(pipe: String) -> bool = editor.accept_order(host, &pipe);
     RemoveCheck(check: String) -> bool = editor.commit(host, "Remove check", &Request::Uncheck { check });
     Watch() -> bool = editor.watch(host);
     Fix(index: usize) -> bool = editor.fix(host, index);

@@ -36,6 +36,8 @@ pub struct Wrong {
     mend: Option<String>,
     /// Whether it is an old slope, which can be restated.
     slope: bool,
+    /// The pipe whose order can be accepted.
+    order: Option<String>,
 }
 
 /// What one click can do for a pipe's end or a fitting.
@@ -103,6 +105,7 @@ impl Wrong {
             double,
             mend,
             slope: problem.kind == ProblemKind::Slope,
+            order: (problem.remedy == Some(Remedy::Rank)).then(|| problem.subject.clone()),
             end: None,
         }
     }
@@ -115,7 +118,7 @@ impl Wrong {
             Some(End {
                 attribute: attribute.clone(),
                 is_declared: matches!(remedy, Remedy::Undeclare(_)),
-                touches: free.and_then(|end| editor.tying(layout, end)).map(|(shape, _)| shape),
+                touches: free.and_then(|end| editor.tying(layout, end, Rule::Seat)).map(|(shape, _)| shape),
             })
         });
         Self { end, ..Self::of(layout, problem) }

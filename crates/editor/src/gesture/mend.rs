@@ -7,8 +7,9 @@ use super::joined::checks_on_end;
 use super::ports::port_at;
 use crate::figure::{Figure, Symbol, term, text};
 use crate::geometry::Rect;
+use crate::rules::Rule;
 use crate::ties::Tie;
-use crate::{Editor, Host, items};
+use crate::{Editor, Host, items, seat};
 
 /// The reason that one click gives. It can be changed in the inspector.
 const USUAL_REASON: &str = "meant to be open";
@@ -42,11 +43,11 @@ pub fn clearing_declarations(host: &mut impl Host, request: &Request) -> Option<
 
 impl Editor {
     /// The id of the shape that a free end touches, and the ties that would hold it there.
-    pub(crate) fn tying(&self, layout: &Layout, end: EndView) -> Option<(String, Vec<Tie>)> {
+    pub(crate) fn tying(&self, layout: &Layout, end: EndView, formula: Rule) -> Option<(String, Vec<Tie>)> {
         let (own, figure) = (end.shape(), Figure::of(layout, end.shape()));
         let Some(last) = end.is_last() else {
             let seat = self.seat_under(layout, own, |_| true).filter(|seat| end.touches(seat.pipe))?;
-            return Some((seat.pipe.name().into(), seat.taking(layout, own)));
+            return Some((seat.pipe.name().into(), seat.taking(layout, own, formula)));
         };
         let at = if last { figure.to } else { figure.from };
         let is_host = |&(shape, figure): &(ShapeView, Figure)| {
@@ -68,7 +69,9 @@ impl Editor {
         self.end_drag();
         let layout = host.layout();
         let end = layout.end_declared_by(attribute).filter(|end| !end.is_joined());
-        let Some((_, ties)) = end.and_then(|end| self.tying(layout, end)) else { return false };
+        let Some((_, ties)) = end.and_then(|end| self.tying(layout, end, seat::formula(host))) else {
+            return false;
+        };
         let is_tied = self.tie_up(host, &[], ties);
         self.history.close("Tie");
         is_tied

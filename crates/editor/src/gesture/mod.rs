@@ -16,7 +16,7 @@ use loft_layout::{AttributeView, Field, Id, Layout, Placed, Request, ShapeView, 
 use serde::Serialize;
 
 pub use self::mend::{clearing_declarations, unwatching};
-pub use self::offset::offset_of;
+pub use self::offset::{OFFSETS, Room, offset_of};
 pub use self::ports::{Port, attachment, is_tied};
 pub use self::resize::Handle;
 use self::resize::Resize;
@@ -25,6 +25,8 @@ use self::snap::{Guide, Snapper};
 pub use self::translate::Translation;
 use crate::explain::Problem;
 use crate::geometry::{AXES, Point};
+use crate::order::Lineups;
+use crate::seat::tied_outside;
 use crate::{Editor, Host};
 
 /// A drag in progress.
@@ -34,6 +36,7 @@ pub(crate) struct Drag {
     /// How far it had gone at its last edit.
     made: Point,
     steps: usize,
+    lineups: Lineups,
 }
 
 /// An attribute that a drag writes. Its shape may show another id by the next step.
@@ -98,6 +101,9 @@ impl Editor {
         if !self.can_be("moved") || !self.make_room(2 * self.selection.len(), None) {
             return false;
         }
+        self.history.begin(host.layout());
+        let sliding = tied_outside(&self.selection.shapes(host.layout()));
+        self.renew_seats(host, &sliding);
         let layout = host.layout();
         let planned = match handle {
             None => Translation::plan(layout, &self.selection.shapes(layout), &AXES)
@@ -106,16 +112,19 @@ impl Editor {
                 .map(|shape| Resize::plan(layout, shape, handle))
                 .map(|(resize, reach)| (Motion::Resize(resize), reach)),
         };
-        let Some((mut motion, reach)) = planned else { return false };
+        let Some((mut motion, reach)) = planned else {
+            self.history.close("Move");
+            return false;
+        };
         self.focus.show_moving(reach.slots());
+        let lineups = Lineups::around(layout, reach.slots());
         drop(reach);
         if let Motion::Translate(translation) = &mut motion {
             translation.leave_out_carried(host);
         }
         let layout = host.layout();
-        self.history.begin(layout);
         let snapper = Snapper::new(self, layout);
-        self.drag = Some(Drag { motion, snapper, made: Point::default(), steps: 0 });
+        self.drag = Some(Drag { motion, snapper, made: Point::default(), steps: 0, lineups });
         if self.trouble.problem.take().is_some() {
             self.focus.invalidate();
         }
@@ -200,9 +209,21 @@ impl Editor {
         self.drag = drag;
     }
 
+    /// Writes what the steps of a drag have left out.
+    fn come_to_rest(&mut self, host: &mut impl Host) {
+        self.with_move(host, Self::land);
+        // Ranks are no frame of the drag.
+        let drag = self.drag.take();
+        if let Some(Drag { lineups, .. }) = &drag {
+            let handled = self.selection.only(host.layout()).map(|it| it.id());
+            self.keep_order(host, lineups, handled);
+        }
+        self.drag = drag;
+    }
+
     /// Lets go. A loose pipe end that is on a port is attached there, and a fitting that is on a pipe is seated.
     pub(crate) fn drop_drag(&mut self, host: &mut impl Host) {
-        self.with_move(host, Self::land);
+        self.come_to_rest(host);
         if let Some(Drag { motion: Motion::Resize(resize), made, .. }) = &self.drag
             && let Some(port) = self.port_for_end(host.layout(), resize, *made)
             && port.at == resize.snapping().0.min + *made
@@ -239,7 +260,7 @@ impl Editor {
                 self.history.reopen("Move");
             }
             self.step_drag(host, delta, delta);
-            self.with_move(host, Self::land);
+            self.come_to_rest(host);
             self.end_drag();
         }
     }

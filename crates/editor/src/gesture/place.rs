@@ -10,6 +10,7 @@ use crate::figure::{Figure, SYSTEM, Symbol, axis_of, end_field, number, term, te
 use crate::geometry::{AXES, Axis, Point, Rect, Side};
 use crate::pose::{FACING, FACINGS, Pose};
 use crate::rules::Rule;
+use crate::seat::{self, length_on};
 use crate::ties::{Tie, square_check};
 use crate::{Editor, Host};
 
@@ -18,8 +19,8 @@ const ON_PIPE_PX: f64 = 8.0;
 /// The largest selection whose fittings are seated where it is put.
 const MOST_SEATED: usize = 100;
 
-/// A fitting's place on a pipe.
-pub struct Seat<'a> {
+/// A pipe that a fitting is to go on.
+pub struct Berth<'a> {
     pub pipe: ShapeView<'a>,
     along: Axis,
     /// The second pipe of the junction that a tee is put on, and whether its end, and not its start, places the tee.
@@ -28,91 +29,84 @@ pub struct Seat<'a> {
     guest: Option<Id>,
 }
 
-impl<'a> Seat<'a> {
-    /// The fittings that ride on the pipe already.
-    fn neighbours(&self) -> impl Iterator<Item = ShapeView<'a>> {
-        let guest = self.guest;
-        let across = self.along.other().pick("x", "y");
-        let held =
-            self.pipe.constraints().filter(|it| it.adjustable() == 1).filter_map(|it| it.terms().next());
-        held.filter(move |it| it.field().name() == across)
-            .map(|position| position.shape())
-            .filter(move |shape| Symbol::of(shape.kind()).is_fitting() && Some(shape.id()) != guest)
-    }
-
-    /// The centre nearest to `wanted` at which a fitting so long is on the pipe, and clear of the others there.
-    fn vacancy(&self, layout: &Layout, wanted: i64, length: i64, overhangs: bool) -> i64 {
-        let (along, line, half) = (self.along, Figure::of(layout, self.pipe).bounds(), (length + 1) / 2);
-        let margin = if overhangs { 0 } else { half };
-        let (low, high) = (line.min[along] + margin, line.max[along] - margin);
-        let taken = self.neighbours().map(|other| Figure::of(layout, other).bounds().grown(half));
-        let taken: Vec<[i64; 2]> = taken.map(|it| [it.min[along], it.max[along]]).collect();
+impl Berth<'_> {
+    /// The distance from the pipe's start, nearest to `wanted`, at which the middle of a fitting is on the pipe and the whole
+    /// of it is clear of the others there.
+    fn vacancy(&self, layout: &Layout, wanted: i64, fitting: &Figure) -> i64 {
+        let (line, length) = (Figure::of(layout, self.pipe).line(), fitting.bounds().size()[self.along]);
+        let on_pipe = length_on(fitting, self.along);
+        let (low, high) = (on_pipe / 2, line.length() - (on_pipe - on_pipe / 2));
+        let others =
+            self.pipe.guests().into_iter().filter(|it| it.end.is_last().is_none()).map(|it| it.end.shape());
+        let taken = others.filter(|it| Some(it.id()) != self.guest).map(|other| {
+            let bounds = Figure::of(layout, other).bounds();
+            let size = bounds.size()[self.along];
+            let start = line.along_to_middle([bounds.min.0, bounds.max.0]) - size / 2;
+            [start - (length - length / 2), start + size + length / 2]
+        });
+        let taken = Vec::from_iter(taken);
         let is_free =
             |at: &i64| (low..=high).contains(at) && taken.iter().all(|[from, to]| at <= from || at >= to);
-        let on_pipe = wanted.min(high).max(low);
-        let places = taken.iter().flatten().copied().chain([on_pipe]);
-        places.filter(is_free).min_by_key(|at| at.abs_diff(wanted)).unwrap_or(on_pipe)
+        let nearest = if low <= high { wanted.clamp(low, high) } else { line.length() / 2 };
+        let places = taken.iter().flatten().copied().chain([nearest]);
+        places.filter(is_free).min_by_key(|at| at.abs_diff(wanted)).unwrap_or(nearest)
     }
 
-    /// Where the centre of a fitting goes, that is wanted at a point.
-    fn centre_for(&self, layout: &Layout, symbol: Symbol, wanted: Point, size: Point) -> Point {
-        let (along, line) = (self.along, Figure::of(layout, self.pipe));
-        let place = match self.branch {
-            Some((branch, last)) => number(branch, end_field(along, last)),
-            None => self.vacancy(layout, line.abreast_of(wanted)[along], size[along], symbol == Symbol::Tee),
-        };
-        line.abreast_of(wanted.with(along, place)).with(along, place)
+    /// Where a fitting goes, that is wanted at a point.
+    fn figure_for(&self, layout: &Layout, symbol: Symbol, wanted: Point, size: Point) -> Figure {
+        let (along, pipe) = (self.along, Figure::of(layout, self.pipe));
+        let figure = |Rect { min, max }| Figure { symbol, ..Figure::pipe(min, max) };
+        if let Some((branch, last)) = self.branch {
+            let place = number(branch, end_field(along, last));
+            return figure(centred(pipe.abreast_of(wanted.with(along, place)).with(along, place), size));
+        }
+        let (line, wanted) = (pipe.line(), pipe.abreast_of(wanted));
+        let centre =
+            Point(line.at(self.vacancy(layout, line.along(wanted.0), &figure(centred(wanted, size)))));
+        // Half a micrometre rounds towards the pipe's end.
+        let back = i64::from(pipe.to[along] < pipe.from[along]) * (size[along] % 2);
+        figure(centred(centre.with(along, centre[along] - back), size))
     }
 
-    /// All that seats a fitting that exists already, but for the ties that it has to the pipe. One that lies across is turned.
-    pub fn taking(&self, layout: &Layout, fitting: ShapeView) -> Vec<Tie> {
+    /// All that seats a fitting that exists already. One that lies across is turned.
+    pub fn taking(&self, layout: &Layout, fitting: ShapeView, formula: Rule) -> Vec<Tie> {
         let (name, figure) = (fitting.name(), Figure::of(layout, fitting));
         let (size, values) = in_line(fitting, self.along);
-        let Rect { min, max } =
-            centred(self.centre_for(layout, figure.symbol, figure.bounds().centre(), size), size);
-        let mut ties = self.ties(layout, &name, &Figure { from: min, to: max, ..figure });
-        let mut axes = [self.along, self.along.other()].into_iter();
-        let owners = [self.branch.map_or(self.pipe, |it| it.0), self.pipe].map(|pipe| pipe.name());
-        let has =
-            |axis: Axis| is_tied(fitting, axis.pick("x", "y"), &owners[usize::from(axis != self.along)]);
-        ties.retain(|_| !axes.next().is_some_and(has));
-        ties[0] = Tie { values, ..std::mem::take(&mut ties[0]) }.seating(&name, &self.pipe.name());
+        let figure = self.figure_for(layout, figure.symbol, figure.bounds().centre(), size);
+        let mut ties = match self.branch {
+            None => seat::ties_replacing(fitting, self.pipe, figure.bounds(), formula),
+            Some((branch, _)) => {
+                let mut ties = self.ties(layout, &name, &figure, formula);
+                let mut owners = [(self.along, branch), (self.along.other(), self.pipe)].into_iter();
+                let has =
+                    |(axis, pipe): (Axis, ShapeView)| is_tied(fitting, axis.pick("x", "y"), &pipe.name());
+                ties.retain(|_| !owners.next().is_some_and(has));
+                ties[0] = std::mem::take(&mut ties[0]).seating(&name, &self.pipe.name());
+                ties
+            }
+        };
+        ties[0].values.extend(values);
         ties
     }
 
-    /// All that holds and watches a fitting there, starting with the tie along the pipe and the one across it.
-    fn ties(&self, layout: &Layout, name: &str, figure: &Figure) -> Vec<Tie> {
+    /// All that holds a fitting there. At a junction, that starts with the tie along the pipe and the one across it.
+    fn ties(&self, layout: &Layout, name: &str, figure: &Figure, formula: Rule) -> Vec<Tie> {
         let Self { pipe, along, branch, .. } = *self;
+        // A branch keeps its place while its pipe stretches, so a tee with a seat would leave the junction.
+        let Some((branch, last)) = branch else { return seat::ties(name, pipe, figure.bounds(), formula) };
         let (across, line, owner) = (along.other(), Figure::of(layout, pipe), pipe.name());
         let own = |axis, side| attribute_name(name, figure.field(axis, side));
-        let (rides, stays) = match figure.symbol {
-            Symbol::Tee => (Rule::CentreRides, Rule::CentreOn),
-            _ => (Rule::BodyRides, Rule::BodyOn),
-        };
-        let distance = (figure.bounds().centre() - line.bounds().centre())[along];
-        let offset = Some((attribute_name(name, along.pick("dx", "dy")), distance));
         let centred = Tie::equal(own(across, Side::Middle), &term(pipe, line.field(across, Side::Middle)), 0);
         let centred = match line.is_slanted() {
             true => Tie::stating(Rule::CentreFollows.text(along, &[name, &owner])),
             false => centred.one_way(own(across, Side::Low)),
         };
-        let mut ties = vec![
-            // A branch keeps its place while its pipe stretches, so a tee that rode would leave the junction.
-            match branch {
-                Some((branch, last)) => {
-                    Tie::equal(own(along, Side::Middle), &term(branch, end_field(along, last)), 0)
-                }
-                None => Tie { eq: rides.text(along, &[name, &owner]), offset, ..Tie::default() },
-            },
+        let ties = [
+            Tie::equal(own(along, Side::Middle), &term(branch, end_field(along, last)), 0),
             centred.seating(name, &owner),
-            Tie::check(stays.text(along, &[name, &owner])),
+            Tie::check(Rule::CentreOn.text(along, &[name, &owner])),
         ];
-        ties.extend(square_check(pipe, across));
-        ties.extend(branch.and_then(|(branch, _)| square_check(branch, along)));
-        ties.extend(
-            self.neighbours().map(|other| Tie::check(Rule::Apart.text(along, &[name, &other.name()]))),
-        );
-        ties
+        ties.into_iter().chain(square_check(pipe, across)).chain(square_check(branch, along)).collect()
     }
 }
 
@@ -128,7 +122,7 @@ impl Editor {
         layout: &'a Layout,
         symbol: Symbol,
         [from, to]: [Point; 2],
-    ) -> (Figure, Option<Seat<'a>>) {
+    ) -> (Figure, Option<Berth<'a>>) {
         let round = |point: Point| Point::from_fn(|axis| self.camera.round(point[axis]));
         let figure = |Rect { min, max }| Figure { symbol, ..Figure::pipe(min, max) };
         let across = (to - from).major_axis().other();
@@ -139,12 +133,11 @@ impl Editor {
         let size = match &seat {
             None if from != to => return (figure(drawn), None),
             Some(_) if from != to => drawn.size(),
-            Some(Seat { along: Axis::Y, .. }) => Point([usual.0[1], usual.0[0]]),
+            Some(Berth { along: Axis::Y, .. }) => Point([usual.0[1], usual.0[0]]),
             _ => usual,
         };
-        let centre = drawn.centre();
-        let centre = seat.as_ref().map_or(centre, |seat| seat.centre_for(layout, symbol, centre, size));
-        (figure(centred(centre, size)), seat)
+        let seated = seat.as_ref().map(|seat| seat.figure_for(layout, symbol, drawn.centre(), size));
+        (seated.unwrap_or_else(|| figure(centred(drawn.centre(), size))), seat)
     }
 
     fn seat<'a>(
@@ -153,7 +146,7 @@ impl Editor {
         symbol: Symbol,
         point: Point,
         allowed: impl Fn(ShapeView) -> bool,
-    ) -> Option<Seat<'a>> {
+    ) -> Option<Berth<'a>> {
         let mut near = self.shapes_near(layout, point, self.camera.length(ON_PIPE_PX));
         near.retain(|&(shape, figure)| {
             symbol.is_fitting() && figure.symbol == Symbol::Pipe && figure.from != figure.to && allowed(shape)
@@ -161,7 +154,7 @@ impl Editor {
         near.sort_by_key(|(_, figure)| figure.distance(point));
         let &first = near.first()?;
         let seat =
-            |(pipe, line): (_, Figure), branch| Seat { pipe, along: line.course(), branch, guest: None };
+            |(pipe, line): (_, Figure), branch| Berth { pipe, along: line.course(), branch, guest: None };
         // Only an end of a slanted branch says where the junction is.
         let junction = |main: (_, Figure), (branch, line): (_, Figure)| {
             let is_there = |&(_, end): &(bool, Point)| !line.is_slanted() || main.1.distance(end) <= ROUNDING;
@@ -180,7 +173,7 @@ impl Editor {
         layout: &'a Layout,
         fitting: ShapeView,
         is_offered: impl Fn(ShapeView) -> bool,
-    ) -> Option<Seat<'a>> {
+    ) -> Option<Berth<'a>> {
         let figure = Figure::of(layout, fitting);
         figure.symbol.is_fitting().then_some(())?;
         let positions = AXES.map(|axis| fitting.attribute(axis.pick("x", "y")));
@@ -199,7 +192,7 @@ impl Editor {
                 && !own.any(|it| followers.contains(it))
         };
         let seat = self.seat(layout, figure.symbol, figure.bounds().centre(), allowed)?;
-        Some(Seat { guest: Some(fitting.id()), ..seat })
+        Some(Berth { guest: Some(fitting.id()), ..seat })
     }
 
     /// Seats the selected fittings that have come to lie on pipes, in the open step. Of several shapes, those that are
@@ -213,7 +206,7 @@ impl Editor {
             let Some(fitting) = layout.shape_with(id) else { continue };
             if let Some(seat) = self.seat_under(layout, fitting, |pipe| !self.selection.contains(pipe.slot()))
             {
-                self.tie_up(host, &[], seat.taking(layout, fitting));
+                self.tie_up(host, &[], seat.taking(layout, fitting, seat::formula(host)));
             }
         }
     }
@@ -251,7 +244,8 @@ impl Editor {
         };
         values.extend(facing.map(|facing| (FACING.into(), Value::Text(facing.into()))));
 
-        let ties = seat.map(|seat| seat.ties(layout, &name, &figure)).unwrap_or_default();
+        let ties =
+            seat.map(|seat| seat.ties(layout, &name, &figure, seat::formula(host))).unwrap_or_default();
         let create = Request::Create { shape: name.clone(), kind: kind.into(), values };
         let request = Request::Batch([&[create], crate::items(&self.define_all(layout, ties))].concat());
         let placed = self.commit(host, &format!("Add {kind}"), &request);

@@ -3,7 +3,7 @@
 use loft_layout::{AttributeView, Layout, Reach, ShapeView, Value};
 use serde::{Deserialize, Serialize};
 
-use super::offset::{ANYWHERE, Room, offset_of};
+use super::offset::{ANYWHERE, Gear, Room, offset_of};
 use super::snap::Held;
 use super::{Port, Target};
 use crate::Editor;
@@ -50,22 +50,29 @@ struct Lever {
     target: Target,
     axis: Axis,
     start: i64,
-    /// How much it grows for each millimetre.
+    /// How far it moves its shape for each millimetre.
     response: i64,
+    gear: Gear,
 }
 
 impl Lever {
     /// The offset that keeps a rider's other edge still, if its position is computed from its size.
     fn of_rider(position: AttributeView, size: AttributeView, axis: Axis, high: bool) -> Option<Self> {
         let (offset, (tie, _)) = (offset_of(position)?, position.derivation().next()?);
-        // A fitting rides by its centre, though a pipe's end may be holding it now.
-        let drift = if offset.room == ANYWHERE { tie.response(size, MM)? } else { -MM / 2 };
-        let response = if high { -drift } else { MM + drift } * MM / offset.response;
-        Some(Self { target: Target::of(offset.attribute), axis, start: offset.start, response })
+        let drift = tie.response(size, MM)?;
+        let response = if high { -drift } else { MM + drift };
+        Some(Self {
+            target: Target::of(offset.attribute),
+            axis,
+            start: offset.start,
+            response,
+            gear: offset.gear,
+        })
     }
 
     fn value(&self, delta: Point) -> i64 {
-        self.start + (i128::from(self.response) * i128::from(delta[self.axis]) / i128::from(MM)) as i64
+        let distance = i128::from(self.response) * i128::from(delta[self.axis]) / i128::from(MM);
+        self.gear.value(self.start, distance as i64)
     }
 }
 
@@ -117,6 +124,7 @@ impl Resize {
                     axis,
                     start: number(shape, field),
                     response: factor * MM,
+                    gear: Gear::With,
                 });
             };
             add(main, if high || figure.symbol == Symbol::Pipe { 1 } else { -1 });

@@ -6,7 +6,7 @@
 use loft_layout::{AttributeView, Layout, Placed, Reach, Request, ShapeView, Value};
 
 use super::Target;
-use super::offset::{ANYWHERE, Offset, Room, offset_of};
+use super::offset::{ANYWHERE, Gear, Offset, Room, offset_of};
 use super::snap::Held;
 use crate::Host;
 use crate::figure::{Figure, axis_of};
@@ -17,8 +17,7 @@ pub(super) struct Lever {
     pub target: Target,
     pub axis: Axis,
     pub start: i64,
-    /// How far the shape moves when the attribute grows by a millimetre.
-    response: i64,
+    gear: Gear,
     /// If it is an offset, the position that it decides.
     rider: Option<String>,
     /// Whether other attributes are tied to it.
@@ -32,7 +31,7 @@ impl Lever {
             target: Target::of(attribute),
             axis,
             start,
-            response: MM,
+            gear: Gear::With,
             rider: None,
             has_passengers: false,
             has_written: false,
@@ -46,7 +45,7 @@ impl Lever {
 
     /// Its value once the drag has gone so far.
     pub fn at(&self, delta: Point) -> i64 {
-        self.start + delta[self.axis] * MM / self.response
+        self.gear.value(self.start, delta[self.axis])
     }
 }
 
@@ -99,10 +98,10 @@ impl Translation {
             riders.retain(|&(position, ..)| !carried.contains(position));
         }
         riders.iter().for_each(|&(position, ..)| reach.add_dependants(position));
-        for (position, axis, Offset { attribute, start, response, room }) in riders {
+        for (position, axis, Offset { attribute, start, gear, room }) in riders {
             if reach.add(position) {
                 plan.levers.push(Lever {
-                    response,
+                    gear,
                     rider: Some(position.name()),
                     ..Lever::new(attribute, axis, start)
                 });

@@ -3,7 +3,19 @@
 use loft_layout::{AttributeView, Layout, Value};
 
 use super::History;
-use super::step::{Change, Place};
+use super::step::{Change, Place, Step};
+
+impl Step {
+    /// Takes in where its later edits have led what the constraints that it replaced had placed.
+    pub(super) fn follow_riders(&mut self, layout: &Layout) {
+        for place in self.removed.values().map(|it| &it.terms[0]) {
+            let rider = place.attribute(layout).filter(|it| it.is_locked());
+            if let Some((rider, change)) = rider.zip(self.values.get_mut(place)) {
+                change.after = Some(rider.value());
+            }
+        }
+    }
+}
 
 impl History {
     /// Whether all that the open step has notes on, and could still write, is as the step left it.
@@ -29,6 +41,7 @@ impl History {
             }
         }
         step.read_fallen(layout);
+        step.follow_riders(layout);
     }
 
     /// Whether a colleague has changed an attribute in the middle of the open step.

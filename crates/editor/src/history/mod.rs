@@ -104,6 +104,7 @@ impl History {
         let serial = *open.serial.get_or_insert(self.serial);
         self.known.note_removed(&before, serial);
         open.absorb(before, request, layout);
+        open.follow_riders(layout);
         open.is_surveyed &= matches!(request, Request::Set { .. });
     }
 

@@ -7,14 +7,16 @@ mod load;
 mod motion;
 mod plan;
 
-use loft_layout::{Layout, Reason, Refusal, Request};
+use loft_layout::{Layout, Reason, Refusal, Request, ShapeView};
+use rustc_hash::FxHashSet;
 
 pub use self::motion::Turn;
 use self::plan::{Plan, unstatable};
 use crate::explain::Problem;
 use crate::figure::{Figure, Symbol};
 use crate::geometry::Rect;
-use crate::{Editor, Host};
+use crate::seat::{Seat, renewals};
+use crate::{Editor, Host, items};
 
 /// The bounds that the last turn left, and what those would be but for rounding. The next goes on from the latter.
 pub(crate) struct Turned {
@@ -59,6 +61,13 @@ impl Editor {
     fn turning(&mut self, host: &mut impl Host, turn: Turn, about: Rect) -> Result<Vec<Request>, String> {
         let trials = halves::trials(&load::with_load(&self.selection.shapes(host.layout())));
         let rounded = halves::rounded(host, trials);
+        let shapes = load::with_load(&self.selection.shapes(host.layout()));
+        let turned = FxHashSet::from_iter(shapes.iter().map(ShapeView::slot));
+        let seats =
+            shapes.iter().filter_map(|&it| Seat::of(it)).filter(|it| turned.contains(&it.pipe.slot()));
+        let fittings = Vec::from_iter(seats.map(|it| it.fitting.id()));
+        let renewals = renewals(host, &fittings);
+        let renewing = items(&self.renewing(host, renewals)).to_vec();
         let layout = host.layout();
         let shapes = load::with_load(&self.selection.shapes(layout));
         for &shape in &shapes {
@@ -69,7 +78,7 @@ impl Editor {
             }
         }
         let askew = facing::left_across(&shapes, turn);
-        let mut plan = Plan::new(layout, &shapes, turn, about, rounded);
+        let mut plan = Plan::new(layout, &shapes, turn, about, rounded, renewing);
         while !plan.edit.is_empty() {
             let mut fault = None;
             let outcome =

@@ -5,6 +5,7 @@ use serde::Deserialize;
 
 use crate::figure::{Figure, Symbol};
 use crate::geometry::{AXES, Axis, Point, Rect};
+use crate::gesture::OFFSETS;
 use crate::pose::Pose;
 
 /// A way to turn or mirror.
@@ -20,8 +21,6 @@ pub enum Turn {
     MirrorDown,
 }
 
-/// The attributes through which a shape rides on another.
-pub const OFFSETS: [&str; 2] = ["dx", "dy"];
 pub const SIZES: [&str; 2] = ["w", "h"];
 
 /// Fields along `x` and `y`, and those that they become where their axis is reversed.

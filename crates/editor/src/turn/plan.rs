@@ -1,6 +1,6 @@
 //! The edit that turns some shapes, and the test of what it comes to.
 //!
-//! A tie among the turned shapes is restated. One that names the position of another shape, or a fixed place, is a
+//! A tie among the turned shapes is restated, unless it is a seat. One that names the position of another shape, or a fixed place, is a
 //! **mooring**. It stays as it is, and must hold afterwards with nothing else moved.
 
 use std::collections::BTreeMap;
@@ -13,11 +13,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::facing::facing_writes;
 use super::halves::rounding_down;
-use super::motion::{OFFSETS, SIZES, Turn};
+use super::motion::{SIZES, Turn};
 use crate::figure::{Figure, Symbol, axis_of, term};
 use crate::geometry::Rect;
+use crate::gesture::OFFSETS;
 use crate::history::definition_of;
 use crate::rules::Rule;
+use crate::seat::Seat;
 
 /// A shape that is further than this from its aim has been put somewhere else, and not just rounded.
 const ROUNDING: u64 = 50;
@@ -30,6 +32,8 @@ pub struct Plan {
     /// The ids of the turned shapes, and of those whose offsets turn too.
     shapes: FxHashSet<String>,
     riders: FxHashSet<String>,
+    /// The fittings whose seats carry them round.
+    seated: FxHashSet<Id>,
     aims: Aims,
     /// The constraints that have [rounded a half](super::halves).
     rounded: FxHashSet<Id>,
@@ -49,32 +53,44 @@ fn has_aim(shape: ShapeView, field: &str) -> bool {
     SIZES.contains(&field) || (axis_of(field).is_some() && Symbol::of(shape.kind()) != Symbol::Text)
 }
 
-/// Whether a constraint holds a fitting on a pipe that is too short for it. That stands at the pipe's low end, whichever that is.
-fn overhangs(layout: &Layout, tie: &ConstraintView) -> bool {
-    let Some((Rule::BodyRides, axis)) = (tie.adjustable() == 1).then(|| Rule::of(&tie.eq())).flatten() else {
-        return false;
-    };
-    let mut lengths = tie.shapes().map(|shape| Figure::of(layout, shape).bounds().size()[axis]);
-    lengths.next() > lengths.next()
-}
-
 fn setting(values: Vec<(String, Value)>) -> Option<Request> {
     (!values.is_empty()).then_some(Request::Set { values })
 }
 
 impl Plan {
+    /// The edit starts with `renewing`, which renews some seats.
     pub fn new(
         layout: &Layout,
         shapes: &[ShapeView],
         turn: Turn,
         about: Rect,
         rounded: FxHashSet<Id>,
+        renewing: Vec<Request>,
     ) -> Self {
-        let (riders, aims, restated, obstacles, edit) = Default::default();
+        let (riders, seated, aims, restated, obstacles) = Default::default();
         let names = shapes.iter().map(|it| it.name().into()).collect();
-        let mut plan = Self { turn, shapes: names, riders, aims, rounded, restated, obstacles, edit };
-        let ties =
+        let (mut removed, mut retired) = (FxHashSet::default(), FxHashSet::default());
+        for request in &renewing {
+            match request {
+                Request::Remove { constraint } => {
+                    removed.extend(layout.constraint(constraint).map(|it| it.id()))
+                }
+                Request::Uncheck { check } => retired.extend(layout.check(check).map(|it| it.id())),
+                _ => {}
+            }
+        }
+        let mut plan =
+            Self { turn, shapes: names, riders, seated, aims, rounded, restated, obstacles, edit: renewing };
+        let mut ties =
             BTreeMap::from_iter(shapes.iter().flat_map(ShapeView::constraints).map(|it| (it.id(), it)));
+        for seat in shapes.iter().filter_map(|&it| Seat::of(it)) {
+            if plan.shapes.contains(&*seat.pipe.name())
+                && (seat.formula.is_some() || removed.contains(&seat.ties[0].id()))
+            {
+                plan.seated.insert(seat.fitting.id());
+                seat.ties.iter().for_each(|tie| _ = ties.remove(&tie.id()));
+            }
+        }
         for tie in ties.values() {
             let offsets =
                 tie.terms().filter(|it| OFFSETS.contains(&it.field().name()) && !it.field().is_text());
@@ -95,9 +111,8 @@ impl Plan {
                 }
             }
         }
-        for check in
-            BTreeMap::from_iter(shapes.iter().flat_map(ShapeView::checks).map(|it| (it.id(), it))).values()
-        {
+        let checks = shapes.iter().flat_map(ShapeView::checks).filter(|it| !retired.contains(&it.id()));
+        for check in BTreeMap::from_iter(checks.map(|it| (it.id(), it))).values() {
             if let Some(rule) = plan.restate(&check.rule()).filter(|it| *it != check.rule()) {
                 plan.edit.push(Request::Uncheck { check: check.name().into() });
                 rules.push(Request::Check { check: check.name().into(), rule });
@@ -105,11 +120,6 @@ impl Plan {
         }
         let (mut values, mut sources) = (Vec::new(), Vec::new());
         shapes.iter().for_each(|&shape| plan.place(layout, shape, about, [&mut values, &mut sources]));
-        for position in ties.values().filter(|tie| overhangs(layout, tie)).filter_map(|tie| tie.output()) {
-            let cause =
-                format!("{} does not fit on its pipe. Make room for it first", position.shape().name());
-            plan.obstacles.push((vec![plan.rename(&position.name())], cause));
-        }
         plan.edit.extend(setting(values));
         for (tie, definition) in definitions {
             let follower = tie.terms().next().map(|it| plan.rename(&it.name())).unwrap_or_default();
@@ -218,17 +228,11 @@ impl Plan {
         for (old, new) in OFFSETS.into_iter().filter_map(|it| Some((it, self.successor(&shape.name(), it)?)))
         {
             let distance = if let Some(Value::Number(it)) = shape.value(old) { Some(it) } else { None };
-            // A fitting's formula stays in its words, so its offset makes up for the rounding.
-            let rides = |tie: &ConstraintView| {
-                tie.terms().any(|it| Some(it) == shape.attribute(old)) && Rule::of(&tie.eq()).is_some()
-            };
-            let half = i64::from(shape.constraints().any(|tie| self.rounds_wrongly(&tie) && rides(&tie)));
-            fields.push((
-                new.field,
-                distance.map(|it| Value::Number(if new.is_reversed { -it - half } else { it })),
-            ));
+            fields
+                .push((new.field, distance.map(|it| Value::Number(if new.is_reversed { -it } else { it }))));
         }
-        fields.retain(|(field, value)| shape.value(field) != *value);
+        let is_carried = |field| axis_of(field).is_some() && self.seated.contains(&shape.id());
+        fields.retain(|(field, value)| shape.value(field) != *value && !is_carried(field));
         values.extend(
             fields.into_iter().map(|(field, value)| (term(shape, field), value.unwrap_or(Value::Absent))),
         );

@@ -1,7 +1,8 @@
 //! Piping is drawn and pushed about at random. Plain geometry, which knows nothing of checks, says what is broken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use loft_layout::Value;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -105,7 +106,7 @@ impl Drawn {
             faults.extend(
                 others
                     .filter(|other| overlap_on(*along, body, at(&other.0)))
-                    .map(|_| ("piled", vec![fitting])),
+                    .map(|other| ("piled", vec![fitting, &other.0])),
             );
         }
         faults
@@ -193,13 +194,27 @@ impl Drawn {
         let ([from, to], share) = (ends(desk, pipe), random.random_range(0.0..1.0));
         let at = [0, 1].map(|axis| (from[axis] + (to[axis] - from[axis]) * share) as i64);
         let fitting = desk.put(["valve", "valve", "flange"].choose(random).unwrap(), at);
-        let ride = desk
-            .equations()
-            .into_iter()
-            .find(|eq| eq.starts_with(&format!("{fitting}.")) && eq.contains(" = "));
-        let Some(eq) = ride else { return drop(desk.run("delete")) };
-        let words: Vec<&str> = eq.split([' ', '.']).collect();
-        self.fittings.push((fitting, words[3].into(), usize::from(words[1] == "cx")));
+        let mount = desk.host.layout.get(&format!("{fitting}.sits_on"));
+        let Some(Value::Text(pipe)) = mount else { return drop(desk.run("delete")) };
+        let along = usize::from(desk.text(&format!("{fitting}.facing")) == "down");
+        self.fittings.push((fitting, pipe, along));
+    }
+
+    /// Each pipe, with each two of its fittings and branches, of which the first is nearer to its start.
+    fn orders(&self, desk: &Desk) -> Vec<[String; 3]> {
+        let middle = |[from, to]: [Spot; 2]| [0, 1].map(|axis| (from[axis] + to[axis]) / 2.0);
+        let fittings = self.fittings.iter().map(|it| (&it.1, &it.0, middle(ends(desk, &it.0))));
+        let branches = self.joins.iter().map(|it| (&it.2, &it.0, ends(desk, &it.0)[it.1]));
+        let guests = Vec::from_iter(fittings.chain(branches).filter(|it| it.0.starts_with('P')));
+        let mut orders = Vec::new();
+        for (pipe, first, at) in &guests {
+            let [from, to] = ends(desk, pipe);
+            let is_further =
+                |other: Spot| (0..2).map(|it| (other[it] - at[it]) * (to[it] - from[it])).sum::<f64>() > 0.0;
+            let further = guests.iter().filter(|it| it.0 == *pipe && is_further(it.2));
+            orders.extend(further.map(|it| [*pipe, *first, it.1].map(String::clone)));
+        }
+        orders
     }
 
     fn push_about(&self, desk: &mut Desk, random: &mut ChaCha8Rng) {
@@ -241,6 +256,7 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                 desk.define(eq);
             }
         }
+        let mut orders = BTreeSet::new();
         for step in 0..30 {
             match (step, random.random_range(0..10)) {
                 (..2, _) | (_, 0) => drawn.draw(&mut desk, &mut random),
@@ -248,6 +264,7 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                 _ => drawn.push_about(&mut desk, &mut random),
             }
             desk.judge();
+            orders.extend(drawn.orders(&desk));
             let (faults, listed) = (drawn.faults(&desk), desk.listed());
             for (kind, shapes) in &faults {
                 let names = |shape: &&String| {
@@ -279,6 +296,10 @@ fn whatever_is_broken_is_listed_and_sound_piping_is_not() {
                         }
                         [host, pipe] if problem["name"].as_str().unwrap().starts_with("through:") => {
                             has_turned && overlap(ends(&desk, pipe), ends(&desk, host))
+                        }
+                        [pipe, one, other] if problem["order"] == pipe => {
+                            drawn.orders(&desk).contains(&[pipe, one, other].map(String::from))
+                                && orders.contains(&[pipe, other, one].map(String::from))
                         }
                         [one, other] if is_fold(problem) => (0..4).any(|which| {
                             leave_together((ends(&desk, one), which % 2), (ends(&desk, other), which / 2))

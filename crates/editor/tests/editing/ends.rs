@@ -241,8 +241,8 @@ fn a_fitting_is_seated_again_on_a_pipe_that_was_redrawn_or_half_untied() {
         let mut desk = Desk::new(&[MAIN]);
         let (valve, mut pipe) = (desk.put("valve", [600, 0]), "M".to_owned());
         match way {
-            "along" => desk.remove_where(|eq| eq.contains(":=")),
-            "across" => desk.remove_where(|eq| eq.contains(" = ")),
+            "along" => desk.remove_where(|eq| eq.contains(".cx :=")),
+            "across" => desk.remove_where(|eq| eq.contains(".cy :=")),
             _ => {
                 desk.select(&["M"]);
                 desk.run("delete");

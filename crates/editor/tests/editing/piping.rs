@@ -231,6 +231,8 @@ fn a_valve_stays_on_its_pipe() {
     assert!(!desk.set(&valve, "x", "1900"));
     assert_eq!(desk.problem()["message"], format!("That would take {valve} off its pipe."));
     assert!(desk.set(&valve, "x", "1500") && desk.set("M", "x1", "1800"));
+    assert_eq!(desk.wrongs(), [format!("{valve} is 165 mm off its pipe M")]);
+    assert!(desk.set("M", "x1", "1501"));
     assert_eq!(desk.wrongs(), [format!("{valve} no longer fits on M")]);
 }
 
@@ -240,17 +242,20 @@ fn fittings_are_put_side_by_side_and_are_listed_if_they_overlap() {
     let [valve, flange] = [("valve", 1000), ("flange", 1100)].map(|(kind, x)| desk.put(kind, [x, 0]));
     assert_eq!((desk.of(&flange, ["x"]), desk.wrongs()), ([1135.0], vec![]));
     desk.drag(&[&valve], [100.0, 0.0]);
-    assert_eq!(desk.wrongs(), [format!("{flange} overlaps {valve}")]);
+    assert_eq!(desk.wrongs(), [format!("{flange} lies over {valve} on M")]);
 }
 
 #[test]
-fn a_pipe_that_tilts_under_its_fitting_or_branch_is_listed() {
-    for is_branch in [false, true] {
-        let mut desk = Desk::new(&[MAIN]);
-        drop(if is_branch { desk.pipe(&[[900, 0], [900, 500]]) } else { vec![desk.put("valve", [900, 0])] });
-        assert!(desk.set("M", "y2", "300"));
-        assert_eq!(desk.wrongs()[0], "M is no longer horizontal");
-    }
+fn a_pipe_that_tilts_takes_its_fitting_along_and_is_listed_under_a_branch() {
+    let mut desk = Desk::new(&[MAIN]);
+    let valve = desk.put("valve", [900, 0]);
+    assert!(desk.set("M", "y2", "1500"));
+    assert_eq!((desk.of(&valve, ["cx", "cy"]), desk.wrongs()), ([720.0, 540.0], vec![]));
+
+    let mut desk = Desk::new(&[MAIN]);
+    desk.pipe(&[[900, 0], [900, 500]]);
+    assert!(desk.set("M", "y2", "300"));
+    assert_eq!(desk.wrongs()[0], "M is no longer horizontal");
 }
 
 #[test]

@@ -66,8 +66,10 @@ fn fittings_and_branches_ride_on_a_slope_that_comes_before_or_after_them() {
         let places = |desk: &Desk| {
             [desk.of(&branch, ["x2", "y2"]), desk.of(&tee, ["cx", "cy"]), desk.of(&valve, ["cx", "cy"])]
         };
-        assert_eq!(places(&desk), [[2000.0, 100.0], [2000.0, 100.0], [1000.0, 50.0]], "{}", desk.problem());
-        desk.drag(&[&valve], [200.0, 0.0]);
+        // A later slope leaves the valve 1,000 along the pipe.
+        let seated = if is_first { [1000.0, 50.0] } else { [998.752, 49.938] };
+        assert_eq!(places(&desk), [[2000.0, 100.0], [2000.0, 100.0], seated], "{}", desk.problem());
+        assert!(desk.set(&valve, "x", "1065"));
         desk.drag(&["C"], [1000.0, 0.0]);
         assert_eq!(places(&desk), [[3000.0, 150.0], [3000.0, 150.0], [1200.0, 60.0]]);
         assert_eq!(desk.wrongs(), NOTHING);
@@ -84,18 +86,18 @@ fn fittings_and_branches_ride_on_a_slope_that_comes_before_or_after_them() {
 }
 
 #[test]
-fn a_valve_that_a_colleague_puts_on_while_the_pipe_is_sloped_is_listed() {
+fn a_valve_that_a_colleague_puts_on_while_the_pipe_is_sloped_is_on_the_slope() {
     let (mut ana, main) = Desk::with_main();
     let mut ben = ana.colleague();
     ana.host.edits.clear();
     ana.slope(&main, 20);
     let valve = ben.put("valve", [1000, 0]);
     ana.exchange(&mut ben);
-    assert_eq!(ben.wrongs(), [format!("{valve} lies over {main}, off its centre line")]);
+    assert_eq!((ben.of(&valve, ["cx", "cy"]), ben.wrongs()), ([998.752, 49.938], vec![]));
+    assert_eq!(ben.cuts(&main)[0], 865.0);
 }
 
 #[test]
-#[should_panic(expected = "a sliver")]
 fn fittings_that_touch_on_a_steep_slope_have_no_piece_between_them() {
     let (mut desk, main) = Desk::with_main();
     _ = [desk.put("valve", [1000, 0]), desk.put("flange", [1160, 0])];

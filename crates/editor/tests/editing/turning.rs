@@ -221,12 +221,11 @@ fn a_colleagues_unseen_drag_leaves_the_turned_run_whole() {
 }
 
 #[test]
-#[should_panic(expected = "off its mirror image")]
 fn a_valve_on_a_slope_lands_on_its_mirror_image() {
     let (mut desk, main) = Desk::with_main();
     let valve = desk.put("valve", [1000, 0]);
     desk.slope(&main, 1000);
-    assert!(desk.set(&valve, "dx", "-999.5"));
+    assert!(desk.set(&valve, "sits_at", "1000.501"));
     let fall = |desk: &Desk| ((desk.of(&valve, ["cy"])[0] - desk.of(&main, ["y1"])[0]).abs() * 1e3).round();
     let before = fall(&desk);
     desk.call("selectMatches", json!({"query": "has kind"}));

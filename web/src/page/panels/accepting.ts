@@ -56,6 +56,7 @@ export class Accepting {
           end: null,
           mend: null,
           slope: false,
+          order: null,
           shapes,
         },
     );

@@ -1,4 +1,4 @@
-/** The buttons that mend a freeze, a pipe's end or a fitting that is listed as a problem. */
+/** The buttons that mend a freeze, a pipe's end, a fitting or an order that is listed as a problem. */
 
 import type { Wrong } from "../../model/calls";
 import { canEdit } from "../access/session";
@@ -7,12 +7,19 @@ import { call } from "../worker";
 import { button } from "./dialog";
 import { mendButton } from "./freezes";
 
-export function remedies({ name, end, mend }: Wrong): Child {
+export function remedies({ name, end, mend, order }: Wrong): Child {
   if (mend) return h("div", { class: "remedies" }, mendButton(mend));
-  if (!end || !canEdit()) return false;
-  const { attribute, isDeclared, touches } = end;
+  if (!canEdit()) return false;
   const offer = (testid: string, text: string, act: () => unknown) =>
     button(text, () => void act(), { testid, "data-name": `${testid} ${name}` });
+  if (order !== null)
+    return h(
+      "div",
+      { class: "remedies" },
+      offer("order-accept", "Keep this order", () => call("acceptOrder", { pipe: order })),
+    );
+  if (!end) return false;
+  const { attribute, isDeclared, touches } = end;
   return h(
     "div",
     { class: "remedies" },

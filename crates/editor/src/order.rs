@@ -1,0 +1,189 @@
+//! Giving [ranks](loft_piping::RANKS) to the fittings and branches along a pipe.
+//!
+//! A newcomer gets one between those of its neighbours, in proportion to where it is, so two people who each add one unseen
+//! agree. So does a guest that is itself dragged past another. A ripple changes no rank, and is listed if it breaks their order.
+//! Piping from a file or an earlier release has none, and gets them, as it stood, from the first gesture that changes its spacing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loft_layout::{Id, Layout, Request, ShapeView, Value, attributes_in};
+use loft_piping::{Guest, ROUNDING, ShapePiping, out_of_order};
+
+use crate::facing::is_own;
+use crate::figure::{Symbol, term};
+use crate::{Editor, Host, items};
+
+#[derive(Clone, Copy)]
+struct Place {
+    /// The guest's shape, and the name of its rank.
+    guest: (Id, &'static str),
+    along: i64,
+    rank: Option<i64>,
+}
+
+impl Place {
+    fn of(guest: &Guest) -> Self {
+        Self { guest: (guest.end.shape().id(), guest.end.rank_field()), along: guest.along, rank: guest.rank }
+    }
+
+    fn is_at(&self, other: &Self) -> bool {
+        (self.along - other.along).abs() <= ROUNDING
+    }
+
+    /// Whether the ranks of two that follow each other say so.
+    fn precedes(&self, next: &Self) -> bool {
+        self.rank < next.rank || self.is_at(next)
+    }
+}
+
+/// Gives a rank to each place that has none. If there is no room for one between two in order, all are numbered afresh.
+fn fill(places: &mut [Place]) {
+    let ranked = Vec::from_iter(places.iter().filter(|it| it.rank.is_some()).copied());
+    let mut ahead = ranked.iter().peekable();
+    let mut behind: Option<Place> = None;
+    for place in places.iter_mut() {
+        if place.rank.is_some() {
+            behind = ahead.next().copied();
+            continue;
+        }
+        let spot = |it: &Place| Some((it.along, it.rank?));
+        place.rank = Some(match (behind.as_ref().and_then(spot), ahead.peek().and_then(|it| spot(it))) {
+            (Some((from, low)), Some((to, high))) => {
+                low + (i128::from(high - low) * i128::from(place.along - from) / i128::from(to - from).max(1))
+                    as i64
+            }
+            (Some((along, rank)), None) | (None, Some((along, rank))) => rank + place.along - along,
+            (None, None) => place.along,
+        });
+    }
+    if ranked.is_sorted_by(Place::precedes) && !places.is_sorted_by(Place::precedes) {
+        places.iter_mut().for_each(|it| it.rank = Some(it.along));
+    }
+}
+
+/// Some pipes before a gesture.
+#[derive(Default)]
+pub struct Lineups {
+    /// The guests of each, and whether those were in order.
+    pipes: BTreeMap<Id, (Vec<Place>, bool)>,
+    /// The shapes that the gesture ties. A rank that one has may be from another pipe.
+    tied: BTreeSet<Id>,
+}
+
+fn is_pipe(shape: &ShapeView) -> bool {
+    Symbol::of(shape.kind()) == Symbol::Pipe
+}
+
+impl Lineups {
+    fn add(&mut self, pipe: ShapeView, least_guests: usize) {
+        let guests = pipe.guests();
+        if guests.len() >= least_guests {
+            self.pipes
+                .insert(pipe.id(), (guests.iter().map(Place::of).collect(), out_of_order(&guests).is_none()));
+        }
+    }
+
+    /// Those that could change when the shapes in some slots move.
+    pub fn around(layout: &Layout, slots: &[u32]) -> Self {
+        let mut is_near = vec![false; layout.shape_slots() as usize];
+        for shape in
+            slots.iter().filter_map(|&it| layout.shape_at(it)).filter(|it| it.ends().next().is_some())
+        {
+            is_near[shape.slot() as usize] = true;
+            shape.tied_slots().for_each(|slot| is_near[slot as usize] = true);
+        }
+        let (mut lineups, near) = (Self::default(), (0..).zip(is_near).filter(|it| it.1));
+        near.filter_map(|it| layout.shape_at(it.0)).filter(is_pipe).for_each(|pipe| lineups.add(pipe, 2));
+        lineups
+    }
+
+    /// Those that an edit could change or add to.
+    pub fn before(layout: &Layout, request: &Request) -> Self {
+        let (mut moved, mut tied) = (Vec::new(), BTreeMap::new());
+        for item in items(request) {
+            match item {
+                Request::Set { values } => {
+                    let numbers = values.iter().filter(|it| matches!(it.1, Value::Number(_)));
+                    moved.extend(numbers.filter_map(|it| layout.attribute(&it.0)));
+                }
+                Request::Define { eq, .. } => {
+                    let named = attributes_in(eq).unwrap_or_default();
+                    let shapes = Vec::from_iter(named.iter().map(|it| layout.shape(&it.0)));
+                    tied.extend(shapes.iter().flatten().map(|&it| (it.id(), it)));
+                    // A follower that is new gives way, and takes nothing with it.
+                    if shapes.first().is_some_and(Option::is_some) {
+                        moved.extend(shapes.iter().flatten().flat_map(|it| it.attributes()));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let mut slots =
+            Vec::from_iter(layout.all_after(moved.into_iter()).iter().map(|it| it.shape().slot()));
+        slots.sort_unstable();
+        slots.dedup();
+        let mut lineups = Self::around(layout, &slots);
+        tied.values().filter(|it| is_pipe(it)).for_each(|&pipe| lineups.add(pipe, 0));
+        Self { tied: tied.into_keys().collect(), ..lineups }
+    }
+
+    /// The ranks that are due now. `handled` is the one shape that the gesture was on.
+    fn writes(&self, layout: &Layout, handled: Option<Id>) -> Vec<(String, Value)> {
+        let mut writes = Vec::new();
+        for (&pipe, (before, was_in_order)) in &self.pipes {
+            let guests = layout.shape_with(pipe).map(ShapePiping::guests).unwrap_or_default();
+            let mut now = Vec::from_iter(guests.iter().map(Place::of));
+            let is_as_before = |(now_at, then_at): (&Place, &Place)| {
+                now_at.guest == then_at.guest
+                    && ((now_at.along - now[0].along) - (then_at.along - before[0].along)).abs()
+                        <= 2 * ROUNDING
+            };
+            if now.len() == before.len() && now.iter().zip(before).all(is_as_before) {
+                continue;
+            }
+            let mut before = before.clone();
+            fill(&mut before);
+            let then = BTreeMap::from_iter(before.iter().map(|it| (it.guest, *it)));
+            for place in &mut now {
+                place.rank = match then.get(&place.guest) {
+                    Some(then) => place.rank.or(then.rank),
+                    None => place.rank.filter(|_| !self.tied.contains(&place.guest.0)),
+                };
+            }
+            // A tee and its branch go together.
+            let own = Vec::from_iter(before.iter().filter(|it| *was_in_order && Some(it.guest.0) == handled));
+            let is_handled = |place: &Place| {
+                then.get(&place.guest).is_some_and(|then| own.iter().any(|it| it.is_at(then)))
+            };
+            if !now.iter().filter(|it| it.rank.is_some()).is_sorted_by(|one, next| one.precedes(next)) {
+                now.iter_mut().filter(|it| is_handled(it)).for_each(|it| it.rank = None);
+            }
+            fill(&mut now);
+            writes.extend(guests.iter().zip(now).filter_map(|(guest, place)| ranking(guest, place.rank?)));
+        }
+        writes
+    }
+}
+
+/// The write of a guest's rank, if it has another and can take this.
+fn ranking(guest: &Guest, rank: i64) -> Option<(String, Value)> {
+    let (shape, field) = (guest.end.shape(), guest.end.rank_field());
+    (guest.rank != Some(rank) && is_own(shape, field)).then(|| (term(shape, field), Value::Number(rank)))
+}
+
+impl Editor {
+    /// Writes the ranks that a gesture has made due, in the open step.
+    pub(crate) fn keep_order(&mut self, host: &mut impl Host, before: &Lineups, handled: Option<Id>) {
+        let values = before.writes(host.layout(), handled);
+        if !values.is_empty() {
+            self.attempt(host, &Request::Set { values });
+        }
+    }
+
+    /// Says that the guests of a pipe are meant to be in the order that they are.
+    pub(crate) fn accept_order(&mut self, host: &mut impl Host, pipe: &str) -> bool {
+        let guests = host.layout().shape(pipe).map(ShapePiping::guests).unwrap_or_default();
+        let values = Vec::from_iter(guests.iter().filter_map(|guest| ranking(guest, guest.along)));
+        !values.is_empty() && self.commit(host, "Keep order", &Request::Set { values })
+    }
+}

@@ -1,0 +1,157 @@
+//! A ripple never changes the order along a pipe without a problem.
+
+use serde_json::json;
+
+use crate::desk::Desk;
+use crate::facings::{OLD_VALVE, two_pipes};
+
+const NOTHING: [&str; 0] = [];
+
+/// A main with a branch and a tee at 2,000, and a valve.
+fn plant(valve_at: i64) -> (Desk, [String; 4]) {
+    let (mut desk, main) = Desk::with_main();
+    let valve = desk.put("valve", [valve_at, 0]);
+    let branch = desk.pipe(&[[2000, 3000], [2000, 0]]).remove(0);
+    let tee = desk.put("tee", [2000, 0]);
+    desk.judge();
+    desk.host.edits.clear();
+    (desk, [main, valve, branch, tee])
+}
+
+impl Desk {
+    fn disorders(&mut self) -> Vec<String> {
+        let listed = self.listed();
+        assert!(listed.iter().all(|it| it["order"].is_string()), "{listed:?}");
+        listed.iter().map(|it| it["name"].as_str().unwrap().into()).collect()
+    }
+}
+
+#[test]
+fn a_valve_stays_between_its_pump_and_the_tee_when_the_far_tank_is_dragged() {
+    let (mut desk, [main, ..]) = plant(1500);
+    desk.drag(&["B"], [3000.0, 0.0]);
+    assert_eq!((desk.cuts(&main), desk.wrongs()), (vec![1365.0, 300.0, 4935.0], vec![]));
+}
+
+#[test]
+fn any_ripple_that_leads_two_past_each_other_is_listed_until_it_is_undone_or_accepted() {
+    let ripples: [fn(&mut Desk); 5] = [
+        |desk| desk.drag(&["A"], [1000.0, 0.0]),
+        |desk| desk.drag(&["C"], [-1000.0, 0.0]),
+        |desk| assert!(desk.set("A", "w", "1600")),
+        |desk| assert!(desk.define("C.x = A.x + 1300")),
+        |desk| desk.edit(json!({"op": "move", "shapes": ["C"], "dx": -1000})),
+    ];
+    for (index, ripple) in ripples.into_iter().enumerate() {
+        let (mut desk, [main, valve, ..]) = plant(1500);
+        ripple(&mut desk);
+        assert_eq!(desk.disorders(), [format!("order:{main}")], "{index}");
+        // A nudge says nothing about the order.
+        desk.drag(&[&valve], [1.0, 0.0]);
+        assert_eq!(desk.disorders().len(), 1);
+        assert_eq!(desk.call("acceptOrder", json!({"pipe": main})), true);
+        assert_eq!(desk.wrongs(), NOTHING);
+        desk.run("undo");
+        assert_eq!(desk.disorders().len(), 1);
+    }
+}
+
+#[test]
+fn a_fitting_or_a_branch_may_itself_be_taken_past_another() {
+    let gestures: [fn(&mut Desk, &[String; 4]); 4] = [
+        |desk, [_, valve, ..]| desk.drag(&[valve], [1000.0, 0.0]),
+        |desk, [_, valve, ..]| assert!(desk.set(valve, "x", "2500")),
+        |desk, [.., branch, _]| desk.drag(&[branch], [-1000.0, 0.0]),
+        |desk, [.., tee]| desk.drag(&[tee], [-1000.0, 0.0]),
+    ];
+    for gesture in gestures {
+        let (mut desk, names) = plant(1500);
+        gesture(&mut desk, &names);
+        assert_eq!(desk.wrongs(), NOTHING);
+        desk.drag(&["C"], [1000.0, 0.0]);
+        assert_eq!(desk.disorders().len(), 1);
+        (0..2).for_each(|_| _ = desk.run("undo"));
+        assert_eq!(desk.wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn two_drags_that_are_each_harmless_are_listed_if_they_cross() {
+    let (mut ana, _) = plant(1000);
+    let mut ben = ana.colleague();
+    ana.drag(&["A"], [700.0, 0.0]);
+    ben.drag(&["C"], [-700.0, 0.0]);
+    assert_eq!([ana.wrongs(), ben.wrongs()], [NOTHING; 2]);
+    ana.exchange(&mut ben);
+    assert_eq!(ana.disorders().len(), 1);
+}
+
+#[test]
+fn what_two_people_add_unseen_is_in_order_and_is_watched() {
+    let (mut ana, _) = Desk::with_main();
+    ana.host.edits.clear();
+    let mut ben = ana.colleague();
+    ana.put("valve", [1500, 0]);
+    ben.pipe(&[[2000, 3000], [2000, 0]]);
+    ana.exchange(&mut ben);
+    assert_eq!(ana.wrongs(), NOTHING);
+    ana.edit(json!({"op": "move", "shapes": ["C"], "dx": -1000}));
+    assert_eq!(ana.disorders().len(), 1);
+}
+
+#[test]
+fn piping_from_an_earlier_release_is_watched_from_the_first_gesture_that_changes_its_spacing() {
+    let branch = [
+        r#"{"shape":"R","kind":"pipe","x1":600,"x2":600,"y2":500,"start_on":"P","end_open":"vent"}"#,
+        r#"{"constraint":"c3","eq":"R.y1 = P.y1"}"#,
+    ];
+    let stretches: [fn(&mut Desk); 2] = [
+        |desk| assert!(desk.set("P", "x2", "2000")),
+        |desk| {
+            desk.select(&["P"]);
+            desk.drag_handle(json!(["high", "high"]), [1000.0, 0.0], false);
+        },
+    ];
+    for stretch in stretches {
+        let mut desk = two_pipes(&[&OLD_VALVE[..], &branch].concat());
+        desk.host.edits.clear();
+        desk.drag(&["P", "R"], [50.0, 50.0]);
+        assert!(desk.written().iter().all(|it| !it.ends_with("rank")));
+        stretch(&mut desk);
+        assert_eq!(desk.wrongs(), ["R and V have changed places on P"]);
+    }
+}
+
+#[test]
+fn the_order_comes_with_a_copy_a_turn_and_a_mirror() {
+    let (mut desk, _) = plant(1500);
+    desk.call("selectMatches", json!({"query": "has kind"}));
+    let text = desk.run("copy");
+    desk.call("paste", json!({"text": text, "at": [20_000, 0]}));
+    let tank = desk.selected().remove(2);
+    for turn in ["clockwise", "mirror-down", "anticlockwise"] {
+        assert!(desk.turn(turn) && desk.wrongs().is_empty());
+    }
+    desk.drag(&[&tank], [1000.0, 0.0]);
+    assert_eq!(desk.disorders().len(), 1);
+}
+
+#[test]
+fn a_gap_never_runs_out_of_ranks() {
+    let (mut desk, main) = Desk::with_main();
+    let [first, second] = [500, 3500].map(|x| desk.put("flange", [x, 0]));
+    desk.edit(json!({"op": "set", "values": {format!("{second}.sits_rank"): 500.001}}));
+    desk.pipe(&[[2000, 3000], [2000, 0]]);
+    desk.edit(json!({"op": "set", "values": {format!("{first}.sits_at"): 2500}}));
+    assert_eq!(desk.disorders(), [format!("order:{main}")]);
+}
+
+#[test]
+fn a_branch_that_slides_off_its_pipe_and_back_keeps_its_place_in_the_order() {
+    let (mut desk, main) = Desk::with_main();
+    desk.pipe(&[[2000, 3000], [2000, 0]]);
+    [1000, 3500].into_iter().for_each(|x| _ = desk.put("flange", [x, 0]));
+    desk.drag(&["C"], [3000.0, 0.0]);
+    desk.drag(&["C"], [-1200.0, 0.0]);
+    assert_eq!(desk.disorders(), [format!("order:{main}")]);
+}

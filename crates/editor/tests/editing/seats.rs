@@ -1,0 +1,199 @@
+//! A seat is one distance along a pipe, which no turn, mirror or slope rewrites.
+
+use serde_json::json;
+
+use crate::desk::Desk;
+use crate::facings::{OLD_VALVE, two_pipes};
+
+const NOTHING: [&str; 0] = [];
+/// Each gives `P` a fall of 60 in its run of 1,000.
+const SLOPES: [&str; 4] = [
+    "P.y2 = P.y1 + (P.x2 - P.x1) * 0.06",
+    "P.y2 := P.y1 + (P.x2 - P.x1) * 0.06",
+    "P.y2 = P.y1 + 60",
+    "P.y1 := P.y2 - 60",
+];
+
+/// A valve that is 60 long and has its middle 300 along `P`, and a colleague.
+fn seated(has_roots: bool) -> (Desk, String, Desk) {
+    let mut ana = two_pipes(&[]);
+    ana.host.has_roots = has_roots;
+    ana.call("place", json!({"kind": "valve", "from": [270, -20], "to": [330, 20]}));
+    ana.judge();
+    ana.host.edits.clear();
+    let (valve, mut ben) = (ana.selected().remove(0), ana.colleague());
+    ben.host.has_roots = has_roots;
+    (ana, valve, ben)
+}
+
+impl Desk {
+    /// How far a shape's middle is to one side of `P`.
+    fn off_centre(&self, shape: &str) -> f64 {
+        let ([x1, y1, x2, y2], [x, y]) =
+            (self.of("P", ["x1", "y1", "x2", "y2"]), self.of(shape, ["cx", "cy"]));
+        ((x - x1) * (y2 - y1) - (y - y1) * (x2 - x1)).abs() / (x2 - x1).hypot(y2 - y1)
+    }
+
+    fn turn_pipe(&mut self, turn: &str) {
+        self.select(&["P"]);
+        assert!(self.turn(turn), "{}", self.problem());
+    }
+
+    fn seat_ids(&self, fitting: &str) -> Vec<loft_layout::Id> {
+        self.host.layout.shape(fitting).unwrap().constraints().map(|it| it.id()).collect()
+    }
+}
+
+#[test]
+fn no_turn_mirror_or_slope_rewrites_a_seat() {
+    let (mut desk, valve, _) = seated(true);
+    let ties = desk.seat_ids(&valve);
+    assert!(desk.define(SLOPES[0]));
+    let cuts = desk.cuts("P");
+    for turn in ["clockwise", "mirror-down", "mirror-across", "anticlockwise"] {
+        desk.turn_pipe(turn);
+        assert_eq!((desk.seat_ids(&valve), desk.of(&valve, ["sits_at"])), (ties.clone(), [300.0]));
+        assert_eq!((desk.cuts("P"), desk.wrongs()), (cuts.clone(), vec![]), "{turn}");
+    }
+}
+
+#[test]
+fn a_fitting_stays_by_the_nearer_end_of_its_pipe() {
+    for has_roots in [false, true] {
+        let (mut desk, valve, _) = seated(has_roots);
+        assert!(desk.set("P", "x2", "2000"));
+        assert_eq!(desk.cuts("P"), [270.0, 1670.0]);
+        desk.drag(&[&valve], [1600.0, 0.0]);
+        assert!(desk.set("P", "x2", "1500") && desk.set("P", "x1", "-500"));
+        assert_eq!((desk.cuts("P"), desk.of(&valve, ["sits_at"])), (vec![1870.0, 70.0], [-100.0]));
+        desk.select(&[&valve]);
+        desk.drag_handle(json!(["high", "middle"]), [40.0, 0.0], false);
+        assert_eq!((desk.cuts("P"), desk.wrongs()), (vec![1870.0, 30.0], vec![]));
+        assert_eq!(desk.equations().iter().any(|it| it.contains("hypot")), has_roots);
+    }
+}
+
+#[test]
+fn a_drag_and_a_colleagues_unseen_turn_both_stand() {
+    for (has_roots, is_turn_later) in [(true, false), (true, true), (false, false)] {
+        for turn in ["clockwise", "mirror-across"] {
+            let (mut ana, valve, mut ben) = seated(has_roots);
+            [&mut ana, &mut ben][usize::from(is_turn_later)].host.now_us += 1_000_000;
+            ana.drag(&[&valve], [400.0, 0.0]);
+            ben.turn_pipe(turn);
+            ana.exchange(&mut ben);
+            ana.judge_for(&mut ben);
+            assert_eq!((ana.cuts("P"), ana.wrongs()), (vec![670.0, 270.0], vec![]), "{turn}");
+            assert_eq!([ana.told(), ben.told()], [NOTHING; 2]);
+        }
+    }
+}
+
+#[test]
+fn every_form_of_slope_takes_fittings_and_branches_along() {
+    for (slope, old) in SLOPES.into_iter().flat_map(|it| [(it, &[][..]), (it, &OLD_VALVE)]) {
+        let mut desk = two_pipes(old);
+        let valve = if old.is_empty() { desk.put("flange", [300, 0]) } else { "V".into() };
+        desk.pipe(&[[700, 0], [700, 500]]);
+        let (tee, first) = (desk.put("tee", [700, 0]), desk.cuts("P")[0]);
+        desk.leave_open();
+        assert!(desk.define(slope), "{slope}: {}", desk.problem());
+        assert!(desk.off_centre(&valve) < 0.001 && desk.off_centre(&tee) < 0.001, "{slope}");
+        assert!((desk.cuts("P")[0] - first).abs() < 0.0015);
+        assert_eq!(desk.wrongs(), NOTHING, "{slope}");
+    }
+}
+
+#[test]
+fn a_deleted_fitting_comes_back_to_its_seat_whatever_a_colleague_has_done_to_the_pipe() {
+    let changes: [fn(&mut Desk); 3] = [
+        |desk| desk.turn_pipe("mirror-across"),
+        |desk| assert!(desk.define(SLOPES[0])),
+        |desk| desk.drag(&["P"], [300.0, 200.0]),
+    ];
+    for change in changes {
+        let (mut ana, valve, mut ben) = seated(true);
+        ana.run("delete");
+        ana.exchange(&mut ben);
+        change(&mut ben);
+        ana.exchange(&mut ben);
+        assert_eq!(ana.run("undo"), json!(null));
+        assert!((ana.cuts("P")[0] - 270.0).abs() < 0.0015 && ana.off_centre(&valve) < 0.001);
+        assert_eq!(ana.wrongs(), NOTHING);
+    }
+}
+
+#[test]
+fn one_from_an_earlier_release_comes_back_to_its_seat_or_is_listed() {
+    let changes: [fn(&mut Desk); 3] = [
+        |desk| desk.turn_pipe("mirror-across"),
+        |desk| desk.turn_pipe("clockwise"),
+        |desk| assert!(desk.define(SLOPES[0])),
+    ];
+    for change in changes {
+        let mut ana = two_pipes(&OLD_VALVE);
+        let mut ben = ana.colleague();
+        ana.select(&["V"]);
+        ana.run("delete");
+        ana.exchange(&mut ben);
+        change(&mut ben);
+        ana.exchange(&mut ben);
+        ana.run("undo");
+        match ana.of("P", ["x1"]) == ana.of("P", ["x2"]) {
+            true => assert_eq!(ana.wrongs(), ["V lies across P"]),
+            false => assert!((ana.cuts("P")[0] - 270.0).abs() < 0.0015 && ana.off_centre("V") < 0.001),
+        }
+    }
+}
+
+#[test]
+fn an_old_seat_is_renewed_when_it_is_touched_and_that_is_undone_with_the_gesture() {
+    type Gesture = fn(&mut Desk);
+    let gestures: [(Gesture, f64); 5] = [
+        (|desk| desk.drag(&["V"], [100.0, 0.0]), 370.0),
+        (|desk| assert!(desk.set("V", "x", "100")), 100.0),
+        (|desk| desk.turn_pipe("clockwise"), 270.0),
+        (|desk| desk.turn_pipe("mirror-across"), 270.0),
+        (|desk| assert!(desk.define(SLOPES[2])), 270.0),
+    ];
+    for (gesture, first) in gestures {
+        let mut desk = two_pipes(&OLD_VALVE);
+        desk.drag(&["P", "V"], [0.0, 0.0]);
+        let before = desk.exported();
+        gesture(&mut desk);
+        let valve = desk.host.layout.shape("V").unwrap();
+        assert!(valve.constraints().all(|it| it.eq().contains("hypot")) && valve.checks().next().is_none());
+        assert!(valve.value("dx").is_none() && valve.value("facing").is_some());
+        assert!((desk.cuts("P")[0] - first).abs() < 0.0015, "{:?}", desk.cuts("P"));
+        assert_eq!(desk.wrongs(), NOTHING);
+        assert_eq!(desk.run("undo"), json!(null));
+        desk.assert_exports(&before, "undone");
+    }
+}
+
+#[test]
+fn a_seat_from_before_level_8_is_measured_along_the_slope_once_it_is_touched() {
+    let (mut desk, valve, _) = seated(false);
+    assert!(desk.set("P", "y2", "750"));
+    assert_eq!((desk.of(&valve, ["cx", "cy", "sits_at"]), desk.wrongs()), ([300.0, 225.0, 300.0], vec![]));
+    desk.host.has_roots = true;
+    desk.drag(&[&valve], [20.0, 0.0]);
+    assert_eq!(desk.of(&valve, ["cx", "cy", "sits_at"]), [320.0, 240.0, 400.0]);
+}
+
+#[test]
+fn two_people_who_each_renew_one_seat_agree_or_are_shown_a_problem() {
+    for is_turn_later in [false, true] {
+        let mut ana = two_pipes(&OLD_VALVE);
+        let mut ben = ana.colleague();
+        [&mut ana, &mut ben][usize::from(is_turn_later)].host.now_us += 1_000_000;
+        ana.drag(&["V"], [400.0, 0.0]);
+        ben.turn_pipe("clockwise");
+        ana.exchange(&mut ben);
+        ana.judge_for(&mut ben);
+        match is_turn_later {
+            true => assert!(ana.cuts("P") == [270.0, 670.0] && ana.told().contains(&"V.sits_at".into())),
+            false => assert_eq!(ana.wrongs(), ["V lies across P"]),
+        }
+    }
+}
