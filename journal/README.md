@@ -30,6 +30,7 @@ Start with the [design decisions](#design-decisions). [Measurements, proofs and 
 
 - [The state, and three crates above it](the-state-and-three-crates-above-it.md)
 - [A smaller copy, opened in a few passes](a-smaller-copy.md)
+- [One name, one value](one-name-one-value.md)
 - [Attributes by column, and opening a real ship](attributes-by-column.md)
 - [A real ship's targets, and their floors](a-real-ships-floors.md)
 - [Patches](patches.md)

@@ -1,5 +1,7 @@
 # A first value fixed the type
 
+[One name, one value](../one-name-one-value.md) has since replaced this.
+
 **Found by** a tester, in Chromium.
 
 **How it showed.** A material typed as `316` could never be `316L`, or be emptied. One such shape refused a whole bulk edit.

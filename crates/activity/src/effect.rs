@@ -48,7 +48,7 @@ pub struct Effect {
     pub deleted: Vec<Named>,
     /// The standard attributes of each of those, as it went.
     pub last_values: BTreeMap<Id, Vec<(&'static Field, Value)>>,
-    /// Both ids of each shape that took or lost an id as a namesake came or went.
+    /// Both ids of each shape that took or lost an id as a namesake came or went, and the id of one whose number and text have swapped names.
     pub renamed: Vec<String>,
     /// The constraints and checks that came.
     pub defined: Vec<Id>,

@@ -123,7 +123,8 @@ impl Past<'_> {
             let cursor = Cursor { number: step.number, settled_us: step.cut_us, ..after };
             end.get_or_insert(cursor);
             step.row.raised.iter().for_each(|import| shapes.extend(ids_in(rewind.layout(), import)));
-            let effect = rewind.measure(&step);
+            let mut effect = rewind.measure(&step);
+            shapes.extend(std::mem::take(&mut effect.renamed));
             if effect.is_empty() {
                 continue;
             }
@@ -135,9 +136,7 @@ impl Past<'_> {
             });
             let (layout, altered) = (rewind.layout(), effect.altered().map(|shifts| shifts[0].shape));
             shapes.extend(altered.filter(|&it| named.insert(it)).filter_map(|it| name_of(layout, it)));
-            shapes.extend(
-                effect.created.into_iter().chain(effect.deleted).map(|it| it.1).chain(effect.renamed),
-            );
+            shapes.extend(effect.created.into_iter().chain(effect.deleted).map(|it| it.1));
         }
         if reached != after.number {
             return Err(Error::Gap);

@@ -28,6 +28,7 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>)
     reach.extend(further_attrs(layout, &retied));
     let (mut values, ids) = (values(layout, row, reach), namesakes(layout, row, &created));
     let set = Vec::from_iter(row.writes.iter().map(|(shape, field, _)| value_of(layout, *shape, field)));
+    let contested = contested(layout, &values);
     row.rewind(layout);
     layout.solve();
 
@@ -42,7 +43,10 @@ pub(crate) fn measure(layout: &mut Layout, row: &Replaced, mut reach: Vec<Attr>)
     add_absent(&mut values, layout, further_attrs(layout, &retied));
     let shifts = Vec::from_iter(values.into_iter().filter_map(|it| shift(layout, it)));
     let renamed = ids.into_iter().filter_map(|(shape, after)| Some([name_of(layout, shape)?, after]));
-    let renamed = renamed.filter(|[before, after]| before != after).flatten().collect();
+    let swapped =
+        contested.into_iter().filter(|(shape, field, after)| name_shown(layout, *shape, field) != *after);
+    let swapped = swapped.filter_map(|(shape, ..)| name_of(layout, shape));
+    let renamed = renamed.filter(|[before, after]| before != after).flatten().chain(swapped).collect();
 
     // An undo writes much that stays as it is, only to turn constraints round.
     let written = row
@@ -121,6 +125,21 @@ fn namesakes(layout: &Layout, row: &Replaced, created: &[Named]) -> Vec<Named> {
     shapes_among(layout, &Vec::from_iter(all.map(|shape| raw.shape_id(shape))))
 }
 
+/// Those of some [`values`] that show beside a rival, each with the name that it shows.
+fn contested(layout: &Layout, values: &[(Id, Field, Value)]) -> Vec<(Id, Field, Option<String>)> {
+    let raw = layout.raw();
+    let has_rival = |(shape, field, _): &&(Id, Field, Value)| {
+        let rival = field.is_further().then(|| raw.rival_of(raw.find_shape(*shape)?, field)).flatten();
+        rival.is_some_and(|(_, attr)| !raw.is_absent(attr))
+    };
+    let contested = values.iter().filter(has_rival);
+    contested.map(|(shape, field, _)| (*shape, field.clone(), name_shown(layout, *shape, field))).collect()
+}
+
+fn name_shown(layout: &Layout, shape: Id, field: &Field) -> Option<String> {
+    layout.raw().attr_of(shape, field).map(|attr| layout.raw().attribute_view(attr).field_name().into())
+}
+
 pub(crate) fn places(row: &Replaced) -> impl Iterator<Item = (Id, &Field)> {
     row.writes.iter().map(|it| (it.0, &it.1)).chain(row.keeps.iter().map(|it| (it.0, &it.1)))
 }
@@ -130,6 +149,8 @@ pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let (raw, solver) = (layout.raw(), layout.raw().solver());
     let constraints = row.made().filter_map(|id| raw.find_constraint(id));
     let own = places(row).filter_map(|(shape, field)| raw.attr_of(shape, field)).chain(strays(layout, row));
+    let own = own
+        .chain(places(row).filter_map(|(shape, field)| Some(raw.rival_of(raw.find_shape(shape)?, field)?.1)));
     downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
 }
 
@@ -139,7 +160,13 @@ pub(crate) fn strays(layout: &Layout, row: &Replaced) -> Vec<Attr> {
         row.thawed.iter().flat_map(|(id, it)| it.frozen().iter().map(|it| it.resolve(id.with_part(0))));
     let mut attrs = BTreeSet::from_iter(further_attrs(layout, &thawed.collect()));
     for attr in places(row).filter_map(|(shape, field)| layout.raw().attr_of(shape, field)) {
-        attrs.remove(&attr);
+        // One that only its pin showed beside a rival is hidden from then on.
+        let is_hidden = !row.thawed.is_empty() && layout.raw().outranking(attr).is_some();
+        if is_hidden {
+            attrs.insert(attr)
+        } else {
+            attrs.remove(&attr)
+        };
     }
     attrs.into_iter().collect()
 }

@@ -17,7 +17,7 @@ use loft_settlement::{Library, Retention, Trailing};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use self::support::{random_request, seeds};
+use self::support::{random_request, seeds, seeds_with_types};
 
 /// Volumes, and how many have been read.
 #[derive(Default)]
@@ -191,7 +191,7 @@ fn ids(changes: &[Change]) -> Vec<ChangeId> {
 
 #[test]
 fn every_list_is_what_comparing_whole_layouts_gives() {
-    for seed in seeds(180) {
+    for (seed, random_request) in seeds_with_types(180) {
         let (mut random, mut yard, mut truth) = (ChaCha8Rng::seed_from_u64(seed), Yard::new(), Vec::new());
         let mut placed = BTreeSet::new();
         let is_placed = |values: &Values| matches!(values.get(&Field::X), Some(Value::Number(1..)));
@@ -238,7 +238,7 @@ fn every_list_is_what_comparing_whole_layouts_gives() {
 #[test]
 fn a_follower_misses_nothing_and_a_shapes_changes_add_up_to_where_it_is() {
     let mut overdue = 0;
-    for seed in seeds(120) {
+    for (seed, random_request) in seeds_with_types(120) {
         let (mut random, mut yard) = (ChaCha8Rng::seed_from_u64(seed), Yard::new());
         let (mut laptop, mut unsent, mut numbers) = (Layout::new(), Vec::new(), [0; 4]);
         let (mut cursor, mut mirror, mut events) = (Cursor::default(), BTreeMap::new(), Vec::new());

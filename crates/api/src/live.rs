@@ -492,8 +492,13 @@ impl Live {
     ) -> Result<T, Problem> {
         let turn = self.visit_turn.clone().lock_owned().await;
         let (reply, answer) = oneshot::channel();
+        // A clone that is made meanwhile keeps to that level too.
+        let is_at_level_7 = self.host.level() < loft_wire::Level::ONE_VALUE;
+        let work = move |(layout, moment): (&mut Layout, _)| {
+            layout.authoring_at_level_7(is_at_level_7, |layout| work(layout, moment))
+        };
         self.host.visit(Box::new(move |found| {
-            _ = reply.send(found.map(|(layout, moment)| work(layout, moment)));
+            _ = reply.send(found.map(work));
             drop(turn);
         }));
         answer.await.map_err(|_| stopped())?

@@ -74,6 +74,7 @@ impl Stack {
         Vec::from_iter(values.filter_map(|((line, field), (step, value))| {
             let attribute = attribute_of(find(&self.trial.layout, line)?, &field)?;
             let is_hidden = attribute.written().time() >= AHEAD_US && attribute.value() != *value;
+            let is_hidden = is_hidden && self.trial.layout.raw().outranking(attribute.attr()).is_none();
             is_hidden.then_some((attribute, step, value))
         }))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use loft_authoring::{Fit, Refitter};
 use loft_difference::{Doubt, Question, Trial, attribute_of, frozen_with, in_words, removal_of};
-use loft_layout::{Hold, Id, Layout, Piece, Request, Writer, attribute_name};
+use loft_layout::{Hold, Id, Layout, Piece, Request, Value, Writer, attribute_name};
 
 use crate::seen::Stamp;
 use crate::step::{Part, Write, find, line_of, lines_of};
@@ -131,7 +131,12 @@ fn successor(layout: &Layout, tie: &Piece) -> Option<Id> {
 
 fn set(layout: &Layout, writes: &[Write], questions: &mut Vec<Question>) -> Option<Request> {
     let (mut holds, mut values) = (layout.holds(), Vec::with_capacity(writes.len()));
+    let is_given = |it: &&Write| it.field.is_further() && it.value != Value::Absent;
+    let given = BTreeSet::from_iter(writes.iter().filter(is_given).map(|it| (it.shape.1, it.field.name())));
     for Write { shape, field, value, .. } in writes {
+        if *value == Value::Absent && given.contains(&(shape.1, field.name())) {
+            continue;
+        }
         let cannot = |name: &str, why| format!("{name} cannot become {}: {why}", in_words(value));
         let Some(found) = find(layout, shape.1) else {
             questions

@@ -92,6 +92,8 @@ fn writes_of(shown: &mut Layout, live: Sighted, request: &Request) -> Vec<Write>
     let write = |op| {
         let Op::Write { shape, field, value } = op else { return None };
         let found = shown.shape_with(shape.resolve(edit))?;
+        // Its name goes over to the other type.
+        let value = if field.is_ousted_by(&value) { Value::Absent } else { value };
         let attr = shown.raw().attr(found.slot(), &field);
         let is_free = attr.map_or_else(|| !found.is_frozen(), |attr| holds.on(attr) == Hold::Free);
         (is_free && seen.insert((found.slot(), field.clone()))).then(|| {

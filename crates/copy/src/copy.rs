@@ -182,7 +182,9 @@ impl LocalCopy {
         let request = &*self.signed(request)?;
         let request = &*request.with_loosening(&self.layout);
         let stamp = (self.writer, self.server_time(now_us));
-        let mut authored = self.author.edit(&mut self.layout, stamp, request, sight)?;
+        let author = |layout: &mut Layout| self.author.edit(layout, stamp, request, sight);
+        let mut authored =
+            self.layout.authoring_at_level_7(self.level < loft_wire::Level::ONE_VALUE, author)?;
         self.layout.keep_in_reserve(authored.state_in_full());
         let edit = Bytes::from(authored.edit.encode());
         let ticket = self.outbox.push(&authored.edit, edit.clone());

@@ -79,9 +79,8 @@ pub fn attribute_of<'a>(shape: ShapeView<'a>, field: &Field) -> Option<Attribute
 
 /// Its value, which is absent if the shape does not show it.
 pub fn value_of(shape: ShapeView, field: &Field) -> Value {
-    let shows =
-        |value: &Value| *value != Value::empty(field) || shape.attributes().any(|it| it.field() == field);
-    attribute_of(shape, field).map(|it| it.value()).filter(shows).unwrap_or(Value::Absent)
+    let shows = |it: &AttributeView| !field.is_hidden() && !shape.layout().raw().is_absent(it.attr());
+    attribute_of(shape, field).filter(shows).map_or(Value::Absent, |it| it.value())
 }
 
 /// Whether it has a value. One that has been taken away is empty while a constraint or a check names it.

@@ -101,10 +101,7 @@ impl Attribute {
         };
         let (value, field) = (attribute.value(), attribute.field());
         let (name, text, error) = (attribute.name(), field.is_text(), value == Value::Error);
-        // A text that shares its name with a number shows it with a suffix.
-        let field =
-            loft_layout::split_attribute(&name).map_or_else(|_| field.name().into(), |it| it.1.into());
-        Self { name, field, value: shown(&value), text, error, state }
+        Self { name, field: attribute.field_name().into(), value: shown(&value), text, error, state }
     }
 }
 

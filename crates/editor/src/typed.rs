@@ -45,10 +45,17 @@ impl Typed {
         Self::named(layout, if is_own_text(&lower).is_some() { &lower } else { typed })
     }
 
-    /// Whether a shape's attribute holds text, if that is settled: it has the attribute, or Loft itself reads it.
+    /// Whether a shape's attribute holds text, if it has the attribute, or Loft itself reads that.
     pub fn fixed_as_text(&self, shape: Option<ShapeView>) -> Option<bool> {
         let attribute = shape.and_then(|shape| shape.attribute(&self.name));
         attribute.map(|it| it.field().is_text()).or(is_own_text(&self.name))
+    }
+
+    /// Whether a text would do harm there: Loft itself reads a number, or an equation does.
+    pub fn needs_number(&self, shape: Option<ShapeView>) -> bool {
+        let attribute = shape.and_then(|shape| shape.attribute(&self.name));
+        self.fixed_as_text(shape) == Some(false)
+            && (is_own_text(&self.name) == Some(false) || attribute.is_some_and(|it| it.is_named()))
     }
 
     /// Whether a shape's attribute holds a number or, where it has none, whether others' do.
@@ -88,10 +95,11 @@ impl Typed {
         let is_length = fixed.map_or(text.trim().ends_with("mm"), |is_text| !is_text);
         let length = if is_length && (is_own || is_ambiguous) { Some(length?) } else { length.ok() };
         match self.value(shape, text, length) {
-            Value::Text(text) if fixed == Some(false) => Err(format!(
-                "“{text:.40}” is not a length{}, and {} holds a number",
+            Value::Text(text) if self.needs_number(shape) => Err(format!(
+                "“{text:.40}” is not a length{}, and {} holds a number{}",
                 if length.is_some() { " that keeps all its digits" } else { "" },
-                self.name
+                self.name,
+                if is_own { "" } else { ", which a constraint or a check reads" }
             )),
             Value::Number(..0) if ["w", "h", "bore"].contains(&&*self.name) => {
                 Err(format!("a {} cannot be less than zero", noun(&self.name)))

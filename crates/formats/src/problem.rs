@@ -11,7 +11,7 @@ pub fn problem_json(problem: &Problem) -> ObjectWriter {
         ProblemKind::Check => "check",
         ProblemKind::Waiting | ProblemKind::Slope => "constraint",
         ProblemKind::Error | ProblemKind::Negative | ProblemKind::Flat | ProblemKind::Branch => "attr",
-        ProblemKind::Loose | ProblemKind::Unset => "attr",
+        ProblemKind::Loose | ProblemKind::Unset | ProblemKind::Twin => "attr",
         ProblemKind::Overlap | ProblemKind::Through => "shape",
         ProblemKind::Fitting | ProblemKind::Order | ProblemKind::Double | ProblemKind::Breach => "shape",
     };

@@ -36,7 +36,10 @@ fn round_trip(layout: &Layout) -> String {
 }
 
 #[test]
-fn a_number_and_a_text_of_one_name_both_show() {
+fn a_number_and_a_text_of_one_name_from_level_7_both_show() {
+    let author = |it: &mut Layout, writer, edits: &[&str]| {
+        it.authoring_at_level_7(true, |it| author(it, writer, edits))
+    };
     let mut mine = two_boxes();
     let mut theirs = mine.clone();
     let number =
@@ -53,6 +56,19 @@ fn a_number_and_a_text_of_one_name_both_show() {
         export.contains(r#""foo":7,"foo~text":"u""#) && export.contains("B.label = A.'foo~text'"),
         "{export}"
     );
+}
+
+#[test]
+fn an_equation_that_reads_the_other_type_comes_back_with_its_error() {
+    let mut layout = two_boxes();
+    let number =
+        [r#"{"op":"set","values":{"A.foo":7}}"#, r#"{"op":"define","constraint":"n","eq":"B.w := A.foo"}"#];
+    author(&mut layout, 2, &number);
+    author(&mut layout, 2, &[r#"{"op":"set","values":{"A.foo":"7L"}}"#]);
+    let export = round_trip(&layout);
+    assert!(export.contains(r#""foo~number":null,"foo":"7L""#) && export.contains(r#""w":null"#), "{export}");
+    author(&mut layout, 2, &[r#"{"op":"remove","constraint":"n"}"#]);
+    assert!(!round_trip(&layout).contains('~'));
 }
 
 #[test]

@@ -210,7 +210,7 @@ impl History {
             rows.any(|row| row.values().iter().any(|(it, _)| *it == field))
         };
         let is_spared = |(shape, field): &(Id, Field)| {
-            writes.next.get(&(Key::Writes(*shape), field.clone())).is_none_or(|&by| {
+            writes.next.get(&(Key::Writes(*shape), field.name().into())).is_none_or(|&by| {
                 by.at.writer_number() == write.writer_number()
                     || sightings.overriding(write, field, by, true).is_none()
             })

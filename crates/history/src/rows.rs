@@ -292,7 +292,7 @@ impl Rows {
                     let shape = shape.resolve(here);
                     parse_identity(origin).into_iter().for_each(|origin| self.add_return(shape, origin));
                 }
-                Op::Write { field, .. } if field.is_hidden() => {}
+                Op::Write { field, .. } if field.is_hidden() || !is_asked_for => {}
                 Op::Write { shape, field, value } => {
                     while let Some((_, end)) = own.next_if(|&(start, _)| start <= at) {
                         named_to = Some(end);
@@ -341,6 +341,7 @@ impl Rows {
                     self.push(Key::Roles(change.writer_number()), here, &Fact::TakesBack(change))
                 }
                 Op::Template(_)
+                | Op::OneValue
                 | Op::Heard { .. }
                 | Op::Start { .. }
                 | loft_layout::note_op!()

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::{Field, Gesture, Id, Priority, Role};
+use loft_layout::{Gesture, Id, Priority, Role};
 
 use crate::frame::take_in;
 use crate::query::{Change, Collector, Event, Override};
@@ -50,7 +50,8 @@ pub(crate) struct Writes {
     pub rows: BTreeMap<Priority, BTreeSet<Row>>,
     /// The time of the newest write that there was no room for.
     pub cut_us: Option<u64>,
-    pub next: BTreeMap<(Key, Field), Displacer>,
+    /// By shape and attribute's name, since a text overrides a number.
+    pub next: BTreeMap<(Key, Box<str>), Displacer>,
 }
 
 fn displacer(row: &Row) -> Displacer {
@@ -62,7 +63,7 @@ impl Collector for Writes {
         for row in rows {
             if row.at.time() >= self.before_us {
                 for (field, _) in row.values() {
-                    let next = self.next.entry((row.key, field.clone())).or_insert(displacer(&row));
+                    let next = self.next.entry((row.key, field.name().into())).or_insert(displacer(&row));
                     *next = displacer(&row).min(*next);
                 }
             } else {
@@ -133,7 +134,7 @@ impl Writes {
         // Whoever can name a shape has seen the edit that made it.
         let (is_first, all) = (row.at.with_part(0) == shape.with_part(0), row.values());
         for (index, &(field, value)) in all.iter().enumerate() {
-            let next = self.next.insert((row.key, field.clone()), displacer(row));
+            let next = self.next.insert((row.key, field.name().into()), displacer(row));
             let written = row.frame().map(|it| &it.writes[index]);
             if written.is_some_and(|it| it.is_incidental) {
                 if fold {

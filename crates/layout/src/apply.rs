@@ -190,6 +190,7 @@ impl Layout {
                 self.await_verdict(context, priority);
                 self.add_thaw(priority, thaw, context.accepted);
             }
+            Op::OneValue => self.merge_one_value(Some(edit.time())),
             crate::note_op!() | Op::Incidental | Op::Given { .. } => {}
             Op::Start { .. } => context.removal = context.removal.max(priority),
         }

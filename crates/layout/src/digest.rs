@@ -98,6 +98,7 @@ impl Layout {
         self.put_freezes(&mut rest, |_| true);
         self.put_posts(&mut rest, |_| true);
         self.put_reserve(&mut rest);
+        self.put_one_value(&mut rest);
         hasher.update(&rest.bytes);
         hasher.finalize().into()
     }

@@ -159,6 +159,9 @@ pub enum Op {
     /// Says that an undo takes back its writer's edits after a time. `heard` has the last edit of each colleague who has
     /// been heard from since.
     Undoes { since_us: u64, heard: Box<[Priority]> },
+    /// Says that from its edit's time on, a name shows only the later of a number and a text. The first edit to write a further
+    /// attribute at level 8 has it.
+    OneValue,
 }
 
 /// The most colleagues that an [`Op::Undoes`] lists.
@@ -217,6 +220,7 @@ impl Op {
                 runs.len() <= crate::names::MAX_RUNS && runs.iter().all(|run| past(&run.first))
             }
             Self::Close { .. } | Self::Incidental | Self::Intent(_) | Self::Provisos(_) => true,
+            Self::OneValue => true,
             Self::Returns { chosen, .. } => chosen.time() < time,
             Self::Undoes { heard, .. } => heard.len() <= MAX_HEARD,
             Self::Given { shape, by, .. } => past(shape) && past(by),
@@ -309,6 +313,7 @@ impl Edit {
                 | Op::Heard { .. }
                 | Op::Start { .. }
                 | crate::note_op!()
+                | Op::OneValue
                 | Op::Incidental => (None, &[]),
             };
             one.into_iter().chain(more)

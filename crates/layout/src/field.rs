@@ -123,6 +123,12 @@ impl Field {
         self.is_origin() || matches!(self, Self::Text(name) if is_hidden(name))
     }
 
+    /// Whether it is none of the standard ones.
+    #[inline]
+    pub fn is_further(&self) -> bool {
+        matches!(self, Self::Number(_) | Self::Text(_))
+    }
+
     /// Whether it holds text.
     #[inline]
     pub fn is_text(&self) -> bool {

@@ -70,7 +70,8 @@ impl Layout {
         (view.is_source()
             && view.kept().is_none()
             && self.solver.pin(attr).is_none()
-            && !self.is_unwritten(attr))
+            && !self.is_unwritten(attr)
+            && self.outranking(attr).is_none())
         .then(|| view.written())
     }
 

@@ -51,6 +51,7 @@ mod registry;
 mod removed;
 mod replacements;
 mod request;
+mod rivals;
 mod routes;
 mod ruling;
 mod runs;
@@ -104,6 +105,7 @@ pub use ruling::{
     Belated, Correction, MAX_NAMED, REJECTIONS_KEPT_US, Rejection, Ruling, Subject, Verdict, VerdictState,
     Verdicts, decode_extended,
 };
+pub use shapes::attributes::underived;
 pub use shapes::outline::Outline;
 pub use shapes::scan::{Cell, Column, Scan};
 pub use sight::Sight;
@@ -153,11 +155,16 @@ pub struct Layout {
     rising: Vec<Id>,
     /// Whether it is a clone on which the arbiter judges, where no tie is dormant.
     is_judging: bool,
+    /// From this time on, the later of two [rivals] outranks the other.
+    one_value_us: Option<u64>,
+    /// Whether the edit that is being made here is for a cluster at level 7.
+    is_at_level_7: bool,
 }
 
 loft_solver::in_pieces! {
     Layout: solver; shapes, constraints, forms, gears, freezes, posts, waiting, unjudged, reserve, rejections,
-    slot_versions, writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging; checks
+    slot_versions, writers, forgotten, latest_time, removed, curtain_calls, rising, is_judging, one_value_us,
+    is_at_level_7; checks
 }
 
 impl Layout {

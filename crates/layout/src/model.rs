@@ -381,6 +381,7 @@ impl Model {
                 | Op::Start { .. }
                 | crate::note_op!()
                 | Op::Incidental
+                | Op::OneValue
                 | Op::Given { .. } => {}
             }
         }

@@ -231,7 +231,7 @@ impl Layout {
 
     /// They follow the freezes, and take no bytes in a layout that has none. One that is not new is only listed.
     pub(crate) fn put_posts(&self, column: &mut Column, is_new: impl Fn(Id) -> bool) {
-        if !self.posts.is_empty() || self.has_reserve() {
+        if !self.posts.is_empty() || self.has_sequel_to_posts() {
             column
                 .put(&Vec::from_iter(self.posts.all.iter().map(|(&id, it)| (id, is_new(id).then_some(it)))));
         }

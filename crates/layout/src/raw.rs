@@ -130,8 +130,18 @@ impl<'a> Raw<'a> {
         fn is_unwritten(attr: Attr) -> bool = is_unwritten;
         /// Whether it shows an empty value that nobody gave it.
         fn is_unset(attr: Attr) -> bool = is_unset;
-        /// Whether it has been taken away, and does not show.
+        /// Whether it has been taken away or outranked, and does not show.
         fn is_absent(attr: Attr) -> bool = is_absent;
+        /// The attribute of its shape that has its name and the other type.
+        fn rival(attr: Attr) -> Option<Attr> = rival;
+        /// The same for a field, which the shape need not have.
+        fn rival_of(shape: u32, field: &Field) -> Option<(&'a Field, Attr)> = rival_of;
+        /// That, if it has taken the name from this one.
+        fn outranking(attr: Attr) -> Option<Attr> = outranking;
+        /// The time from which a name has [one value](crate::Op::OneValue).
+        fn one_value_us() -> Option<u64> = one_value_us;
+        /// Whether an edit that is made here may change an attribute's type.
+        fn may_change_types() -> bool = may_change_types;
         /// Whether a constraint or a check names it.
         fn is_named(attr: Attr) -> bool = is_named;
         /// Its write, if that makes it a source.

@@ -1,7 +1,7 @@
 //! Shapes and their attributes. The standard attributes lie side by side in the solver, and the rest in its columns.
 
 pub(crate) mod append;
-mod attributes;
+pub(crate) mod attributes;
 mod changes;
 pub(crate) mod outline;
 pub(crate) mod rows;

@@ -172,6 +172,7 @@ impl Layout {
             Op::Heard { .. } | Op::Start { .. } | crate::note_op!() | Op::Incidental | Op::Given { .. } => {
                 Trace::Outranked
             }
+            Op::OneValue => lacking_if(self.one_value_us.is_none_or(|it| it > edit.time())),
             _ if let Some(held) = self.posts.get(priority) => {
                 found_if(matches!(op, Op::Post(it) if it == held))
             }
@@ -382,6 +383,7 @@ impl Edit {
                 | Op::Undoes { .. }
                 | Op::Close { .. }
                 | Op::Provisos(_)
+                | Op::OneValue
                 | Op::Incidental => {}
             }
         }

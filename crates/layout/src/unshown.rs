@@ -1,6 +1,6 @@
 //! Ridding a settled layout of all that it holds and does not show, before it starts a new life among other people.
 
-use loft_solver::Attr;
+use loft_solver::{ABSENT, Attr, ERROR};
 
 use crate::{Layout, Value};
 
@@ -17,7 +17,11 @@ impl Layout {
         }
         shapes.into_iter().for_each(|shape| self.delete(shape));
         self.solve();
-        let cells = self.shapes.in_order().into_iter().flat_map(|shape| self.cells(shape));
+        let outranked = |shape| {
+            let further = self.further_attrs(shape).map(|(_, attr)| attr);
+            further.filter(|&attr| !attr.is_cell() && self.outranking(attr).is_some())
+        };
+        let cells = self.shapes.in_order().into_iter().flat_map(|it| self.cells(it).chain(outranked(it)));
         let shown = cells.map(|attr| match self.is_absent(attr) {
             true => (attr, Value::Absent),
             false => (attr, self.typed(attr, self.solver.value(attr))),
@@ -31,8 +35,13 @@ impl Layout {
     /// Gives an attribute's write and its keep one value.
     fn wish_for(&mut self, attr: Attr, value: Value) {
         let (written, priority) = self.solver.written(attr);
-        if !self.is_unwritten(attr) && written != loft_solver::ABSENT {
-            let raw = value.to_raw(self.solver.is_text(attr), &mut self.solver.texts);
+        if !self.is_unwritten(attr) && written != ABSENT {
+            let raw = match value.to_raw(self.solver.is_text(attr), &mut self.solver.texts) {
+                // Which of two rivals shows can depend on which write is an error.
+                _ if written == ERROR && self.rival(attr).is_some() => ERROR,
+                ERROR if self.rival(attr).is_some() => 0,
+                raw => raw,
+            };
             self.set_write(attr, raw, priority);
         }
         if let Some(mut slot) = self.slot(attr).filter(|_| value != Value::Absent) {

@@ -102,7 +102,7 @@ impl Layout {
     }
 
     /// Whether a further attribute has been [taken away](Value::Absent), and nothing names it or keeps it at a value.
-    /// So is one that only a hidden import gives.
+    /// So is one that only a hidden import gives, and one that is [outranked](crate::rivals) and that nothing names.
     #[inline]
     pub(crate) fn is_absent(&self, attr: Attr) -> bool {
         let has_no_value = || {
@@ -112,10 +112,14 @@ impl Layout {
                     && !self.slot_versions.contains_key(&self.solver.cell(attr).unwrap_or(attr))
                     && self.is_named(attr)
         };
-        self.solver.wished(attr) == 0
-            && self.solver.pin(attr).map_or_else(has_no_value, |pin| pin.value == ABSENT)
-            && self.solver.column(attr).is_some()
-            && !self.is_named_openly(attr)
+        let is_empty = || {
+            self.solver.wished(attr) == 0
+                && self.solver.pin(attr).map_or_else(has_no_value, |pin| pin.value == ABSENT)
+                && self.solver.column(attr).is_some()
+        };
+        let is_outranked =
+            || self.outranking(attr).is_some() && self.solver.pin(attr).is_none_or(|pin| pin.value == ABSENT);
+        (is_empty() || is_outranked()) && !self.is_named_openly(attr)
     }
 
     /// As [`is_named`](Self::is_named), leaving out what a hidden import says of an older shape and is not in force.

@@ -58,7 +58,7 @@ impl<'a> ShapeView<'a> {
         let failed =
             |&(field, attr): &(&Field, Attr)| matches!(field, Field::Text(_)) && solver.value(attr) == ERROR;
         layout
-            .attrs(self.shape)
+            .shown_attrs(self.shape)
             .filter(failed)
             .map(|(field, _)| layout.field_name(self.shape, field))
             .collect()

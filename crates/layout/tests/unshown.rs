@@ -6,7 +6,7 @@ use loft_authoring::Authoring;
 use loft_layout::{Layout, Request, Ruling, Value, Writer, without_posts};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use support::{random_request, seeds};
+use support::{random_request, seeds_with_types};
 
 fn values(layout: &Layout) -> Vec<(String, Value)> {
     layout.shapes().flat_map(|shape| shape.values()).map(|(name, value)| (name.into(), value)).collect()
@@ -21,7 +21,7 @@ fn make(layout: &mut Layout, request: &Request) {
 
 #[test]
 fn forgetting_changes_no_value_and_no_later_edit() {
-    for seed in seeds(200) {
+    for (seed, random_request) in seeds_with_types(200) {
         let (mut random, mut first) = (ChaCha8Rng::seed_from_u64(seed), Layout::new());
         for _ in 0..200 {
             let request = random_request(&first, &mut random, 0);

@@ -16,6 +16,7 @@ mod overlaps;
 mod problem;
 mod runs;
 mod upgrade;
+mod values;
 
 use loft_layout::raw::Raw;
 use loft_layout::{Layout, ShapeView, split_attribute};

@@ -1,7 +1,7 @@
 //! The search for problems, part by part.
 
-use loft_layout::{Field, format_mm};
-use loft_solver::{Con, ERROR, in_range};
+use loft_layout::Field;
+use loft_solver::Con;
 
 use crate::{CheckPiping, Nearby, Plant, Problem, ProblemKind};
 
@@ -117,38 +117,7 @@ impl Plant<'_> {
         found.extend(
             self.layout.shape_at(shape).and_then(|it| it.freeze()?.difference_of(it)).map(Problem::from),
         );
-        for (field, attr) in self.raw().attrs(shape) {
-            let raw = self.solver().value(attr);
-            let is_error = raw == ERROR || !(field.is_text() || in_range(raw));
-            let is_unset = raw == 0 && self.raw().is_unset(attr);
-            if !(is_error || is_unset || raw < 0 && matches!(field, Field::W | Field::H | Field::Bore)) {
-                continue;
-            }
-            let subject = self.raw().attr_name(attr);
-            let (kind, by, message) = if is_error {
-                (ProblemKind::Error, None, format!("the value of {subject} is an error"))
-            } else if is_unset {
-                let empty = if field.is_text() { "the empty text" } else { "0" };
-                (
-                    ProblemKind::Unset,
-                    None,
-                    format!("{subject} has been given no value, and counts as {empty}"),
-                )
-            } else {
-                (ProblemKind::Negative, Some(-raw), format!("{subject} is {} mm, below zero", format_mm(raw)))
-            };
-            let shapes = vec![self.raw().shape_name(shape).into()];
-            found.push(Problem {
-                kind,
-                subject,
-                id: self.raw().shape_id(shape),
-                by,
-                shapes,
-                gap: None,
-                remedy: None,
-                message,
-            });
-        }
+        found.extend(self.raw().attrs(shape).filter_map(|(field, attr)| self.value_problem(field, attr)));
         found.extend(self.flatness(shape));
         found.extend(self.slope_problems(shape));
         found.extend(self.parts_of(shape).filter_map(|part| self.problem_at(part)));

@@ -18,6 +18,8 @@ pub enum ProblemKind {
     Error,
     /// An attribute that nobody has given a value shows as 0 or the empty text, since an equation names it.
     Unset,
+    /// Two attributes have one name, or names that look alike.
+    Twin,
     /// A width, height or bore is below zero.
     Negative,
     /// A shape has no width or no height.
@@ -53,6 +55,7 @@ impl ProblemKind {
             Self::Slope => "slope",
             Self::Error => "error",
             Self::Unset => "unset",
+            Self::Twin => "twin",
             Self::Negative => "negative",
             Self::Flat => "flat",
             Self::Branch => "branch",

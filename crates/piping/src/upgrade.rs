@@ -8,6 +8,14 @@ use crate::{EndView, LayoutPiping, MOUNTS, Plant, Problem, ProblemKind, Remedy};
 /// The reason that the upgrade gives.
 pub const UPGRADE_REASON: &str = "open before the upgrade";
 
+impl ProblemKind {
+    /// Whether no release since 0.4.0 has listed more of this kind.
+    pub fn is_as_in_0_4_0(self) -> bool {
+        !self.is_contact()
+            && !matches!(self, Self::Unset | Self::Twin | Self::Double | Self::Slope | Self::Order)
+    }
+}
+
 impl Problem {
     /// Whether those releases listed it too.
     pub fn was_listed(&self, layout: &Layout) -> bool {

@@ -232,7 +232,7 @@ impl Query {
                 if let Some(text) = test.only_text().filter(|_| !Field::named(name, true).is_text()) {
                     return Some(format!("{:.80} is not a length, such as 50 or 50mm", quoted(text)));
                 }
-                let stem = name.strip_suffix("~text").unwrap_or(name);
+                let stem = loft_layout::underived(name).map_or(&**name, |(stem, _)| stem);
                 let unknown = known().all(|it| it != stem).then(|| {
                     let meant = known().filter(|it| it.eq_ignore_ascii_case(name)).min();
                     let advice =

@@ -239,7 +239,7 @@ const NAMES: [&str; 12] = ["id", "kind", "x", "y2", "w", "bore", "cy", "label", 
 const TEXTS: [&str; 8] = ["", "2", "10", "ab", "Ab c", "pipe", "S1", "\"\\n'"];
 
 /// Two authors edit apart and then merge, which gives namesakes, numbers and texts of one name, errors and free slots.
-fn random_layout(random: &mut ChaCha8Rng) -> Layout {
+fn random_layout(random: &mut ChaCha8Rng, is_at_level_7: bool) -> Layout {
     let (mut copies, mut edits) = ([Layout::new(), Layout::new()], [Vec::new(), Vec::new()]);
     // Shapes with no attributes put the others at both sides of the end of a block.
     let fillers = Request::Batch((0..50).map(|it| create(&format!("F{it}"), "box", &[])).collect());
@@ -260,7 +260,8 @@ fn random_layout(random: &mut ChaCha8Rng) -> Layout {
             2 => define(&format!("c{step}"), &format!("{id}.{name} := 1 / S1.x")),
             _ => Request::Set { values: vec![(format!("{id}.{name}"), value)] },
         };
-        if let Ok(made) = copies[who].author(Writer::from_random(who as u64 + 1), 1_000 + step, &request) {
+        let author = |it: &mut Layout| it.author(Writer::from_random(who as u64 + 1), 1_000 + step, &request);
+        if let Ok(made) = copies[who].authoring_at_level_7(is_at_level_7, author) {
             edits[who].push(made.edit);
         }
         if step == 20 || step == 159 {
@@ -343,9 +344,9 @@ fn random_query(random: &mut ChaCha8Rng, depth: u32) -> (String, Naive) {
 #[test]
 fn a_matcher_agrees_with_a_naive_reading() {
     let mut has_met = [("id like '*~*'", false), ("has b~text", false), ("w is error", false)];
-    for seed in 0..300 {
+    for (seed, is_at_level_7) in (0..300).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let layout = random_layout(&mut random);
+        let layout = random_layout(&mut random, is_at_level_7);
         for (query, has_met) in &mut has_met {
             *has_met |= !found(&layout, &query.parse().unwrap()).is_empty();
         }

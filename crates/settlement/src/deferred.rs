@@ -33,7 +33,12 @@ impl Deferred {
         value: &Value,
         priority: Priority,
     ) -> bool {
-        let can_wait = |attr: &Attr| attr.is_cell() && !field.is_text() && !layout.raw().is_unwritten(*attr);
+        let can_wait = |attr: &Attr| {
+            attr.is_cell()
+                && !field.is_text()
+                && !layout.raw().is_unwritten(*attr)
+                && layout.raw().rival(*attr).is_none()
+        };
         let Some(attr) = layout.raw().attr_of(shape, field).filter(can_wait) else { return false };
         let write = (priority, layout.raw_mut().raw_value(field, value));
         self.writes.entry(attr).and_modify(|held| *held = write.max(*held)).or_insert(write);

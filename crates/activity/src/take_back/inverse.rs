@@ -86,12 +86,15 @@ impl Gathering {
         let Request::Create { shape: id, kind, mut values } = piece.request().clone() else { return };
         let Request::Create { values: old, .. } = shape.request() else { return };
         let is_it = |it: &(String, Value)| it.0 == shift.field.name();
-        let Some(at) = values.iter().position(is_it) else { return };
-        match (&values[at].1, &shift.before, &shift.after) {
-            (Value::Number(last), Value::Number(_), Value::Number(_)) if goes_by_distance(&shift.field) => {
+        let at = values.iter().position(is_it).unwrap_or(values.len());
+        let shown = shown_values(&values).find(|it| is_it(it)).map_or(Value::Absent, |it| it.1.clone());
+        match (values.get(at).map(|it| &it.1), &shift.before, &shift.after) {
+            (Some(Value::Number(last)), Value::Number(_), Value::Number(_))
+                if goes_by_distance(&shift.field) =>
+            {
                 values[at].1 = Value::Number(last.saturating_sub(shift.distance))
             }
-            _ if shown_values(&values).any(|it| is_it(it) && it.1 == shift.after) => {
+            _ if shown == shift.after => {
                 values.retain(|it| !is_it(it));
                 values.splice(at..at, old.into_iter().filter(is_it));
             }

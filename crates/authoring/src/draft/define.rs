@@ -172,7 +172,7 @@ impl Draft<'_> {
         let mut inputs = statement.attributes().skip(1);
         let text = statement.has_text()
             || inputs.any(|(shape, field)| self.is_text(shape, None, field).unwrap_or(false));
-        let field = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)))?.field;
+        let field = self.checked_write(shape, field, &Value::empty(&Field::named(field, text)), false)?.field;
         self.check_room(shape, &field)?;
         self.layout.raw_mut().attr_or_unwritten(shape, &field);
         self.new_output = Some((shape, field.clone()));

@@ -11,6 +11,7 @@ mod naming;
 mod origin;
 mod post;
 mod removals;
+mod rivals;
 mod steady;
 mod undo;
 mod writes;

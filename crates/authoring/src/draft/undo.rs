@@ -12,6 +12,7 @@ pub(super) enum Undo {
     DropUnheld(Id, Box<Field>),
     DropCheck(Id),
     DropFreeze(Id),
+    DropOneValue,
     DropPost(Id, Box<Post>),
     RestorePost(Id, Box<Post>),
     RestoreCheck(Box<CheckRecord>),
@@ -39,6 +40,7 @@ impl Draft<'_> {
         match op {
             Op::Check { .. } => self.undo.push(Undo::DropCheck(priority)),
             Op::Freeze(_) | Op::Thaw(_) => self.undo.push(Undo::DropFreeze(priority)),
+            Op::OneValue => self.undo.push(Undo::DropOneValue),
             Op::Uncheck { check } => {
                 self.undo.extend(layout.raw().find_check(check.resolve(edit)).map(restore_check))
             }
@@ -110,6 +112,7 @@ impl Draft<'_> {
                 Undo::DropConstraint(id) => layout.raw_mut().remove(id, None),
                 Undo::DropCheck(id) => layout.raw_mut().remove_check(id),
                 Undo::DropFreeze(id) => layout.raw_mut().drop_freeze(id),
+                Undo::DropOneValue => layout.raw_mut().forget_one_value(),
                 Undo::DropPost(id, post) => layout.raw_mut().remove_post(id, &post.name),
                 Undo::RestorePost(id, post) => layout.raw_mut().add_post(id, *post),
                 Undo::RestoreCheck(record) => drop(layout.raw_mut().add_check(*record)),

@@ -18,11 +18,11 @@ const MOST_POSITIONS: usize = 4;
 
 /// A write that is to be made.
 pub(super) struct Write {
-    shape: u32,
+    pub shape: u32,
     /// `None` if it adds the attribute.
-    attr: Option<Attr>,
+    pub attr: Option<Attr>,
     pub field: Field,
-    value: Value,
+    pub value: Value,
 }
 
 /// How things stand with some writes that are about to be made.
@@ -90,7 +90,7 @@ impl Draft<'_> {
         let shape = self.layout.raw().find_shape(id).expect("just created");
         for (at, (field, value)) in values.iter().enumerate() {
             if standard.iter().all(|known| known.name() != field) {
-                let field = self.checked_write(shape, field, as_checked(values, at))?.field;
+                let field = self.checked_write(shape, field, as_checked(values, at), false)?.field;
                 self.push_first_value(Op::Write {
                     shape: self.shape_ref(shape),
                     field,
@@ -117,11 +117,13 @@ impl Draft<'_> {
             }
             for (place, (_, value)) in places.into_iter().zip(values) {
                 let (shape, field) = place?;
-                writes.push(self.checked_write(shape, &field, value)?);
+                writes.push(self.checked_write(shape, &field, value, true)?);
             }
         }
+        self.spare_held_rivals(&mut writes);
         self.refuse_if_all_held(writes.iter().map(|it| (it.shape, it.attr)))?;
         self.note_held(&writes);
+        writes.retain(|it| !it.field.is_ousted_by(&it.value));
         self.write_together(writes)
     }
 
@@ -199,12 +201,28 @@ impl Draft<'_> {
         self.write_together(writes)
     }
 
-    /// A write to the shape's attribute of this name, or to a new one of the value's type.
-    pub(super) fn checked_write(&self, shape: u32, name: &str, value: &Value) -> Result<Write, Refusal> {
+    /// A write to the shape's attribute of this name, or to a new one of the value's type. That may be its rival.
+    pub(super) fn checked_write(
+        &self,
+        shape: u32,
+        name: &str,
+        value: &Value,
+        may_change_type: bool,
+    ) -> Result<Write, Refusal> {
         let raw = self.layout.raw();
-        let (known, attr) = raw.attr_named(shape, name).unzip();
-        let field = known.cloned().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
+        let (known, mut attr) = raw.attr_named(shape, name).unzip();
+        let mut field = known.cloned().unwrap_or_else(|| Field::named(name, matches!(value, Value::Text(_))));
         let shape_name = raw.shape_given_name(shape);
+        if let Some(rival) = (may_change_type && field.is_ousted_by(value)).then(|| field.rival()).flatten() {
+            if !raw.may_change_types() {
+                let name = attribute_name(shape_name, name);
+                let message = format!(
+                    "{name} cannot change between a number and a text until the cluster is known to be at level 8"
+                );
+                return Err(Refusal::new(Reason::Forbidden, message));
+            }
+            (field, attr) = (rival, None);
+        }
         if known.is_none() && (!field.can_be_added() || field.is_hidden()) {
             check_name("an attribute's name", name)?;
             let why = if shorthand(name).is_some() { ": that is shorthand in equations" } else { "" };
@@ -248,7 +266,8 @@ impl Draft<'_> {
     }
 
     /// Writes several attributes so that, where they compete, a current source wins, and then the first named.
-    fn write_together(&mut self, mut writes: Vec<Write>) -> Result<(), Refusal> {
+    fn write_together(&mut self, writes: Vec<Write>) -> Result<(), Refusal> {
+        let mut writes = self.with_oustings(writes)?;
         let attrs = || writes.iter().filter_map(|it| it.attr);
         if writes.len() > 1 || !self.layout.raw().gears().is_empty() || self.may_expose(attrs()) {
             self.solve();
@@ -333,6 +352,7 @@ impl Draft<'_> {
         let raw = self.layout.raw();
         if raw.has_many_fields()
             && raw.attr(shape, field).is_none()
+            && raw.attr_named(shape, field.name()).is_none()
             && raw.shown_attrs(shape).nth(MAX_ATTRIBUTES - 1).is_some()
         {
             let message =

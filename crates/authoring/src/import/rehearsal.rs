@@ -50,7 +50,9 @@ impl Rehearsal {
     pub fn add(&mut self, layout: &mut Layout, requests: Vec<Request>) -> Result<(), Refusal> {
         let (request, last) = (Request::Batch(requests).in_gesture(GESTURE), self.last.take());
         let crew = Crew::for_items(last.as_ref().map_or(0, |(edit, _)| THING_WEIGHT * edit.ops.len()));
-        let (packed, authored) = crew.both(|| last.map(packed), || layout.author(self.writer, 0, &request));
+        // Its ops are sent as they are, at any level, and nobody else can write to its shapes.
+        let author = || layout.authoring_at_level_7(true, |layout| layout.author(self.writer, 0, &request));
+        let (packed, authored) = crew.both(|| last.map(packed), author);
         self.loads.extend(packed);
         let authored = authored?;
         assert_eq!(authored.edit.time, self.first_us + self.loads.len() as u64, "somebody else has edited");

@@ -5,10 +5,10 @@ mod refit;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loft_layout::raw::{PIPE_KIND, derived};
+use loft_layout::raw::PIPE_KIND;
 use loft_layout::{
     Closing, Field, Handle, Id, Key, Layout, Piece, Reason, Refusal, Request, Value, Writer, attribute_name,
-    attributes_in, split_attribute,
+    attributes_in,
 };
 
 pub use self::refit::{Fit, Refitter, free_id, numbered_id};
@@ -26,15 +26,6 @@ pub struct Restoration {
     pub left_out: Vec<String>,
     /// The old and the new id of each shape whose own has been taken.
     pub renamed: Vec<[String; 2]>,
-}
-
-/// The name for a value, which is a derived one if its shape has a value of the other type under its own.
-fn beside(field: &str, value: &Value, is_text: Option<bool>) -> String {
-    match (value, is_text) {
-        (Value::Text(_), Some(false)) => derived(field, "text"),
-        (Value::Number(_), Some(true)) => derived(field, "number"),
-        _ => field.into(),
-    }
 }
 
 /// Working out the edits that bring work back.
@@ -235,19 +226,16 @@ fn add_values(
         (Vec::new(), back.requests.iter().any(|it| matches!(it, Request::Create { .. })));
     _ = layout.foresee(writer, &Request::Batch(back.requests.clone()), &mut |after| {
         for (name, value, entry) in &values {
-            let Ok((shape, field)) = split_attribute(name) else { continue };
-            let is_text = after.attribute(name).map(|it| it.field().is_text());
-            let name = attribute_name(&shape, &beside(&field, value, is_text));
-            let shows = after.get(&name).as_ref() == Some(value);
-            if !shows && let Some(locked) = after.attribute(&name).filter(|it| it.is_locked()) {
+            let shows = after.get(name).as_ref() == Some(value);
+            if !shows && let Some(locked) = after.attribute(name).filter(|it| it.is_locked()) {
                 let holder = locked.held_by().map_or("a constraint".into(), |it| it.sign().to_string());
                 back.left_out.push(format!("{name} is held by {holder}"));
                 continue;
             }
             aims.push((name.clone(), value, *entry));
-            if !after.attribute(&name).is_some_and(|it| it.is_locked()) {
+            if !after.attribute(name).is_some_and(|it| it.is_locked()) {
                 is_astray |= !shows;
-                wanted.push((name, value.clone()));
+                wanted.push((name.clone(), value.clone()));
             }
         }
     });

@@ -423,3 +423,21 @@ fn one_that_its_author_saw_give_way_is_not_asked_about() {
     desk.colleague(r#"{"op":"define","constraint":"ca","eq":"C.x = A.x"}"#);
     assert_eq!(desk.questions(), ["C.x has since been set or tied, and would become 400"]);
 }
+
+#[test]
+fn a_branch_changes_a_type_and_asks_if_the_live_value_has_changed_since() {
+    let set = |value: &str| format!(r#"{{"op":"set","values":{{"A.steel":{value}}}}}"#);
+    for (old, new) in [("316", r#""316L""#), (r#""316L""#, "316")] {
+        for meanwhile in [None, Some("304"), Some(r#""304L""#)] {
+            let mut desk = Desk::new();
+            desk.colleague(&set(old));
+            desk.step(&set(new));
+            let wanted = desk.view.layout().shape("A").unwrap().request();
+            meanwhile.inspect(|it| desk.colleague(&set(it)));
+            assert_eq!(desk.view.layout().shape("A").unwrap().request(), wanted);
+            assert_eq!(desk.questions().is_empty(), meanwhile.is_none(), "{:?}", desk.questions());
+            desk.publish();
+            assert_eq!(desk.live.shape("A").unwrap().request(), wanted);
+        }
+    }
+}

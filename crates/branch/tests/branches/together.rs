@@ -207,7 +207,7 @@ fn steps_without_marks_keep_their_order_before_new_ones() {
 
 #[test]
 fn whatever_two_people_do_apart_both_see_what_is_published_and_hear_of_the_same_losses() {
-    for seed in seeds(200) {
+    for (seed, random_request) in seeds_with_types(200) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let live = Desk::on(random_layout(random)).live;
         let [mut ann, mut ben] = [10, 11].map(|writer| Person::with(&live, writer));

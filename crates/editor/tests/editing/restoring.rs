@@ -121,16 +121,25 @@ fn a_value_is_restored_to_a_shape_that_undo_has_made_again() {
 }
 
 #[test]
-fn a_number_and_a_text_with_one_name_each_have_their_box() {
-    let (mut ana, mut ben) = pair(&[]);
-    ana.edit(json!({"op": "set", "values": {"A.dn": 50}}));
-    ben.edit(json!({"op": "set", "values": {"A.dn": "DN50"}}));
-    ana.exchange(&mut ben);
-    ben.select(&["A"]);
-    let rows = ben.run("panel")["shape"]["attributes"].take();
-    let text = rows.as_array().unwrap().iter().find(|it| it["value"] == "DN50").unwrap();
-    assert!(ben.set("A", text["field"].as_str().unwrap(), "DN65"));
-    assert_eq!((ben.mm(["A.dn"]), ben.text("A.'dn~text'")), ([50.0], "DN65".into()));
+fn of_a_number_and_a_text_with_one_name_the_later_shows_and_the_other_is_lost_work() {
+    for (hers, his) in [(json!(50), json!("DN50")), (json!("DN50"), json!(50))] {
+        let (mut ana, mut ben) = pair(&[]);
+        ana.edit(json!({"op": "set", "values": {"A.dn": hers}}));
+        ben.edit(json!({"op": "set", "values": {"A.dn": his}}));
+        let [hers, his] = [&ana, &ben].map(|it| it.host.layout.get("A.dn"));
+        ana.exchange(&mut ben);
+        ana.select(&["A"]);
+        let rows = ana.run("panel")["shape"]["attributes"].take();
+        assert_eq!(
+            rows.as_array().unwrap().iter().filter(|it| it["name"].to_string().contains("dn")).count(),
+            1
+        );
+        assert_eq!((ana.host.layout.get("A.dn"), ben.losses()), (his, Vec::new()));
+        let losses = ana.losses();
+        assert_eq!((losses.len(), ana.bring_back(&losses)), (1, Vec::new()));
+        ana.exchange(&mut ben);
+        assert_eq!((ben.host.layout.get("A.dn"), ben.losses()), (hers, Vec::new()));
+    }
 }
 
 #[test]
@@ -161,19 +170,17 @@ fn sound_constraints_come_back_among_many_that_would_be_refused() {
 
 #[test]
 fn a_lost_value_comes_back_where_a_colleague_had_one_of_the_other_kind() {
-    for (hers, his, name) in
-        [(json!("abc"), json!(3), "B.'foo~text'"), (json!(3), json!("abc"), "B.'foo~number'")]
-    {
+    for (hers, his) in [(json!("abc"), json!(3)), (json!(3), json!("abc"))] {
         let (mut ana, mut ben) = pair(&[]);
         ana.edit(json!({"op": "set", "values": {"B.foo": hers}}));
         ben.edit(json!({"op": "set", "values": {"B.foo": his}}));
-        let both = [&ana, &ben].map(|it| it.host.layout.get("B.foo"));
+        let restored = ana.host.layout.shape("B").unwrap().request();
         let grave = ben.host.layout.shape("B").unwrap().pieces();
         delete(&mut ben, "B");
         ana.exchange(&mut ben);
         let pieces = [grave, vec![ana.losses()[0].piece().unwrap()]].concat();
         assert!(ana.editor.bring_back(&mut ana.host, &pieces).is_empty());
-        assert_eq!([name, "B.foo"].map(|it| ana.host.layout.get(it)), both);
+        assert_eq!(ana.host.layout.shape("B").unwrap().request(), restored);
     }
 }
 

@@ -126,16 +126,23 @@ fn a_name_in_another_case_is_the_attribute_that_exists_and_values_are_trimmed() 
 }
 
 #[test]
-#[should_panic(expected = "316 cannot become 316L")]
 fn a_number_can_become_a_code() {
     let mut desk = Desk::boxes(&[(0, 0)], &[]);
     assert!(add(&mut desk, "A", "material", "316"));
     assert!(desk.set("A", "material", "316L"), "316 cannot become 316L");
     assert_eq!(desk.text("A.material"), "316L");
+    assert!(desk.set("A", "material", ""));
+    let [number, code] = [Value::Number(316_000), Value::Text("316L".into())].map(Some);
+    let steps = [("undo", &code), ("undo", &number), ("undo", &None), ("redo", &number), ("redo", &code)];
+    for (step, value) in steps.into_iter().chain([("redo", &None)]) {
+        desk.run(step);
+        assert_eq!(&desk.host.layout.get("A.material"), value, "{step}");
+        assert_eq!(desk.host.layout.shape("A").unwrap().values().len(), 6 + value.iter().len(), "{step}");
+    }
 }
 
 #[test]
-fn a_number_refuses_a_code_and_can_be_emptied_and_that_is_undone() {
+fn a_code_over_a_number_keeps_its_digits_and_either_can_be_emptied_and_that_is_undone() {
     let mut desk = Desk::boxes(&[(0, 0)], &[]);
     assert!(add(&mut desk, "A", "material", "316"));
     for (typed, number) in [("4,50", 4.5), ("13.50", 13.5), (".5", 0.5), ("0", 0.0), ("316", 316.0)] {
@@ -143,8 +150,8 @@ fn a_number_refuses_a_code_and_can_be_emptied_and_that_is_undone() {
         assert_eq!(desk.mm(["A.material"]), [number]);
     }
     for typed in ["316L", "1.4404", "1.4410", "1.4000", "0316", "12E3"] {
-        assert!(!desk.set("A", "material", typed), "{typed}");
-        assert!(desk.problem().to_string().contains("material holds a number"), "{typed}");
+        assert!(desk.set("A", "material", typed) && desk.text("A.material") == typed, "{typed}");
+        desk.run("undo");
         assert_eq!(desk.mm(["A.material"]), [316.0]);
     }
     assert!(desk.set("A", "material", ""));
@@ -154,6 +161,7 @@ fn a_number_refuses_a_code_and_can_be_emptied_and_that_is_undone() {
         assert_eq!(desk.host.layout.get("A.material"), number.map(Value::Number), "{step}");
     }
     assert!(desk.define("A.w := A.material") && !desk.set("A", "material", "316L"));
+    assert!(desk.problem().to_string().contains("material holds a number, which a constraint"));
     assert!(!desk.set("A", "material", "") && desk.set("A", "material", "317.0"));
     assert_eq!(desk.mm(["A.w"]), [317.0]);
     let mut other = Desk::boxes(&[(0, 0)], &[]);
@@ -164,11 +172,11 @@ fn a_number_refuses_a_code_and_can_be_emptied_and_that_is_undone() {
 #[test]
 fn setting_all_reads_as_the_inspector_does_and_counts_those_that_got_the_value() {
     let mut desk = Desk::boxes(&[(0, 0), (300, 0)], &[]);
-    assert!(add(&mut desk, "A", "material", "316"));
+    assert!(add(&mut desk, "A", "material", "316") && desk.define("A.h := A.material"));
     desk.call("selectMatches", json!({"query": "has id"}));
     assert_eq!(desk.call("setAll", json!({"field": "material", "typed": "1.4404"})), false);
     assert!(desk.problem().to_string().contains("A, “1.4404”"));
-    assert!(desk.set("A", "material", ""));
+    desk.run("undo");
     assert_eq!(set_all(&mut desk, "material", "1.4404"), "Set material on 2 shapes.");
     assert_eq!([desk.text("A.material"), desk.text("B.material")], ["1.4404"; 2]);
     set_all(&mut desk, "deck", "3");

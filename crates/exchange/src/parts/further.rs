@@ -52,7 +52,7 @@ impl PartList {
                     continue;
                 };
                 cell.field = name.clone();
-                cell.needs_number = typed.fixed_as_text(shape) == Some(false);
+                cell.needs_number = typed.needs_number(shape);
                 if typed.holds_number(shape) == Some(true)
                     && let Value::Text(text) = &cell.value
                     && let Some(number) = length(text)
@@ -67,6 +67,8 @@ impl PartList {
                             .map_err(|cause| FormatError::new(cause).on_line(row.line))?;
                     }
                     cell.value = value;
+                } else {
+                    cell.is_code = typed.fixed_as_text(shape) == Some(false);
                 }
             }
         }

@@ -36,6 +36,7 @@ const MADE_NUMBER: &str = "left as they are, since the spreadsheet has turned th
 const GONE: &str = "rows left out, since the shape that was exported has been deleted (if you mean the one that has its id now, empty the as_exported cell)";
 const CLASH: &str = "left as they are, since both the list and the layout have changed them since the export";
 const UNSEEN: &str = "left as they are, since someone has changed them since the preview";
+const NUMBERS: &str = "left as they are, since their attributes hold numbers";
 const TEXTS: &str = "written as text, just as they are, though the attribute also holds numbers";
 const FOREIGN: &str =
     "rows left out, since their as_exported cell is another shape's (if you mean the id, empty that cell)";
@@ -125,9 +126,7 @@ impl<'a> Claim<'a> {
             (_, Value::Text(new)) if self.field() == "bore" || self.cell.is_untouched && new == ERROR => {
                 self.doubt().map_or(MADE_NUMBER, |(note, _)| note)
             }
-            (_, Value::Text(_)) if self.cell.needs_number => {
-                "left as they are, since their attributes hold numbers"
-            }
+            (_, Value::Text(_)) if self.cell.needs_number => NUMBERS,
             _ if matches!(self.field(), "w" | "h") && self.shape.kind() != PIPE_KIND => {
                 "left as they are, since a list cannot change a size"
             }
@@ -154,6 +153,11 @@ impl<'a> Claim<'a> {
                 "the spreadsheet may have lost its accents",
             ),
             (Some(Value::Number(_)), new) if is_mangled_bore(&old, &as_text(Some(new))) => MANGLED,
+            (Some(Value::Number(_)), Value::Text(new))
+                if self.field() != "bore" && !new.contains(char::is_numeric) =>
+            {
+                (NUMBERS, "a word would replace a number")
+            }
             _ => return None,
         })
     }

@@ -57,22 +57,32 @@ fn codes_keep_every_digit_in_a_column_of_numbers() {
         {"shape":"V3","kind":"valve"}"#;
     let (mut layout, _) = open("plant.jsonl", plant);
     let mended = export(&layout, Format::Csv, None).replace("1.44", "1.4404");
-    let refused = "left as they are, since their attributes hold numbers";
     let report = import(&mut layout, "parts.csv", mended).unwrap();
-    assert!(note(&report, refused).contains("V2.material"), "{report:?}");
+    assert!(note(&report, "written as text").contains("V2.material"), "{report:?}");
     let list = "id,Material ,spool\nV1,316L,0042\nV2,,7.10\nV3,1.4401,0042\n";
     let report = import(&mut layout, "parts.csv", list).unwrap();
     let texts = ["V3.material", "V2.spool", "V3.spool"].map(|it| text(&layout, it));
     assert_eq!(texts, ["1.4401", "7.10", "0042"]);
-    assert!(note(&report, "written as text").contains("V3.material"), "{report:?}");
-    assert!(["V1.material", "V1.spool"].iter().all(|it| note(&report, refused).contains(it)), "{report:?}");
-    assert_eq!(numbers(&layout, "V1", ["material", "spool"]), [316.0, 7.1]);
-    assert_eq!(numbers(&layout, "V2", ["material"]), [1.44]);
+    assert!(note(&report, "written as text").contains("V1.material"), "{report:?}");
+    assert_eq!(
+        ["V1.material", "V1.spool", "V2.material"].map(|it| text(&layout, it)),
+        ["316L", "0042", "1.4404"]
+    );
     assert!(
         import(&mut layout, "parts.csv", "id,material,MATERIAL\nV1,a,b\n")
             .unwrap_err()
             .contains("two columns")
     );
+}
+
+#[test]
+fn a_word_in_place_of_a_number_is_offered_and_a_number_that_an_equation_reads_stays() {
+    let plant = r#"{"shape":"V1","kind":"valve","weight":7,"gap":20}
+        {"constraint":"c","eq":"V1.x := V1.gap"}"#;
+    let (mut layout, _) = open("plant.jsonl", plant);
+    let report = import(&mut layout, "parts.csv", "id,weight,gap\nV1,heavy,20L\n").unwrap();
+    assert_eq!(Vec::from_iter(report.offers.iter().map(|it| &it.change.attribute)), ["V1.weight"]);
+    assert_eq!(numbers(&layout, "V1", ["weight", "gap"]), [7.0, 20.0]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub(crate) struct StoredFreezes {
 
 impl Layout {
     pub(crate) fn put_freezes(&self, column: &mut Column, is_new: impl Fn(Id) -> bool) {
-        if !self.freezes.is_empty() || !self.posts.is_empty() || self.has_reserve() {
+        if !self.freezes.is_empty() || !self.posts.is_empty() || self.has_sequel_to_posts() {
             let all =
                 self.freezes.iter().map(|(id, freeze)| (id, is_new(id).then(|| freeze.clone()))).collect();
             column.put(&StoredFreezes { all, thaws: self.freezes.thaws.clone() });

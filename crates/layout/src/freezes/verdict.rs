@@ -324,7 +324,8 @@ impl Layout {
         });
         let further = slots[..freeze.frozen].iter().flatten().flat_map(|&shape| self.further_attrs(shape));
         for (_, attr) in further.filter(|(field, attr)| !field.is_hidden() && !listed.contains(attr)) {
-            visit(attr, [Pinned::Number(0), Pinned::Text(Some(""))].contains(&Pinned::of(self, attr)));
+            let is_empty = [Pinned::Number(0), Pinned::Text(Some(""))].contains(&Pinned::of(self, attr));
+            visit(attr, is_empty || self.is_absent(attr));
         }
         has_all
     }

@@ -151,6 +151,7 @@ impl<'a> Merger<'_, 'a> {
         self.layout.merge_posts(column, |id| other.has_seen(id), |layout, id| !layout.has_seen(id))?;
         self.layout.update_pins();
         let reserve = self.layout.take_reserve(column)?;
+        self.layout.take_one_value(column)?;
         self.merge_checks(&mut theirs, &mut dropped)?;
         theirs.sort();
         dropped.sort();

@@ -66,7 +66,7 @@ enum Col {
     Slots,
     Templates,
     Shapes,
-    /// And then the freezes, the posts and the reserve.
+    /// And then the freezes, the posts, the reserve and the time from which a name has one value.
     Gaps,
 }
 
@@ -179,6 +179,7 @@ impl Layout {
         self.put_freezes(maker.column(Col::Gaps), |id| { news }.is_new(id));
         self.put_posts(maker.column(Col::Gaps), |id| { news }.is_new(id));
         self.put_reserve(maker.column(Col::Gaps));
+        self.put_one_value(maker.column(Col::Gaps));
         let header = Header {
             base,
             writers: self.writer_table(),

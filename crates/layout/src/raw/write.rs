@@ -57,6 +57,11 @@ impl RawMut<'_> {
         self.0.unjudged.remove(&edit);
     }
 
+    /// Takes back the first [`Op::OneValue`].
+    pub fn forget_one_value(self) {
+        self.0.one_value_us = None;
+    }
+
     /// Puts the latest time back to what it was before some records were merged.
     pub fn restore_latest_time(self, time_us: u64) {
         self.0.latest_time = time_us;

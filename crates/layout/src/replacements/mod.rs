@@ -108,12 +108,14 @@ impl Op {
 }
 
 impl Edit {
-    /// Its [parts](Self::parts), each with whether its author asked for it, and it does not just remove a forerunner again.
+    /// Its [parts](Self::parts), each with whether its author asked for it, and it does not just remove a forerunner again or
+    /// [oust](Op::is_ousting) a rival.
     pub fn parts_asked_for(&self) -> impl Iterator<Item = (Priority, &Op, bool)> {
         let mut has_ended = false;
         self.parts().map(move |(priority, op)| {
             has_ended |= matches!(op, Op::Names(_));
-            (priority, op, !(has_ended && matches!(op, Op::Remove { .. } | Op::Uncheck { .. })))
+            let is_again = has_ended && matches!(op, Op::Remove { .. } | Op::Uncheck { .. });
+            (priority, op, !is_again && !op.is_ousting())
         })
     }
 

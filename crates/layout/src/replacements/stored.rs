@@ -1,4 +1,4 @@
-//! The reserve in snapshots and patches. It follows the posts, and takes no bytes if it is empty.
+//! The reserve in snapshots and patches. It follows the posts, and takes no bytes if it is empty and nothing follows.
 
 use super::{Reserve, Reserved};
 use crate::columns::{Column, Reader};
@@ -21,8 +21,13 @@ impl Layout {
         self.reserved().next().is_some() || !self.reserve.premises.is_empty()
     }
 
+    /// Whether anything is stored after the posts.
+    pub(crate) fn has_sequel_to_posts(&self) -> bool {
+        self.has_reserve() || self.one_value_us.is_some()
+    }
+
     pub(crate) fn put_reserve(&self, column: &mut Column) {
-        if self.has_reserve() {
+        if self.has_sequel_to_posts() {
             column.put(&(Vec::from_iter(self.reserved()), &self.reserve.premises));
         }
     }

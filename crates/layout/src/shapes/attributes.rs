@@ -11,6 +11,11 @@ use crate::registry::{derived, parse_identity};
 use crate::unwritten::{UNWRITTEN, unwritten_priority};
 use crate::{Field, Handle, Id, Layout, MAX_NAME_BYTES, Priority, Value};
 
+/// What an attribute's name is derived from, if it may be derived, and whether that is a text.
+pub fn underived(name: &str) -> Option<(&str, bool)> {
+    name.strip_suffix("~text").map(|it| (it, true)).or_else(|| Some((name.strip_suffix("~number")?, false)))
+}
+
 impl Shapes {
     /// The fields that a shape has by its kind.
     #[inline]
@@ -36,6 +41,12 @@ impl Shapes {
     #[inline]
     pub fn column(&self, field: &Field) -> Option<Column> {
         self.fields.find(field).map(|slot| Column::new(slot, field.is_text()))
+    }
+
+    /// The number of the column of the further text or number with a name.
+    #[inline]
+    pub fn further_slot(&self, name: &str, is_text: bool) -> Option<u32> {
+        self.fields.named(name, |it| it.is_text() == is_text)
     }
 
     #[inline]
@@ -116,20 +127,26 @@ impl Layout {
         self.attr(self.shapes.find(shape)?, field)
     }
 
-    /// The name that one of a shape's fields shows. Concurrent edits can give a shape both a number and a text of
-    /// one name, and the text then shows a derived one.
+    /// The name that one of a shape's fields shows. That is a derived one if it shows beside a [rival](crate::rivals) that has its own.
+    #[inline]
     pub(crate) fn field_name<'a>(&self, shape: u32, field: &'a Field) -> Cow<'a, str> {
-        match field {
-            Field::Text(name) if self.further_named(shape, name, false).is_some() => {
-                derived(name, "text").into()
-            }
-            _ => field.name().into(),
+        let (Field::Number(name) | Field::Text(name)) = field else { return field.name().into() };
+        let is_beside = |(_, rival): (&Field, Attr)| {
+            let attr = self.attr(shape, field).filter(|&attr| !self.is_absent(attr));
+            attr.is_some_and(|attr| {
+                self.outranking(attr).is_some() || field.is_text() && self.outranking(rival).is_none()
+            })
+        };
+        match self.further_named(shape, name, !field.is_text()).is_some_and(is_beside) {
+            true => derived(name, if field.is_text() { "text" } else { "number" }).into(),
+            false => field.name().into(),
         }
     }
 
     /// The further text or number that was given a name.
+    #[inline]
     fn further_named(&self, shape: u32, name: &str, is_text: bool) -> Option<(&Field, Attr)> {
-        let column = Column::new(self.shapes.fields.named(name, |it| it.is_text() == is_text)?, is_text);
+        let column = Column::new(self.shapes.further_slot(name, is_text)?, is_text);
         let attr = self.solver.columns().find(shape, column).filter(|&attr| !self.is_absent(attr))?;
         Some((self.shapes.field(column), attr))
     }
@@ -141,10 +158,10 @@ impl Layout {
             .and_then(|it| self.shapes.standard_attrs(shape).find(|(field, _)| **field == it));
         let plain =
             || [false, true].into_iter().find_map(|text| self.further_named(shape, name, text).filter(shows));
-        standard.or_else(plain).or_else(|| match name.strip_suffix("~text")? {
+        standard.or_else(plain).or_else(|| match underived(name)? {
             // A long name is cut short in a derived one, between two letters.
             _ if name.len() + size_of::<char>() > MAX_NAME_BYTES => self.shown_attrs(shape).find(shows),
-            stem => self.further_named(shape, stem, true).filter(shows),
+            (stem, is_text) => self.further_named(shape, stem, is_text).filter(shows),
         })
     }
 

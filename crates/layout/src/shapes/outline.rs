@@ -64,9 +64,11 @@ impl Layout {
     ) -> impl Fn(u32) -> Option<(Attr, Option<Attr>, Option<Attr>)> + use<'a> {
         let shapes = &self.shapes;
         let tag = shapes.column(&Field::named(tag, true));
+        let is_contested = tag.is_some_and(|tag| self.rival_column(tag).is_some());
         move |slot| {
             let shape = self.is_occupied(slot).then(|| &shapes.slab[slot])?;
             let tag = tag.and_then(|tag| self.solver.columns().find(slot, tag));
+            let tag = tag.filter(|&tag| !is_contested || self.outranking(tag).is_none());
             Some((shape.first(), shape.is_pipe().then(|| shape.first().nth(4)), tag))
         }
     }

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use loft_solver::{ABSENT, Attr, BLOCK_SLOTS, ERROR, Entry, in_range, places};
 use rustc_hash::FxHashSet;
 
+use super::attributes::underived;
 use crate::field::shorthand;
 use crate::{Field, Layout};
 
@@ -33,8 +34,8 @@ enum Source {
     Plain([Option<usize>; 2]),
     /// A box's position along an axis, plus so many halves of its size.
     Shorthand { axis: usize, halves: i64 },
-    /// A name that is derived from another, so that its meaning depends on the shape.
-    Derived,
+    /// A name that may be derived from another, so that its meaning depends on the shape.
+    ByShape,
 }
 
 struct Reading {
@@ -48,8 +49,10 @@ struct Reading {
 pub struct Scan<'a> {
     layout: &'a Layout,
     readings: Vec<Reading>,
-    /// By the slot of a further field, whether it is a text that users see.
+    /// By the slot of a further field, whether it is a text that users see, and that is no shape's [rival](crate::rivals).
     is_shown_text: Vec<bool>,
+    /// The texts that may be.
+    contested_texts: Vec<loft_solver::Column>,
     /// The shapes that were given the same id as another.
     namesakes: FxHashSet<u32>,
     first_slot: u32,
@@ -60,11 +63,17 @@ impl Layout {
     /// A scan, which must [go to](Scan::go_to) a block before it reads.
     pub fn scan(&self) -> Scan<'_> {
         let fields = &self.shapes.fields.slab;
-        let is_shown_text = |slot| fields[slot].0.is_text() && !fields[slot].0.is_hidden();
+        let texts = self.shapes.fields.values().filter(|it| it.is_text() && !it.is_hidden());
+        let texts = texts.filter_map(|field| self.shapes.column(field));
+        let (contested_texts, plain): (Vec<_>, Vec<_>) =
+            texts.partition(|&it| self.rival_column(it).is_some());
+        let mut is_shown_text = vec![false; fields.slots() as usize];
+        plain.into_iter().for_each(|column| is_shown_text[column.number() as usize] = true);
         Scan {
             layout: self,
             readings: Vec::new(),
-            is_shown_text: (0..fields.slots()).map(is_shown_text).collect(),
+            is_shown_text,
+            contested_texts,
             namesakes: self.shapes.registry.namesakes().collect(),
             first_slot: 0,
             pipes: 0,
@@ -104,7 +113,7 @@ impl<'a> Scan<'a> {
                 Some((position, halves, _)) => {
                     Source::Shorthand { axis: (position == Field::Y).into(), halves }
                 }
-                None if name.ends_with("~text") => Source::Derived,
+                None if underived(name).is_some() => Source::ByShape,
                 None => Source::Plain([false, true].map(|it| Field::named(name, false).standard_index(it))),
             };
             let shown = |field: Field| self.layout.shapes.column(&field).filter(|_| !field.is_hidden());
@@ -151,11 +160,19 @@ impl<'a> Scan<'a> {
                         None => further |= among,
                     }
                 }
-                // Of a number and a text with one name, the number shows it.
-                for column in self.readings[column as usize].columns.into_iter().flatten() {
-                    let note = |place, raw| cells[place] = cell(raw, column.is_text());
+                let (Reading { name, columns, .. }, mut found) = (&self.readings[column as usize], [0; 2]);
+                for (column, found) in
+                    columns.iter().zip(&mut found).filter_map(|(it, found)| Some(((*it)?, found)))
+                {
+                    let note = |place, raw| {
+                        cells[place] = cell(raw, column.is_text());
+                        *found |= 1u64 << place;
+                    };
                     self.visit(further, |other| other == column, note);
                 }
+                // One of two rivals may have been emptied, and hide the other.
+                let contested = if columns.iter().all(Option::is_some) { found[0] | found[1] } else { 0 };
+                places(contested).for_each(|place| cells[place] = self.named(place, name));
             }
             Source::Shorthand { axis, halves } => {
                 for place in places(among & !self.pipes) {
@@ -169,14 +186,14 @@ impl<'a> Scan<'a> {
                     };
                 }
             }
-            Source::Derived => {
-                for place in places(among) {
-                    let found =
-                        self.layout.attr_named(self.slot(place), &self.readings[column as usize].name);
-                    cells[place] = found.map_or(Cell::Missing, |(_, attr)| self.value(attr));
-                }
+            Source::ByShape => {
+                places(among).for_each(|it| cells[it] = self.named(it, &self.readings[column as usize].name))
             }
         }
+    }
+
+    fn named(&self, place: usize, name: &str) -> Cell {
+        self.layout.attr_named(self.slot(place), name).map_or(Cell::Missing, |(_, attr)| self.value(attr))
     }
 
     /// Gives the place and the raw solved value of further attributes.
@@ -237,6 +254,14 @@ impl<'a> Scan<'a> {
             #[inline(always)]
             |place, raw| passed |= u64::from(passes(raw)) << place,
         );
+        for &column in &self.contested_texts {
+            for place in places(among & !passed) {
+                let attr = self.layout.solver.columns().find(self.slot(place), column);
+                let shown =
+                    attr.filter(|&it| !self.layout.is_absent(it)).map(|it| self.layout.solver.value(it));
+                passed |= u64::from(shown.is_some_and(&mut passes)) << place;
+            }
+        }
         for field in [Field::Part, Field::Label] {
             for place in places(among & !passed) {
                 let index = field.standard_index(self.pipes >> place & 1 != 0).expect("every kind has it");

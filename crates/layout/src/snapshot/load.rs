@@ -128,6 +128,7 @@ impl Loader {
             self.layout.merge_freezes(&mut columns[0], |_| false, |_, id| self.lasts.checked(id).is_ok())?;
             self.layout.merge_posts(&mut columns[0], |_| false, |_, _| true)?;
             self.layout.reserve = self.layout.take_reserve(&mut columns[0])?;
+            self.layout.take_one_value(&mut columns[0])?;
             Ok(counts)
         })?;
         let shapes = Sections::take(&mut rest, SHAPE_COLUMNS, SECTION_SHAPES, counts.shapes)?;

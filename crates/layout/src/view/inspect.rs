@@ -37,6 +37,11 @@ impl<'a> AttributeView<'a> {
         self.layout.field_name(shape, field)
     }
 
+    /// Whether a constraint or a check names it.
+    pub fn is_named(&self) -> bool {
+        self.layout.is_named(self.attr)
+    }
+
     /// Whether it can be taken away: it is a further one, and no constraint or check names it.
     pub fn can_be_removed(&self) -> bool {
         matches!(self.field(), Field::Number(_) | Field::Text(_))

@@ -105,6 +105,7 @@ impl Layout {
                 | Op::Start { .. }
                 | crate::note_op!()
                 | Op::Incidental
+                | Op::OneValue
                 | Op::Given { .. } => None,
             });
             if let Op::Create { name, .. } | Op::Define { name, .. } | Op::Check { name, .. } = op {

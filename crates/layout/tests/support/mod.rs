@@ -90,3 +90,62 @@ pub fn random_request(layout: &Layout, random: &mut ChaCha8Rng, depth: u32) -> R
         _ => Request::Set { values: vec![write(&a, random)] },
     }
 }
+
+/// A function such as [`random_request`].
+pub type Requests = fn(&Layout, &mut ChaCha8Rng, u32) -> Request;
+
+/// The [`seeds`] with plain requests, and then again with requests that also change attributes' types.
+#[allow(dead_code, reason = "only some of the tests that share this file use it")]
+pub fn seeds_with_types(count: u64) -> impl Iterator<Item = (u64, Requests)> {
+    let with_types: Requests = |layout, random, depth| match random.random() {
+        true => set_of_either_type(layout, random, "steel"),
+        false => random_request(layout, random, depth),
+    };
+    [random_request, with_types].into_iter().flat_map(move |it| seeds(count).map(move |seed| (seed, it)))
+}
+
+fn on_early_shape(layout: &Layout, random: &mut ChaCha8Rng, field: &str) -> String {
+    attribute_name(&layout.shapes().take(3).choose(random).map(|it| it.name()).unwrap_or_default(), field)
+}
+
+fn set_of_either_type(layout: &Layout, random: &mut ChaCha8Rng, field: &str) -> Request {
+    let count = *[1, 1, 1, 3].choose(random).unwrap();
+    let write = |_| {
+        let value = match random.random_range(0..16) {
+            0 if field == "grade" => Value::Error,
+            0..3 => Value::Absent,
+            3..10 => Value::Number(random.random_range(1..99) * 1_000),
+            _ => Value::Text(format!("{}L", random.random_range(0..99))),
+        };
+        (on_early_shape(layout, random, field), value)
+    };
+    Request::Set { values: (0..count).map(write).collect() }
+}
+
+/// Most give a few shapes numbers and texts under the names `steel` and `grade`. Equations name only `grade`.
+#[allow(dead_code, reason = "only some of the tests that share this file use it")]
+pub fn request_of_mixed_types(layout: &Layout, random: &mut ChaCha8Rng, depth: u32) -> Request {
+    let constraint = format!("g{}", random.random_range(0..4));
+    match if layout.shape_count() < 3 { 99 } else { random.random_range(0..100) } {
+        0..23 => set_of_either_type(layout, random, "steel"),
+        23..46 => set_of_either_type(layout, random, "grade"),
+        46..50 if depth < 2 => {
+            Request::Batch((0..3).map(|_| request_of_mixed_types(layout, random, depth + 1)).collect())
+        }
+        50..60 => {
+            let [grade, other, h, part] =
+                ["grade", "grade", "h", "part"].map(|it| on_early_shape(layout, random, it));
+            let equations = [
+                format!("{h} := {grade}"),
+                format!("{part} := {grade} & \"!\""),
+                format!("{grade} = {other}"),
+                format!("{grade} := {h}"),
+                format!("{grade} := {part}"),
+            ];
+            let eq = equations.choose(random).unwrap().clone();
+            Request::Define { constraint, eq, adjust: None, computes: None }
+        }
+        60..68 => Request::Remove { constraint },
+        _ => random_request(layout, random, depth),
+    }
+}

@@ -128,6 +128,41 @@ fn a_cluster_is_upgraded_while_people_edit_with_a_crash_and_a_cut_half_way() {
 }
 
 #[test]
+fn a_type_changes_only_once_the_level_is_raised_and_what_was_side_by_side_stays_so() {
+    let programs = Programs::new();
+    let cluster = programs.old_cluster(&["--sites", "1", "--servers", "1"]);
+    let [mut desk, mut laptop] = [cluster.copy("a"), cluster.copy("a")];
+    let set = |name: &str, value| json!({"op": "set", "values": {name: value}});
+    let apart = |desk: &mut Copy, laptop: &mut Copy, name| {
+        laptop.sync().ask(json!({"op": "offline"}), "offline");
+        desk.save(set(name, json!(316)));
+        laptop.edit(set(name, json!("316L")));
+        laptop.ask(json!({"op": "online"}), "online");
+        laptop.sync();
+        desk.sync();
+    };
+    desk.save_box("A", 1);
+    apart(&mut desk, &mut laptop, "A.old");
+    let api = Api::at(&cluster, "a-1");
+    assert_eq!(api.post("edits", &api.post("drafts", &set("A.grade", json!(304))))["event"], "saved");
+    let change = set("A.grade", json!("304L"));
+    assert_eq!(desk.sync().ask(change.clone(), "refused")["reason"], "forbidden");
+    assert_eq!(api.text("drafts", Some(change.to_string())).0, 403);
+
+    programs.install("a-1", NEW);
+    assert!(Process::start(&mut order(&cluster, &["upgrade"])).wait());
+    wait_for_level(&cluster, NEW);
+    let [mut desk, mut laptop] = [cluster.copy("a"), cluster.copy("a")];
+    apart(&mut desk, &mut laptop, "A.new");
+    assert_eq!(api.post("edits", &api.post("drafts", &change))["event"], "saved");
+    desk.sync();
+    let names = ["A.old", "A.'old~text'", "A.new", "A.'new~text'", "A.grade"];
+    assert_eq!(json!(names.map(|it| desk.get(it))), json!([316, "316L", "316L", null, "304L"]));
+    let inbox = desk.ask(json!({"op": "inbox"}), "inbox");
+    assert_eq!(inbox["entries"][0]["lost"], json!({"A.new": 316}), "{inbox}");
+}
+
+#[test]
 fn a_node_can_go_back_until_the_level_is_raised_which_takes_every_node() {
     let programs = Programs::new();
     let mut cluster = programs.old_cluster(&["--sites", "1"]);

@@ -139,8 +139,8 @@ async fn problems(mut call: Call, State(node): Asked, Path((_, name)): Named) ->
     let Release { contents, part, .. } = find(&node, &name).await?;
     with_stored(&node, contents.state, move |layout| {
         let mut problems = loft_release::problems_of(layout, part.as_ref());
-        // If it was released with fewer, that was before 0.4.0. Contacts are listed even so, since they spoil its cut list.
-        if contents.problems < problems.iter().filter(|problem| !problem.kind.is_contact()).count() {
+        // If it was released with fewer, that was before 0.4.0. Later kinds are listed even so, since they spoil its papers.
+        if contents.problems < problems.iter().filter(|problem| problem.kind.is_as_in_0_4_0()).count() {
             problems.retain(|problem| problem.was_listed(layout));
         }
         listing.of(layout, problems)

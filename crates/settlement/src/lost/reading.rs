@@ -3,14 +3,23 @@
 use std::borrow::Cow;
 
 use loft_layout::{Field, Id, Layout, Op, Piece, Priority, Template, Value, WrittenBy};
-use loft_solver::{Flow, Mover};
+use loft_solver::{Attr, Flow, Mover};
 use smallvec::SmallVec;
 
 use super::open::{Place, Write};
 use super::{Entry, Shape, Thing, Work};
 
 pub(super) fn shows(layout: &Layout, shape: Id, field: &Field, value: &Value) -> bool {
-    layout.raw().attr_of(shape, field).is_some_and(|attr| layout.raw().shown(attr) == value.or_empty(field))
+    let (raw, attr) = (layout.raw(), layout.raw().attr_of(shape, field));
+    attr.is_some_and(|attr| match raw.outranking(attr) {
+        Some(rival) => raw.is_absent(rival) && value.or_empty(field) == Value::empty(field),
+        None => raw.shown(attr) == value.or_empty(field),
+    })
+}
+
+/// The attribute that decides what a place's name shows: its own, or one of the other type.
+pub(super) fn decider(layout: &Layout, shape: Id, field: &Field) -> Option<Attr> {
+    layout.raw().attr_of(shape, field).map(|attr| layout.raw().outranking(attr).unwrap_or(attr))
 }
 
 /// What an attribute's value moves with.
@@ -144,7 +153,7 @@ impl<'a> Ties<'a> {
 /// The entry for a write that does not show. Its winner is the colleague's wish that holds the attribute now, if one does.
 pub(super) fn entry(layout: &mut Layout, id: Priority, write: &Write) -> Entry {
     let ((identity, field), value) = (write.place.clone(), write.value.or_empty(&write.place.1));
-    let wish = layout.raw().attr_of(identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
+    let wish = decider(layout, identity, &field).and_then(|attr| layout.raw_mut().taken_at(attr));
     let reinstated = || {
         let attribute = layout.raw().attribute_view(layout.raw().attr_of(identity, &field)?);
         let source = attribute.derivation().last().map_or(Some(attribute), |(_, input)| input)?;

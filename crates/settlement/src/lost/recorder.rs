@@ -498,6 +498,8 @@ impl Recorder {
                     self.rows.push(Row::Named { first: tie, last: tie });
                 }
             }
+            // If it is overdue, it may end what later edits had left side by side.
+            Op::OneValue => self.stirred.shapes.extend(self.open.shapes()),
             &Op::Close { key, closing } => {
                 if let (Key::Work(write), Closing::Restored) = (key, closing) {
                     self.open.remove(write);
@@ -558,8 +560,8 @@ impl Recorder {
         }
         for (priority, write) in lost {
             let (shape, field) = &write.place;
-            let latest =
-                layout.raw().attr_of(*shape, field).map(|attr| layout.raw().attribute_view(attr).written());
+            let latest = reading::decider(layout, *shape, field)
+                .map(|attr| layout.raw().attribute_view(attr).written());
             if latest.is_some() {
                 self.contest(*shape, field.clone(), priority);
             }

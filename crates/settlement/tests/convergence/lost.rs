@@ -23,7 +23,7 @@ fn writes(edit: &Edit) -> impl Iterator<Item = (Priority, Place, &Value)> {
     all.filter(|(write, place, _)| !is_first_value(*write, place))
 }
 
-fn named(edit: &Edit) -> impl Iterator<Item = Priority> {
+pub fn named(edit: &Edit) -> impl Iterator<Item = Priority> {
     edit.named().flat_map(|run| {
         let parts = (run.start().part()..=run.end().part()).step_by(Priority::PARTS_PER_OP as usize);
         parts.map(move |part| run.start().with_part(part))
@@ -37,6 +37,7 @@ pub fn sources(layout: &Layout) -> BTreeMap<Priority, Place> {
         .flat_map(|shape| layout.raw().attrs(shape.slot()))
         .map(|(_, attr)| layout.raw().attribute_view(attr));
     let all = all.filter(|it| it.is_source() && it.kept().is_none() && it.held_by().is_none());
+    let all = all.filter(|it| layout.raw().outranking(it.attr()).is_none());
     let all = all.map(|it| (it.written(), (it.shape().id(), it.field().clone())));
     let follows_origin = |write: Priority, (shape, _): &Place| {
         let origin = layout.raw().attr_of(*shape, &loft_layout::Field::origin());
@@ -145,7 +146,7 @@ fn renamed(layout: &Layout) -> impl Iterator<Item = Key> {
 }
 
 /// The entries that a record of these rows shows.
-fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> BTreeMap<Key, Entry> {
+pub fn open_entries(rows: &[Row], layout: &Layout, user: impl Fn(Writer) -> u64) -> BTreeMap<Key, Entry> {
     let (mut open, mut graves) = (BTreeMap::<Key, Entry>::new(), BTreeMap::<Id, _>::new());
     for row in rows {
         match row {

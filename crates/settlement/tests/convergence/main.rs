@@ -6,6 +6,7 @@ mod lost;
 mod replacements;
 #[path = "../../../layout/tests/support/mod.rs"]
 mod support;
+mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ use loft_settlement::lost::{Provisional, Row};
 use loft_settlement::{Retention, Settlement, Trailing};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use support::{random_request, seeds};
+use support::{random_request, request_of_mixed_types, seeds};
 
 enum Change {
     Edit(Edit),
@@ -92,6 +93,9 @@ enum Mix {
     Replacements,
     Checks,
     Loosenings,
+    /// Numbers and texts under the same names.
+    Types,
+    TypesAndFreezes,
 }
 
 struct Run {
@@ -137,6 +141,8 @@ impl Run {
         let copy = &mut self.copies[author];
         let request = match self.mix {
             Mix::Freezes => freezes::request(&copy.layout, &mut self.random),
+            Mix::TypesAndFreezes if self.random.random() => freezes::request(&copy.layout, &mut self.random),
+            Mix::Types | Mix::TypesAndFreezes => request_of_mixed_types(&copy.layout, &mut self.random, 0),
             Mix::Checks => replacements::request_with_checks(&copy.layout, &mut self.random),
             Mix::Loosenings => replacements::request_that_loosens(&copy.layout, &mut self.random),
             Mix::Replacements | Mix::UnlinkedReplacements => {
@@ -286,6 +292,7 @@ impl Run {
         let mut fresh = Copy::default();
         fresh.receive(&self.history, &(&first.seen | &second.seen), usize::MAX, &mut self.random);
         assert_eq!(observe(&merged), observe(&fresh.layout));
+        assert_eq!(types::shown(&merged), types::shown(&fresh.layout));
         assert!(merged.checkpoint() == fresh.layout.checkpoint());
         assert_eq!(merged.digest(), fresh.layout.digest());
     }

@@ -23,6 +23,19 @@ struct Answers {
     answers: BTreeMap<String, String>,
 }
 
+/// 0.5.0 listed no problem for the number and the text that some shapes have as `steel`.
+fn without_twins(mut lines: Value) -> Value {
+    for line in lines.as_array_mut().into_iter().flatten() {
+        let Some(problems) = line.get_mut("problems").and_then(Value::as_array_mut) else { continue };
+        let is_twin = |it: &mut Value| it["kind"] == "twin" && it["attr"].to_string().contains("steel~text");
+        let twins = problems.extract_if(.., is_twin).count() as u64;
+        if let Some(count) = line.get("count").and_then(Value::as_u64) {
+            line["count"] = (count - twins).into();
+        }
+    }
+    lines
+}
+
 /// JSON may have further fields, and any other text is the same.
 #[track_caller]
 fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
@@ -30,7 +43,7 @@ fn assert_says(question: &str, mut command: std::process::Command, old: &str) {
     let new = String::from_utf8_lossy(&output.stdout);
     let lines = |text: &str| text.lines().map(str::parse::<Value>).collect::<Result<Value, _>>().ok();
     let is_widened = question.contains("--json")
-        && lines(old).zip(lines(&new)).is_some_and(|(old, new)| says_all_of(&old, &new));
+        && lines(old).zip(lines(&new)).is_some_and(|(old, new)| says_all_of(&old, &without_twins(new)));
     let errors = String::from_utf8_lossy(&output.stderr);
     assert!(old == new || is_widened, "{question} gives\n{new}{errors}\nand 0.5.0 gave\n{old}");
 }
