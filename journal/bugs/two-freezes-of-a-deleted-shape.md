@@ -9,7 +9,7 @@ The copy was on the other side of that fork and still had the shape. The older f
 
 | option | result |
 |---|---|
-| Report a breach where two freezes' pins differ | True, but the shape would still change. And the list of problems would read every pin of overlapping freezes |
+| Report a breach where two freezes' pins differ | True, but the shape still changes. It is built too, since an arbiter of 0.5.0 accepts both during an upgrade |
 | **Reject a freeze that disagrees with an accepted one on a shape that is gone** | Chosen. It is the verdict that it would get were the shape there, so it no longer turns on when the deletion came. It costs nothing unless both have lost a shape |
 
 Verdicts are logged, and not worked out again, so this needs no level.

@@ -417,7 +417,7 @@ fn a_tie_between_a_shape_and_its_double_does_not_come_back_as_one_of_a_shape_wit
     assert_eq!((layout.judge(&[]).unwrap().rejected, layout.checks().count()), (Vec::new(), 0));
 }
 
-/// The arbiter has a deletion of A, from a side of a fork that this copy lacks. So the two freezes do not clash there.
+/// The arbiter has a deletion of A, from a side of a fork that this copy lacks. One of 0.5.0 then accepts both freezes.
 #[test]
 fn a_shape_that_an_older_freeze_holds_at_another_value_is_in_breach() {
     let ([ann, ben, cy], mut layout) = ([1, 2, 3].map(Writer::from_random), Layout::new());
@@ -434,7 +434,9 @@ fn a_shape_that_an_older_freeze_holds_at_another_value_is_in_breach() {
     layout.apply(&older);
     let mut arbiter = layout.clone();
     arbiter.apply(&deletion);
-    layout.apply_ruling(&Ruling { verdicts: arbiter.judge(&[]).unwrap(), ..Ruling::default() });
+    let mut verdicts = arbiter.judge(&[]).unwrap();
+    verdicts.rejected.clear();
+    layout.apply_ruling(&Ruling { verdicts, ..Ruling::default() });
     layout.solve();
 
     let breaches = |layout: &Layout| {
