@@ -30,6 +30,20 @@ One laptop widened A, and another then labelled it. B's tie to A's right side wa
 
 **Fix.** It goes to one that wrote, tied or untied something upstream of it. That costs two walks of the overdue edits' reach in a cut whose replay changes a keep, which was not timed.
 
-**Still open.** If two overdue edits both moved it, one is named for the sum: `two_that_are_both_behind_it_share_the_move`. One replay gives only the keep's last value.
-Dividing that takes a replay for each change, or a solve for each of a heal's millions of edits. Neither was built.
-Taking the named edit back moved the shape by the sum, unasked. It now asks if a corrected keep went a distance that nothing else of the change did.
+## Offline edits that have both moved it
+
+One laptop widened A by 30, and another moved it by 5. B's tie was removed before they arrived, and the second was said to have moved B by 35. One replay gives only the keep's last value.
+
+| option | why not, or why |
+|---|---|
+| A replay for each change, or a bisection of them | A laptop's 50 drags would replay an hour of everybody's edits 50 times |
+| Divide it when somebody asks | An edit that was outranked has no row, so its value is gone. And a step's effect must never change |
+| A second replay, only for the keeps that changed | Doubles the cost of a heal |
+| **In the one replay, take their writes back at the removal** | Chosen, from level 8. A solve for each gesture upstream of a removal whose keep is not the one that its author carried |
+
+A keep that was divided earlier is taken back likewise, so a chain of removals works. The shares first came after all the edits' own rows, as corrected keeps do. Seed 3 of `offline_gestures_are_named_for_what_they_did_whatever_has_been_untied_meanwhile` showed why they cannot:
+a gesture that turns the constraint round has its keep on another attribute, which a later gesture's write outranks, and which may end as it began. Each share now follows its gesture's own rows.
+
+**Still open.** There can be as many shares as removals times gestures, so a cut does a fixed amount of this work, counted alike on every server. That was not timed.
+Nor are overdue ties and removals taken back: that would free and reuse handles in the layout whose keeps decide values. `so_do_two_offline_ties` is expected to fail. In both cases one edit is named for the sum, as before.
+Taking that one back asks if a corrected keep went a distance that nothing else of the change did.

@@ -44,13 +44,14 @@ struct Yard {
     now_us: u64,
     /// While a site is cut off, this takes the edits in place of the trailing copy.
     forecast: Option<Forecast>,
+    is_at_level_7: bool,
 }
 
 impl Yard {
     fn new() -> Self {
         let (live, trailing, record, shelf, catalogue, now_us) = Default::default();
         let terms = Terms { forgotten_us: 0, budget_bytes: 1 << 30, changes_bytes: 1 << 30, run_bytes: 500 };
-        Self { live, trailing, record, shelf, catalogue, terms, now_us, forecast: None }
+        Self { live, trailing, record, shelf, catalogue, terms, now_us, forecast: None, is_at_level_7: false }
     }
 
     fn tick(&mut self) -> u64 {
@@ -97,6 +98,9 @@ impl Yard {
             return forecast.advance(&mut self.shelf).unwrap();
         }
         self.trailing.note(&ruling);
+        if self.is_at_level_7 {
+            self.trailing.settle_as_at_level_7();
+        }
         let retention = Retention { total_bytes: 1 << 30, volume_bytes: 1 << 20 };
         let times_us = self.trailing.bound()..self.tick();
         let settled = self.trailing.cut(times_us.end, Some(retention), &mut self.shelf).unwrap();

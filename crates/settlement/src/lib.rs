@@ -16,6 +16,7 @@ mod level_7;
 pub mod lost;
 mod notes;
 mod replay;
+mod shares;
 mod stepper;
 mod understudy;
 mod upstream;
@@ -305,7 +306,7 @@ impl Trailing {
         self.annals.append(amendment, bound_us);
         self.changes.severed.append(&mut replayed.severed);
         if let Some(recorder) = self.watch.recorder() {
-            recorder.note_replayed(&self.layout, &replayed.keeps, &self.changes.severed);
+            recorder.note_replayed(&self.layout, &replayed, &self.changes.severed);
         }
         Ok(replayed)
     }
@@ -505,6 +506,9 @@ impl Trailing {
     fn reopen(&mut self, edit: &Edit) {
         let (writer, at_us) = (edit.writer, self.annals.horizon_us());
         self.reopened.add(edit, edit.time <= at_us);
+        if self.watch.recorder().is_some_and(|it| it.divides_keeps()) {
+            self.reopened.sharing.expect(edit, self.progress.bound_us);
+        }
         if edit.time <= at_us {
             let none =
                 Belated { writer, edits: 0, first_us: edit.time, last_us: edit.time, at_us, cut_us: 0 };

@@ -14,6 +14,7 @@ use crate::annals::{Annals, AnnalsError, Chapter, Edits, Library};
 use crate::deferred::Deferred;
 use crate::lost::{Rules, Spared};
 use crate::notes::{self, Kept, Place, Reinstatement, Track};
+use crate::shares::{Shares, Sharing};
 use crate::stepper::{Changes, RemovalOrder, Rule, Severed, Stepper};
 use crate::upstream::reaches;
 
@@ -30,6 +31,7 @@ pub(crate) struct Reopened {
     traced: BTreeSet<Priority>,
     /// The rules by which to find what is [`Spared`], if that is wanted.
     pub naming: Option<Rules>,
+    pub sharing: Sharing,
 }
 
 /// The [spans](Edit::span) of some edits, each end by its start. A priority would stand for a twin's edit of that time too.
@@ -73,6 +75,7 @@ pub(crate) struct Replayed {
     pub tracks: Vec<(u64, Track)>,
     pub severed: Severed,
     pub spared: Spared,
+    pub shares: Shares,
 }
 
 /// What the chapters since the starting point say of it.
@@ -103,7 +106,7 @@ pub(crate) fn replay(
     order: RemovalOrder,
     library: &mut dyn Library,
 ) -> Result<Replayed, AnnalsError> {
-    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, naming } = reopened else {
+    let Reopened { from_us: Some(from_us), is_certain, written, belated, traced, naming, sharing } = reopened else {
         return Ok(Replayed::default());
     };
     let mut past = Past { belated, ..Past::default() };
@@ -123,7 +126,7 @@ pub(crate) fn replay(
     let (earlier, later) = overdue.split_at(overdue.partition_point(|it| it.0.time() <= start_us));
     let (belated, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.2);
 
-    let changes = Changes { traced, ..Changes::default() };
+    let changes = Changes { traced, sharing, ..Changes::default() };
     let deferred = Deferred::default();
     let mut stage = Stage { layout: layout.clone(), deferred, past, order, changes, spared };
     stage.take_back_structure();
@@ -161,7 +164,8 @@ pub(crate) fn replay(
     let keeps = places.into_iter().map(|place| (notes::kept(&stage.layout, &place), place));
     let keeps =
         keeps.filter(|(kept, place)| *kept != notes::kept(layout, place)).map(|(kept, place)| (place, kept));
-    Ok(Replayed { keeps: keeps.collect(), tracks, severed: stage.changes.severed, spared: stage.spared })
+    let Changes { severed, sharing, .. } = stage.changes;
+    Ok(Replayed { keeps: keeps.collect(), tracks, severed, spared: stage.spared, shares: sharing.shares })
 }
 
 fn decode(bytes: &[u8]) -> Result<Edit, DecodeError> {
@@ -277,6 +281,7 @@ impl Stage {
         for edit in edits {
             let edit = edit?;
             stepper.reinstate(&mut self.past.reinstated, edit.priority().min(end));
+            stepper.changes.sharing.note(stepper.layout, stepper.deferred, &edit);
             stepper.apply(&edit.voiding(|id| self.past.rejected.contains(&id)), |layout, id, op| match op {
                 Op::Create { .. } => !is_again,
                 Op::Define { .. } => {

@@ -9,6 +9,7 @@ use loft_solver::{Attr, Keep, Rank};
 use crate::deferred::Deferred;
 use crate::lost::{Behind, behind};
 use crate::notes::{self, Place, Reinstatement, Track, place_of};
+use crate::shares::Sharing;
 use crate::upstream::group_of;
 
 /// What a removal leaves behind.
@@ -54,6 +55,7 @@ pub(crate) struct Changes {
     pub severed: Severed,
     /// A removal whose keep ranks at one of these wishes notes what stands behind it, which takes a walk.
     pub traced: BTreeSet<Priority>,
+    pub sharing: Sharing,
 }
 
 /// The constraint that last computed each attribute that a removal has freed.
@@ -165,6 +167,7 @@ impl Stepper<'_, '_> {
             self.changes.touched.extend(own.iter().chain(carried).map(place));
         }
         if let Some((con, own)) = con.zip(own.as_ref()) {
+            self.changes.sharing.divide(self.layout, con, [priority, version], Some(own) == carried);
             let (solver, freed, wish) = (self.layout.raw().solver(), place(own), own.above.resolve(edit));
             let terms = solver.terms(con).take(solver.adjustable(con)).map(|it| place_of(self.layout, it));
             let inputs = terms.filter(|it| *it != freed).collect();

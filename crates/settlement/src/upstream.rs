@@ -92,7 +92,7 @@ pub(crate) fn followers(layout: &Layout, attr: Attr) -> impl Iterator<Item = Att
 }
 
 /// Goes upstream from a constraint, and on from each attribute that `visit` accepts.
-fn walk(solver: &Solver, con: Con, mut visit: impl FnMut(Attr) -> bool) {
+pub(crate) fn walk(solver: &Solver, con: Con, mut visit: impl FnMut(Attr) -> bool) {
     let mut stack: Vec<Attr> = solver.terms(con).filter(|&term| visit(term)).collect();
     while let Some(attr) = stack.pop() {
         for other in solver.constraints_at(attr) {

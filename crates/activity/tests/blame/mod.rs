@@ -25,8 +25,12 @@ impl Yard {
 
     /// Each of some laptops sets values offline. They all arrive together, after `c` has been removed.
     fn set_offline<const N: usize>(&mut self, values: [&str; N]) -> [ChangeId; N] {
+        self.edit_offline(values.map(|it| format!(r#"{{"op":"set","values":{{{it}}}}}"#)))
+    }
+
+    fn edit_offline<const N: usize>(&mut self, edits: [String; N]) -> [ChangeId; N] {
         let edits: [_; N] = std::array::from_fn(|at| {
-            let set = parse_edit(&format!(r#"{{"op":"set","values":{{{}}}}}"#, values[at])).unwrap();
+            let set = parse_edit(&edits[at]).unwrap();
             self.live.clone().author(Writer::from_random(10 + at as u64), self.tick(), &set).unwrap().edit
         });
         self.play(1, REMOVE);
@@ -148,11 +152,74 @@ fn so_it_is_behind_a_formula() {
 }
 
 #[test]
-#[should_panic(expected = "one is named for all of it")]
 fn two_that_are_both_behind_it_share_the_move() {
     let mut yard = two_boxes();
     let changes = yard.set_offline([r#""A.w":130"#, r#""A.x":5"#]);
     assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "one is named for all of it")]
+fn so_do_two_offline_ties() {
+    let mut yard = two_boxes();
+    yard.play(1, r#"{"op":"create","shape":"P","kind":"box","x":5,"w":130}"#);
+    let ties = ["w", "x"].map(|it| format!(r#"{{"op":"define","constraint":"{it}","eq":"A.{it} = P.{it}"}}"#));
+    let changes = yard.edit_offline(ties);
+    assert_eq!(changes.map(|it| yard.distance(it, "B")), [30, 5], "one is named for all of it");
+}
+
+#[test]
+fn each_of_them_is_taken_back_by_its_own_share() {
+    for (values, [first, second]) in
+        [([r#""A.w":130"#, r#""A.x":5"#], [155, 180]), ([r#""A.h":7"#, r#""A.x":5"#], [155, 150])]
+    {
+        let mut yard = two_boxes();
+        let ends = yard.set_offline(values).map(|change| {
+            let plan =
+                yard.ask(|past| past.take_back(change)).unwrap().plan(&yard.live, None, |_| String::new());
+            let mut after = yard.live.clone();
+            after.author(Writer::from_random(7), yard.now_us, &Request::Batch(plan.requests)).unwrap();
+            after.get("B.x")
+        });
+        assert_eq!(ends, [first, second].map(|it| Some(Value::Number(it * 1_000))));
+    }
+}
+
+/// A laptop's gestures arrive together after some ties have gone. Each must be named for what it did on the laptop.
+#[test]
+fn offline_gestures_are_named_for_what_they_did_whatever_has_been_untied_meanwhile() {
+    let shapes = ["A", "B", "S1", "S2", "S3"];
+    let xs = |layout: &Layout| {
+        shapes
+            .map(|it| if let Some(Value::Number(x)) = layout.get(&format!("{it}.x")) { x / 1_000 } else { 0 })
+    };
+    for seed in seeds(200) {
+        let (mut random, mut yard) = (ChaCha8Rng::seed_from_u64(seed), with_row("B.x", 3));
+        let (mut laptop, mut edits, mut truth) = (yard.live.clone(), Vec::new(), Vec::new());
+        for number in 0..random.random_range(2..6) {
+            let (before, first) = (xs(&laptop), edits.len());
+            let attribute = *["A.x", "A.w", "B.x", "S2.x", "S3.x", "A.y"].choose(&mut random).unwrap();
+            for _ in 0..random.random_range(1..4) {
+                let value = Value::Number(random.random_range(1..1_000) * 1_000);
+                let set = Request::Set { values: vec![(attribute.into(), value)] };
+                let set = set.in_gesture(Gesture { number, role: Role::Do });
+                edits.push(laptop.author(Writer::from_random(9), yard.tick(), &set).unwrap().edit);
+            }
+            truth.push((ChangeId(edits[first].priority()), before, xs(&laptop)));
+        }
+        let mut ties = ["c", "s1", "s2", "s3"];
+        ties.shuffle(&mut random);
+        for tie in &ties[..random.random_range(1..=4)] {
+            yard.play(1, &format!(r#"{{"op":"remove","constraint":"{tie}"}}"#));
+        }
+        edits.into_iter().for_each(|edit| yard.take(edit));
+        yard.cut();
+        for (change, before, after) in truth {
+            let due: [_; 5] = std::array::from_fn(|at| after[at] - before[at]);
+            assert_eq!(shapes.map(|it| yard.distance(change, it)), due, "seed {seed}, {change}");
+        }
+    }
 }
 
 #[test]
@@ -162,7 +229,7 @@ fn a_take_back_asks_before_it_reverses_a_move_that_may_be_shared() {
         ([r#""A.x":10"#, r#""A.x":15"#], true),
         ([r#""A.h":7"#, r#""A.x":5"#], false),
     ] {
-        let mut yard = two_boxes();
+        let mut yard = Yard { is_at_level_7: true, ..two_boxes() };
         let [_, change] = yard.set_offline(values);
         let plan = yard.ask(|past| past.take_back(change)).unwrap().plan(&yard.live, None, |_| String::new());
         assert_eq!(plan.questions.len(), usize::from(asks), "{plan:?}");

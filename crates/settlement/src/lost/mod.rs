@@ -26,6 +26,7 @@ mod recorder;
 mod replaced;
 mod retied;
 mod row;
+mod shared_keeps;
 mod shelf;
 mod spared;
 mod stirred;

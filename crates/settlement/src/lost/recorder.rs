@@ -23,6 +23,7 @@ use super::{
 use crate::annals::{Annals, AnnalsError, Library};
 use crate::deferred::Deferred;
 use crate::forked::Forked;
+use crate::replay::Replayed;
 use crate::stepper::Severed;
 
 /// Of the names that come before their writes, those of the oldest writes are forgotten beyond this many.
@@ -231,16 +232,19 @@ impl Recorder {
     pub fn note_replayed(
         &mut self,
         layout: &Layout,
-        keeps: &BTreeMap<Place, crate::notes::Kept>,
+        Replayed { keeps, shares, .. }: &Replayed,
         severed: &Severed,
     ) {
-        let causes = std::mem::take(&mut self.cut.causes).of(layout, keeps, severed);
-        self.rows.extend(
-            self.gestures
-                .rows_for_keeps(layout, keeps, &causes, self.cut.is_at_level_6())
-                .into_iter()
-                .map(|row| Row::Replaced(row.into())),
-        );
+        let (shared, mut keeps) = (super::shared_keeps::insert(&mut self.rows, &self.gestures, layout, shares), keeps.clone());
+        keeps.retain(|place, _| !shared.contains(place));
+        let causes = std::mem::take(&mut self.cut.causes).of(layout, &keeps, severed);
+        let rows = self.gestures.rows_for_keeps(layout, &keeps, &causes, self.cut.is_at_level_6());
+        self.rows.extend(rows.into_iter().map(|row| Row::Replaced(row.into())));
+    }
+
+    /// Whether the cut in hand [divides](crate::shares) those.
+    pub fn divides_keeps(&self) -> bool {
+        !self.cut.is_at_level_7()
     }
 
     /// Takes in an edit that is about to be settled. The shapes that it deletes must be up to date.

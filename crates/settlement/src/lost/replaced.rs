@@ -260,6 +260,11 @@ impl Gestures {
         rows.into_values().collect()
     }
 
+    /// An empty row for one of the cut's overdue edits.
+    pub fn row_of_overdue(&self, edit: Priority) -> Option<Replaced> {
+        self.overdue.get(&edit).map(|&(change, role)| Replaced::nothing(change, edit, role))
+    }
+
     pub fn end_cut(&mut self) {
         (self.overdue, self.undos, self.firsts, self.retied) = Default::default();
     }
