@@ -69,3 +69,5 @@ Measuring every pin would cost each question a million values. Settlement now co
 
 A thaw writes every pinned value. After three freezes and thaws of 53,000 shapes, one shape's list took about 8 s of processor time. A thaw that is settled in its turn moves nothing, so
 it is now passed and not measured. Its row must still be read and taken back, and a list past three of them still takes seconds.
+
+A later edit of the thaw's gesture, in the same cut, has no row of its own, so passing the thaw hid its write from the list and from followers. Seed 563 of the follower's test found that. A thaw is now passed only if all that it wrote is still its own.

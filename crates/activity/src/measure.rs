@@ -154,6 +154,15 @@ pub(crate) fn reach(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     downstream(layout, own.chain(constraints.flat_map(|con| adjustable(solver, con))))
 }
 
+/// Whether a step is a thaw, and no more, given the layout that it left. A later edit of its gesture may share its row.
+pub(crate) fn is_plain_thaw(layout: &Layout, row: &Replaced) -> bool {
+    let raw = layout.raw();
+    let is_thaws = |(shape, field, _): &(Id, Field, _)| {
+        raw.attr_of(*shape, field).is_none_or(|it| raw.solver().written(it).1.with_part(0) == row.edit)
+    };
+    row.only_thaws && row.writes.iter().all(is_thaws)
+}
+
 /// The attributes that a thaw lets show: somebody gave them to its shapes unseen by the freeze, and by the thaw too.
 pub(crate) fn strays(layout: &Layout, row: &Replaced) -> Vec<Attr> {
     let thawed =

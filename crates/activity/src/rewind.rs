@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use crate::catalogue::Subject;
 use crate::focus::Focus;
 use crate::measure::{
-    downstream, is_behind_curtain, measure, moves_curtain, only_writes, reach, strays, takes_nothing_away,
+    downstream, is_behind_curtain, is_plain_thaw, measure, moves_curtain, only_writes, reach, strays, takes_nothing_away,
 };
 use crate::ripple::{Ripples, Shared};
 use crate::tally::Tally;
@@ -254,7 +254,7 @@ impl<'a> Rewind<'a> {
             return None;
         }
         tally.add_freezes(&self.layout, row);
-        if row.only_thaws && strays(&self.layout, row).is_empty() {
+        if is_plain_thaw(&self.layout, row) && strays(&self.layout, row).is_empty() {
             row.rewind(&mut self.layout);
             self.layout.solve();
             self.follow(row);

@@ -230,3 +230,20 @@ fn a_large_import_is_not_said_to_create_the_older_shapes_that_it_moves() {
     yard.cut();
     assert_eq!(words(&yard.changes_to("A"))[0], "created 1 shape; moved 1 shape; added 1 rule");
 }
+
+/// From seed 563.
+#[test]
+fn a_follower_hears_of_a_write_that_follows_a_thaw_in_one_gesture() {
+    let (mut yard, mut follower) = (two_boxes(), Follower::default());
+    yard.edit(2, &freeze("aft", "A")).inspect(|_| yard.cut());
+    while follower.go_on(&mut yard, 9) {}
+    let gesture = Gesture { number: 1, role: Role::Do };
+    yard.edit(2, &Request::Thaw { freeze: "aft".into() }.in_gesture(gesture)).unwrap();
+    let ruling = Ruling { verdicts: yard.live.judge(&[]).unwrap(), ..Ruling::default() };
+    yard.live.apply_ruling(&ruling);
+    yard.trailing.note(&ruling);
+    yard.edit(2, &parse_edit(r#"{"op":"set","values":{"A.w":7}}"#).unwrap().in_gesture(gesture)).unwrap();
+    yard.cut();
+    while follower.go_on(&mut yard, 9) {}
+    assert_eq!(follower.mirror, lines(&yard.live));
+}
